@@ -36,3 +36,7 @@ We weighed four ways to remove the whole class, and built none of them.
 | Carry the id. | Only the binary form of the stream has it, and that applies to every column, which would need a decoder for each type. |
 | Take a snapshot for each commit with such a value. | A table that is written all the time would be loaded without end, as in [found-410](bug-found-410-snapshot-for-each-commit.md). |
 | Compare each streamed row with the table upstream. | A row may have changed since, so a commit would have to wait for the stream to catch up. A table without a key would be scanned for each commit. |
+
+**Review.** Seven sources read one database as users who are no superusers, with and without the right to `pg_authid`, and release 0.1.0 had made three of them.
+They went through temporary tables, `VACUUM FREEZE`, `TRUNCATE`, altered roles and sequences, the loss and return of that right, and a restart. Every table stayed right.
+The two without such a column took no snapshot. The others took at most one at each step, and none while only rows changed, even rows that named a TOAST table.

@@ -18,3 +18,8 @@ Two files were each interrupted ten times, by killing the loaders or the server,
 The engine forgets each of the two a week after its own last batch, so a load that is repeated more than a week after it began can repeat some parts.
 
 The command still reads 20,000 rows at once, which is [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md).
+
+**Review.** Each row was there once after loads with killed loaders and a killed server, two loaders at once, two limited tokens, `--skip-bad-rows` with wholly refused parts,
+equal files in a folder, and a cluster whose gateways and sequencers were killed. A keyed table kept each key's last row. Null, dictionary, list, UUID and JSON columns were divided correctly.
+A huge row in the first batch stopped the load without the promised advice, which is [found-490](bug-found-490-huge-row-in-a-first-batch.md).
+The counts in the test of found-390 changed from 25,000 and 15,100 to 25,250 and 14,850. That is right and as strict: its bad row, the 25,500th, is now the last of a part of 250, and the total is checked as before.

@@ -13,3 +13,6 @@ compresses all the members again as one, within the limit on a batch, and gives 
 
 **Cost.** Each batch of gzip is searched for three bytes. They occur by chance once in 16 MB, and that batch is then expanded
 and compressed once more. Like the other wrappers, this works only on Linux.
+
+**Review.** Every record arrived from batches that had the three bytes within a member or in its header, a member for each byte, or hundreds of empty members.
+Joining 90 MB took a process with `--memory 256MiB` to 180 MiB, where one member took 101 MiB. A batch that ends with the three bytes alone is refused as damaged, though a broker ignores them.

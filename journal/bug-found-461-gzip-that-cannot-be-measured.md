@@ -11,3 +11,5 @@ a batch that it refused was left to librdkafka, which does not.
 **Test.** `a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused` in `testing/program/cluster/kafka/sources.rs`.
 
 **Cost.** A batch of 97 kB or more with such a header may be refused though it would have fitted.
+
+**Review.** Reading found no other way past the measurement, and a batch of 90 MB with an ordinary header still arrived.

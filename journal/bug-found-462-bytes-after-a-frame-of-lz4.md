@@ -11,3 +11,5 @@ the source goes on.
 **Test.** `a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused` in `testing/program/cluster/kafka/sources.rs`.
 
 **Cost.** The records of such a batch are not applied, and one refused record stands for them all.
+
+**Review.** This fix was only read, and its test repeated under load. The wrapper changes nothing but the code of an error.

@@ -12,3 +12,5 @@ which made this one null.
 
 **Cost.** Such a table is read in smaller batches. A default whose size depends on the time or on chance is still measured
 only once.
+
+**Review.** This fix was only read, and its test repeated under load. The time serves only to measure a default, and reaches no row.

@@ -11,3 +11,5 @@ source's limit on silence covers only the connection that carries the stream.
 **Test.** `a_source_whose_check_gets_no_answer_is_not_shown_as_running` in `testing/program/cluster/postgres/changes.rs`.
 
 **Cost.** None.
+
+**Review.** The test was repeated under load. It locks the catalog only once the source is running, and so once its lag is being measured. Seven sources that were answered were `running` at every look.

@@ -10,3 +10,6 @@ Short NDJSON rows for a table of 200 columns loaded under no budget.
 **Test.** `a_load_in_parts_carries_on_after_the_receipts_of_its_earlier_parts_are_forgotten` and `a_batch_whose_first_parts_are_refused_is_loaded_once` in `testing/program/api/commands.rs`.
 
 **Cost.** The costs of found-390 and found-394 now apply to text too. A batch that was edited after it was loaded is sent again in parts before the command reports the conflict.
+
+**Review.** CSV with a byte order mark, quoted line ends, CRLF or bare CR, blank lines and no final line end was loaded in parts and sent again, and each row was there once.
+The other trials are listed with found-394.

@@ -11,3 +11,6 @@ So a program that sends its frames again, to a gateway of any size, inserts each
 **Test.** The last case of `testing/program/drivers/producer.py`. By hand, a frame was inserted in parts under 200 MiB and sent again under 2 GiB, and every row was there once.
 
 **Cost.** Such a batch takes up to 512 round trips, and has a receipt for each part. Its producer's name must leave room for `-parts`.
+
+**Review.** Each row was there once when three threads shared a producer, and in a cluster whose gateways and sequencers were killed. A name of 254 bytes raises after the first part.
+A wholly late part kept out the rest ([found-491](bug-found-491-late-part-of-a-frame.md)), and an unfinished batch could be acknowledged as whole ([found-493](bug-found-493-unfinished-frame-is-acknowledged.md)).
