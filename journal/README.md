@@ -264,7 +264,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-463](bug-found-463-large-default-that-calls-now.md): A backlog for a table whose large default calls `now()` overran the memory
 - [found-464](bug-found-464-source-that-waits-is-shown-as-running.md): A source whose server was paused said that it was running
 - [found-470](bug-found-470-text-batches-too-large.md): A CSV or NDJSON file could no longer be loaded under a small budget
-- [found-471](bug-found-471-frames-too-large.md): The Python client could not insert some data frames under a small budget
+- [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget
 - [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
 - [found-473](bug-found-473-unfinished-requests.md): Unfinished HTTP requests are not counted
 - [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column cannot be read at once
@@ -272,7 +272,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
 - [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload keeps out others' large batches under a small budget
-- [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole (partly open)
+- [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -16,4 +16,4 @@ The bodies of all batches that await their stamp, and of the scripts that are ar
 A step of compaction takes whole ticks and holds several copies of them, which is the likely cause. Transactions keep their limit of 64 MiB under any budget.
 
 **Review.** A batch of 30 MB that was applied under 1 GiB and resent under 256 MiB got its first stamp, and a `COPY` of that size was refused whole. Sources do not pass through this limit. No row was lost or repeated.
-But `deltaflow load` of text ([found-470](bug-found-470-text-batches-too-large.md)) and the Python client's frames ([found-471](bug-found-471-frames-too-large.md)) could get 413 where they had worked. Both are fixed.
+But `deltaflow load` of text ([found-470](bug-found-470-text-batches-too-large.md)) and the Python client's frames ([found-471](bug-found-471-frames-too-large.md)) could get 413 where they had worked. The first is fixed, and the second is open. This fix stays, since the overrun ended processes.

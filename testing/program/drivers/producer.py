@@ -12,13 +12,11 @@ from deltaflow import Client, Failure, Producer
 
 answers = []
 bodies = []
-origins = []
 
 
 class Gateway(BaseHTTPRequestHandler):
     def do_POST(self):
         bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
-        origins.append((self.headers["Deltaflow-Producer"], self.headers["Deltaflow-Sequence"]))
         self.wfile.write(answers.pop(0).encode())
 
     do_GET = do_POST
@@ -51,44 +49,10 @@ answers += [answer(409, {"error": {"code": "already_applied", "message": "long a
 receipt = producer.insert("t", [{"a": 1}])
 assert (receipt.time, receipt.duplicate, receipt.is_forgotten) == (9, True, True)
 
-# A batch that is too large goes in parts, and in the same ones when a later run finds its sequence used by the first.
-frame = pyarrow.table({"n": range(1_000), "note": pyarrow.array(["x"] * 1_000).dictionary_encode()})
-for status, code in [(413, "too_large"), (409, "sequence_conflict")]:
-    producer.name, producer.next_sequence = "p", 7
-    answers += [answer(status, {"error": {"code": code, "message": ""}})] + [APPLIED] * 4
-    assert len(producer.insert_frame("t", frame)) == 4 and producer.next_sequence == 8
-    assert origins[-5:] == [("p", "7"), ("p", "7"), ("p-parts", "700000"), ("p-parts", "700001"), ("p-parts", "700002")]
-    assert pyarrow.concat_tables(pyarrow.ipc.open_stream(body).read_all() for body in bodies[-4:]).to_pydict() == frame.to_pydict()
-
-
-def insert_again(*scripted):
-    """The receipts for the same frame under the same sequence, which must take just these answers."""
-    producer.next_sequence = 7
-    answers.extend(scripted)
-    origins.clear()
-    receipts = producer.insert_frame("t", frame)
-    assert not answers
-    return receipts
-
-
-TOO_LARGE = answer(413, {"error": {"code": "too_large", "message": ""}})
-CONFLICT = answer(409, {"error": {"code": "sequence_conflict", "message": ""}})
-LATE = answer(422, {"error": {"code": "too_late", "message": "", "rows": [{"row": row} for row in range(250)]}})
-FORGOTTEN = [answer(409, {"error": {"code": "already_applied", "message": ""}}), answer(200, {"time": 9})]
-
-# A part whose rows are all late keeps out no other, and a later run sends the others under the same sequences.
-for whole, first in [(TOO_LARGE, LATE), (CONFLICT, CONFLICT)]:
-    receipts = insert_again(whole, first, APPLIED, APPLIED, LATE)
-    assert [len(receipt.refused) for receipt in receipts] == [250, 0, 0, 250] and receipts[-1].time == 7
-    assert origins == [("p", "7")] * 3 + [("p-parts", "700001"), ("p-parts", "700002")]
-for refusal in [LATE, CONFLICT]:
-    try:
-        insert_again(TOO_LARGE, *[refusal] * 4)
-        raise AssertionError("a batch of which no part was applied was acknowledged")
-    except Failure:
-        assert not answers
-
-# If a batch's receipt is forgotten, the other parts are sent only if the second one shows that the batch was divided.
-assert len(insert_again(*FORGOTTEN, APPLIED)) == 1 and len(pyarrow.ipc.open_stream(bodies[-1]).read_all()) == 0
-assert len(insert_again(*FORGOTTEN, CONFLICT, *FORGOTTEN, CONFLICT, APPLIED, APPLIED, APPLIED)) == 4
-assert origins[-3:] == [("p-parts", "700000"), ("p-parts", "700001"), ("p-parts", "700002")]
+# A batch that is too large is not divided. Its sequence would then stand for a part, and a resend could pass for the whole.
+answers += [answer(413, {"error": {"code": "too_large", "message": ""}})] + [APPLIED] * 4
+try:
+    producer.insert_frame("t", pyarrow.table({"n": range(1_000)}))
+    raise AssertionError("a refused batch was acknowledged")
+except Failure as failure:
+    assert failure.code == "too_large" and len(answers) == 4
