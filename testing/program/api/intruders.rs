@@ -749,15 +749,19 @@ async fn a_long_constant_buys_a_role_no_more_work_than_its_memory_allows() {
 
 #[tokio::test]
 async fn planning_stops_at_the_memory_budget_but_may_copy_and_free_more() {
-    let data = TempDir::new().unwrap();
-    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
-    let (_server, client) = launch_with(program, data.path(), &["--memory=512MiB"]).await;
-    while client.get("/readyz").await.status != 200 {}
+    // Each statement has a new server, since a refusal's status depends on what the allocator has kept from earlier ones.
+    let ask = async |query: String| {
+        let data = TempDir::new().unwrap();
+        let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+        let (_server, client) = launch_with(program, data.path(), &["--memory=512MiB"]).await;
+        while client.get("/readyz").await.status != 200 {}
+        client.sql(&query).await
+    };
     let ids = (1_000_000..1_100_000).join(",");
-    client.sql(&format!("SELECT a = ANY ('{{{ids}}}') FROM generate_series(1, 3) a")).await.expect(200);
+    ask(format!("SELECT a = ANY ('{{{ids}}}') FROM generate_series(1, 3) a")).await.expect(200);
     let list = (0..1500).map(|n| format!("a::text || {n}")).join(",");
     let query = format!("SELECT '{}' || a IN ({list}) FROM generate_series(1, 3) a", "x".repeat(1_900_000));
-    client.sql(&query).await.fails(413, "too_large");
+    ask(query).await.fails(413, "too_large");
 }
 
 #[tokio::test]
