@@ -243,7 +243,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
 - [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back
 - [found-352](bug-found-352-batches-ignored-the-budget.md): The size of batches, and of all that were arriving, ignored `--memory`
-- [found-353](bug-found-353-heavy-input-of-wide-rows.md): Heavy input of wide rows overran a budget of 256 MiB
+- [found-353](bug-found-353-heavy-input-of-wide-rows.md): Heavy input of wide rows overruns a budget of 256 MiB
 - [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
 - [found-370](bug-found-370-no-test-of-copied-rows-after-a-resize.md): The test of resizing had no row that several workers held
 - [found-371](bug-found-371-the-oracle-hung-after-a-panic.md): The oracle could wait for ever after a worker had panicked

@@ -13,3 +13,7 @@ A first version also refused any statement during which the process grew by half
 **Tests.** `planning_stops_at_the_memory_budget_but_may_copy_and_free_more` in `testing/program/api/intruders.rs`, and the test in `crates/scalar/src/footprint.rs`.
 
 **Cost.** While a process is over its budget for any reason, a long statement such as `= ANY` of 100,000 numbers gets 429. It gets 413 if the process has grown by half its budget meanwhile, even if other threads had a part in that.
+
+**Review.** The refusal is recorded outside the work and replaces its outcome, so code that catches an exhausted budget, as the planning of a lookup does, cannot hide it or keep what it computed.
+A process that was held over its budget still answered an `IN` list of 70,000 numbers and `= ANY` of 20,000, and refused `= ANY` of 40,000. Under 256 MiB and heavy input, it took an `INSERT` of 20,000 rows, but refused `= ANY` of 100,000 every time.
+The test now gives each statement a new server. The first statement left up to 185 MiB with the allocator, and from 256 MiB on the second would have got 429.

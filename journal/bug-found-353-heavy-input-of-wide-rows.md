@@ -1,4 +1,6 @@
-# Heavy input of wide rows overran a budget of 256 MiB
+# Heavy input of wide rows overruns a budget of 256 MiB
+
+**This bug is still open** for batches of 8 MB or more, as the review below says.
 
 **How it showed.** Under `--memory 256MiB`, six clients that sent batches of 800 rows of 10 kB took the process to 290 to 370 MiB, counting the replay after a kill. The limit is 281 MiB.
 On a busy machine it takes more clients. With batches of 2 MB, 24 took the process to 280 to 304 MiB, and 48 took one with 512 MiB to 643 MiB.
@@ -22,3 +24,8 @@ So each precedence has the limit to itself, and its oldest segment is admitted h
 The limit on ticks follows the sequencer's budget, even if the workers have more. It is 16,384 narrow rows for each shard at 256 MiB, and a gateway's segments grow while they wait.
 Beside workers with 4 GiB, sequencers with 256 MiB cut 32 clients that each await a batch of 5,000 rows from 2.6 to 0.55 million rows a second, and a bulk load from 4.8 to 2.0 million. Nothing was refused.
 Marrow's 600 views still take 50,000 scans a second in 1 GiB.
+
+**Review.** The engine and the fault tests measure all resident memory, and not only the anonymous part. By that measure 24 clients with batches of 2 MB peak at 270 MiB, which is allowed.
+But batches of 8 to 16 MB peak at 282 to 288 MiB, and those of 19 MB at 311 to 333 MiB. About 55 MiB of each figure are the pages of a development build's program, and no release build was measured.
+Under 512 MiB, batches of 19 MB peak at 498 MiB. No further fix has been tried, and `testing/known_issues/found/found-353-heavy-input-of-wide-rows.py` shows what remains. Every acknowledged row was there once after a kill.
+The limit on a tick keeps the order of the segments of each precedence, and a reader claims room in the order of its ticks, so reading found no way to reorder or deadlock.

@@ -16,3 +16,10 @@ The case is not in `hostile-tokens`. Merely computing its 2 GB of rows takes a d
 
 **Cost.** The protocol has one more request and two more responses. They are used from cluster version 2 on, so answers are sent whole until an upgrade has been finalized.
 A large answer takes a connection of its own, and may take disk on the gateway. One that is never fetched is kept for 30 s.
+
+**Review.** Fifty statements with large answers gave the same results as `serve`, both in one shard and in three with a root shard and TLS. They had 18 columns of different types, nulls, copies, errors,
+sizes around 1 MiB, sorting, cursors, `COPY`, writes and transactions. The answer was also right when its worker was paused or killed in mid-stream, and throughout an upgrade from 0.1.0.
+The limit of 256 MiB holds, and cancelled queries took no more of a worker's disk than before.
+
+There is one more cost. A gateway whose disk is full has only a quarter of its budget for blocks, and sorting takes a second copy. Under 256 MiB it sent 40 MB unsorted and 15 MB sorted, but refused 40 MB sorted.
+The refusal has status 429 and says to try another node, and the gateway stays ready.
