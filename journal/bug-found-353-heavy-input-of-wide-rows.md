@@ -29,3 +29,5 @@ Marrow's 600 views still take 50,000 scans a second in 1 GiB.
 But batches of 8 to 16 MB peak at 282 to 288 MiB, and those of 19 MB at 311 to 333 MiB. About 55 MiB of each figure are the pages of a development build's program, and no release build was measured.
 Under 512 MiB, batches of 19 MB peak at 498 MiB. No further fix has been tried, and `testing/known_issues/found/found-353-heavy-input-of-wide-rows.py` shows what remains. Every acknowledged row was there once after a kill.
 The limit on a tick keeps the order of the segments of each precedence, and a reader claims room in the order of its ticks, so reading found no way to reorder or deadlock.
+The simulation sets no budget, so it was run on new seeds with the limit forced to a few rows, where the least real one is 16,384. At 16 rows all 200 seeds passed.
+At 4 rows 2 of 200, and at one row 21 of 400, missed the 2 s that a write may take during a fault, as is to be expected when a tick admits only one segment. No other check failed.
