@@ -120,6 +120,10 @@ pub(crate) struct HealthReadings {
     pub(crate) checkpoint_taken: Option<Instant>,
     /// Why the latest attempt to save a checkpoint failed, if it did.
     pub(crate) checkpoint_failure: Option<String>,
+    /// In a leader, until when the replica's latest whole checkpoint counts as recent, once it has saved one.
+    pub(crate) checkpoint_recent_until: Option<Instant>,
+    /// When another replica of the shard said that it has a recent checkpoint, unless a later answer has denied that.
+    pub(crate) other_saves_as_of: Option<Instant>,
     pub(crate) lag: Option<Duration>,
     pub(crate) backfilling: Vec<(ViewId, u64)>,
     /// In a leader, the names of the views that administrators had created at the driver's last periodic check.
@@ -198,7 +202,8 @@ impl HealthReadings {
 
     /// How the replica is doing with its views.
     pub(crate) fn condition(&self) -> Condition {
-        Condition { is_current: self.trails_log().is_some(), ..self.condition.clone() }
+        let has_recent_checkpoint = self.checkpoint_recent_until.is_some_and(|until| Instant::now() < until);
+        Condition { is_current: self.trails_log().is_some(), has_recent_checkpoint, ..self.condition.clone() }
     }
 
     fn trails_log(&self) -> Option<Duration> {

@@ -23,6 +23,7 @@ use super::queries::UNCLAIMED_QUERY_TIMEOUT;
 use super::{Replica, stopped};
 use crate::checkpoint::CheckpointHead;
 use crate::feed::{History, ViewFeed};
+use crate::stats::HealthReadings;
 use crate::threads::blocking;
 
 /// While its checkpoints fail, a replica in a cluster of several shards retains the log for its last good checkpoint
@@ -32,6 +33,8 @@ const MAX_LOG_RETENTION: Duration = Duration::from_secs(600);
 const PAUSE_QUERIES_AFTER_INTERVALS: u32 = 12;
 /// The pause lasts for this many intervals unless it is renewed, so it ends even if the replica that wanted it has died.
 const PAUSE_QUERIES_FOR_INTERVALS: u32 = 3;
+/// Another replica's word that it saves checkpoints holds for this long, which outlasts a few unanswered questions.
+const OTHER_SAVES_FOR: Duration = Duration::from_secs(30);
 
 /// Takes checkpoints until the replica stops, and lets the log be trimmed up to the older of the last two.
 pub(super) async fn keep_saving(
@@ -60,13 +63,18 @@ pub(super) async fn keep_saving(
         // If the save was slow, wait about as long again, so that the disk is not kept busy all the time.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
         let saved = outcome == PartOutcome::Saved;
+        let pause_after = PAUSE_QUERIES_AFTER_INTERVALS * saver.every;
+        if saved {
+            replica.health.lock().checkpoint_recent_until = Some(Instant::now() + pause_after);
+        }
         pausing.try_join_next();
         if outcome != PartOutcome::Abandoned {
             abandoned_since = None;
             pausing = JoinSet::new();
         } else if pausing.is_empty()
             && has_role_queries(&position)
-            && abandoned_since.get_or_insert(began).elapsed() > PAUSE_QUERIES_AFTER_INTERVALS * saver.every
+            && abandoned_since.get_or_insert(began).elapsed() > pause_after
+            && needs_checkpoint(&replica.health.lock())
         {
             abandoned_since = None;
             pausing.spawn(pause_queries(writer.clone(), saver.every));
@@ -87,6 +95,15 @@ pub(super) async fn keep_saving(
 /// Whether the log holds ad-hoc queries of roles other than administrators, as it does only with several shards.
 fn has_role_queries(position: &Position) -> bool {
     position.catalog.ad_hoc_queries().values().any(|query| query.max_bytes.is_some())
+}
+
+/// Whether a checkpoint of this replica is worth making roles wait for.
+///
+/// Ordinary queries end before a slow replica has computed them, and it must cost no more than a dead one. So it does
+/// without checkpoints while another replica saves them, once it has the first, which it needs in order to catch up.
+fn needs_checkpoint(health: &HealthReadings) -> bool {
+    let other_saves = health.other_saves_as_of.is_some_and(|heard| heard.elapsed() < OTHER_SAVES_FOR);
+    !other_saves || health.checkpoint_recent_until.is_none()
 }
 
 /// Has roles' new ad-hoc queries wait until this is cancelled, or those in the log must have ended.

@@ -44,6 +44,9 @@ pub(super) async fn keep_reviewing(
         };
         let has_backfills = health.lock().has_backfills;
         health.lock().other_needs_rest = has_backfills && others.iter().flatten().any(|other| other.needs_rest);
+        if let Some(others) = others.as_ref().filter(|others| !others.is_empty()) {
+            health.lock().other_saves_as_of = others.iter().any(|other| other.has_recent_checkpoint).then(Instant::now);
+        }
         let own = health.lock().condition();
         let latest = writer.latest();
         let catalog = &latest.catalog;

@@ -29,6 +29,8 @@ pub(crate) struct Condition {
     pub(crate) has_only_stragglers: bool,
     /// Whether the replica is falling behind, with its views or with a backfill, so that slices should come less often.
     pub(crate) needs_rest: bool,
+    /// Whether all the replica's processes have saved a checkpoint within the last minute.
+    pub(crate) has_recent_checkpoint: bool,
     /// The shards that this replica knows to have their state: its own while it runs and is not stuck, and each other of
     /// which it hears a replica that has caught up, or that has a checkpoint and is not cut off.
     pub(crate) shards_at_work: BTreeSet<usize>,

@@ -2,15 +2,18 @@
 //! told how to answer.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use deltaflow_dataflow::RowStore;
 use deltaflow_log::SequencerLink;
 use deltaflow_model::Error;
 use deltaflow_wire::Replies;
+use futures::FutureExt;
 use tokio::task::JoinSet;
 
 use super::*;
 use crate::protocol::WorkerProtocol;
+use crate::replica::Condition;
 
 const TWO_SHARDS: Sharding = Sharding { leaves: 2, root_shards: 0 };
 /// Nothing listens on this port, and the system never hands it out.
@@ -269,29 +272,24 @@ async fn a_query_goes_to_the_other_replica_if_the_first_is_cut_off_or_fails_for_
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_saves_no_checkpoint_pauses_the_queries_that_other_replicas_are_sent() {
-    let mut world = TestWorld::new().await;
-    let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
-    let stamp = world.churn().await;
-    // This replica takes no checkpoints, so it never finds that they are abandoned.
-    cluster.kill(0);
-    world.checkpoint_every = Duration::from_hours(1);
-    cluster.revive(&world, 0);
+/// Sends the first worker a role's query until it is answered.
+async fn ask_as_role(world: &TestWorld, cluster: &Cluster, query: &str, at_least: CommitTime) {
     let client = cluster.topology.borrow().workers[0].client(ClusterId::named("test"));
+    let request = WorkerRequest::Query { relation: world.bind(query), at_least, max_bytes: Some(u64::MAX) };
+    while !matches!(client.call(&request).await, Ok(WorkerResponse::Answer(Ok(_)))) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Waits for `work` while a role sends the first worker slow queries. Each is given up once the next is in the log, or
+/// has waited for a second.
+async fn amid_slow_queries(world: &TestWorld, cluster: &Cluster, at_least: CommitTime, work: impl Future<Output = ()>) {
     let in_log = || Vec::from_iter(world.writer.latest().catalog.ad_hoc_queries().keys().copied());
-    let ask = async |query: &str| {
-        let request = WorkerRequest::Query { relation: world.bind(query), at_least: stamp, max_bytes: Some(u64::MAX) };
-        while !matches!(client.call(&request).await, Ok(WorkerResponse::Answer(Ok(_)))) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
     let ask_slowly = async |copies: usize| {
         let rows = format!("parcels, generate_series(1, {copies}) n");
-        ask(&format!("SELECT count(*) FROM {rows} WHERE md5(repeat((id + n)::text, 20)) = ''")).await
+        let query = format!("SELECT count(*) FROM {rows} WHERE md5(repeat((id + n)::text, 20)) = ''");
+        ask_as_role(world, cluster, &query, at_least).await
     };
-
-    // Each query is given up once the next is in the log, or has waited for a second.
     let asking = async {
         let mut _running = None;
         for copies in 500_000.. {
@@ -308,17 +306,64 @@ async fn a_replica_that_saves_no_checkpoint_pauses_the_queries_that_other_replic
             }
         }
     };
+    tokio::select! {
+        () = asking => unreachable!(),
+        () = until(async || !in_log().is_empty()).then(|()| work) => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_saves_no_checkpoint_pauses_the_queries_that_other_replicas_are_sent() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
+    let stamp = world.churn().await;
+    // This replica takes no checkpoints, so it never finds that they are abandoned.
+    cluster.kill(0);
+    world.checkpoint_every = Duration::from_hours(1);
+    cluster.revive(&world, 0);
+
     let saved = async {
-        until(async || !in_log().is_empty()).await;
         let time = world.head().await.time;
         for worker in 1..4 {
             let folder = world.host(&format!("worker-{worker}")).folder;
             until(async || folder.parts().await.iter().any(|part| part.checkpoint.time >= time)).await;
         }
     };
-    tokio::select! {
-        () = asking => unreachable!(),
-        () = saved => {}
+    amid_slow_queries(&world, &cluster, stamp, saved).await;
+    with_timeout(ask_as_role(&world, &cluster, "SELECT count(*) FROM parcels", stamp)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_pauses_no_queries_while_the_other_replica_of_its_shard_saves_checkpoints() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
+    let stamp = world.churn().await;
+    let others_save = Arc::new(AtomicBool::new(true));
+    let _impostors = [2, 3].map(|index| {
+        cluster.kill(index);
+        let saves = others_save.clone();
+        cluster.impostor(index, &cluster.ports[index][0], move |request, replies| {
+            let condition = Condition { has_recent_checkpoint: saves.load(Ordering::Relaxed), ..Condition::default() };
+            async move {
+                if matches!(request, WorkerRequest::Condition) {
+                    replies.send(&WorkerResponse::Condition(condition)).await.ok();
+                }
+            }
+        })
+    });
+    let replaced_at = Instant::now();
+    for node in cluster.nodes.iter().flatten() {
+        let health = node.worker.health();
+        until(async || health.lock().other_saves_as_of > Some(replaced_at)).await;
+        until(async || health.lock().condition().has_recent_checkpoint).await;
     }
-    with_timeout(ask("SELECT count(*) FROM parcels")).await;
+
+    let has_paused = || world.writer.latest().catalog.queries_paused_until() > CommitTime::default();
+    let watching = async {
+        tokio::time::sleep(50 * world.checkpoint_every).await;
+        assert!(!has_paused());
+        others_save.store(false, Ordering::Relaxed);
+        until(async || has_paused()).await;
+    };
+    amid_slow_queries(&world, &cluster, stamp, watching).await;
 }
