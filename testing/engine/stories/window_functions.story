@@ -88,3 +88,28 @@ a integer, b numeric
 (2, 0.50)
 (2, 1.25)
 (2, 2)
+
+# A bound of a RANGE frame may lie beyond the greatest or the least bigint.
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 1 FOLLOWING AND 3 FOLLOWING) AS later, count(*) OVER (ORDER BY x DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING) AS greater, count(*) OVER (ORDER BY x RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING) AS earlier FROM (VALUES (-9223372036854775807 - 1), (9223372036854775806), (9223372036854775807)) t (x) ORDER BY x
+---
+x bigint, later bigint, greater bigint, earlier bigint
+(-9223372036854775808, 0, 2, 0)
+(9223372036854775806, 1, 0, 0)
+(9223372036854775807, 0, 0, 1)
+
+# An infinite offset reaches every number, even from an infinity.
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 'Infinity' PRECEDING AND 'Infinity' FOLLOWING) FROM unnest('{-Infinity,0,Infinity,NaN}'::float8[]) x ORDER BY x
+---
+x double precision, count bigint
+(-Infinity, 3)
+(0, 3)
+(Infinity, 3)
+(NaN, 1)
+
+# Days do not count in an offset from a time of day.
+SELECT x, count(*) OVER (ORDER BY x RANGE '1 day 1 hour' PRECEDING) FROM (VALUES ('08:00'::time), ('09:00'), ('12:00')) t (x) ORDER BY x
+---
+x time without time zone, count bigint
+(08:00:00, 1)
+(09:00:00, 2)
+(12:00:00, 1)

@@ -2,7 +2,7 @@
 
 use deltaflow_ir::Edge;
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Coercion, Expr};
+use deltaflow_scalar::{Coercion, Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};
 
@@ -35,18 +35,25 @@ impl Binder<'_> {
         if units == WindowFrameUnits::Groups && over.order.is_empty() {
             return Err(windowing("GROUPS mode requires an ORDER BY clause".into()));
         }
-        let bounds = [self.bound(&start, units, &over)?, self.bound(&end, units, &over)?];
+        let bounds = [self.bound(&start, -1, units, &over)?, self.bound(&end, 1, units, &over)?];
         Ok((over, WindowFrame { bounds, exclusion }))
     }
 
-    fn bound(&mut self, bound: &WindowFrameBound, units: WindowFrameUnits, over: &Over) -> Result<FrameBound> {
+    /// Binds the start of a frame if `end` is negative, and otherwise its end.
+    fn bound(
+        &mut self,
+        bound: &WindowFrameBound,
+        end: i64,
+        units: WindowFrameUnits,
+        over: &Over,
+    ) -> Result<FrameBound> {
         let distance = match bound {
             WindowFrameBound::CurrentRow if units == WindowFrameUnits::Range && over.order.is_empty() => None,
             WindowFrameBound::CurrentRow => Some(0),
             WindowFrameBound::Preceding(None) | WindowFrameBound::Following(None) => None,
             WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) => {
                 if units == WindowFrameUnits::Range {
-                    return self.range_bound(offset, side(bound), over);
+                    return self.range_bound(offset, side(bound), end, over);
                 }
                 Some(self.count(Some(offset), "a frame's offset")?.ok_or_else(bad_offset)?.cast_signed() * side(bound))
             }
@@ -56,11 +63,14 @@ impl Binder<'_> {
     }
 
     /// Binds a `RANGE` bound that lies `offset` after the current row in the order, or before it if `side` is negative.
-    fn range_bound(&mut self, offset: &ast::Expr, side: i64, over: &Over) -> Result<FrameBound> {
+    fn range_bound(&mut self, offset: &ast::Expr, side: i64, end: i64, over: &Over) -> Result<FrameBound> {
         let [(value, key)] = &over.order[..] else {
             return Err(windowing("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column".into()));
         };
         let (ty, offset_type) = match unconstrained(value.ty()) {
+            // A sum of bigints saturates. A start that follows the row, or an end that precedes it, must be able to pass
+            // the greatest or the least bigint, or the frame would take in rows that have that value.
+            Type::Int8 if side != end => (Type::Numeric(None), Type::Int8),
             Type::Int2 | Type::Int4 | Type::Int8 => (Type::Int8, Type::Int8),
             Type::Float4 | Type::Float8 => (Type::Float8, Type::Float8),
             Type::Date | Type::Timestamp => (Type::Timestamp, Type::Interval),
@@ -76,7 +86,11 @@ impl Binder<'_> {
             offset
         };
         let offset = self.in_new_level(Clause::Limit, |binder| binder.operand(offset))?;
-        let offset = self.coerce(offset, offset_type, Coercion::Implicit)?.fold();
+        let mut offset = self.coerce(offset, offset_type, Coercion::Implicit)?.fold();
+        // Adding days or months does not change a time of day.
+        if let Some(interval) = offset.as_interval().filter(|_| unconstrained(value.ty()) == Type::Time) {
+            offset = Expr::parse(&format!("{} microseconds", interval.micros), offset_type)?;
+        }
         if Expr::call(">=", vec![offset.clone(), Expr::parse("0", offset_type)?])?.fold() != Expr::boolean(true) {
             return Err(bad_offset());
         }
@@ -88,12 +102,20 @@ impl Binder<'_> {
             return Err(unsupported("a frame of months or years over timestamps")
                 .with_hint("Give it in days, or order by a date."));
         }
+        let is_infinite = ty == Type::Float8 && offset == Expr::parse("Infinity", ty)?;
         let offset = if (side < 0) == key.descending { offset } else { Expr::call("-", vec![offset])?.fold() };
         let of = value.clone().cast(ty, Coercion::Implicit)?;
-        let bound = match offset.as_word().filter(|_| ty == Type::Int8) {
+        let mut bound = match offset.as_word().filter(|_| ty == Type::Int8) {
             Some(offset) => of.clone().shift_count(offset),
             None => Expr::call("+", vec![of.clone(), offset])?.cast(ty, Coercion::Implicit)?,
         };
+        if is_infinite {
+            // The sum of opposite infinities would be NaN. In PostgreSQL every number then lies within the bound.
+            let infinity =
+                |sign: i64| Expr::parse(if (sign < 0) == key.descending { "Infinity" } else { "-Infinity" }, ty);
+            let is_opposite = of.clone().compare(Comparison::Eq, infinity(-side)?);
+            bound = Expr::Case(vec![(is_opposite, infinity(end)?)], Box::new(bound));
+        }
         Ok(FrameBound::Value { of: of.canonical(), bound: bound.canonical() })
     }
 
