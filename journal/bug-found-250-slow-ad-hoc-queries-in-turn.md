@@ -16,3 +16,8 @@ at most, so that it also outlasts [slow live queries](bug-found-110-slow-live-qu
 
 **Cost.** The ad-hoc queries of all roles but administrators then wait, for up to 135 s, since the log does not say whose a query is. The catalog has a new field and a new edit, which need cluster version 2.
 So nothing is paused until an upgrade from 0.1.0 has been finalized.
+
+**Review.** The first case now saves a checkpoint, and the test fails if the pause is not written. A cluster of 0.1.0 was upgraded and sent endless queries. Before finalization four workers asked for a pause and no query waited,
+and 0.1.0 then took the cluster back and restored its backup. After finalization all four saved a checkpoint, and another role waited for 26 s. A transaction with a definition, a sliced backfill, a `REPLAN` and a backup succeeded
+during the pause, which left nothing in the audit log. That backup was restored, though only once its pause had run out, as any does within 15 s. By reading, no role can make others wait for ever, since a pause begins only while a role's query is in the log.
+It can make them wait for about two minutes in three. **One slow worker paused everybody's queries**, which is [found-450](bug-found-450-slow-worker-pauses-queries.md).

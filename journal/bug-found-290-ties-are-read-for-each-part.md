@@ -14,3 +14,6 @@ Skipping over the ties that a part does not touch was rejected, since the sweep 
 `ties_that_are_swept_in_tiny_pieces_give_what_ranking_all_the_rows_does` checks the sweep against plain loops.
 
 **Cost.** Such a top-k begins on a time only once it is complete, and sorts the input of a wide time where it used to sort its output.
+
+**Review.** Random rankings, lists, percentiles, a recursion and rows that need a reservation were compared with PostgreSQL 1,455 times, on one process and on two shards, with budgets of 192 to 384 MiB and 28 restarts after a kill.
+Statements changed up to 200,000 rows, most of which tied, in tables with a key, without one, append-only and with a retention. No answer differed. The sweep is very slow under a budget of 16 KiB, as [seed 400603 of the oracle](checking-the-promises.md#the-other-checkers) shows.

@@ -19,3 +19,6 @@ offloaded too, so no worker ever waits for one. A worker also yields between the
 
 **Cost.** An offloaded group costs a thread and the attempt that was given up, which is some 10 ms at most. The large groups of one worker take turns, as they did before.
 A single row is still never divided, so the worker copies a list of up to 16 MiB in one step when it stores it.
+
+**Review.** [The comparisons of found-290](bug-found-290-ties-are-read-for-each-part.md) also had groups and rows that are large enough to be offloaded, and no answer differed. One list needed over 64 MiB, and was refused with that reason.
+By reading, an offloaded computation uses only snapshots, has as large a stack as a worker, and is applied before the next batch is computed.

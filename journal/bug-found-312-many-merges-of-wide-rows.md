@@ -18,3 +18,5 @@ at least one row, so 200 merges held hundreds of megabytes.
 **Test.** `only_a_few_views_of_wide_rows_are_in_the_middle_of_a_merge_at_once` in `crates/dataflow/src/collector/output.rs`.
 
 **Cost.** While the memory is full of merges, another view whose changes need one waits for some of them to end. Views with small changes never wait.
+
+**Review.** This was only read. A view's times still leave in order, a merge that has begun is never made to wait, and one view goes ahead if all are waiting. So the fix can delay a change, but cannot alter it or hold it for ever.

@@ -15,3 +15,6 @@ They replace a test that required the limit.
 **Cost.** A restart or a resize waits, and says for what, for as long as one replica keeps finishing new views late, or keeps lagging far more than the other with one view.
 
 The check still describes a moment up to about 4 s ago. No check can rule out that the faster replica finishes a view just after it.
+
+**Review.** The first case and the reproductions of cluster-06 and cluster-13 pass. While a limited role kept creating views that took up to 5 s, a restart, two resizes, a reshard and an upgrade each ended within 11 s on an overloaded machine.
+The fault suite, which creates views all the time, got through four resizes. By reading, a role with a `VIEW LIMIT` can hold up a restart for as long as one replica is much slower than the other. Promise 8 asks for that, and the manual now says what to do.

@@ -11,3 +11,6 @@ and the samples went on arriving in the same order.
 **Test.** `a_slow_witness_does_not_keep_the_other_two_from_confirming_a_step` in `crates/quorum/src/clock.rs`.
 
 **Cost.** None.
+
+**Review.** A step still needs two witnesses to say so twice. In 200,000 new random trials of the vote, one clock kept jumping, witnesses died, the sequencer was paused and samples came late. None went over 5 s ahead or ended over 5 s behind.
+The simulation passed the seeds 400000..400300 with `--hosts`, and 400300..400500 without.

@@ -140,6 +140,15 @@ These ran once each on 362a355c, with new seeds.
 | Upgrades | The reproductions of upgrade-02, -03 and -05, with a build of `testing/fixtures/next_release.py`. | All passed. |
 | The oracle | Seeds 370000..370200. | All passed. |
 
+The oracle then ran the 800 seeds 400000..400800 on c6e07695, the last 150 of them with the fix of found-451. Three were too slow for PostgreSQL, 788 passed, and **nine failed**.
+
+| seeds | why they failed |
+| --- | --- |
+| 400372 | **A wrong answer**, which has been fixed: [found-451](bug-found-451-range-frames-at-the-extremes.md). The seed now passes. |
+| 400515 | PostgreSQL 15 is wrong, as with seed 100468. It ignores a sort key that `WHERE` fixes, although `ROLLUP` makes it null. In a small case of that shape, it agrees with DeltaFlow once the condition has `+ 0`. |
+| 400603 | The rig gave up after 300 s, and did so again in a replay. A `dense_rank` over some 100,000 rows was being swept in pieces of two rows, each read from disk, since its budget was 16 KiB. With pieces of 256 rows, which a budget of 16 MiB has, the seed passes in 45 s. |
+| 400157, 400438, 400494, 400646, 400735, 400786 | A very large query was refused as too complex, which ends its seed. |
+
 ### The mutants
 
 All 45 were planted in 362a355c. `cargo xtask mutants` ran the first 28, and a script ran the same checks for the others. Each was built, and 43 were caught by a check that they name.

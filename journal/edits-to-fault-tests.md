@@ -17,3 +17,19 @@ A fault test that fails may be replaced only if it was itself wrong, and only by
 | `retraction-of-a-winner-is-pruned` plants another bug, since retractions are no longer pruned at all. | No. | It was not, since any test of the oracle could catch it. It again names the tests of expiry, which do. |
 
 Six of the ten changed mutants were run, and each was caught: the last three above, `forgotten-writes-are-trusted`, `overtaken-source-commits` and `own-clock-is-trusted`. The other four were only read.
+
+## After 362a355c
+
+Someone who had written none of them read every edit to an existing test between 362a355c and c6e07695, in all the suites. None had to be made stricter again.
+
+| edit | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| Two tests of slow readers read 8 KiB a second instead of nothing (`many_clients.rs`). | Yes. The server rightly closes a connection that reads nothing for 30 s, and a loaded machine took longer to fill the room. | Yes. Each answer has megabytes, so the readers hold their memory as before, and for longer. No bound has changed. |
+| `a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused` and `input_beyond_the_budget_is_deferred_until_there_is_room` start a process of their own. | Yes. In the tests' process the first one's budget counted other tests' memory, and the second one's buffer now follows the memory. | Yes. The budget, the buffer, the bodies and the statuses are the same. The refused body has under 1 MB, so only its empty cells can make it too large. |
+| `a_stream_of_new_views_leaves_time_for_a_resize` is replaced by two tests (`takeover_tests.rs`). | Yes. It required a replica to say that it had caught up while it lacked ten views, which breaks promise 8. | Yes. The same replica must now fail the check for 120 s and not 40, and another test requires that cheap views hold up nothing. That a resize ends amid costly ones is no longer required, which is [a recorded cost](bug-found-349-caught-up-amid-new-views.md). |
+| `workers_are_doubled_and_halved_and_every_node_restarted_under_load` counts starts from the tables for each worker. | No, the system changed. Both replicas of a shard may now begin from the tables. | Yes. Each shard must be seen to begin, no worker may do so twice, and no resize or restart may add a start. |
+| One statement of `a_short_text_does_not_swell_beyond_its_roles_memory` runs with a limit of 256 MB, not 16 MB. | No, the system changed. The budget of work now follows that limit. | Yes. The case is there for the limit on literals, which must still refuse it with the same code. |
+| `hostile-tokens` has more attacks and one more column. | No. | Yes. Every old attack remains, as does the limit on growth. |
+| A lookup of the rig fails if an engine has failed or hangs. | Yes. It waited for ever. | Yes. |
+| The mutant `standby-ignores-overlooked-segments` names a unit test instead of the simulation. | Yes. The simulation [did not catch it](bug-found-372-no-test-of-an-unheard-writer.md). | Yes. It plants the same bug. |
+| The tests of live queries' lags, of the memory's shares and of checkpoints pass new arguments. Those of pruning and of a stuck replica have moved. | No. | Yes. Their inputs mean what they did, and their assertions are the same. |
