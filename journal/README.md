@@ -223,6 +223,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
 - [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
 - [found-323](bug-found-323-stalled-bodies.md): Stalled uploads could take 384 MiB under any budget
+- [found-330](bug-found-330-null-with-no-earlier-value.md): Debezium's null for an unchanged large value is stored if the table lacks that value (open)
+- [found-331](bug-found-331-name-that-another-object-has.md): A source kept a name that another object has by now (partly open)
 - [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
 - [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well
 - [found-334](bug-found-334-debezium-bytes-in-hexadecimal.md): Debezium's bytes in hexadecimal were read as Base64
@@ -236,10 +238,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-345](bug-found-345-input-buffer-ignored-the-budget.md): The input buffer did not follow `--memory`
 - [found-346](bug-found-346-output-of-a-connection.md): Errors and idle connections held memory that nothing counted
 - [found-347](bug-found-347-last-token-opens-a-gateway.md): Revoking the last token let everyone in
+- [found-348](bug-found-348-planning-copies-a-long-constant.md): Planning a statement that copied a long constant took gigabytes
 - [found-349](bug-found-349-caught-up-amid-new-views.md): A slower worker had caught up amid a stream of new views
 - [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
 - [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back
 - [found-352](bug-found-352-batches-ignored-the-budget.md): The size of batches, and of all that were arriving, ignored `--memory`
+- [found-353](bug-found-353-heavy-input-of-wide-rows.md): Heavy input of wide rows overran a budget of 256 MiB
 - [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
 - [found-370](bug-found-370-no-test-of-copied-rows-after-a-resize.md): The test of resizing had no row that several workers held
 - [found-371](bug-found-371-the-oracle-hung-after-a-panic.md): The oracle could wait for ever after a worker had panicked
@@ -250,10 +254,27 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-390](bug-found-390-parquet-batches-too-large.md): A Parquet file of wide rows could no longer be loaded under a small budget
 - [found-391](bug-found-391-one-token-fills-the-room-for-connections.md): One token's subscriptions locked out every other token, and the administrators
 - [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write
-- [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overrun a worker's budget together
+- [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overran a worker's budget together
+- [found-394](bug-found-394-very-wide-parquet-rows.md): A Parquet file of very wide rows could not be loaded
 - [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
+- [found-440](bug-found-440-two-partial-checkpoints-at-one-tick.md): Two partial checkpoints at one tick could mix their workers' states
 - [found-450](bug-found-450-slow-worker-pauses-queries.md): One slow worker paused the ad-hoc queries of all roles
 - [found-451](bug-found-451-range-frames-at-the-extremes.md): A `RANGE` frame had the wrong rows at the ends of its type
+- [found-460](bug-found-460-gzip-of-several-members.md): A Kafka source lost the records after the first member of a gzip batch
+- [found-461](bug-found-461-gzip-that-cannot-be-measured.md): A gzip batch with a very long header passed the limit on its size
+- [found-462](bug-found-462-bytes-after-a-frame-of-lz4.md): Bytes after a frame of LZ4 stopped a Kafka source for good
+- [found-463](bug-found-463-large-default-that-calls-now.md): A backlog for a table whose large default calls `now()` overran the memory
+- [found-464](bug-found-464-source-that-waits-is-shown-as-running.md): A source whose server was paused said that it was running
+- [found-470](bug-found-470-text-batches-too-large.md): A CSV or NDJSON file could no longer be loaded under a small budget
+- [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget
+- [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
+- [found-473](bug-found-473-unfinished-requests.md): Unfinished HTTP requests are not counted
+- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column cannot be read at once
+- [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overrun a budget of 256 MiB
+- [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
+- [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
+- [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload keeps out others' large batches under a small budget
+- [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

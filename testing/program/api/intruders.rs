@@ -748,6 +748,19 @@ async fn a_long_constant_buys_a_role_no_more_work_than_its_memory_allows() {
 }
 
 #[tokio::test]
+async fn planning_stops_at_the_memory_budget_but_may_copy_and_free_more() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, client) = launch_with(program, data.path(), &["--memory=512MiB"]).await;
+    while client.get("/readyz").await.status != 200 {}
+    let ids = (1_000_000..1_100_000).join(",");
+    client.sql(&format!("SELECT a = ANY ('{{{ids}}}') FROM generate_series(1, 3) a")).await.expect(200);
+    let list = (0..1500).map(|n| format!("a::text || {n}")).join(",");
+    let query = format!("SELECT '{}' || a IN ({list}) FROM generate_series(1, 3) a", "x".repeat(1_900_000));
+    client.sql(&query).await.fails(413, "too_large");
+}
+
+#[tokio::test]
 async fn a_role_cannot_push_an_administrators_definitions_out_of_the_audit_log() {
     let depot = Depot::open().await;
     depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 1").await.expect(200);
@@ -783,6 +796,38 @@ async fn the_input_buffer_is_smaller_under_a_small_budget() {
     }
     let refusal = client.csv("t", &"x".repeat(15 << 20)).await.fails(429, "overloaded");
     assert!(refusal.to_string().contains("unfinished input"), "{refusal}");
+}
+
+#[tokio::test]
+async fn one_token_holds_at_most_half_of_the_room_for_bodies() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, client) = launch_with(program, data.path(), &["--memory=200MiB", "--token=sesame"]).await;
+    let owner = client.bearing("sesame");
+    let schema = "CREATE TABLE t (n int); CREATE ROLE scanner; GRANT INSERT ON t TO scanner";
+    let tokens = owner.rows(&format!("{schema}; CREATE TOKEN thief, truck FOR ROLE scanner")).await;
+    let [thief, truck] = [0, 1].map(|row| tokens[row][1].as_str().unwrap());
+    let body = |mib: usize| format!("n\n1{}", "\n".repeat((mib << 20) - 3));
+
+    let mut stalled = tokio::net::TcpStream::connect(client.address).await.unwrap();
+    let head = "POST /v1/tables/t/rows HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: 20000000";
+    let request = format!("{head}\r\nAuthorization: Bearer {thief}\r\n\r\n{}", body(10));
+    stalled.write_all(request.as_bytes()).await.unwrap();
+    // A gateway gives up a body that has been silent for long, so this one drips on, however slow the test is.
+    tokio::spawn(async move {
+        while stalled.write_all(b"\n").await.is_ok() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    });
+    let held_bytes = async || -> usize {
+        let metrics = owner.get("/metrics").await.text;
+        metrics.lines().find_map(|line| line.strip_prefix("deltaflow_in_flight_bytes ")).unwrap().parse().unwrap()
+    };
+    let held = async { while held_bytes().await < 10 << 20 {} };
+    tokio::time::timeout(Duration::from_secs(100), held).await.expect("the gateway holds the body");
+    // The room is 40 MiB, so this batch fits only for another token.
+    client.bearing(thief).csv("t", &body(11)).await.fails(429, "overloaded");
+    client.bearing(truck).csv("t", &body(11)).await.expect(200);
 }
 
 #[tokio::test]

@@ -7,7 +7,8 @@ import json
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from deltaflow import Client, Producer
+import pyarrow
+from deltaflow import Client, Failure, Producer
 
 answers = []
 bodies = []
@@ -47,3 +48,11 @@ assert producer.insert("t", [{"a": 1}]).time == 7
 answers += [answer(409, {"error": {"code": "already_applied", "message": "long ago"}}), answer(200, {"time": 9})]
 receipt = producer.insert("t", [{"a": 1}])
 assert (receipt.time, receipt.duplicate, receipt.is_forgotten) == (9, True, True)
+
+# A batch that is too large is not divided. Its sequence would then stand for a part, and a resend could pass for the whole.
+answers += [answer(413, {"error": {"code": "too_large", "message": ""}})] + [APPLIED] * 4
+try:
+    producer.insert_frame("t", pyarrow.table({"n": range(1_000)}))
+    raise AssertionError("a refused batch was acknowledged")
+except Failure as failure:
+    assert failure.code == "too_large" and len(answers) == 4

@@ -137,7 +137,7 @@ impl Driver {
             slice_proposer: SliceProposer::new(writer.clone(), publisher.backfills.clone()),
             checkpointed_at: position.time,
             publisher,
-            backpressure: ViewBackpressure::new(position.time, position.next),
+            backpressure: ViewBackpressure::new(position.time, position.next).within(host.memory.budget_bytes()),
             loaded_at: HashMap::new(),
             log_volume: LogVolume::default(),
             last_resort: LastResort::default(),
@@ -317,6 +317,7 @@ impl Driver {
             listed.get(id).inspect(|view| view.apply(ViewDelta::Whole(history)));
             true
         });
+        tracing::info!("restoring {} views from the partial checkpoint at {}", views.len(), position.time);
         self.footprints.extend(Footprint::of(&views, &graph, self.host.place));
         self.process.send(Command::Restore(workers));
         let commands = self.publisher.migrate(Migration { graph, views, ..Migration::default() }, Opening::Changes);

@@ -266,7 +266,9 @@ impl PostgresSource<'_> {
                     self.check_upstream(start, control, identity.as_ref())
                 )?;
                 let Some(upstream) = upstream else { return Ok(Some(StreamEnd::Redefined)) };
-                if !names::are_current(*control.lock().await, &naming_columns, waiting.make_contiguous()).await? {
+                let received = waiting.make_contiguous();
+                let watches_all = upstream.all_objects.is_some();
+                if !names::are_current(*control.lock().await, &naming_columns, received, watches_all).await? {
                     return Ok(Some(StreamEnd::Redefined));
                 }
                 let mut tables = targets.iter().map(|target| &target.table).chain([refused]);
@@ -325,7 +327,11 @@ impl PostgresSource<'_> {
         if publication::compare(&inflow.state, &published) != PublicationChange::None {
             return Ok(None);
         }
-        let now = UpstreamIdentity::of(&start.slot, &published);
+        let all_objects = match recorded.is_some_and(|recorded| recorded.all_objects.is_some()) {
+            true => names::all_objects(*control.lock().await).await?,
+            false => None,
+        };
+        let now = UpstreamIdentity::of(&start.slot, &published, all_objects);
         Ok(recorded.is_none_or(|recorded| recorded.leads_to(&now)).then_some(now))
     }
 
@@ -340,7 +346,8 @@ impl PostgresSource<'_> {
         let began = Instant::now();
         let first = progress.borrow().lsn;
         loop {
-            let wal_end = slot::wal_end(*control.lock().await).await?;
+            // The commits share this connection, so this also waits if one of their checks gets no answer.
+            let wal_end = self.reporter.reporting_stall(async { slot::wal_end(*control.lock().await).await }).await?;
             let lsn = progress.borrow().lsn;
             if self.reporter.read().error.is_none() || lsn > first || lsn >= wal_end {
                 self.reporter.behind(SourceLag::Bytes(wal_end.0.saturating_sub(lsn.0)));
