@@ -258,6 +258,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-394](bug-found-394-very-wide-parquet-rows.md): A Parquet file of very wide rows could not be loaded
 - [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
 - [found-440](bug-found-440-two-partial-checkpoints-at-one-tick.md): Two partial checkpoints at one tick could mix their workers' states
+- [found-450](bug-found-450-slow-worker-pauses-queries.md): One slow worker paused the ad-hoc queries of all roles
+- [found-451](bug-found-451-range-frames-at-the-extremes.md): A `RANGE` frame had the wrong rows at the ends of its type
 - [found-460](bug-found-460-gzip-of-several-members.md): A Kafka source lost the records after the first member of a gzip batch
 - [found-461](bug-found-461-gzip-that-cannot-be-measured.md): A gzip batch with a very long header passed the limit on its size
 - [found-462](bug-found-462-bytes-after-a-frame-of-lz4.md): Bytes after a frame of LZ4 stopped a Kafka source for good
