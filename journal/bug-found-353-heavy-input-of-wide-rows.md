@@ -26,7 +26,7 @@ Beside workers with 4 GiB, sequencers with 256 MiB cut 32 clients that each awai
 Marrow's 600 views still take 50,000 scans a second in 1 GiB.
 
 **Review.** The engine and the fault tests measure all resident memory, and not only the anonymous part. By that measure 24 clients with batches of 2 MB peak at 270 MiB, which is allowed.
-But batches of 8 to 16 MB peak at 282 to 288 MiB, and those of 19 MB at 311 to 333 MiB. About 55 MiB of each figure are the pages of a development build's program, and no release build was measured.
+But batches of 8 to 16 MB peak at 282 to 288 MiB, and those of 19 MB at 311 to 333 MiB. About 55 MiB of each figure are the pages of a development build's program, but a release build also reached 311 MiB in one run.
 Under 512 MiB, batches of 19 MB peak at 498 MiB. No further fix has been tried, and `testing/known_issues/found/found-353-heavy-input-of-wide-rows.py` shows what remains. Every acknowledged row was there once after a kill.
 The limit on a tick keeps the order of the segments of each precedence, and a reader claims room in the order of its ticks, so reading found no way to reorder or deadlock.
 The simulation sets no budget, so it was run on new seeds with the limit forced to a few rows, where the least real one is 16,384. At 16 rows all 200 seeds passed.
