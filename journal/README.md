@@ -252,6 +252,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write
 - [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overrun a worker's budget together
 - [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
+- [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md): The fault suite missed two mutants of the stores
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -145,7 +145,7 @@ These ran once each on 362a355c, with new seeds.
 All 45 were planted in 362a355c. `cargo xtask mutants` ran the first 28, and a script ran the same checks for the others. Each was built, and 43 were caught by a check that they name.
 The other two have new tests: [found-370](bug-found-370-no-test-of-copied-rows-after-a-resize.md) and [found-372](bug-found-372-no-test-of-an-unheard-writer.md). One made the oracle hang: [found-371](bug-found-371-the-oracle-hung-after-a-panic.md).
 
-**The fault suite missed `store-trusts-its-disk` and `store-is-not-repaired`**, which it used to catch. The simulation catches both. Each ran once, and the causes were not established. Until that is mended, `cargo xtask mutants` is likely to fail.
+**The fault suite missed `store-trusts-its-disk` and `store-is-not-repaired`**, which it used to catch. The simulation catches both. In each run a second defence hid the mutant, and the suite now catches both: [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md).
 
 Eight checks failed because something never happened within their own time limit, which is what those bugs should cause. They were not run again without their mutants. They are the fault suite's for `blob-is-not-synced` and `uncompacted-segment-is-deleted`,
 the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and the tests for `outbox-is-not-saved`, `sink-fences-nobody`, `sink-ignores-its-successor` and `slot-is-confirmed-early`.

@@ -122,6 +122,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     // These two strike several nodes as one machine, so they are dealt only when asked for.
     fault("forgetful-machine", Needs::StoresWithoutDrives, 0, disks::forgetful_machine),
     fault("wrong-machine-clock", Needs::StoresWithoutDrives, 0, processes::wrong_machine_clock),
+    // This harms all three stores at once, so it is dealt only when asked for.
+    fault("forgetful-stores", Needs::StoresWithoutDrives, 0, disks::forgetful_stores),
     // These three may each take a minute, so they are dealt only when asked for.
     fault("hung-amid-starts", Needs::DrivesInCluster, 0, illness::hang),
     fault("full-amid-starts", Needs::DrivesInCluster, 0, illness::fill),

@@ -93,6 +93,32 @@ pub(super) fn forgetful_machine(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
+/// Like [`forgetful_majority`] of the stores, but the one that knows better is up, and cannot read its blobs. The ticks can
+/// then be read, so sequencers and workers that start ask for segments that the other two lack. They must wait for them.
+pub(super) fn forgetful_stores(nemesis: &mut Nemesis) -> Result<()> {
+    let mut stores = nemesis.system.with_role("store");
+    nemesis.rng.shuffle(&mut stores);
+    nemesis.announce(&stores);
+    let forgetful = stores[0];
+    let lagging = stores[1];
+    let knowing = stores[2];
+    nemesis.kill(&[lagging]);
+    let backup = take_backup(nemesis, forgetful)?;
+    nemesis.endure()?;
+
+    // The third store is restarted too, since it serves its latest segments from memory.
+    let readers = [nemesis.system.with_role("sequencer"), nemesis.workers()].concat();
+    nemesis.kill(&stores);
+    nemesis.kill(&readers);
+    disk::copy(&backup, &nemesis.node(forgetful).data)?;
+    nemesis.system.shim.set(nemesis.node(knowing), Switch::BlobReadError, Errno::IO.raw_os_error().into())?;
+    stores.iter().chain(&readers).try_for_each(|&node| nemesis.system.launch(node))?;
+    // They were excused for the kill, but may not exit again.
+    nemesis.may_be_dead.retain(|node| !readers.contains(node));
+    nemesis.sleep(6_000..8_000);
+    nemesis.system.shim.set(nemesis.node(knowing), Switch::BlobReadError, 0)
+}
+
 pub(super) fn kill_all_and_lose_one(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(KEEPERS);
     let backup = if nemesis.rng.bool() { Some(some_backup(nemesis, node)?) } else { None };
