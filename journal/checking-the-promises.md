@@ -6,6 +6,7 @@ These are all its runs during the round of fixes, failures included. Each used a
 **On the mended code no run that was judged found a lost row, a wrong answer or a crash. Two runs on 2fc83328 each found a bug, and both have been fixed.** In one, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
 The runs on 362a355c and after it reported no violation. But one of them passed only narrowly, and showed that a slow worker could hold up every view after a `PURGE`. That has been fixed too.
+On c6e07695, 18 runs of the history checker and 9 of the fault suite reported no violation.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -82,6 +83,24 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 362a355c, with found-280 and 360 | extended | `--shape shards --seed 724 --seconds 150 --faults default,upgrade --ddl purge,replace,constraint,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 23 | No violation. |
 | 362a355c, with found-280, 300, 301 and 303 | extended | `--shape shards --seed 506 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. This repeats the case of found-280 after its fix. |
 | 3e141456, with found-360 | extended | `--shape shards --seed 726 --seconds 150 --faults all --ddl purge,replace,constraint,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 20 | No violation. |
+| c6e07695 | first | `--shape cluster --seed 800 --memory 256MiB --rate 30000` | 29 | No violation. |
+| c6e07695 | first | `--shape shards --seed 801 --seconds 150 --faults all --rate 4000` | 38 | No violation. |
+| c6e07695 | extended | `--shape serve --seed 802 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 13 | No violation. |
+| c6e07695 | extended | `--shape shards --seed 803 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 1.5` | 34 | No violation. |
+| c6e07695 | extended | `--shape cluster --seed 804 --seconds 150 --faults all --rate 4000` | 14 | No violation. The reshard took 151 s, as described below. |
+| c6e07695 | first | `--shape serve --seed 806 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
+| c6e07695 | extended | `--shape cluster --seed 807 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 1.5` | 21 | No violation. |
+| c6e07695 | first | `--shape shards --seed 809 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 37 | No violation. |
+| c6e07695 | first | `--shape cluster --seed 810 --seconds 150 --faults all --rate 4000` | 46 | No violation. |
+| c6e07695 | first | `--shape serve --seed 811 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 13 | No violation. |
+| c6e07695 | extended | `--shape shards --seed 812 --seconds 150 --faults all --rate 4000` | 30 | No violation. |
+| c6e07695 | extended | `--shape serve --seed 813 --seconds 150 --faults all --rate 4000` | 7 | No violation. |
+| c6e07695 | extended | `--shape cluster --seed 814 --memory 256MiB --rate 30000` | 33 | No violation. |
+| c6e07695 | extended | `--shape root-shards --seed 815 --seconds 150 --faults default,upgrade,reshard --ddl purge,replace,retention,suspend,replan --ddl-every 1.5 --rate 4000 --memory 256MiB` | 28 | No violation. |
+| c6e07695 | extended | `--shape serve --seed 817 --seconds 150 --rate 30000 --memory 256MiB --ddl-every 1` | 11 | No violation. |
+| c6e07695 | first | `--shape wide --seed 818 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 29 | No violation. |
+| c6e07695 | extended | `--shape cluster --seed 819 --seconds 150 --rate 10000 --memory 256MiB --ddl purge,replace,suspend,replan,truncate --ddl-every 1` | 41 | No violation. |
+| c6e07695 | extended | `--shape cluster --seed 828 --seconds 40 --rate 3000 --faults pause,kill --overlap 1 --check-seconds 15 --self-test` | 6 | No violation. The self-test caught all 28 lies. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -100,6 +119,15 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 362a355c | `--isolate --drives --seed 708 --shape shards` | 31 | No violation. |
 | 362a355c | `--isolate --drives --seed 716 --shape wide-cluster --seconds 150 --faults hung-amid-starts,full-amid-starts,cut-amid-starts` | 12 | No violation. |
 | 362a355c, with found-280 and 360 | `--isolate --drives --seed 725 --shape shards --seconds 150 --faults hung-amid-starts,full-amid-starts,cut-amid-starts,empty-all-workers,kill-role,empty-disk,blackout` | 14 | No violation. |
+| c6e07695 | `--isolate --drives --seed 805 --shape shards` | 21 | No violation. |
+| c6e07695 | `--isolate --drives --seed 808 --kafka` | 24 | No violation. No fault of the broker was dealt. |
+| c6e07695 | `--isolate --drives --seed 816 --secure --memory 256MiB` | 19 | No violation. |
+| c6e07695 | `--seed 821 --seconds 90 --faults forgetful-stores --rate 10000` | 8 | No violation. This was the first version of that fault. |
+| c6e07695 | `--seed 823 --seconds 120 --faults forgetful-stores --rate 10000` | 12 | No violation. |
+| c6e07695 | `--seed 824 --seconds 90 --faults forgetful-stores --shape shards --rate 10000` | 9 | No violation. |
+| c6e07695 | `--drives --seed 825 --seconds 1 --faults lagging-view --shape serve` | 2 | No violation. |
+| c6e07695 | `--isolate --drives --seed 826 --seconds 180 --faults exploding-query,exploding-view,crash-backfilling,crash-checkpointing,overload,blackout --memory 256MiB` | 9 | No violation. |
+| c6e07695 | `--isolate --drives --seed 827 --seconds 150 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --kafka` | 30 | No violation. |
 
 ## The other checkers
 
@@ -147,10 +175,23 @@ The other two have new tests: [found-370](bug-found-370-no-test-of-copied-rows-a
 
 **The fault suite missed `store-trusts-its-disk` and `store-is-not-repaired`**, which it used to catch. The simulation catches both. In each run a second defence hid the mutant, and the suite now catches both: [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md).
 
+These runs looked for the cause. Each had one of the two mutants planted in c6e07695, so a violation is the right result.
+
+| mutant | options | result |
+| --- | --- | --- |
+| `store-is-not-repaired` | `--seed 1 --seconds 30 --faults empty-each-in-turn`, twice, the second time to keep the logs | **Missed** both times. |
+| `store-is-not-repaired` | The same for 180 s. | Caught: `Progress` 1. |
+| `store-trusts-its-disk` | `--seed 1 --seconds 90 --faults forgetful-majority` | **Missed.** |
+| `store-trusts-its-disk` | The first version of `--faults forgetful-stores`, with `--seed 820 --seconds 30` and `--seed 822 --seconds 10` | **Missed** both times. |
+| `store-trusts-its-disk` | `--seed 1 --seconds 30 --faults forgetful-stores` | Caught: `NoCrash` 6. |
+
 Eight checks failed because something never happened within their own time limit, which is what those bugs should cause. They were not run again without their mutants. They are the fault suite's for `blob-is-not-synced` and `uncompacted-segment-is-deleted`,
 the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and the tests for `outbox-is-not-saved`, `sink-fences-nobody`, `sink-ignores-its-successor` and `slot-is-confirmed-early`.
 
 ## What is left
+
+**With seed 804, a reshard took 151 s, where four others took 10 to 23 s.** Two purges made every replica start again meanwhile. After each, the new pool's second replicas waited for the first to catch up, as they are
+meant to. The reshard finished 14 s after they had last started, and 9 s after the load had ended. So the run does not show how soon it would have finished under load.
 
 **[found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md) has since been fixed: after a `PURGE`, no view of two shards answered for a minute while one worker was slow.** The checker allows a minute for service under one fault,
 and its last attempt succeeded after 60.07 s, so it counted no violation. The logs show that the shard's other worker waited for the slow one throughout, which breaks promise 55.
