@@ -257,6 +257,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overran a worker's budget together
 - [found-394](bug-found-394-very-wide-parquet-rows.md): A Parquet file of very wide rows could not be loaded
 - [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
+- [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md): The fault suite missed two mutants of the stores
 - [found-440](bug-found-440-two-partial-checkpoints-at-one-tick.md): Two partial checkpoints at one tick could mix their workers' states
 - [found-450](bug-found-450-slow-worker-pauses-queries.md): One slow worker paused the ad-hoc queries of all roles
 - [found-451](bug-found-451-range-frames-at-the-extremes.md): A `RANGE` frame had the wrong rows at the ends of its type
