@@ -8,7 +8,7 @@ use deltaflow_catalog::Catalog;
 use deltaflow_cluster::Content;
 use deltaflow_ir::Relation;
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Result, Value};
+use deltaflow_model::{CommitTime, Result, Value};
 use deltaflow_plan::{LookupInput, LookupPlan, LookupSource};
 use deltaflow_scalar::{meter, work};
 
@@ -65,10 +65,22 @@ impl Gateway {
             }
             freshness.bound(self.replicas.lookup(plan, parameters, freshness.at_least)).await
         });
-        let found = found.await?;
-        self.counters.lookups.fetch_add(u64::from(found.is_some()), Ordering::Relaxed);
-        Ok(found)
+        let Some(found) = found.await? else { return Ok(None) };
+        if may_have_expired_rows(plan, &*self.catalog_at(freshness, found.time).await?, found.time) {
+            return Ok(None);
+        }
+        self.counters.lookups.fetch_add(1, Ordering::Relaxed);
+        Ok(Some(found))
     }
+}
+
+/// Whether a table that `plan` probes got its retention at `time`, when a worker may still publish the index that had the
+/// former one. The plan cannot know that if it was made earlier, so `catalog` is that of `time`.
+fn may_have_expired_rows(plan: &LookupPlan, catalog: &Catalog, time: CommitTime) -> bool {
+    plan.inputs.iter().filter_map(LookupInput::as_probe).any(|probe| match probe.source {
+        LookupSource::Table { id, .. } => catalog.table(id).is_some_and(|table| time <= table.retention_since()),
+        LookupSource::View(_) => false,
+    })
 }
 
 /// Plans `relation` as a lookup at a bounded cost. It may take too long for an async thread.

@@ -1,5 +1,7 @@
 //! Reads by key or range: which queries are lookups, prepared statements, stale reads, and pages over HTTP.
 
+use std::cell::Cell;
+
 use serde_json::{Value, json};
 use tokio_postgres::NoTls;
 
@@ -282,6 +284,37 @@ async fn a_lookup_at_the_very_time_of_an_alteration_sees_the_altered_table() {
         assert_eq!(after(format!("ALTER TABLE t{n} SET (retention = '1 hour')"), "id").await, json!([[2], [3]]));
         assert_eq!(after(format!("PURGE FROM t{n} WHERE id = 3"), "id").await, json!([[2]]));
         assert_eq!(after(format!("ALTER TABLE t{n} ADD COLUMN note text"), "note").await, json!([[null]]));
+    }
+}
+
+/// These lookups take a while to bind, so one that began before the alteration is often answered at its very time.
+#[tokio::test]
+async fn a_lookup_that_is_overtaken_by_a_shorter_retention_has_no_expired_row() {
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT a % {n}, max(b) FROM other GROUP BY 1;");
+    let views = String::from_iter((2..100).map(view));
+    let engine = Engine::with(&format!("CREATE TABLE other (a int, b int); {views}")).await;
+    let others = String::from_iter((3..300).map(|id| format!(", {id}")));
+    for n in 0..12 {
+        let schema = format!(
+            "CREATE TABLE t{n} (id int PRIMARY KEY, at timestamptz NOT NULL) WITH (event_time = 'at');
+             INSERT INTO t{n} VALUES (1, now() - interval '1 day'), (2, now()); TABLE t{n}"
+        );
+        engine.sql(&schema).await.expect(200);
+        let altered_at = Cell::new(None);
+        let alter = async {
+            altered_at.set(Some(engine.sql(&format!("ALTER TABLE t{n} SET (retention = '1 hour')")).await.time()));
+        };
+        let look_up = async |_| {
+            let mut answers = Vec::new();
+            while altered_at.get().is_none() {
+                answers.push(engine.sql(&format!("SELECT id FROM t{n} WHERE id IN (1, 2{others})")).await.expect(200));
+            }
+            answers
+        };
+        let (answers, ()) = tokio::join!(futures::future::join_all((0..8).map(look_up)), alter);
+        for answer in answers.concat().iter().filter(|answer| answer["time"].as_u64() >= altered_at.get()) {
+            assert_eq!(answer["rows"], json!([[2]]), "at {}, altered at {altered_at:?}", answer["time"]);
+        }
     }
 }
 
