@@ -275,6 +275,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
 - [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload keeps out others' large batches under a small budget
 - [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole
+- [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that is moved past the year 262,142 stops there
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

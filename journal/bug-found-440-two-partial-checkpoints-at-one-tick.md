@@ -12,3 +12,4 @@ the next was begun at the same tick, perhaps with more views. A worker's late an
 **Cost.** After one has timed out, the next waits for a new tick.
 
 **Review.** A second reader found that the first could still go unnoticed, if it timed out at the moment at which the driver began it. The next one is now given up in that case too, and the test covers it.
+A third reader found no fault in that. The driver takes requests in order, so a checkpoint of an unknown tick is no later than the next, which is given up.

@@ -12,3 +12,6 @@ It still may for its first checkpoint, or a restart or an upgrade might never en
 
 **Cost.** Such a replica goes without checkpoints for as long as it is slow and the queries go on, as it did in 0.1.0. The log and the other shards keep what its last one needs for as long as when its disk is full.
 A response between workers has a new field, which 0.1.0 passes over.
+
+**Review.** A second reader found no fault by reading. A replica's word rests only on a checkpoint that it has itself saved within the last minute, so two that both stop saving rely on each other for 90 s at most.
+The rule for trimming the log is unchanged. The test passed 21 times out of 21, three at a time on two cores of a busy machine.

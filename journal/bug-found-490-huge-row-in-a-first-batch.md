@@ -10,3 +10,5 @@ another, as the tutorial says that it does, and the first 500 rows were there tw
 **Test.** `a_load_that_stops_at_a_huge_row_of_its_first_batch_says_that_a_mended_copy_would_repeat_rows` in `testing/program/api/commands.rs`.
 
 **Cost.** None. A file whose first 20,000 rows are changed still counts as another file.
+
+**Review.** A second reader found no fault, by reading alone. A 413 for the first part needs no such report, since nothing has been applied by then.
