@@ -11,5 +11,6 @@ Comparing the extreme values and offsets of ten types with PostgreSQL showed two
 
 **Cost.** A frame over a `bigint` that lies wholly before or after its row keeps two `numeric` values for each row. A view that exists keeps its old bounds until it is replaced.
 
-**Review.** A second reader compared about 3,000 random frames over twelve types with PostgreSQL, in both directions, with nulls and `EXCLUDE`. So were 136 views, under inserts and deletes.
-No answer differed, and no query failed that had worked before. Of 68 views with such frames that 0.1.0 had created, all opened with the answers that they had. 26 of those were wrong, and all were right once replaced.
+**Review.** A second reader compared about 12,000 random frames over twelve types with PostgreSQL, in both directions, with nulls and `EXCLUDE`. So were 376 views, under inserts and deletes.
+No answer differed, and no query failed that had worked before. About 2% fail as out of range, as they did, since a bound passes the year 199,999.
+Of 68 views with such frames that 0.1.0 had created, all opened with the answers that they had. 26 of those were wrong, and all were right once replaced.

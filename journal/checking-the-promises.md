@@ -149,6 +149,11 @@ The oracle then ran the 800 seeds 400000..400800 on c6e07695, the last 150 of th
 | 400603 | The rig gave up after 300 s, and did so again in a replay. A `dense_rank` over some 100,000 rows was being swept in pieces of two rows, each read from disk, since its budget was 16 KiB. With pieces of 256 rows, which a budget of 16 MiB has, the seed passes in 45 s. |
 | 400157, 400438, 400494, 400646, 400735, 400786 | A very large query was refused as too complex, which ends its seed. |
 
+On bef85dce it ran the 600 seeds 410000..410400 and 411000..411200. One was too slow for PostgreSQL, 598 passed, and **one failed**: 410101 has a very large query that was refused as too complex.
+
+About 12,000 other queries and reads of views were compared with PostgreSQL at the extremes of their types. They covered offsets, limits, series, aggregates, index bounds, shared thresholds, temporal filters and time windows.
+They found one wrong answer, which is open: [found-510](bug-found-510-timestamps-beyond-the-year-262142.md). In three other cases PostgreSQL 15 itself overflows, and one float was printed with a digit fewer.
+
 ### The mutants
 
 All 45 were planted in 362a355c. `cargo xtask mutants` ran the first 28, and a script ran the same checks for the others. Each was built, and 43 were caught by a check that they name.
