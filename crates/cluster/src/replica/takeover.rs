@@ -21,7 +21,7 @@ const SERVED_FOR: Duration = Duration::from_secs(30);
 /// Replicas never finish a new view at the same moment, so one that is behind for less than this is not held to it.
 const GRACE: Duration = Duration::from_secs(2);
 
-/// A place in the log. As a goal, it asks that the views which exist there be complete at its time.
+/// A place in the log. As a goal, it asks that the views which exist there be complete beyond its time.
 #[derive(Clone, Copy)]
 pub(super) struct TakeoverGoal {
     pub(super) time: CommitTime,
@@ -93,8 +93,11 @@ impl TakeoverCheck {
             let is_behind = is_served && head.time.since(complete) > max_lag;
             peer.ahead_since = is_behind.then(|| peer.ahead_since.unwrap_or(now));
             behind += usize::from(peer.ahead_since.is_some_and(|since| now - since >= grace));
-            let is_due = view < self.goal.next_view && (is_behind || is_served && peer.complete >= self.goal.time);
-            missed += usize::from(is_due && complete < self.goal.time);
+            // A peer that keeps up is about to reach the goal, if it has not yet said so.
+            let peer_is_there = peer.complete >= self.goal.time || head.time.since(peer.complete) < CAUGHT_UP_WITHIN;
+            let is_due = view < self.goal.next_view && (is_behind || is_served && peer_is_there);
+            // A view that is being computed again stands at its checkpoint, which may be of the goal's own tick.
+            missed += usize::from(is_due && complete <= self.goal.time);
         }
         if missed == 0 {
             self.unmet_since = None;

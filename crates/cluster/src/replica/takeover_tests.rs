@@ -47,6 +47,14 @@ fn a_replica_cannot_take_over_until_it_has_computed_what_the_other_serves() {
 }
 
 #[test]
+fn a_view_that_stands_at_a_checkpoint_of_the_last_tick_has_yet_to_be_computed() {
+    let own: Course = |view, second| Some(if view > 0 || second >= 100 { second as i64 } else { 0 });
+    assert_eq!(unable_at(own, serves_all), Vec::from_iter(0..100));
+    let reports_late = |second| condition(second, |_, second| Some(second.saturating_sub(2) as i64));
+    assert_eq!(unable_at(own, reports_late), Vec::from_iter(0..100));
+}
+
+#[test]
 fn a_view_that_is_created_later_counts_too_unless_it_is_only_a_moment_behind() {
     let one_is_slow: Course = |view, second| (view != 50 || second >= 90).then_some(second as i64);
     assert_eq!(unable_at(one_is_slow, serves_all), Vec::from_iter((0..2).chain(52..90)));
