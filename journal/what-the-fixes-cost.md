@@ -24,6 +24,9 @@ So the job takes 3 to 8% more CPU, and its p99 is at most 3 ms longer. We did no
 The referee ran three times on commit e45dea68, with twelve nodes on one idle machine, for 45 s at 400,000 scans a second, with `--faults kill,pause,cut`. Each run passed.
 The p99 was 289, 606 and 624 ms, and the slowest row took 434, 687 and 679 ms. On 0.1.0 the slowest row of that test took 629 ms, but the two were not run in turn.
 
+It ran three more times on dcd3ce08, which has all the fixes, and passed each time. The p99 was 385, 117 and 139 ms, and the slowest row took 636, 161 and 348 ms.
+On that commit it also passed once on one process and once on two shards, with rows expiring, at 100,000 scans a second and without faults.
+
 ## Elsewhere
 
 - If one witness is down and another restarts, the cluster [waits for the missing one or for an operator](bug-commit-01-a-machine-forgets.md).
@@ -42,3 +45,8 @@ The p99 was 289, 606 and 624 ms, and the slowest row took 434, 687 and 679 ms. O
 - A restart or a resize [waits while one replica keeps finishing new views late](bug-found-349-caught-up-amid-new-views.md).
 - On several shards, roles' ad-hoc queries [wait for up to 135 s](bug-found-250-slow-ad-hoc-queries-in-turn.md) once they have prevented checkpoints for a minute.
 - A Kafka source [fetches less at a time](bug-connectors-20-a-batch-that-expands-too-far.md) under a small budget, and the program wraps four internal functions of librdkafka, whose version is therefore pinned.
+- With less than 2 GiB, [ticks are smaller](bug-found-353-heavy-input-of-wide-rows.md). Sequencers with 256 MiB admit about half a million live rows a second for each shard.
+- [A long statement gets 429](bug-found-348-planning-copies-a-long-constant.md) while its gateway is over its budget, and so does [a very large answer](bug-found-393-many-queries-of-long-rows.md) at a gateway whose disk is full.
+- `deltaflow load` sends a batch that is too large in [80 or more round trips](bug-found-394-very-wide-parquet-rows.md).
+- A PostgreSQL source with a `regclass` column [takes a snapshot](bug-found-331-name-that-another-object-has.md) when a sequence is altered or a plain index is rebuilt, anywhere in its database.
+- The limits that follow `--memory` brought two bugs that are still open: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md). Those limits stay, because without them processes overran their memory.
