@@ -13,3 +13,7 @@ Prepared lookups were right, since any change of the catalog sends them the usua
 It failed in four runs of four without the fix, and passed in fifteen of fifteen with it.
 
 **Cost.** None that matters. A read already waited for the catalog of its answer's time, to check its names.
+
+**Review.** Lookups, prepared lookups, pages, stale reads, reads after a transaction's write and updates raced a shorter and a longer retention, two alterations in a row, `ADD COLUMN`, `TRUNCATE`, `PURGE` and a table's replacement.
+Before the fix, one lookup and one page had an expired row in 105 rounds. After it, no read was wrong in 224 rounds, and no update brought back a row. `DELETE` was not tried.
+Stale reads behave as they did: they are answered at once while the sequencers are stopped, and are refused as promptly at a gateway that is cut off from the log.

@@ -11,4 +11,8 @@ The ten runs then passed.
 
 **Test.** `a_view_that_stands_at_a_checkpoint_of_the_last_tick_has_yet_to_be_computed` in `crates/cluster/src/replica/takeover_tests.rs`.
 
-**Cost.** A replica needs one more tick to catch up.
+**Cost.** A replica needs one more tick to catch up. If a view stands still on both replicas at the very tick of the goal, it needs up to 30 s, after which that view no longer counts as served.
+
+**Review.** The reproductions of cluster-06 and cluster-13 pass, and so does the first with ticks a second apart. An idle cluster of two shards, with suspended, broken, constant and backfilling views, was restarted, resized and upgraded from 0.1.0.
+A replica whose peer was of 0.1.0 caught up in 3 s. None failed to catch up, and none was seen to say so too early. With ticks a second apart, a worker that was killed just as an endless backfill began took 33 s instead of 14.
+Killed two ticks later it took 11 s, so this appears to be the wait of 30 s above.
