@@ -3,10 +3,11 @@
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
 These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was often overloaded about five times.
 
-**On the mended code no run that was judged found a lost row, a wrong answer or a crash. Two runs on 2fc83328 each found a bug, and both have been fixed.** In one, the views of a cluster with two shards stopped
+**On the mended code no run that was judged found a lost row or a crash. One run on fbd25dd5 found a wrong answer, and two on 2fc83328 each found a bug. All three have been fixed.** In one of those two, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
-The runs on 362a355c and after it reported no violation. But one of them passed only narrowly, and showed that a slow worker could hold up every view after a `PURGE`. That has been fixed too.
+The runs from 362a355c to c6e07695 reported no violation. But one of them passed only narrowly, and showed that a slow worker could hold up every view after a `PURGE`. That has been fixed too.
 On c6e07695, 18 runs of the history checker and 9 of the fault suite reported no violation.
+On fbd25dd5, one lookup that overlapped a change of retention had expired rows ([found-530](bug-found-530-lookup-overtaken-by-a-retention.md)). That race was older than the last fixes, and no earlier run had met it.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -101,6 +102,15 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | c6e07695 | first | `--shape wide --seed 818 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 29 | No violation. |
 | c6e07695 | extended | `--shape cluster --seed 819 --seconds 150 --rate 10000 --memory 256MiB --ddl purge,replace,suspend,replan,truncate --ddl-every 1` | 41 | No violation. |
 | c6e07695 | extended | `--shape cluster --seed 828 --seconds 40 --rate 3000 --faults pause,kill --overlap 1 --check-seconds 15 --self-test` | 6 | No violation. The self-test caught all 28 lies. |
+| fbd25dd5 | first | `--seed 830 --memory 256MiB --rate 30000` | 59 | **The run is incomplete**: the checker failed as with seed 204, while it was ending the nodes, and so restored no backup. The history was then judged with `--check`, and had no violation. |
+| fbd25dd5 | extended | `--shape shards --seed 831 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. |
+| fbd25dd5 | extended | `--shape serve --seed 832 --seconds 120 --faults all --rate 30000 --memory 256MiB --ddl-every 1.5` | 12 | No violation. |
+| fbd25dd5 | first | `--shape shards --seed 834 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 28 | **`lookups` 1, a wrong answer**: [found-530](bug-found-530-lookup-overtaken-by-a-retention.md). It also counts against four checks of answers after faults. |
+| fbd25dd5 | extended | `--shape cluster --seed 836 --seconds 150 --faults all --rate 10000 --memory 256MiB --ddl-every 1.5` | 37 | No violation. |
+| fbd25dd5 | first | `--shape serve --seed 837 --seconds 120 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 6 | No violation. |
+| fbd25dd5 | first | `--seed 842 --memory 256MiB --rate 30000` | 42 | No violation. |
+| 14f81f76 | first | `--shape shards --seed 834 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 28 | No violation. This repeats the case of found-530 after its fix. The race is rare here, so its test is the better proof. |
+| 14f81f76 | extended | `--shape shards --seed 840 --seconds 120 --faults default,upgrade --rate 4000 --memory 256MiB --ddl retention,purge,truncate,add-column,index --ddl-every 1` | 27 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -128,6 +138,11 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | c6e07695 | `--drives --seed 825 --seconds 1 --faults lagging-view --shape serve` | 2 | No violation. |
 | c6e07695 | `--isolate --drives --seed 826 --seconds 180 --faults exploding-query,exploding-view,crash-backfilling,crash-checkpointing,overload,blackout --memory 256MiB` | 9 | No violation. |
 | c6e07695 | `--isolate --drives --seed 827 --seconds 150 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --kafka` | 30 | No violation. |
+| fbd25dd5 | `--isolate --drives --seed 833 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --memory 256MiB --kafka` | 23 | No violation. |
+| fbd25dd5 | `--isolate --drives --seed 835 --shape shards --memory 256MiB` | 32 | No violation. |
+| 14f81f76 | `--isolate --drives --seed 838` | 42 | No violation. |
+| 14f81f76 | `--seed 1 --seconds 180 --faults empty-each-in-turn` | 27 | No violation. This and the next are the runs that two mutants name, without the mutants. |
+| 14f81f76 | `--seed 1 --seconds 30 --faults forgetful-stores --rate 10000` | 4 | No violation. |
 
 ## The other checkers
 
@@ -189,7 +204,7 @@ The other two have new tests: [found-370](bug-found-370-no-test-of-copied-rows-a
 
 **The fault suite missed `store-trusts-its-disk` and `store-is-not-repaired`**, which it used to catch. The simulation catches both. In each run a second defence hid the mutant, and the suite now catches both: [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md).
 
-These runs looked for the cause. Each had one of the two mutants planted in c6e07695, so a violation is the right result.
+These runs looked for the cause. Each had one of the two mutants planted, in c6e07695 unless it says otherwise, so a violation is the right result.
 
 | mutant | options | result |
 | --- | --- | --- |
@@ -198,6 +213,7 @@ These runs looked for the cause. Each had one of the two mutants planted in c6e0
 | `store-trusts-its-disk` | `--seed 1 --seconds 90 --faults forgetful-majority` | **Missed.** |
 | `store-trusts-its-disk` | The first version of `--faults forgetful-stores`, with `--seed 820 --seconds 30` and `--seed 822 --seconds 10` | **Missed** both times. |
 | `store-trusts-its-disk` | `--seed 1 --seconds 30 --faults forgetful-stores` | Caught: `NoCrash` 6. |
+| `store-trusts-its-disk` | The same, planted in fbd25dd5. | Caught: `NoCrash` 8. |
 
 Eight checks failed because something never happened within their own time limit, which is what those bugs should cause. They were not run again without their mutants. They are the fault suite's for `blob-is-not-synced` and `uncompacted-segment-is-deleted`,
 the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and the tests for `outbox-is-not-saved`, `sink-fences-nobody`, `sink-ignores-its-successor` and `slot-is-confirmed-early`.

@@ -33,3 +33,16 @@ Someone who had written none of them read every edit to an existing test between
 | A lookup of the rig fails if an engine has failed or hangs. | Yes. It waited for ever. | Yes. |
 | The mutant `standby-ignores-overlooked-segments` names a unit test instead of the simulation. | Yes. The simulation [did not catch it](bug-found-372-no-test-of-an-unheard-writer.md). | Yes. It plants the same bug. |
 | The tests of live queries' lags, of the memory's shares and of checkpoints pass new arguments. Those of pruning and of a stuck replica have moved. | No. | Yes. Their inputs mean what they did, and their assertions are the same. |
+
+## The checks of two mutants
+
+Someone who had not written it read dfa7be14, the fix of [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md). **Each check is as strict as before, and no existing fault test is weaker.**
+Both mutants plant what they did, and both must still be caught by the same run of the simulation.
+
+| edit | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The run for `store-is-not-repaired` lasts 180 s instead of 30 s. | Yes. It ended before the mutant could lose anything. | Yes. The seed and the fault are the same, so the old run is the beginning of the new one. Without the mutant it passes, here at 3,000 rows a second. The run with the mutant was not repeated. |
+| The run for `store-trusts-its-disk` deals `forgetful-stores` instead of `forgetful-majority`. | Yes. Since a restarted witness waits for both the others, that fault no longer reaches the mutant. | Yes. The new run was repeated: it fails with the mutant, since sequencers are told that a segment is missing and exit, and passes without it. |
+| `forgetful-stores` is new. | No. | Yes. It has no weight, so each seed deals what it did. It excuses no further exit, and `forgetful-majority` is unchanged. |
+
+A run of the fault suite that does not ask for `forgetful-stores` is unlikely to notice `store-trusts-its-disk`, and the full campaign does not ask for it. That was so before this edit too.
