@@ -17,3 +17,5 @@ may do, a replica whose last three starts did not last drops all live queries be
 
 **Cost.** A view with a row of more than 64 MiB is suspended. After [many failed starts](bug-found-02-kills-drop-live-queries.md), live queries are created
 and computed again. A worker's folder has a new file, `failed-starts`, which is only a hint.
+
+**Review.** About 25 other live queries that repeat a long string were run under `--memory 512MiB`, with arrays, `concat`, `format`, series, `DISTINCT` and a recursion among them. Most stayed within the budget. Functions that build JSON ended the process ([found-560](bug-found-560-json-copied-its-arguments.md)), and so did many window functions ([found-561](bug-found-561-many-windows-over-a-long-value.md)). In each case the server came up by itself within six starts.

@@ -11,3 +11,5 @@ catalog, beyond the first 64 KiB of each. A gateway remembers only small bound q
 **Test.** `a_role_cannot_fill_the_catalog` in `testing/program/api/intruders.rs`, and the fault `hostile-tokens`.
 
 **Cost.** What passes these limits is refused as `too_large`.
+
+**Review.** A role opened 32 live queries at once and then tried eight views, with names just under the limit, with 3 MB of constants each, or with 900 columns in each of 26 subqueries. Those with constants were refused after the fourth. Under `--memory 512MiB` the peak was 296 MiB, counting a restart after each case.

@@ -9,3 +9,5 @@
 **Test.** `filters_are_parsed_within_a_quota` in `testing/program/api/intruders.rs`, and the fault `hostile-tokens`.
 
 **Cost.** Filters that are too costly for their size get status 413.
+
+**Review.** Sixteen reads at a time had costly numbers in a table's filter, an array, `jsonb`, a column of fixed scale, 3,000 filters or a subscription's parameter, or had 30,000 values for a `char(1024)`. All were refused, and `/healthz` answered within about 10 ms throughout.

@@ -11,3 +11,5 @@ unread.
 **Test.** `a_huge_name_is_not_quoted_whole_and_a_huge_array_is_not_split`, in `crates/codec/src/decode/tests.rs`.
 
 **Cost.** None.
+
+**Review.** Twelve kinds of malformed body of 30 MB were sent, three at a time, under `--memory 512MiB`. They had huge or repeated keys, millions of columns or fields, arrays and `jsonb` in CSV, or 100,000 bad rows. All were refused, and the peak was 196 MiB.

@@ -10,3 +10,5 @@ given back afterwards.
 **Test.** `unfinished_messages_count_against_a_tokens_share_of_the_input_buffer` in `testing/program/api/intruders.rs`.
 
 **Cost.** A connection whose long message finds no room is closed with `overloaded`.
+
+**Review.** One token left `Parse`, `Bind`, `CopyData` and `FunctionCall` messages unfinished on 60 connections. It also sent the start of a message after a long one, a long line of `COPY` in small messages, and large parameters with no `Sync`. Under `--memory 512MiB` the peak was 208 MiB, and another role was served.

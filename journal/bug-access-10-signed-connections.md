@@ -11,3 +11,5 @@ admitted.
 **Test.** `a_page_that_is_refused_for_its_rate_keeps_none_of_its_signers_connections` in `testing/program/api/intruders.rs`.
 
 **Cost.** None.
+
+**Review.** With and without a `RATE LIMIT`, a page opened 45 connections against its signer's limit of 30. It used an old `after`, an unknown option, `HEAD`, `POST`, `OPTIONS` or a body that never came. Another page could subscribe a second later in every case.

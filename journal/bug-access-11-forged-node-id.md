@@ -16,3 +16,5 @@ already.
 
 **Cost.** Every node has a new id, so views are computed again after the upgrade. Planning hashes more slowly. A view that is
 created after the upgrade is not parameterized together with older views of its shape.
+
+**Review.** The forged constant was used in a role's own view, a join, a union and a query over the PostgreSQL protocol, and was aimed at tables that were created later. No hidden row showed, also after a restart. Nor did one show through a granted table with the same columns, or after the two had exchanged names. Forty-eight live queries that differed only by similar constants, such as `1.0` and `1.00`, each kept their own answer.

@@ -11,3 +11,5 @@ accepts no token but the server's own, by either protocol.
 **Test.** `a_gateway_lets_no_stranger_in_before_it_has_read_the_log` in `testing/program/api/intruders.rs`.
 
 **Cost.** A gateway that has never reached the log answers `unavailable` to all but the server's own token, even for `/metrics`.
+
+**Review.** A server without its own token was started 16 times while clients tried 13 HTTP requests and the PostgreSQL login. They showed no token, revoked ones, the former server token, or a signed token whose signer had been revoked. None was let in. A gateway of a cluster that was restarted while cut off from the log answered 503 to roles' tokens, and 401 to a stranger.

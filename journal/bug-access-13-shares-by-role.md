@@ -10,3 +10,5 @@ whether or not they change.
 **Test.** `one_roles_live_queries_do_not_crowd_out_anothers` in `testing/program/api/intruders.rs`.
 
 **Cost.** None.
+
+**Review.** Two roles filled the memory for answers together, one with many queries and one with many values of a parameter. Both got 429. A third role's five subscriptions went on, the next row arrived, and that role could open new ones.

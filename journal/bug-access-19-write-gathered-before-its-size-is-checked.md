@@ -9,3 +9,5 @@
 **Test.** `gathering_stops_at_the_limits_of_a_transaction` in `crates/gateway/src/session/changes.rs`.
 
 **Cost.** None.
+
+**Review.** Oversized writes were made with `ON CONFLICT`, `RETURNING`, `ORDER BY`, `UPDATE`, `DELETE`, repeated rows, one repeated key and a long default. All were refused under `--memory 512MiB`. The highest peak was 383 MiB, for a list of `VALUES` with a long default.

@@ -11,4 +11,5 @@
 
 **Cost.** Under a budget of less than 1 GiB, fewer large batches are held at once before others get 429. Several tokens together can still fill a budget of 256 MiB.
 
-**Review.** This was only read. Nothing was found in the limit itself. The smaller room for bodies had [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md).
+**Review.** At first this was only read. Nothing was found in the limit itself. The smaller room for bodies had [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md).
+Later, four tokens left 56 messages of 16 MiB unfinished. The peak was 217 MiB under `--memory 512MiB`, and 428 MiB under 1 GiB. Another token's small batch was accepted meanwhile, and a batch of 15 MB once they had hung up.

@@ -11,4 +11,5 @@ It reached 881 MiB with 40 idle connections, each of which had once read a row o
 
 **Cost.** A connection allocates its buffer again for each very long row.
 
-**Review.** A role left 150 errors unread over HTTP, each for a name of 1.5 MB. The server took 131 MiB of 512, and answered another token. The change to PostgreSQL connections was only read.
+**Review.** A role left 150 errors unread over HTTP, each for a name of 1.5 MB. The server took 131 MiB of 512, and answered another token. The change to PostgreSQL connections was at first only read.
+Later, 40 such connections each read a row of 15 MB and stayed idle, after a plain query, in a transaction or after `COPY`. Up to 90 left unread an error for a long name or value, or a long column name. The peak was 193 MiB of 512.

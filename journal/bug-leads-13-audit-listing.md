@@ -10,3 +10,5 @@ and with no notice.
 **Test.** `long_records_push_no_earlier_ones_out_of_a_listing` in `crates/gateway/src/operations/audit_files.rs`.
 
 **Cost.** A listing of 10,000 long records may hold all 64 MiB of their files.
+
+**Review.** A role made 500 definitions of 8,000 control characters, which grow sixfold in the file, and 300 statements that were refused. `LIMIT 10000` listed the earlier `GRANT` and the role's first view, also after a restart.
