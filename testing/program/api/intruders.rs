@@ -462,6 +462,22 @@ async fn a_row_that_repeats_a_long_value_too_often_stops_only_its_query() {
 }
 
 #[tokio::test]
+async fn json_that_repeats_a_long_value_is_refused_before_it_is_copied() {
+    let data = TempDir::new().unwrap();
+    let (server, client) = launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path()).await;
+    while client.get("/readyz").await.status != 200 {}
+    let long = "SELECT string_agg(repeat('x', 100000), '') AS s FROM generate_series(1, 10)";
+    let arguments = ["s"; 1000].join(", ");
+    for function in ["jsonb_build_array", "json_build_object"] {
+        client.sql(&format!("SELECT {function}({arguments}) FROM ({long}) AS long")).await.fails(413, "too_large");
+    }
+    // The copies would take 1 GB.
+    let status = std::fs::read_to_string(format!("/proc/{}/status", server.id().unwrap())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
+    assert!(peak.parse::<usize>().unwrap() < 700 << 10, "the server took {peak} kB");
+}
+
+#[tokio::test]
 async fn a_burst_of_kills_costs_no_live_query() {
     let data = TempDir::new().unwrap();
     let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());

@@ -7,7 +7,7 @@ use deltaflow_model::{Result, Type, Value, ValueRef};
 use itertools::Itertools;
 
 use super::call::Call;
-use super::{Evaluated, check_growth};
+use super::{Evaluated, MAX_GROWTH_BYTES, check_growth};
 use crate::json::{self, Json, quote};
 use crate::types::TypeFamily;
 use crate::{JsonFunction, errors, text, work};
@@ -108,10 +108,7 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
         }),
         ToJsonb => call.strictly(|row| finish(&argument(0, row))),
         BuildArray | BuildObject | BuildRow => call.leniently(|row| {
-            let parts = (0..call.columns.len()).map(|index| argument(index, row)).collect_vec();
-            check_growth(
-                parts.iter().map(String::len).sum::<usize>() - parts.iter().map(String::len).max().unwrap_or(0),
-            )?;
+            let parts = within_growth((0..call.columns.len()).map(|index| argument(index, row)))?;
             if function == BuildArray {
                 return finish(&format!("[{}]", parts.join(", ")));
             }
@@ -121,6 +118,19 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
             finish(&format!("{{{}}}", members.join(comma)))
         }),
     }
+}
+
+/// Collects the `parts` of a value, and fails if they would lengthen the longest of them too much. It stops as soon as that
+/// shows, since each part may be a copy of the same long string.
+fn within_growth(parts: impl Iterator<Item = String>) -> Result<Vec<String>> {
+    let (mut longest_bytes, mut growth_bytes) = (0, 0);
+    let parts = parts.take_while(|part| {
+        growth_bytes += part.len().min(longest_bytes);
+        longest_bytes = longest_bytes.max(part.len());
+        growth_bytes <= MAX_GROWTH_BYTES
+    });
+    let parts = parts.collect();
+    check_growth(growth_bytes).map(|()| parts)
 }
 
 pub(super) fn to_json(value: ValueRef<'_>, ty: Type) -> String {
