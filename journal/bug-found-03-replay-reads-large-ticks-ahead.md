@@ -12,3 +12,5 @@ at the size of the largest recent one. Until a segment has been seen, it is take
 **Test.** `a_reader_fetches_few_ticks_ahead_if_they_are_large` in `crates/log/src/tests/wide_rows.rs`.
 
 **Cost.** A replay of large ticks unpacks two at a time. The guess is too low for the first large ticks after a stretch of small ones, of which up to eight are still fetched at once.
+
+**Review.** A log of 288 MB was written with no workers, in three bursts of 20 kB rows that each followed a stretch of tiny ticks. Its replay under 256 MiB peaked at 111 MiB, and gave the right count and sum.

@@ -15,3 +15,5 @@ We did not let a checkpoint leave out the nodes of a stopped query. A replica of
 
 **Cost.** The role's sound new queries are refused too, for up to a minute after each stop, even if the checkpoint is late for another reason such as a rebuild.
 One role cannot have another's refused. But several roles might take turns, so while two have stopped queries, every role is refused.
+
+**Review.** Three roles each kept an endless live query going for 210 s, began 11 s apart, and replaced it as soon as they could. They were refused 108 times. A checkpoint was saved at least about once a minute, and a view answered throughout.

@@ -11,3 +11,5 @@ expired, and `before-outage` stayed empty. This is a sibling of [found-10](bug-f
 
 **Cost.** If a table has a retention, input waits for the copy after each such leap, and a laptop keeps a copy for each time that it has slept in the last week.
 A lone server still cannot notice that all its clocks run too fast, or jump by less than ten minutes at a time.
+
+**Review.** Three producers wrote while all of a server's clocks leapt by two hours, nine times. The server was running, or paused, or was killed 20 to 300 ms after the leap, and once the wall clock leapt 3 s before the uptime. Each leap left a copy. Each copy was served, and had every row that had been acknowledged since the leap before, exactly once.

@@ -12,3 +12,5 @@ was added to its later samples, which were right.
 `a_new_sequencer_goes_on_with_one_witness_dead_and_another_slow` checks that a slow witness is still recognised.
 
 **Cost.** With one witness dead and another far behind, a new sequencer needs one more sample, which takes half a second, before commit time goes on at full speed.
+
+**Review.** In a cluster, the clocks of the leading sequencer and of one witness stood still for 12 s and then ran six times too fast for 14 s, during which another witness was killed. The clocks moved in whole seconds. This was done to each sequencer in turn. No stamp was more than 0.1 s from the true time, and none went back.

@@ -10,3 +10,5 @@
 **Test.** `only_one_of_two_logs_that_are_restored_into_one_bucket_at_the_same_time_goes_on` in `crates/log/src/tests/backups.rs`.
 
 **Cost.** None.
+
+**Review.** Two clusters with one name and one bucket were restored from one backup at once, with their clocks an hour behind it. That was done twice, and a restore was also raced against a new cluster. Each time one went on and the other was refused. In one race both had written their marks, and the marks differed.

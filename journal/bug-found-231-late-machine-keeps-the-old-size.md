@@ -11,3 +11,5 @@ and swapped the pools. The late command then copied their configuration, and fou
 **Test.** `a_pool_does_not_take_over_while_another_machine_runs_its_workers_at_an_earlier_size` in `testing/program/cluster/reshaping.rs`.
 
 **Cost.** Commands that are given different sizes on different machines wait for each other, and say so.
+
+**Review.** On three machines, `reshard` was killed and run again with more memory, with each machine in turn 15 s late, while a client wrote and read. Once a waiting command was killed and run again too. No worker of the first size survived, every file had the new size, and no answer was wrong.

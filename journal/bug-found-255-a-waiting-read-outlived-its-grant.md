@@ -12,3 +12,5 @@ read the log up to the time of a read's answer. A prepared lookup does not know 
 **Test.** `revoking_ends_the_reads_that_are_waiting_for_its_view_and_no_others` in `testing/program/api/roles.rs`.
 
 **Cost.** Each read of a limited role looks up that role twice more. It was not measured.
+
+**Review.** Fourteen kinds of read waited for a view, among them a prepared lookup, a cursor, `COPY`, `REPEATABLE READ`, `INSERT ... SELECT`, a page, an error that quotes a row, and subscriptions. The right was then taken away in seven ways, which included a rename, a granted decoy under the old name, a replacement, and a new role of the same name. No read returned a row that was inserted afterwards. With the grant left in place, twelve of them did.

@@ -9,3 +9,5 @@
 **Test.** `a_replacement_that_a_purge_overtakes_is_backfilled_again` in `testing/program/api/suspension.rs`.
 
 **Cost.** A replacement waits for as long as purges come faster than it can be backfilled. It can be cancelled.
+
+**Review.** For 55 s, 369 replacements and 70 `REPLAN`s of a join and of a view over it ran beside 22 purges, 10 truncations and 16 added columns. None failed, each replacement was in force when it returned, every read matched a model, and no backfill was left over.

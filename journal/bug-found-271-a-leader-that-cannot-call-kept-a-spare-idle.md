@@ -14,3 +14,5 @@ The healthy workers could still ask for its status, so they counted two replicas
 **The run itself failed for another reason.** Seed 24 on two shards, on commit e45dea68, ended with "waited 120 s for reading every view from every gateway". The machine's load was 300 to 800 on 32 cores.
 The record shows no stall: the log made about seven ticks a second, and no answer was a server's error. That step makes 80 reads in turn, and its client hangs up after 0.7 s at first. Queries took 0.5 to 2.4 s,
 where they take about 50 ms on an idle machine, so two thirds of the time went to attempts that the client cancelled. A more patient client would have tolerated a slower engine, so the test has been left as it was.
+
+**Review.** One shard had three workers. Two of them in turn were kept from making any call while all three were restarted, the ill one first. Each time the two healthy workers both ran replicas and saved checkpoints, and every read was right. The ill worker could not reach the log either, and was not seen to hold a stuck replica, so the new rule may not have been needed.

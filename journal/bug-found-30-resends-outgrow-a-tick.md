@@ -13,3 +13,5 @@ that alone exceed a tick are refused.
 **Test.** `a_flood_of_resends_is_spread_over_ticks_that_etcd_accepts`, in `crates/log/src/tests/resends.rs`.
 
 **Cost.** A segment holds at most 3,276 batches, and a tick answers about 6,000 resends.
+
+**Review.** In a cluster, 16,000 producers with names of 100 bytes all resent a batch while both sequencers were paused for over a minute, and this was done twice. Every resend got its first stamp, no row was doubled, and etcd refused nothing. That is more than two ticks' worth, but it is fewer than the 36,000 of the test, and the ticks' sizes were not measured.

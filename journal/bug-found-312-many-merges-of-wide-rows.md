@@ -19,4 +19,5 @@ at least one row, so 200 merges held hundreds of megabytes.
 
 **Cost.** While the memory is full of merges, another view whose changes need one waits for some of them to end. Views with small changes never wait.
 
-**Review.** This was only read. A view's times still leave in order, a merge that has begun is never made to wait, and one view goes ahead if all are waiting. So the fix can delay a change, but cannot alter it or hold it for ever.
+**Review.** This was first only read. A view's times still leave in order, a merge that has begun is never made to wait, and one view goes ahead if all are waiting. So the fix can delay a change, but cannot alter it or hold it for ever.
+It was later run with another shape. Under 256 MiB, 200 views with a grouped `min()` took an insert and then an upsert of three rows of 900 kB, followed by a kill and a restart. The peak was 140 MiB, and the eleven views that were read were right.

@@ -15,3 +15,4 @@ A response between workers has a new field, which 0.1.0 passes over.
 
 **Review.** A second reader found no fault by reading. A replica's word rests only on a checkpoint that it has itself saved within the last minute, so two that both stop saving rely on each other for 90 s at most.
 The rule for trimming the log is unchanged. The test passed 21 times out of 21, three at a time on two cores of a busy machine.
+It was later run with one worker of each of two shards running a tenth of the time, under three clients' queries for 140 s. All of about 1,800 answers were right, and none took over 0.6 s. The slow workers still saved a checkpoint now and then.

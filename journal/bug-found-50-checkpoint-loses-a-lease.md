@@ -11,3 +11,5 @@ its lease gone, that range was punched out of its file.
 **Test.** `two_runs_that_begin_with_the_same_page_both_stay_in_the_older_checkpoint` in `crates/cluster/src/checkpoint/tests.rs`.
 
 **Cost.** None.
+
+**Review.** Under 256 MiB, a self-join of over 150,000 rows took upserts while further joins were backfilled and dropped. Four times the server was killed and its newest checkpoint deleted, which left the older one. Both views then matched a model within three seconds of each start. It was not confirmed that two runs began with the same page.

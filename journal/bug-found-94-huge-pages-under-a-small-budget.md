@@ -11,3 +11,5 @@ of which 55 were resident but not allocated. Without transparent huge pages the 
 
 **Cost.** Under such a budget the workers take more page faults and misses of the TLB. Marrow at 50,000 scans a second in 1 GiB took a median of 1.22 cores in place of 1.14, and had a p99 of 112 ms in place of 109.
 Those are three runs each, whose ranges overlap, of a build that had the other fixes of memory too.
+
+**Review.** Under 256 MiB, six clients loaded batches of 10,000 rows under 300 grouped views, beside ad-hoc queries, and the server was then killed and started. Huge pages were off. The peaks were 158 and 85 MiB, in a debug build, which takes input more slowly.

@@ -15,3 +15,5 @@ A replica that has read no tick since the last review does not count as replayin
 `a_pool_gives_up_most_of_its_memory_while_the_process_is_over_its_budget` in `crates/dataflow/src/buffer.rs`.
 
 **Cost.** The process survives, but views whose directories fill a quarter of the budget are suspended by such an expiry, as they would be by a `DELETE` of all their rows, and need a `RESUME`.
+
+**Review.** Twelve million rows with one event time, under a `count(DISTINCT)` and a self-join, expired at a start under 256 MiB. The first start lived, peaked at 227 MiB, and counted no rows. The join had been suspended for its size during the load, so it took no part in the expiry.
