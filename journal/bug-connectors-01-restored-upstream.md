@@ -15,3 +15,8 @@ source that has been failing says `running` only once it has made progress.
 
 **Cost.** One transaction may be received again at each start. The offsets have two more members, which 0.1.0 passes
 over.
+
+**Review.** PostgreSQL was restored 22 times, from a cold copy, from a copy of the running server or onto a new timeline,
+while the source ran, was paused or had been killed. Each time the source either came to PostgreSQL's rows or stopped, and
+`RESNAPSHOT` then mended it. Where it reported a lost slot, its rows were unchanged. Where the restore had undone a new
+column, it stopped for that column instead. Seven crashes with no restore lost no slot.

@@ -13,3 +13,9 @@ and hexadecimal is told from Base64.
 `crates/connectors/src/kafka/source/tests.rs`.
 
 **Cost.** None.
+
+**Review.** Debezium sent 22 types, of which 14 were arrays, in a snapshot and as changes, with such values as `24:00`, null
+elements, empty bytes and dates before 1582. All arrived as PostgreSQL had them, with three exceptions. An `infinity` was
+refused. An interval of a day and two hours arrived as 26 hours, which is what Debezium sends. A column of `interval[]`
+stayed null, since Debezium leaves it out of its events. Thirteen Avro records with `bytes`, `fixed`, logical types and
+arrays of those arrived rightly.

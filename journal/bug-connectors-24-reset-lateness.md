@@ -13,3 +13,8 @@ again. `commit_rows` returns an error, before it commits, for any table that cou
 `testing/program/cluster/postgres/changes.rs`.
 
 **Cost.** None.
+
+**Review.** Eleven tables with an event time were sent rows from the year 1 to 900 years ahead, with null and `infinity`,
+through a snapshot, the stream, a kill and another snapshot. Some had a lateness, an earliness or a retention that had been
+reset, one of them twice and one under a view. The process never ended, and each table had the rows that fit and had not
+expired. No limit could be given to a table that had a source, even a paused one.

@@ -12,3 +12,7 @@ memory. The same case now takes 266 MiB.
 
 **Cost.** With less than 2 GiB of memory, one commit carries fewer bytes than before, so a source may catch up more
 slowly.
+
+**Review.** With `--memory 256MiB`, backlogs were read for 1,500 columns of `uuid`, of tombstones and of refused records for
+600 columns, and of short values that become long, in `numeric`, `jsonb` and an array of `char(1000)`. The highest peak was
+188 MiB. For defaults, see [found-571](bug-found-571-default-whose-size-varies.md).

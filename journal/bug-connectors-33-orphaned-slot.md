@@ -11,3 +11,7 @@ and kept PostgreSQL's WAL.
 `testing/program/cluster/postgres/changes.rs`.
 
 **Cost.** None.
+
+**Review.** Backups of a source's first and eleventh snapshots were restored in turn. There followed a `RESNAPSHOT`, a
+snapshot that the source took by itself, one with no free slot in PostgreSQL, and one during which the engine was killed.
+Each left one slot and the right number of rows. Dropping the source after a restore left none.

@@ -21,3 +21,6 @@ So nothing is paused until an upgrade from 0.1.0 has been finalized.
 and 0.1.0 then took the cluster back and restored its backup. After finalization all four saved a checkpoint, and another role waited for 26 s. A transaction with a definition, a sliced backfill, a `REPLAN` and a backup succeeded
 during the pause, which left nothing in the audit log. That backup was restored, though only once its pause had run out, as any does within 15 s. By reading, no role can make others wait for ever, since a pause begins only while a role's query is in the log.
 It can make them wait for about two minutes in three. **One slow worker paused everybody's queries**, which is [found-450](bug-found-450-slow-worker-pauses-queries.md).
+Later, two roles sent endless queries to the gateways in turn, beside a steady writer, and a worker was killed as soon as the
+pause began. The other three saved a checkpoint 8 s later, a role's next query waited for 12 s, and no write took over 0.5 s
+or was lost.

@@ -13,3 +13,6 @@ a batch that it refused was left to librdkafka, which does not.
 **Cost.** A batch of 97 kB or more with such a header may be refused though it would have fitted.
 
 **Review.** Reading found no other way past the measurement, and a batch of 90 MB with an ordinary header still arrived.
+Later, batches of 400 MB were sent with a long comment, a long extra field, a checksum of the header, and the bytes that
+begin a member in a long name. Each was refused, within 18 MiB. A batch of LZ4 did get past its measurement, which is
+[found-570](bug-found-570-data-after-an-empty-block-of-lz4.md).

@@ -12,4 +12,7 @@ the source goes on.
 
 **Cost.** The records of such a batch are not applied, and one refused record stands for them all.
 
-**Review.** This fix was only read, and its test repeated under load. The wrapper changes nothing but the code of an error.
+**Review.** This fix was read, and its test repeated under load. The wrapper changes nothing but the code of an error.
+Later, a frame was followed by one byte, by a skippable frame, and by a small and a large frame with records. Each batch was
+refused, and the source went on. Unusual framings of zstd and Snappy were read whole or refused. Records after an empty block
+within the frame still stopped the source, which is [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md).

@@ -13,4 +13,7 @@ which made this one null.
 **Cost.** Such a table is read in smaller batches. A default whose size depends on the time or on chance is still measured
 only once.
 
-**Review.** This fix was only read, and its test repeated under load. The time serves only to measure a default, and reaches no row.
+**Review.** This fix was read, and its test repeated under load. The time serves only to measure a default, and reaches no row.
+Later, large defaults were made of `current_date`, `localtimestamp` in an array, `now()` in `jsonb` and `gen_random_uuid()`,
+and the highest peak was 197 MiB. One whose size depends on the time or on chance does overrun the memory, which is
+[found-571](bug-found-571-default-whose-size-varies.md).

@@ -11,4 +11,7 @@ another, as the tutorial says that it does, and the first 500 rows were there tw
 
 **Cost.** None. A file whose first 20,000 rows are changed still counts as another file.
 
-**Review.** A second reader found no fault, by reading alone. A 413 for the first part needs no such report, since nothing has been applied by then.
+**Review.** A second reader found no fault by reading. A 413 for the first part needs no such report, since nothing has been applied by then.
+Later, twelve files of CSV, compressed CSV, NDJSON and Parquet had a row of 3 to 70 MB at various places in their first or
+second batch. Each was loaded twice and then mended. No second run added a row. A mended file repeated rows only where the
+command had said that it would, and the number that it gave was right.
