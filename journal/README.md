@@ -279,6 +279,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that is moved past the year 262,142 stops there
 - [found-530](bug-found-530-lookup-overtaken-by-a-retention.md): A lookup that was overtaken by a shorter retention had expired rows
 - [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md): A new replica had caught up while a view stood at a checkpoint of the last tick
+- [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md): Data after an empty block of LZ4 stopped a Kafka source, and was not measured
 - [found-571](bug-found-571-default-whose-size-varies.md): A backlog overruns the memory if the size of a default varies
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live

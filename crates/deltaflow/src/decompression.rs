@@ -93,7 +93,9 @@ unsafe extern "C" fn __wrap_rd_kafka_lz4_decompress(
     // SAFETY: the library passes a buffer and its length.
     let batch = unsafe { slice::from_raw_parts(input, input_bytes) };
     // The library repairs the checksum of the oldest format, which our decoder refuses.
-    if expands_too_far(batch, MAX_LZ4_RATIO, lz4_flex::frame::FrameDecoder::new).unwrap_or(false) {
+    if has_data_after_empty_lz4_block(batch)
+        || expands_too_far(batch, MAX_LZ4_RATIO, lz4_flex::frame::FrameDecoder::new).unwrap_or(false)
+    {
         return BAD_COMPRESSION;
     }
     // SAFETY: these are the library's own arguments.
@@ -141,6 +143,29 @@ fn expands_too_far<'a, R: Read>(
     let limit = KafkaLimits::current().batch_bytes;
     Ok(batch.len() > limit / max_ratio
         && io::copy(&mut decoder(batch).take(limit as u64 + 1), &mut io::sink())? > limit as u64)
+}
+
+/// Whether a frame of LZ4 has data after an empty block. A broker and our decoder stop at such a block, so nothing has
+/// checked or measured what the library would read beyond it.
+fn has_data_after_empty_lz4_block(frame: &[u8]) -> bool {
+    const UNCOMPRESSED: u32 = 1 << 31;
+    let Some(&flags) = frame.get(4) else { return false };
+    let bytes_if = |flag: u8, bytes: usize| if flags & flag == 0 { 0 } else { bytes };
+    // The header may have the content's size and a dictionary's id, and each block may have a checksum.
+    let mut at = 7 + bytes_if(0x08, 8) + bytes_if(0x01, 4);
+    let mut follows_empty_block = false;
+    while let Some(header) = frame.get(at..).and_then(<[u8]>::first_chunk) {
+        let header = u32::from_le_bytes(*header);
+        match header {
+            0 => break,
+            // A compressed block of one byte has only a token.
+            UNCOMPRESSED | 1 => follows_empty_block = true,
+            _ if follows_empty_block => return true,
+            _ => {}
+        }
+        at += 4 + (header & !UNCOMPRESSED) as usize + bytes_if(0x10, 4);
+    }
+    false
 }
 
 /// Compresses the members of a gzip stream again as one, since a broker accepts several and the library reads only the

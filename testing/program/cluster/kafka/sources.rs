@@ -387,13 +387,24 @@ async fn a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused() {
     let mut frame = lz4_flex::frame::FrameEncoder::new(Vec::new());
     frame.write_all(&records(0..2, 0)).unwrap();
     broker.send_batch("events", LZ4, 2, &[frame.finish().unwrap(), vec![0; 4]].concat());
+
+    println!(
+        "a record that the broker has not seen follows an empty block of LZ4, which is uncompressed or compressed"
+    );
+    let block = |bytes: Vec<u8>| [(bytes.len() as u32 | 1 << 31).to_le_bytes().to_vec(), bytes].concat();
+    for empty in [block(Vec::new()), vec![1, 0, 0, 0, 0]] {
+        let header = vec![0x04, 0x22, 0x4d, 0x18, 0x60, 0x70, 0x73];
+        let frame = [header, block(records(0..2, 0)), empty, block(records(9..10, 0)), vec![0; 4]];
+        broker.send_batch("events", LZ4, 2, &frame.concat());
+    }
     send(7);
 
     let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
     engine.sql.run(&format!("CREATE TABLE t (id int); {source}")).await;
     engine.sql.comes_to("SELECT id FROM t ORDER BY id", Value::from_iter((0..8).map(|id| [id]))).await;
     let refused = "SELECT split_part(message, ' are ', 1) FROM s_refused ORDER BY kafka_offset";
-    let expected = json!([["offsets 7 to 126"], ["offsets 127 to 246"], ["offsets 247 to 248"]]);
+    let ranges = ["7 to 126", "127 to 246", "247 to 248", "249 to 250", "251 to 252"];
+    let expected = Value::from_iter(ranges.map(|range| [format!("offsets {range}")]));
     assert_eq!(engine.sql.rows(refused).await, expected);
 }
 
