@@ -18,6 +18,7 @@ use deltaflow_connectors::KafkaLimits;
 use flate2::Compression;
 use flate2::bufread::GzDecoder;
 use flate2::write::GzEncoder;
+use lz4_flex::frame::FrameDecoder;
 
 /// `RD_KAFKA_RESP_ERR__BAD_COMPRESSION`, for which a source refuses the batch.
 const BAD_COMPRESSION: c_int = -198;
@@ -93,9 +94,7 @@ unsafe extern "C" fn __wrap_rd_kafka_lz4_decompress(
     // SAFETY: the library passes a buffer and its length.
     let batch = unsafe { slice::from_raw_parts(input, input_bytes) };
     // The library repairs the checksum of the oldest format, which our decoder refuses.
-    if has_data_after_empty_lz4_block(batch)
-        || expands_too_far(batch, MAX_LZ4_RATIO, lz4_flex::frame::FrameDecoder::new).unwrap_or(false)
-    {
+    if has_data_after_lz4_end(batch) || expands_too_far(batch, MAX_LZ4_RATIO, Lz4Decoder::new).unwrap_or(false) {
         return BAD_COMPRESSION;
     }
     // SAFETY: these are the library's own arguments.
@@ -145,9 +144,30 @@ fn expands_too_far<'a, R: Read>(
         && io::copy(&mut decoder(batch).take(limit as u64 + 1), &mut io::sink())? > limit as u64)
 }
 
-/// Whether a frame of LZ4 has data after an empty block. A broker and our decoder stop at such a block, so nothing has
-/// checked or measured what the library would read beyond it.
-fn has_data_after_empty_lz4_block(frame: &[u8]) -> bool {
+/// Decodes all that the library would, whereas a [`FrameDecoder`] reports the end of the data at each empty block.
+struct Lz4Decoder<'a>(FrameDecoder<&'a [u8]>);
+
+impl<'a> Lz4Decoder<'a> {
+    fn new(frame: &'a [u8]) -> Self {
+        Self(FrameDecoder::new(frame))
+    }
+}
+
+impl Read for Lz4Decoder<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let unread_bytes = self.0.get_ref().len();
+            let bytes = self.0.read(buffer)?;
+            if bytes > 0 || self.0.get_ref().len() == unread_bytes {
+                return Ok(bytes);
+            }
+        }
+    }
+}
+
+/// Whether a frame of LZ4 has data after an empty, uncompressed block. A broker takes that block for the frame's end, so
+/// it has not checked what the library would read beyond it. It does read past a compressed one within a record.
+fn has_data_after_lz4_end(frame: &[u8]) -> bool {
     const UNCOMPRESSED: u32 = 1 << 31;
     let Some(&flags) = frame.get(4) else { return false };
     let bytes_if = |flag: u8, bytes: usize| if flags & flag == 0 { 0 } else { bytes };
@@ -158,8 +178,9 @@ fn has_data_after_empty_lz4_block(frame: &[u8]) -> bool {
         let header = u32::from_le_bytes(*header);
         match header {
             0 => break,
-            // A compressed block of one byte has only a token.
-            UNCOMPRESSED | 1 => follows_empty_block = true,
+            UNCOMPRESSED => follows_empty_block = true,
+            // A compressed block of one byte has only a token, and no data.
+            1 => {}
             _ if follows_empty_block => return true,
             _ => {}
         }

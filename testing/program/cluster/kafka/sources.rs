@@ -388,20 +388,27 @@ async fn a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused() {
     frame.write_all(&records(0..2, 0)).unwrap();
     broker.send_batch("events", LZ4, 2, &[frame.finish().unwrap(), vec![0; 4]].concat());
 
-    println!(
-        "a record that the broker has not seen follows an empty block of LZ4, which is uncompressed or compressed"
-    );
-    let block = |bytes: Vec<u8>| [(bytes.len() as u32 | 1 << 31).to_le_bytes().to_vec(), bytes].concat();
-    for empty in [block(Vec::new()), vec![1, 0, 0, 0, 0]] {
+    println!("a record that the broker has not seen follows an empty, uncompressed block of LZ4");
+    let block = |bytes: &[u8], flag: u32| [&(bytes.len() as u32 | flag).to_le_bytes(), bytes].concat();
+    let uncompressed = |bytes: &[u8]| block(bytes, 1 << 31);
+    let compressed = |bytes: &[u8]| block(&lz4_flex::block::compress(bytes), 0);
+    let send_blocks = |count, blocks: &[Vec<u8>]| {
         let header = vec![0x04, 0x22, 0x4d, 0x18, 0x60, 0x70, 0x73];
-        let frame = [header, block(records(0..2, 0)), empty, block(records(9..10, 0)), vec![0; 4]];
-        broker.send_batch("events", LZ4, 2, &frame.concat());
-    }
-    send(7);
+        broker.send_batch("events", LZ4, count, &[header, blocks.concat(), vec![0; 4]].concat());
+    };
+    send_blocks(2, &[uncompressed(&records(0..2, 0)), uncompressed(&[]), uncompressed(&records(20..21, 0))]);
+
+    println!("an empty, compressed block is followed by too much data, or lies within a record");
+    let mut blocks = vec![compressed(&records(0..2, 0)), compressed(&[])];
+    blocks.extend(records(20..140, 900_000).chunks(4 << 20).map(compressed));
+    send_blocks(2, &blocks);
+    let valid = records(7..9, 0);
+    send_blocks(2, &[compressed(&valid[..10]), compressed(&[]), compressed(&valid[10..])]);
+    send(9);
 
     let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
     engine.sql.run(&format!("CREATE TABLE t (id int); {source}")).await;
-    engine.sql.comes_to("SELECT id FROM t ORDER BY id", Value::from_iter((0..8).map(|id| [id]))).await;
+    engine.sql.comes_to("SELECT id FROM t ORDER BY id", Value::from_iter((0..10).map(|id| [id]))).await;
     let refused = "SELECT split_part(message, ' are ', 1) FROM s_refused ORDER BY kafka_offset";
     let ranges = ["7 to 126", "127 to 246", "247 to 248", "249 to 250", "251 to 252"];
     let expected = Value::from_iter(ranges.map(|range| [format!("offsets {range}")]));
