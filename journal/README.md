@@ -280,7 +280,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-530](bug-found-530-lookup-overtaken-by-a-retention.md): A lookup that was overtaken by a shorter retention had expired rows
 - [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md): A new replica had caught up while a view stood at a checkpoint of the last tick
 - [found-560](bug-found-560-json-copied-its-arguments.md): Building JSON from one long value, many times over, ended the process
-- [found-561](bug-found-561-many-windows-over-a-long-value.md): Many window functions over one long value exhaust the memory (open)
+- [found-561](bug-found-561-many-windows-over-a-long-value.md): Many window functions over one long value exhausted the memory
+- [found-562](bug-found-562-sort-keys-copied-a-long-value.md): Sorting an aggregate by one long value, many times over, ended the process
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -1,14 +1,17 @@
-# Many window functions over one long value exhaust the memory
+# Many window functions over one long value exhausted the memory
 
-**This bug is open.**
+**How it showed.** Under `--memory 512MiB`, a dashboard subscribed to 200 calls of `first_value`, each with a frame of its own, over one string of 10 MB. The process was killed at 1.5 GiB, and so were the next three.
+A view with 100 calls of `lag` over 30,000 strings of 200 bytes reached 762 MiB. This is a sibling of [access-04](bug-access-04-repeated-values.md).
 
-**How it showed.** Under `--memory 512MiB`, a dashboard subscribed to 200 calls of `first_value`, each with a frame of its own, over one string of 10 MB. The process was killed at 1.5 GiB, and so were the next three. The fifth start lasted.
-With 60 calls the query was stopped, after a peak of 1,288 MiB. This is a sibling of [access-04](bug-access-04-repeated-values.md).
+**Cause.** The window operator reserved memory for the rows that it read. Each call then built a column with its own copy of the strings that it picked, and the limit on a row applied only afterwards.
 
-**Cause.** The window operator reserves memory for the rows that it reads. Each call then builds a column with its own copy of the strings that it picks (`column_sharing_repeats` in `crates/dataflow/src/operators/window/folds.rs`), and the limit on a row applies only afterwards. The cause was read, and not traced.
+**Fix.** If the calls could pick more than was charged for the rows, their values are measured one call at a time, and the charge is raised to their total (`Stretch::take_picked_strings`).
+Sharing the input's strings would not have been enough, since the state packs each column separately.
 
-**Why it is open.** It was found too late to test a fix, and none was tried. The columns could share the input's strings, or each call could be charged. Either changes the memory of every view that has a window function over text, and so which of them are suspended.
+The charge alone suspended a view with 30 calls of `lag` over 5,000 strings of 1 kB, which had worked. So a sweep now takes only as many changes at once as keep the copies within half of the working memory, and treats the others as unread (`Windows::revise_near`).
+The subscription is now stopped after a peak of about 150 MiB, with `last_value`, `min` and `max` too. The view with 100 calls gives the same answer as before within 243 MiB.
 
-**Test.** `testing/known_issues/found/found-561-many-windows-over-a-long-value.py`.
+**Test.** `many_calls_that_pick_a_long_string_are_charged_for_their_copies`, `many_calls_over_many_strings_with_small_frames_are_computed_in_parts` and `holding_changes_back_for_their_strings_gives_what_recomputing_does` in `crates/dataflow/src/operators/window/tests.rs`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** A view is suspended if the strings that its calls pick in one stretch that cannot be divided take more than a sixth of `--memory`, counted as at least 64 MiB and at most 512 MiB.
+A view with more than three such calls over strings of 16 bytes or more may compute them twice. Other views are charged as before.

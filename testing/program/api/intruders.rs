@@ -472,7 +472,26 @@ async fn json_that_repeats_a_long_value_is_refused_before_it_is_copied() {
         client.sql(&format!("SELECT {function}({arguments}) FROM ({long}) AS long")).await.fails(413, "too_large");
     }
     // The copies would take 1 GB.
-    let status = std::fs::read_to_string(format!("/proc/{}/status", server.id().unwrap())).unwrap();
+    assert_peak_below_700_mib(server.id().unwrap());
+}
+
+#[tokio::test]
+async fn sort_keys_that_repeat_a_long_value_are_refused_before_they_are_copied() {
+    let data = TempDir::new().unwrap();
+    let (server, client) = launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path()).await;
+    while client.get("/readyz").await.status != 200 {}
+    let long = "SELECT string_agg(repeat('x', 100000), '') AS s FROM generate_series(1, 10)";
+    let keys = ["s"; 500].join(", ");
+    client
+        .sql(&format!("SELECT string_agg('a', '' ORDER BY {keys}) FROM ({long}) AS long"))
+        .await
+        .fails(413, "too_large");
+    // The copies would take 1 GB, since a key has two letters for each byte.
+    assert_peak_below_700_mib(server.id().unwrap());
+}
+
+fn assert_peak_below_700_mib(process: u32) {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
     assert!(peak.parse::<usize>().unwrap() < 700 << 10, "the server took {peak} kB");
 }

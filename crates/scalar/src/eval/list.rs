@@ -5,8 +5,8 @@ use itertools::Itertools;
 
 use super::Evaluated;
 use super::call::{Call, written};
-use crate::ListFunction;
 use crate::list::MAX_BYTES;
+use crate::{ListFunction, meter};
 
 pub(super) fn apply(function: ListFunction, call: &Call<'_>) -> Evaluated {
     match function {
@@ -19,7 +19,10 @@ pub(super) fn apply(function: ListFunction, call: &Call<'_>) -> Evaluated {
         }),
         ListFunction::Entry => call.strictly(|row| {
             let part = move |argument| call.reader(argument).read::<&[u8]>(row);
-            written(move |out| out.extend((1..call.columns.len()).flat_map(part).chain(b" ").chain(part(0))))
+            // Every key may be the same long string, so those after the first are charged before they are copied.
+            meter::spend((2..call.columns.len()).map(|key| part(key).len()).sum()).then(|| {
+                written(move |out| out.extend((1..call.columns.len()).flat_map(part).chain(b" ").chain(part(0))))
+            })
         }),
         ListFunction::Join => call.map2(|list: &str, separator: &str| {
             let mut texts = list.split_terminator('\0').map(|entry| entry.split_once(' ').map_or("", |(_, text)| text));

@@ -52,6 +52,15 @@ pub(super) fn fold(
     }
 }
 
+/// The column from which `fold` picks one value for each frame, if it does.
+pub(super) fn picked_column(fold: Fold) -> Option<usize> {
+    match fold {
+        Fold::Least(column) | Fold::Greatest(column) => Some(column),
+        Fold::Nth { column, .. } | Fold::Last { column, .. } => Some(column),
+        Fold::Sum(_) | Fold::Place | Fold::DensePlace => None,
+    }
+}
+
 /// Builds a column of `values`, in which neighbours that borrow the same string share one copy of it.
 ///
 /// One row can supply the value of every frame that it is in. With a copy for each, a string of 100 kB in frames of

@@ -27,7 +27,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::{Edge, Fold, Framed, Framing};
-use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
+use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder, ranges_within};
 
 use self::stretch::Stretch;
 use super::join::by_key;
@@ -320,7 +320,37 @@ impl Windows {
     }
 
     /// Consumes the first few of a group's changes, and returns the changes that they cause to the state.
+    ///
+    /// Each call copies the strings that it picks. If that could take much of the working memory, the later changes are
+    /// held back, as if they were still unread.
     fn revise_near(
+        &self,
+        state: &Snapshot,
+        group: &mut GroupSweep,
+        allowance: &mut PieceAllowance<'_>,
+    ) -> Result<Chunk, BatchTooLarge> {
+        let calls = &self.framing.calls;
+        let changes = group.changes.clone();
+        let picked = changes.project(calls.iter().filter_map(|call| folds::picked_column(call.fold)));
+        let room_bytes = self.workspace.limit_bytes() / 2;
+        let fitting = match picked.long_string_bytes() <= room_bytes || calls.iter().any(needs_whole_group) {
+            true => changes.len(),
+            // The first row may be a cut, with which alone the sweep would stand still.
+            false => ranges_within(room_bytes, picked.long_string_bytes_by_row())[0].end.max(2),
+        };
+        if fitting >= changes.len() {
+            return self.revise_first_stretch(state, group, allowance);
+        }
+        let was_open = std::mem::replace(&mut group.is_open, true);
+        group.changes = changes.slice(0..fitting);
+        let outcome = self.revise_first_stretch(state, group, allowance);
+        group.changes.append(&changes.slice(fitting..changes.len()));
+        group.is_open = was_open;
+        outcome
+    }
+
+    /// Does [`Self::revise_near`] with no changes held back.
+    fn revise_first_stretch(
         &self,
         state: &Snapshot,
         group: &mut GroupSweep,
@@ -429,7 +459,9 @@ impl Windows {
         allowance.take_rows(changes)?;
         allowance.take_repeats(changes)?;
         let rows = Chunk::concat(&[old.project(0..changes.width()), changes.clone()]);
-        Ok(Stretch::new(&self.framing, &self.input, &by_key(&self.input, &rows), is_truncated))
+        let stretch = Stretch::new(&self.framing, &self.input, &by_key(&self.input, &rows), is_truncated);
+        stretch.take_picked_strings(allowance)?;
+        Ok(stretch)
     }
 }
 

@@ -9,6 +9,7 @@ use deltaflow_model::{Chunk, Column, RowOrder, SortKey, ValueRef};
 
 use super::{BOOKKEEPING, IS_END, folds};
 use crate::arrangement::{Groups, RunFormat};
+use crate::operators::workspace::{BatchTooLarge, PieceAllowance};
 
 pub(super) struct Stretch<'a> {
     framing: &'a Framing,
@@ -71,6 +72,26 @@ impl<'a> Stretch<'a> {
 
     pub(super) fn len(&self) -> usize {
         self.rows.len()
+    }
+
+    /// Raises the `allowance` to the size of the strings that the calls pick, of which each call has its own copy.
+    ///
+    /// What was taken for the rows covers a few calls. If there are more, their values are measured one call at a time.
+    pub(super) fn take_picked_strings(&self, allowance: &mut PieceAllowance<'_>) -> Result<(), BatchTooLarge> {
+        let picking = self.framing.calls.iter().zip(&self.frames).filter_map(|(call, frames)| {
+            let max_bytes = self.rows.project([folds::picked_column(call.fold)?]).long_string_bytes();
+            (max_bytes > 0).then_some((call, frames, max_bytes))
+        });
+        if picking.clone().map(|(.., max_bytes)| max_bytes).sum::<usize>() <= allowance.taken_bytes {
+            return Ok(());
+        }
+        let mut picked_bytes = 0;
+        for (call, frames, _) in picking {
+            let frames = frames.iter().map(|frame| frame.start..frame.end.max(frame.start));
+            picked_bytes += folds::fold(call.fold, &self.rows, &self.ties, frames, None).heap_bytes();
+            allowance.take(picked_bytes.saturating_sub(allowance.taken_bytes))?;
+        }
+        Ok(())
     }
 
     /// Computes the state for some `rows`. If the stretch is truncated before them, `anchor` is the state of the

@@ -1,7 +1,7 @@
 //! Compares a window operator that must work in tiny pieces with one that computes each group from scratch.
 
 use deltaflow_ir::Ranking;
-use deltaflow_model::{Column, SortKey, Value, ValueRef};
+use deltaflow_model::{Column, SortKey, Value, ValueRef, containment};
 
 use super::*;
 use crate::MemoryBudget;
@@ -121,6 +121,89 @@ fn a_long_string_that_is_the_value_of_many_frames_is_stored_once() {
         let values = folds::fold(fold, &rows, &[], std::iter::repeat_n(0..end, ROWS), None);
         assert!((0..ROWS).all(|row| values.get(row) == ValueRef::Bytes(&long)));
         assert!(Chunk::new(vec![values], vec![1; ROWS]).heap_bytes() < 2 * long.len(), "{fold:?} made copies");
+    }
+}
+
+/// An operator whose rows have a string as their third column, from which all its calls pick.
+fn string_operator(framing: &Framing, working: &Arc<WorkingMemory>) -> WindowOperator {
+    let layouts = [vec![Layout::Word; 2], vec![Layout::Bytes; 1 + framing.calls.len()]].concat();
+    let state = Arrangement::new(format(&layouts, framing), &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+    WindowOperator::new(framing, &state, Workspace::new(working, &Rc::default()))
+}
+
+/// Gives the operator the changes of one time, each as a group, a position, a string and a diff. Returns its output.
+fn feed_strings(operator: &mut WindowOperator, time: u64, changes: &[([i64; 2], Vec<u8>, i64)]) -> Vec<Chunk> {
+    let rows = changes.iter().map(|([group, at], string, diff)| {
+        ([Value::Word(*group), Value::Word(*at), ValueRef::Bytes(string).to_value()], *diff)
+    });
+    let changes = Chunk::from_rows(&[Layout::Word, Layout::Word, Layout::Bytes], rows);
+    operator.step(CommitTime(time), vec![vec![changes]]).filter(|piece| !piece.is_empty()).collect()
+}
+
+/// Working memory of which 64 MiB can be reserved.
+fn working_memory() -> Arc<WorkingMemory> {
+    WorkingMemory::new(&MemoryBudget::new(384 << 20, "/no/such/folder".into()))
+}
+
+#[test]
+fn many_calls_that_pick_a_long_string_are_charged_for_their_copies() {
+    let run = |fold, calls: usize, groups: i64| {
+        let framing = framing(vec![Framed { fold, start: Edge::Rows(-1), end: Edge::Rows(0) }; calls]);
+        let mut operator = string_operator(&framing, &working_memory());
+        let rows = |group| [([group, 0], b"a".to_vec(), 1), ([group, 1], vec![b'z'; 1_000_000], 1)];
+        let changes = Vec::from_iter((0..groups).flat_map(rows));
+        containment::contain(|| feed_strings(&mut operator, 1, &changes).iter().map(Chunk::len).sum::<usize>())
+    };
+    let last = Fold::Last { column: 2, marker: None };
+    for fold in [Fold::Greatest(2), Fold::Nth { column: 2, index: 1 }, last] {
+        assert!(run(fold, 100, 1).is_err_and(|reason| reason.contains("more than 64 MiB")), "{fold:?} was not charged");
+    }
+    // Strings that are not picked cost nothing, and groups that fit one at a time are not refused together.
+    assert_eq!(run(Fold::Least(2), 100, 1), Ok(2));
+    assert_eq!(run(last, 30, 3), Ok(6));
+}
+
+#[test]
+fn many_calls_over_many_strings_with_small_frames_are_computed_in_parts() {
+    let call = Framed { fold: Fold::Last { column: 2, marker: None }, start: Edge::Rows(-1), end: Edge::Rows(0) };
+    let mut operator = string_operator(&framing(vec![call; 30]), &working_memory());
+    let changes = Vec::from_iter((0..4_000).map(|at| ([0, at], format!("{at:1000}").into_bytes(), 1)));
+    let output = feed_strings(&mut operator, 1, &changes);
+    assert_eq!(output.iter().flat_map(Chunk::diffs).sum::<i64>(), 4_000);
+}
+
+#[test]
+fn holding_changes_back_for_their_strings_gives_what_recomputing_does() {
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let count = random.usize(1..4);
+        let calls = std::iter::repeat_with(|| random_call(&mut random));
+        let framing = framing(calls.filter(|call| folds::picked_column(call.fold).is_some()).take(count).collect());
+        let mut swept = string_operator(&framing, &WorkingMemory::limited_to([2, 200, 2_000][random.usize(..3)]));
+        let mut rows = Vec::new();
+        let mut output = Vec::new();
+        for time in 1..8 {
+            // A group is swept only if it is large compared with its changes.
+            let start = random.i64(0..300);
+            let near = start..start + [3, 40, 300][random.usize(..3)];
+            let mut changes = Vec::new();
+            for _ in 0..if time == 1 { 1_000 } else { random.usize(1..18) } {
+                if time > 1 && random.bool() {
+                    let found = rows.iter().position(|([_, at], ..): &([i64; 2], _, _)| near.contains(at));
+                    changes.extend(found.map(|at| rows.swap_remove(at)).map(|(key, string, _)| (key, string, -1)));
+                    continue;
+                }
+                let at = random.i64(if time == 1 { 0..400 } else { near.clone() });
+                let row = ([0, at], format!("{:20}", random.u8(..)).into_bytes(), 1);
+                rows.push(row.clone());
+                changes.push(row);
+            }
+            output.extend(feed_strings(&mut swept, time, &changes));
+
+            let expected = feed_strings(&mut string_operator(&framing, &working_memory()), 1, &rows);
+            let difference = Vec::from_iter(expected.iter().map(Chunk::negate).chain(output.iter().cloned()));
+            assert!(Chunk::concat(&difference).consolidate().is_empty(), "seed {seed} differs at time {time}");
+        }
     }
 }
 
