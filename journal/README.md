@@ -280,7 +280,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-530](bug-found-530-lookup-overtaken-by-a-retention.md): A lookup that was overtaken by a shorter retention had expired rows
 - [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md): A new replica had caught up while a view stood at a checkpoint of the last tick
 - [found-560](bug-found-560-json-copied-its-arguments.md): Building JSON from one long value, many times over, ended the process
-- [found-561](bug-found-561-many-windows-over-a-long-value.md): Many window functions over one long value exhaust the memory (open)
+- [found-561](bug-found-561-many-windows-over-a-long-value.md): Many window functions over one long value exhausted the memory
+- [found-562](bug-found-562-sort-keys-copied-a-long-value.md): Sorting an aggregate by one long value, many times over, ended the process
 - [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md): Data after an empty block of LZ4 stopped a Kafka source, and was not measured
 - [found-571](bug-found-571-default-whose-size-varies.md): A backlog overruns the memory if the size of a default varies
 - [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overrun the budget (open)
