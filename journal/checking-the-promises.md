@@ -8,6 +8,7 @@ and did not recover. In the other, a subscriber was told that a view had been dr
 The runs from 362a355c to c6e07695 reported no violation. But one of them passed only narrowly, and showed that a slow worker could hold up every view after a `PURGE`. That has been fixed too.
 On c6e07695, 18 runs of the history checker and 9 of the fault suite reported no violation.
 On fbd25dd5, one lookup that overlapped a change of retention had expired rows ([found-530](bug-found-530-lookup-overtaken-by-a-retention.md)). That race was older than the last fixes, and no earlier run had met it.
+An earlier set of runs on dcd3ce08, with seeds from about 843, was interrupted, and its results were lost.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -111,6 +112,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | fbd25dd5 | first | `--seed 842 --memory 256MiB --rate 30000` | 42 | No violation. |
 | 14f81f76 | first | `--shape shards --seed 834 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 28 | No violation. This repeats the case of found-530 after its fix. The race is rare here, so its test is the better proof. |
 | 14f81f76 | extended | `--shape shards --seed 840 --seconds 120 --faults default,upgrade --rate 4000 --memory 256MiB --ddl retention,purge,truncate,add-column,index --ddl-every 1` | 27 | No violation. |
+| dcd3ce08 | first | `--seed 860 --memory 256MiB --rate 30000` | 55 | No violation. |
+| dcd3ce08 | first | `--shape shards --seed 861 --seconds 150 --faults all --rate 4000` | 32 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -143,6 +146,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 14f81f76 | `--isolate --drives --seed 838` | 42 | No violation. |
 | 14f81f76 | `--seed 1 --seconds 180 --faults empty-each-in-turn` | 27 | No violation. This and the next are the runs that two mutants name, without the mutants. |
 | 14f81f76 | `--seed 1 --seconds 30 --faults forgetful-stores --rate 10000` | 4 | No violation. |
+| dcd3ce08 | `--isolate --drives --seed 862 --shape shards` | 28 | No violation. |
 
 ## The other checkers
 
