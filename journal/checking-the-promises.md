@@ -114,6 +114,9 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 14f81f76 | extended | `--shape shards --seed 840 --seconds 120 --faults default,upgrade --rate 4000 --memory 256MiB --ddl retention,purge,truncate,add-column,index --ddl-every 1` | 27 | No violation. |
 | dcd3ce08 | first | `--seed 860 --memory 256MiB --rate 30000` | 55 | No violation. |
 | dcd3ce08 | first | `--shape shards --seed 861 --seconds 150 --faults all --rate 4000` | 32 | No violation. |
+| dcd3ce08 | extended | `--shape shards --seed 863 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl retention,purge,truncate,add-column,index --ddl-every 1` | 24 | No violation. |
+| dcd3ce08 | extended | `--shape shards --seed 864 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 23 | No violation. |
+| dcd3ce08 | extended | `--shape cluster --seed 865 --seconds 150 --faults all --rate 10000 --memory 256MiB --ddl-every 1.5` | 20 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
