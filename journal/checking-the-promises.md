@@ -117,6 +117,10 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | dcd3ce08 | extended | `--shape shards --seed 863 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl retention,purge,truncate,add-column,index --ddl-every 1` | 24 | No violation. |
 | dcd3ce08 | extended | `--shape shards --seed 864 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 23 | No violation. |
 | dcd3ce08 | extended | `--shape cluster --seed 865 --seconds 150 --faults all --rate 10000 --memory 256MiB --ddl-every 1.5` | 20 | No violation. |
+| dcd3ce08 | extended | `--shape serve --seed 866 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 1.5` | 6 | No violation. |
+| dcd3ce08 | extended | `--shape cluster --seed 868 --seconds 150 --faults all --rate 4000` | 25 | No violation. |
+| dcd3ce08 | extended | `--shape shards --seed 869 --seconds 150 --faults all --rate 4000` | 27 | No violation. |
+| dcd3ce08 | extended | `--shape serve --seed 870 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -150,6 +154,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 14f81f76 | `--seed 1 --seconds 180 --faults empty-each-in-turn` | 27 | No violation. This and the next are the runs that two mutants name, without the mutants. |
 | 14f81f76 | `--seed 1 --seconds 30 --faults forgetful-stores --rate 10000` | 4 | No violation. |
 | dcd3ce08 | `--isolate --drives --seed 862 --shape shards` | 28 | No violation. |
+| dcd3ce08 | `--isolate --drives --seed 867 --kafka` | 26 | No violation. |
 
 ## The other checkers
 
