@@ -121,6 +121,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | dcd3ce08 | extended | `--shape cluster --seed 868 --seconds 150 --faults all --rate 4000` | 25 | No violation. |
 | dcd3ce08 | extended | `--shape shards --seed 869 --seconds 150 --faults all --rate 4000` | 27 | No violation. |
 | dcd3ce08 | extended | `--shape serve --seed 870 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
+| dcd3ce08 | extended | `--shape root-shards --seed 873 --seconds 150 --faults default,reshape --rate 4000 --memory 256MiB --ddl retention,purge,replace,suspend,replan --ddl-every 1.5` | 34 | No violation. |
+| dcd3ce08 | first | `--shape cluster --seed 874 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 29 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -155,6 +157,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 14f81f76 | `--seed 1 --seconds 30 --faults forgetful-stores --rate 10000` | 4 | No violation. |
 | dcd3ce08 | `--isolate --drives --seed 862 --shape shards` | 28 | No violation. |
 | dcd3ce08 | `--isolate --drives --seed 867 --kafka` | 26 | No violation. |
+| dcd3ce08 | `--isolate --drives --seed 871` | 34 | No violation. |
+| dcd3ce08 | `--seed 872 --shape shards --seconds 150 --faults resize,rolling-restart,reshard,upgrade,kill,empty-disk` | 11 | No violation. |
 
 ## The other checkers
 
