@@ -123,6 +123,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | dcd3ce08 | extended | `--shape serve --seed 870 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
 | dcd3ce08 | extended | `--shape root-shards --seed 873 --seconds 150 --faults default,reshape --rate 4000 --memory 256MiB --ddl retention,purge,replace,suspend,replan --ddl-every 1.5` | 34 | No violation. |
 | dcd3ce08 | first | `--shape cluster --seed 874 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 29 | No violation. |
+| dcd3ce08 | first | `--shape serve --seed 876 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 12 | No violation. |
+| dcd3ce08 | extended | `--shape wide --seed 877 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 31 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -159,6 +161,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | dcd3ce08 | `--isolate --drives --seed 867 --kafka` | 26 | No violation. |
 | dcd3ce08 | `--isolate --drives --seed 871` | 34 | No violation. |
 | dcd3ce08 | `--seed 872 --shape shards --seconds 150 --faults resize,rolling-restart,reshard,upgrade,kill,empty-disk` | 11 | No violation. |
+| dcd3ce08 | `--isolate --drives --seed 875 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --memory 256MiB --kafka` | 21 | No violation. |
 
 ## The other checkers
 
