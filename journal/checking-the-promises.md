@@ -125,6 +125,9 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | dcd3ce08 | first | `--shape cluster --seed 874 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 29 | No violation. |
 | dcd3ce08 | first | `--shape serve --seed 876 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 12 | No violation. |
 | dcd3ce08 | extended | `--shape wide --seed 877 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 31 | No violation. |
+| dcd3ce08 | extended | `--shape shards --seed 878 --seconds 150 --faults ambush,kill,kill-role,pause,resize,rolling-restart --rate 4000 --memory 256MiB --ddl retention,index --ddl-every 1` | 27 | No violation. |
+| dcd3ce08 | extended | `--shape cluster --seed 879 --seconds 40 --rate 3000 --faults pause,kill --overlap 1 --check-seconds 15 --self-test` | 6 | No violation. |
+| dcd3ce08 | first | `--shape shards --seed 880 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 14 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
