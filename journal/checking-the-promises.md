@@ -8,6 +8,7 @@ and did not recover. In the other, a subscriber was told that a view had been dr
 The runs from 362a355c to c6e07695 reported no violation. But one of them passed only narrowly, and showed that a slow worker could hold up every view after a `PURGE`. That has been fixed too.
 On c6e07695, 18 runs of the history checker and 9 of the fault suite reported no violation.
 On fbd25dd5, one lookup that overlapped a change of retention had expired rows ([found-530](bug-found-530-lookup-overtaken-by-a-retention.md)). That race was older than the last fixes, and no earlier run had met it.
+On dcd3ce08, which has the fixes of found-530 and [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md), 16 runs of the history checker and 5 of the fault suite reported no violation.
 An earlier set of runs on dcd3ce08, with seeds from about 843, was interrupted, and its results were lost.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
@@ -126,8 +127,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | dcd3ce08 | first | `--shape serve --seed 876 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 12 | No violation. |
 | dcd3ce08 | extended | `--shape wide --seed 877 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 31 | No violation. |
 | dcd3ce08 | extended | `--shape shards --seed 878 --seconds 150 --faults ambush,kill,kill-role,pause,resize,rolling-restart --rate 4000 --memory 256MiB --ddl retention,index --ddl-every 1` | 27 | No violation. |
-| dcd3ce08 | extended | `--shape cluster --seed 879 --seconds 40 --rate 3000 --faults pause,kill --overlap 1 --check-seconds 15 --self-test` | 6 | No violation. |
-| dcd3ce08 | first | `--shape shards --seed 880 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 14 | No violation. |
+| dcd3ce08 | extended | `--shape cluster --seed 879 --seconds 40 --rate 3000 --faults pause,kill --overlap 1 --check-seconds 15 --self-test` | 6 | No violation. The self-test caught all 28 lies. |
+| dcd3ce08 | first | `--shape shards --seed 880 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 14 | No violation. The rolling restart took 178 s, as described below. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -161,7 +162,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 14f81f76 | `--seed 1 --seconds 180 --faults empty-each-in-turn` | 27 | No violation. This and the next are the runs that two mutants name, without the mutants. |
 | 14f81f76 | `--seed 1 --seconds 30 --faults forgetful-stores --rate 10000` | 4 | No violation. |
 | dcd3ce08 | `--isolate --drives --seed 862 --shape shards` | 28 | No violation. |
-| dcd3ce08 | `--isolate --drives --seed 867 --kafka` | 26 | No violation. |
+| dcd3ce08 | `--isolate --drives --seed 867 --kafka` | 26 | No violation. No fault of the broker was dealt. |
 | dcd3ce08 | `--isolate --drives --seed 871` | 34 | No violation. |
 | dcd3ce08 | `--seed 872 --shape shards --seconds 150 --faults resize,rolling-restart,reshard,upgrade,kill,empty-disk` | 11 | No violation. |
 | dcd3ce08 | `--isolate --drives --seed 875 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --memory 256MiB --kafka` | 21 | No violation. |
@@ -241,6 +242,10 @@ Eight checks failed because something never happened within their own time limit
 the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and the tests for `outbox-is-not-saved`, `sink-fences-nobody`, `sink-ignores-its-successor` and `slot-is-confirmed-early`.
 
 ## What is left
+
+**With seed 880, a rolling restart took 178 s, and finished only after the load had ended.** The checker interrupted it several times, and three purges made every replica start again meanwhile.
+The command waited for the replicas to catch up and take checkpoints, and went on 42 s after the last purge, which was 24 s after the load had ended. So the run does not show how soon it would have finished under load.
+With seed 865, the cluster likewise took 79 s to report that it had caught up, amid two purges. In both runs the views answered for most of that time.
 
 **With seed 804, a reshard took 151 s, where four others took 10 to 23 s.** Two purges made every replica start again meanwhile. After each, the new pool's second replicas waited for the first to catch up, as they are
 meant to. The reshard finished 14 s after they had last started, and 9 s after the load had ended. So the run does not show how soon it would have finished under load.
