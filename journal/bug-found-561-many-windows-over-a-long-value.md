@@ -15,3 +15,9 @@ The subscription is now stopped after a peak of about 150 MiB, with `last_value`
 
 **Cost.** A view is suspended if the strings that its calls pick in one stretch that cannot be divided take more than a sixth of `--memory`, counted as at least 64 MiB and at most 512 MiB.
 A view with more than three such calls over strings of 16 bytes or more may compute them twice. Other views are charged as before.
+A later part of a sweep reads the earlier one back with all its values, so a few queries and views with a dozen such calls or more are now refused or suspended at once. One has 12 calls of `lag` over 30 strings of 100 kB under `--memory 256MiB`.
+Each such view that was tried had been suspended by an insert or a delete before the fix, but the queries had been answered. Queries with 20 calls took up to five times as long, and one that used to answer passed a timeout of 40 s.
+The fix stays, because the old bug let a dashboard end the process.
+
+**Review.** About 10,500 random cases with tiny limits were compared with recomputing, and none differed. They had ties, duplicates, nulls, deletes, several groups, every kind of frame and spilled changes. The limits ended 3,084 of them early.
+With strings of 20 bytes to 100 kB, the builds with and without the fix gave the same answers wherever both answered. No case with eight calls or fewer was newly suspended.

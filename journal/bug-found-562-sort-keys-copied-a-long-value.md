@@ -10,3 +10,5 @@ This is a sibling of [found-560](bug-found-560-json-copied-its-arguments.md).
 **Test.** `sort_keys_that_repeat_a_long_value_are_refused_before_they_are_copied` in `testing/program/api/intruders.rs`.
 
 **Cost.** Those keys count once more towards the limit on the values that are computed for one row.
+
+**Review.** `string_agg` and `array_agg` with two to five sort keys over text of 20 bytes to 100 kB gave the same answers as before. By reading, the entry is null only once the meter is spent, and the whole result is then discarded.

@@ -30,3 +30,5 @@ With the narrower fix, all 15,605 rows of ordinary batches arrived. They came fr
 one block or many, and from the `lz4` program with and without checksums, the content's size and a last, empty block.
 Three batches with 250 MB after empty blocks were refused within 26 MiB. The test passes in 30 s. With the first fix or with
 none, it had not finished when it was stopped after two minutes.
+
+The narrower fix was only read by a third person, who found no endless loop and no valid batch that it refuses. A frame that our decoder rejects, such as one with a dictionary's id, is still not measured. Whether a broker accepts one was not tested.
