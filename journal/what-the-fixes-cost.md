@@ -24,7 +24,7 @@ So the job takes 3 to 8% more CPU, and its p99 is at most 3 ms longer. We did no
 The referee ran three times on commit e45dea68, with twelve nodes on one idle machine, for 45 s at 400,000 scans a second, with `--faults kill,pause,cut`. Each run passed.
 The p99 was 289, 606 and 624 ms, and the slowest row took 434, 687 and 679 ms. On 0.1.0 the slowest row of that test took 629 ms, but the two were not run in turn.
 
-It ran three more times on dcd3ce08, which has all the fixes, and passed each time. The p99 was 385, 117 and 139 ms, and the slowest row took 636, 161 and 348 ms.
+It ran three more times on dcd3ce08, which has all but the last four fixes, and passed each time. The p99 was 385, 117 and 139 ms, and the slowest row took 636, 161 and 348 ms.
 On that commit it also passed once on one process and once on two shards, with rows expiring, at 100,000 scans a second and without faults.
 
 ## Elsewhere
