@@ -10,6 +10,9 @@ On c6e07695, 18 runs of the history checker and 9 of the fault suite reported no
 On fbd25dd5, one lookup that overlapped a change of retention had expired rows ([found-530](bug-found-530-lookup-overtaken-by-a-retention.md)). That race was older than the last fixes, and no earlier run had met it.
 On dcd3ce08, which has the fixes of found-530 and [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md), 16 runs of the history checker and 5 of the fault suite reported no violation.
 An earlier set of runs on dcd3ce08, with seeds from about 843, was interrupted, and its results were lost.
+On 869b8a12, which also has the fixes of found-560, 561, 562 and 570, six runs of the history checker and three of the fault suite reported no violation, and **one run of the history checker failed**.
+One of its clients never finished. The evidence points to a flaw in that client, which has not been mended ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). No run there found a lost row, a wrong answer or a crash.
+These workloads do not send the long values or the hand-made LZ4 frames that those four fixes concern, so they check only that the fixes broke nothing else.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -129,6 +132,13 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | dcd3ce08 | extended | `--shape shards --seed 878 --seconds 150 --faults ambush,kill,kill-role,pause,resize,rolling-restart --rate 4000 --memory 256MiB --ddl retention,index --ddl-every 1` | 27 | No violation. |
 | dcd3ce08 | extended | `--shape cluster --seed 879 --seconds 40 --rate 3000 --faults pause,kill --overlap 1 --check-seconds 15 --self-test` | 6 | No violation. The self-test caught all 28 lies. |
 | dcd3ce08 | first | `--shape shards --seed 880 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 14 | No violation. The rolling restart took 178 s, as described below. |
+| 869b8a12 | first | `--seed 890 --memory 256MiB --rate 30000` | 33 | No violation. |
+| 869b8a12 | extended | `--shape shards --seed 891 --seconds 150 --faults all --rate 4000` | 28 | No violation. No view answered for about 45 s after a `PURGE`, as described below. |
+| 869b8a12 | extended | `--shape shards --seed 892 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. |
+| 869b8a12 | extended | `--shape cluster --seed 893 --seconds 150 --faults all --rate 4000` | 24 | No violation. |
+| 869b8a12 | extended | `--shape cluster --seed 894 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 44 | No violation. |
+| 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 8 | **`recover` 1**: one client never finished. The cause appears to be in the checker: [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md). Every other check held. |
+| 869b8a12 | extended | `--shape serve --seed 896 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -166,6 +176,9 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | dcd3ce08 | `--isolate --drives --seed 871` | 34 | No violation. |
 | dcd3ce08 | `--seed 872 --shape shards --seconds 150 --faults resize,rolling-restart,reshard,upgrade,kill,empty-disk` | 11 | No violation. |
 | dcd3ce08 | `--isolate --drives --seed 875 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --memory 256MiB --kafka` | 21 | No violation. |
+| 869b8a12 | `--isolate --drives --seed 897 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --memory 256MiB --kafka` | 22 | No violation. |
+| 869b8a12 | `--isolate --drives --seed 898 --shape shards` | 42 | No violation. |
+| 869b8a12 | `--isolate --drives --seed 899` | 17 | No violation. |
 
 ## The other checkers
 
@@ -242,6 +255,11 @@ Eight checks failed because something never happened within their own time limit
 the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and the tests for `outbox-is-not-saved`, `sink-fences-nobody`, `sink-ignores-its-successor` and `slot-is-confirmed-early`.
 
 ## What is left
+
+**With seed 895, a client of the checker never finished, and that can happen again.** It appears to have given up cancelling a subscription while the server could accept no connection ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). The run was not repeated.
+
+**With seed 891, the wait for service under one slow gateway was 43 s, where a minute is allowed.** A `PURGE` had just made every replica start again, which pauses all views. The workers spent 4 s on checkpoints that would not do,
+10 s waiting for another replica to show that it had the state, and about 30 s computing the views. Reads succeeded again while the gateway was still slow. The workers' logs show no wait for it.
 
 **With seed 880, a rolling restart took 178 s, and finished only after the load had ended.** The checker interrupted it several times, and three purges made every replica start again meanwhile.
 The command waited for the replicas to catch up and take checkpoints, and went on 42 s after the last purge, which was 24 s after the load had ended. So the run does not show how soon it would have finished under load.
