@@ -123,7 +123,8 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
 /// Collects the `parts` of a value, and fails if they would lengthen the longest of them too much. It stops as soon as that
 /// shows, since each part may be a copy of the same long string.
 fn within_growth(parts: impl Iterator<Item = String>) -> Result<Vec<String>> {
-    let (mut longest_bytes, mut growth_bytes) = (0, 0);
+    let mut longest_bytes = 0;
+    let mut growth_bytes = 0;
     let parts = parts.take_while(|part| {
         growth_bytes += part.len().min(longest_bytes);
         longest_bytes = longest_bytes.max(part.len());
