@@ -522,14 +522,24 @@ class Auditor(Client):
         """Records the rows in the form of the HTTP API's lines."""
         t0, lines, heard = now(), [], []
         try:
-            for t, complete, sealed, diff, _, *row in db.cursor().stream("SUBSCRIBE v_total"):
+            rows = db.cursor().stream("SUBSCRIBE v_total")
+            for t, complete, sealed, diff, _, *row in rows:
                 if complete: lines.append({"complete": t, "sealed": sealed}); heard.append(now())
                 elif lines and lines[-1].get("time") == t: lines[-1]["changes"].append([diff, row])
                 else: lines.append({"view": "v_total", "time": t, "changes": [[diff, row]]})
-                if now() > t0 + 3000: break
+                if now() > t0 + 3000: return self.leave(db, rows)
         finally:
             span = self.recorder.keep("".join(json.dumps(line) + "\n" for line in lines).encode())
             self.log("stream", span=span, gateway=address.split()[0], t0=t0, t1=now(), status=200, after=None, heard=heard, how="pg", views=["v_total"], chain=f"{self.name}/{t0}")
+
+    def leave(self, db, rows):
+        """Delivers one cancel request, and waits for the subscription to end. psycopg would give up on the request after 5 s, and still wait."""
+        try:
+            while True:
+                try: db.cancel_safe(timeout=5); break
+                except psycopg.errors.CancellationTimeout: pass
+            for _ in rows: pass
+        except psycopg.Error: rows.close()
 
 
 class Operator(Client):
