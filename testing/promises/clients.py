@@ -521,25 +521,17 @@ class Auditor(Client):
     def subscribe(self, db, address):
         """Records the rows in the form of the HTTP API's lines."""
         t0, lines, heard = now(), [], []
+        # On leaving the loop, psycopg sends one cancel request and waits for the statement to end. It must not give up on that request after 5 s.
+        db.cancel_safe = lambda timeout: psycopg.Connection.cancel_safe(db, timeout=0)
         try:
-            rows = db.cursor().stream("SUBSCRIBE v_total")
-            for t, complete, sealed, diff, _, *row in rows:
+            for t, complete, sealed, diff, _, *row in db.cursor().stream("SUBSCRIBE v_total"):
                 if complete: lines.append({"complete": t, "sealed": sealed}); heard.append(now())
                 elif lines and lines[-1].get("time") == t: lines[-1]["changes"].append([diff, row])
                 else: lines.append({"view": "v_total", "time": t, "changes": [[diff, row]]})
-                if now() > t0 + 3000: return self.leave(db, rows)
+                if now() > t0 + 3000: break
         finally:
             span = self.recorder.keep("".join(json.dumps(line) + "\n" for line in lines).encode())
             self.log("stream", span=span, gateway=address.split()[0], t0=t0, t1=now(), status=200, after=None, heard=heard, how="pg", views=["v_total"], chain=f"{self.name}/{t0}")
-
-    def leave(self, db, rows):
-        """Delivers one cancel request, and waits for the subscription to end. psycopg would give up on the request after 5 s, and still wait."""
-        try:
-            while True:
-                try: db.cancel_safe(timeout=5); break
-                except psycopg.errors.CancellationTimeout: pass
-            for _ in rows: pass
-        except psycopg.Error: rows.close()
 
 
 class Operator(Client):
