@@ -1,6 +1,6 @@
 # A cancel request that is never sent leaves a client of the history checker waiting for ever
 
-**This flaw of the checker is still open.** No fault of the engine was found.
+**This was a flaw of the checker.** No fault of the engine was found.
 
 **How it showed.** On 869b8a12, `testing/promises/run --shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` failed `recover`: a client was still waiting three minutes after the last fault.
 That client was the `Auditor`. Every other client finished, and every other check held.
@@ -18,6 +18,7 @@ By default the client first asks for TLS and waits for the answer, so it gave up
 | The fault lasts 3 s. | The subscription ends. |
 | The fault lasts 7 s, with `sslmode=disable`, so that the request is sent at once. | The cancellation times out, but the server obeys the request once it can accept the connection, and the subscription ends. |
 
-**Fix.** There is none yet. The auditor should send its cancel request again until one is delivered. It should not simply close the connection, since `recover` would then miss a server that ignores a cancel request.
+**Fix.** The auditor's one cancel request no longer has a timeout. It does not simply close the connection, since `recover` would then miss a server that ignores a cancel request.
 
-**Test.** There is none in the project.
+**Test.** There is none in the project, whose tests do not run the checker. [The edit was checked](edits-to-fault-tests.md#the-auditors-cancel-request) against a real server, on which the old auditor hangs and the new one does not.
+Seed 895 then passed, but a seed does not fix the timing, so that run may not have met the race.

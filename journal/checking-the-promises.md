@@ -11,7 +11,7 @@ On fbd25dd5, one lookup that overlapped a change of retention had expired rows (
 On dcd3ce08, which has the fixes of found-530 and [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md), 16 runs of the history checker and 5 of the fault suite reported no violation.
 An earlier set of runs on dcd3ce08, with seeds from about 843, was interrupted, and its results were lost.
 On 869b8a12, which also has the fixes of found-560, 561, 562 and 570, six runs of the history checker and three of the fault suite reported no violation, and **one run of the history checker failed**.
-One of its clients never finished. The evidence points to a flaw in that client, which has not been mended ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). No run there found a lost row, a wrong answer or a crash.
+One of its clients never finished. The evidence points to a flaw in that client, which has since been mended ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). No run there found a lost row, a wrong answer or a crash.
 These workloads do not send the long values or the hand-made LZ4 frames that those four fixes concern, so they check only that the fixes broke nothing else.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
@@ -138,6 +138,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 869b8a12 | extended | `--shape cluster --seed 893 --seconds 150 --faults all --rate 4000` | 24 | No violation. |
 | 869b8a12 | extended | `--shape cluster --seed 894 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 44 | No violation. |
 | 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 8 | **`recover` 1**: one client never finished. The cause appears to be in the checker: [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md). Every other check held. |
+| 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 8 | No violation, with a first edit of that client, which was less strict and has been replaced. |
+| 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 10 | No violation, with the mended client. |
 | 869b8a12 | extended | `--shape serve --seed 896 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
@@ -256,7 +258,7 @@ the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and 
 
 ## What is left
 
-**With seed 895, a client of the checker never finished, and that can happen again.** It appears to have given up cancelling a subscription while the server could accept no connection ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). The run was not repeated.
+**With seed 895, a client of the checker never finished.** It appears to have given up cancelling a subscription while the server could accept no connection ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). The run was repeated once after each of two edits to that client.
 
 **With seed 891, the wait for service under one slow gateway was 43 s, where a minute is allowed.** A `PURGE` had just made every replica start again, which pauses all views. The workers spent 4 s on checkpoints that would not do,
 10 s waiting for another replica to show that it had the state, and about 30 s computing the views. Reads succeeded again while the gateway was still slow. The workers' logs show no wait for it.

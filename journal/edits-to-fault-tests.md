@@ -46,3 +46,15 @@ Both mutants plant what they did, and both must still be caught by the same run 
 | `forgetful-stores` is new. | No. | Yes. It has no weight, so each seed deals what it did. It excuses no further exit, and `forgetful-majority` is unchanged. |
 
 A run of the fault suite that does not ask for `forgetful-stores` is unlikely to notice `store-trusts-its-disk`, and the full campaign does not ask for it. That was so before this edit too.
+
+## The auditor's cancel request
+
+A client of the history checker could hang by its own fault ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). Each of two edits was checked by someone who had not written it, with a proxy that counted, held or dropped cancel requests.
+The first edit repeated a request that had timed out, and **was less strict**, so it was replaced. The second lets the one request wait, and is as strict as the old test.
+
+| case | the old test | the first edit | the second edit |
+| --- | --- | --- | --- |
+| There is no fault. | It ends, after one request. | It ends, after two requests. | It ends, after one request. |
+| The server accepts no connection for 8 s. | It hangs, wrongly. | It ends. | It ends. |
+| The first request is ignored. | It hangs. | It hangs. | It hangs. |
+| The first request is held for 7 s and ignored. | It hangs. | It ends, wrongly. | It hangs. |
