@@ -13,7 +13,7 @@ The bodies of all batches that await their stamp, and of the scripts that are ar
 **Cost.** A batch of 64 MiB needs a budget of 1 GiB. With less than 4 GiB, large batches that arrive together get 429 sooner.
 
 **What remained is [found-353](bug-found-353-heavy-input-of-wide-rows.md).** Under 256 MiB, a long run of batches of 8 to 20 MB still took 280 to 320 MiB, and its replay up to 370 MiB. Batches of 2 MB have reached 330 MiB, so a lower limit would not cure it.
-A step of compaction takes whole ticks and holds several copies of them, which is the likely cause. Transactions keep their limit of 64 MiB under any budget.
+A step of compaction takes whole ticks and holds several copies of them, which is the likely cause. Transactions kept their limit of 64 MiB under any budget until [found-480](bug-found-480-large-transactions-under-a-small-budget.md) was fixed.
 
 **Review.** A batch of 30 MB that was applied under 1 GiB and resent under 256 MiB got its first stamp, and a `COPY` of that size was refused whole. Sources do not pass through this limit. No row was lost or repeated.
 But `deltaflow load` of text ([found-470](bug-found-470-text-batches-too-large.md)) and the Python client's frames ([found-471](bug-found-471-frames-too-large.md)) could get 413 where they had worked. The first is fixed, and the second is open. This fix stays, since the overrun ended processes.

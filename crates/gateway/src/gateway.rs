@@ -23,9 +23,10 @@ use crate::read::ANSWER_BUDGET_BYTES;
 use crate::readiness::LatestTrial;
 use crate::recent_heads::RecentHeads;
 use crate::statement_memory::StatementMemory;
+use crate::transaction_memory::TransactionMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`. It is half
-/// of the process's budget, within these bounds. The lesser has room for a limited token's largest transaction.
+/// of the process's budget, within these bounds. Bodies and transactions each have a smaller budget within it.
 const MIN_IN_FLIGHT_BYTES: usize = 256 << 20;
 const MAX_IN_FLIGHT_BYTES: usize = 512 << 20;
 
@@ -46,6 +47,7 @@ pub struct Parts {
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
     pub(crate) statement_memory: StatementMemory,
+    pub(crate) transaction_memory: TransactionMemory,
     pub(crate) reader_memory: ReaderMemory,
     pub(crate) connection_memory: ConnectionMemory,
     pub(crate) counters: Counters,
@@ -136,6 +138,7 @@ impl Gateway {
         Self(Arc::new(Parts {
             writer,
             statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
+            transaction_memory: TransactionMemory::within(replicas.row_store().budget_bytes()),
             reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
             connection_memory: ConnectionMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),

@@ -38,6 +38,7 @@ mod serve;
 mod session;
 mod statement_memory;
 mod tls;
+mod transaction_memory;
 mod unauthenticated;
 mod verify;
 mod view_limit;

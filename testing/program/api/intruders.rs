@@ -13,8 +13,8 @@ use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
 use deltaflow_model::Result;
+use futures::StreamExt;
 use futures::future::join_all;
-use futures::{SinkExt, StreamExt};
 use itertools::Itertools;
 use serde_json::json;
 use tempfile::TempDir;
@@ -820,16 +820,14 @@ async fn the_input_buffer_is_smaller_under_a_small_budget() {
     let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
     let (_server, client, postgres) = launch_with_postgres(program, data.path(), &["--memory=256MiB"]).await;
     client.sql("CREATE TABLE t (s text)").await.expect(200);
-    let mut copies = Vec::new();
+    // A message counts in full once its length is known, which leaves out the byte for its kind.
+    let unfinished = [&b"Q"[..], &((15_u32 << 20) - 1).to_be_bytes()].concat();
+    let mut sockets = Vec::new();
     for count in 1..=12 {
-        let (session, connection) =
-            tokio_postgres::connect(&format!("postgres://deltaflow@{postgres}"), NoTls).await.unwrap();
-        tokio::spawn(connection);
-        let mut copy = Box::pin(session.copy_in("COPY t FROM STDIN").await.unwrap());
-        for _ in 0..120 {
-            copy.send(Bytes::from(vec![b'x'; 128 << 10])).await.unwrap();
-        }
-        copies.push((session, copy));
+        let mut socket = tokio::net::TcpStream::connect(postgres).await.unwrap();
+        drop(tokio_postgres::Config::new().user("deltaflow").connect_raw(&mut socket, NoTls).await.unwrap());
+        socket.write_all(&unfinished).await.unwrap();
+        sockets.push(socket);
         let held = format!("deltaflow_in_flight_bytes {}\n", count * (15 << 20));
         while !client.get("/metrics").await.text.contains(&held) {}
     }

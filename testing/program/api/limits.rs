@@ -12,16 +12,57 @@ use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::process::Command;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 
 use crate::client::{Client, send};
 use crate::intruders::{connect, is_too_large};
+use crate::restart::launch_with_postgres;
 use crate::roles::{Depot, scan};
 
 async fn copy(client: &tokio_postgres::Client, target: &str, lines: String) -> Result<u64, tokio_postgres::Error> {
     let mut sink = std::pin::pin!(client.copy_in(&format!("COPY {target} FROM STDIN")).await?);
     sink.send(Bytes::from(lines)).await?;
     sink.finish().await
+}
+
+#[tokio::test]
+async fn the_size_of_one_transaction_and_of_all_that_are_open_follows_the_memory() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, client, postgres) = launch_with_postgres(program, data.path(), &["--memory=256MiB"]).await;
+    client.sql("CREATE TABLE t (s text)").await.expect(200);
+    let begin = async || {
+        let options = format!("postgres://deltaflow@{postgres}");
+        let (session, connection) = tokio_postgres::connect(&options, tokio_postgres::NoTls).await.unwrap();
+        tokio::spawn(connection);
+        session.batch_execute("BEGIN").await.unwrap();
+        session
+    };
+    let lines = |mib: usize| format!("{}\n", "x".repeat((64 << 10) - 8)).repeat(16 * mib);
+    let insert = |mib: usize| format!("INSERT INTO t SELECT repeat('x', 65528) FROM generate_series(1, {})", 16 * mib);
+    let code = |error: tokio_postgres::Error| error.code().cloned();
+    let too_large = Some(SqlState::PROGRAM_LIMIT_EXCEEDED);
+    let overloaded = Some(SqlState::INSUFFICIENT_RESOURCES);
+
+    // What could never fit is too large, whether it comes in one statement or in several.
+    client.sql(&insert(25)).await.fails(413, "too_large");
+    let session = begin().await;
+    session.batch_execute(&insert(24)).await.unwrap();
+    assert_eq!(copy(&session, "t", lines(15)).await.map_err(code), Err(too_large));
+
+    // Beside the largest transaction only smaller ones have room, until it has ended.
+    let largest = begin().await;
+    largest.batch_execute(&insert(24)).await.unwrap();
+    assert_eq!(begin().await.batch_execute(&insert(24)).await.map_err(code), Err(overloaded.clone()));
+    let second = begin().await;
+    copy(&second, "t", lines(5)).await.unwrap();
+    assert_eq!(copy(&begin().await, "t", lines(15)).await.map_err(code), Err(overloaded));
+    client.sql("INSERT INTO t VALUES ('small')").await.expect(200);
+    largest.batch_execute("ROLLBACK").await.unwrap();
+    second.batch_execute(&format!("{}; COMMIT", insert(19))).await.unwrap();
+    let count = second.query_one("SELECT count(*) FROM t", &[]).await.unwrap();
+    assert_eq!(count.get::<_, i64>(0), 16 * 24 + 1);
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ use crate::Gateway;
 use crate::budget::{AccountCharge, Allowance};
 use crate::follow::ReaderAccount;
 use crate::offload::{offload, offload_scan, offload_untrusted};
+use crate::transaction_memory::TransactionAllowance;
 
 /// Counts one connection against a token's limit until it is dropped.
 pub(crate) struct ConnectionPermit {
@@ -49,6 +50,13 @@ impl Gateway {
     pub(crate) fn body_allowance(&self, caller: &Principal) -> Allowance {
         let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).body_bytes);
         self.decoding_room.bodies.empty_allowance(caller.limited().map(charge))
+    }
+
+    /// Returns an empty allowance of the gateway's room for uncommitted rows, for a transaction that holds
+    /// `earlier_bytes` of it already.
+    pub(crate) fn transaction_allowance(&self, caller: &Principal, earlier_bytes: usize) -> TransactionAllowance {
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).uncommitted_bytes);
+        self.transaction_memory.empty_allowance(caller.limited().map(charge), earlier_bytes)
     }
 
     /// Waits until the caller's token may decode one more input, which it may until the permit is dropped. A caller

@@ -5,15 +5,16 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_cluster::RowSet;
-use deltaflow_codec::decode::{MAX_BYTES, variable_bytes};
+use deltaflow_codec::decode::variable_bytes;
 use deltaflow_log::Write;
 use deltaflow_model::{Chunk, Code, Column, Error, Field, Op, Result, Table, ValueRef};
 
 use crate::budget::Allowance;
+use crate::transaction_memory::{MAX_ROWS, TransactionAllowance, too_large};
 
-const MAX_ROWS: usize = 1_000_000;
-/// The most that one statement's rows may take, which for an `UPDATE` are the new rows, the old ones and those returned.
-const MAX_FOUND_BYTES: usize = 4 * MAX_BYTES;
+/// One statement's rows may take this many times what a transaction may. For an `UPDATE` they are the new rows, the old
+/// ones and those returned.
+const MAX_FOUND_FACTOR: usize = 4;
 
 /// The uncommitted row changes of one transaction, within the limits on its size.
 pub(super) struct TransactionChanges {
@@ -23,7 +24,9 @@ pub(super) struct TransactionChanges {
     /// arrive at the table, and so can be late.
     arrivals: BTreeMap<String, Vec<Chunk>>,
     rows: usize,
+    /// The size of the changes, as a part of all the gateway's input and of its uncommitted rows.
     allowance: Allowance,
+    room: TransactionAllowance,
 }
 
 struct Pending {
@@ -44,8 +47,12 @@ pub(super) enum RowOrigin {
 }
 
 impl TransactionChanges {
-    pub(super) fn new(allowance: Allowance) -> Self {
-        Self { tables: BTreeMap::new(), arrivals: BTreeMap::new(), rows: 0, allowance }
+    pub(super) fn new(allowance: Allowance, room: TransactionAllowance) -> Self {
+        Self { tables: BTreeMap::new(), arrivals: BTreeMap::new(), rows: 0, allowance, room }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.allowance.bytes()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -71,9 +78,11 @@ impl TransactionChanges {
             self.rows = self.rows.saturating_add(copies);
             bytes = bytes.saturating_add(size.saturating_mul(copies));
         }
-        if self.rows > MAX_ROWS || bytes > MAX_BYTES - self.allowance.bytes() {
-            return Err(too_large());
+        let max_bytes = self.room.max_bytes();
+        if self.rows > MAX_ROWS || bytes > max_bytes - self.bytes() {
+            return Err(too_large(max_bytes));
         }
+        self.room.grow(bytes)?;
         self.allowance.grow(bytes)?;
         refuse_nulls(&table, changes)?;
         if !changes.is_empty() {
@@ -170,28 +179,27 @@ fn writes(table: &Table, chunks: &[Chunk]) -> Vec<Write> {
 }
 
 /// Gathers the `rows` that a statement has found, of which the first `width` columns are to be written. It fails as soon
-/// as they prove too many for a transaction, since a query may find far more than fits in memory.
-pub(super) fn gather_within_limits(rows: &RowSet, width: usize) -> Result<Chunk> {
+/// as they prove too many for a transaction, since a query may find far more than fits in memory. They are charged to
+/// `room` as they come, since many statements may be gathering at once.
+pub(super) fn gather_within_limits(rows: &RowSet, width: usize, room: &mut TransactionAllowance) -> Result<Chunk> {
+    let max_bytes = room.max_bytes();
     let mut chunks = vec![Chunk::empty(&Vec::from_iter(rows.chunk().columns().iter().map(Column::layout)))];
     let mut count = 0;
     let mut written_bytes = 0;
     let mut all_bytes = 0;
     for chunk in rows.stream() {
         count += chunk.len();
-        written_bytes += (0..chunk.len()).flat_map(|row| chunk.row(row).take(width)).map(variable_bytes).sum::<usize>();
-        written_bytes += chunk.len() * width * size_of::<i64>();
+        let values = (0..chunk.len()).flat_map(|row| chunk.row(row).take(width));
+        let chunk_bytes: usize = values.map(|value| variable_bytes(value) + size_of::<i64>()).sum();
+        written_bytes += chunk_bytes;
         all_bytes += chunk.value_bytes();
-        if count > MAX_ROWS || written_bytes > MAX_BYTES || all_bytes > MAX_FOUND_BYTES {
-            return Err(too_large());
+        if count > MAX_ROWS || written_bytes > max_bytes || all_bytes > MAX_FOUND_FACTOR * max_bytes {
+            return Err(too_large(max_bytes));
         }
+        room.grow(chunk_bytes)?;
         chunks.push(chunk);
     }
     Ok(Chunk::concat(&chunks))
-}
-
-pub(crate) fn too_large() -> Error {
-    let message = format!("a transaction may change at most {MAX_ROWS} rows and {} MiB", MAX_BYTES >> 20);
-    Error::new(Code::TooLarge, message).with_hint("Commit more often, or send a large file with `deltaflow load`.")
 }
 
 /// Finds the same table in a later catalog, where it may have more columns or other limits, and its enums more labels. Rows that were
@@ -268,6 +276,7 @@ mod tests {
     use deltaflow_model::{Layout, Value};
 
     use super::*;
+    use crate::transaction_memory::TransactionMemory;
 
     #[test]
     fn gathering_stops_at_the_limits_of_a_transaction() {
@@ -275,11 +284,12 @@ mod tests {
             let row = |number| ([Value::Word(number), Value::Bytes(vec![0; bytes])], 1);
             RowSet::from(Chunk::from_rows(&[Layout::Word, Layout::Bytes], (0..count).map(row)))
         };
-        let gathered = |rows: &RowSet, width| gather_within_limits(rows, width).map(|rows| rows.len());
-        assert_eq!(gathered(&rows(MAX_ROWS as i64 + 1, 0), 2), Err(too_large()));
+        let room = || TransactionMemory::within(usize::MAX).empty_allowance(None, 0);
+        let gathered = |rows: &RowSet, width| gather_within_limits(rows, width, &mut room()).map(|rows| rows.len());
+        assert_eq!(gathered(&rows(MAX_ROWS as i64 + 1, 0), 2), Err(too_large(64 << 20)));
         // Only the columns that are written count towards the transaction's size.
         let wide = rows(65, 1 << 20);
-        assert_eq!(gathered(&wide, 2), Err(too_large()));
+        assert_eq!(gathered(&wide, 2), Err(too_large(64 << 20)));
         assert_eq!(gathered(&wide, 1), Ok(65));
     }
 }

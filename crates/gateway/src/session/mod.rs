@@ -38,10 +38,10 @@ use crate::access::RateUnit;
 use crate::live::QueryText;
 use crate::operations::ClientProtocol;
 use crate::read::Answer;
+use crate::transaction_memory::TransactionAllowance;
 pub(crate) use deltaflow_sql::Settings;
 
 pub(crate) use self::call::{MAX_SCRIPT_BYTES, StatementCall};
-pub(crate) use self::changes::too_large;
 pub(crate) use self::commit::MAX_RETIMINGS;
 pub(crate) use self::state::{Block, SqlNotice, SqlSession, StatementOutcome, Subscribe, SubscribeTarget, check_name};
 
@@ -212,6 +212,11 @@ impl SqlSession {
     /// Whether the transaction knows `table` by this very definition.
     pub(crate) fn knows(&self, table: &Arc<Table>) -> bool {
         self.transaction.catalog().table(table.id) == Some(table)
+    }
+
+    /// Returns an empty allowance for the rows that a statement collects before it adds them to the transaction.
+    pub(crate) fn statement_allowance(&self) -> TransactionAllowance {
+        self.gateway.transaction_allowance(&self.caller, self.transaction.changes.bytes())
     }
 
     /// Adds the rows of a `COPY FROM` to the transaction.

@@ -157,7 +157,8 @@ impl SqlSession {
         }
         // The rows are sorted even if they have no order, so that their order does not depend on the workers.
         let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
-        let sort = move || contain(|| gather_within_limits(&rows, width).map(|rows| rows.sort(&order)));
+        let mut room = self.statement_allowance();
+        let sort = move || contain(|| gather_within_limits(&rows, width, &mut room).map(|rows| rows.sort(&order)));
         Ok((time, offload_if(is_long, sort).await.map_err(unreadable)??))
     }
 

@@ -86,7 +86,7 @@ impl Transaction {
 
     fn empty(gateway: Gateway, caller: Principal, head: Position) -> Self {
         let catalog = Catalog::clone(&head.catalog);
-        let changes = TransactionChanges::new(gateway.allowance(&caller));
+        let changes = TransactionChanges::new(gateway.allowance(&caller), gateway.transaction_allowance(&caller, 0));
         Self {
             gateway,
             caller,

@@ -20,7 +20,8 @@ use super::rows::{Formats, PIECE_BYTES, message};
 use super::socket::{Stop, receive_checked};
 use crate::listing::RowListing;
 use crate::read::Answer;
-use crate::session::{MAX_RETIMINGS, MAX_SCRIPT_BYTES, too_large};
+use crate::session::{MAX_RETIMINGS, MAX_SCRIPT_BYTES};
+use crate::transaction_memory::too_large;
 
 impl Connection {
     /// Receives the rows of a `COPY FROM`, adds them to the transaction, and returns their number. After an error, the
@@ -33,14 +34,18 @@ impl Connection {
         self.socket.send(Backend::CopyInResponse(response)).await?;
         let mut lines = Vec::new();
         let mut allowance = self.gateway.allowance(&self.session.caller);
+        let mut room = self.session.statement_allowance();
         loop {
             match receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, || self.gateway.allowance(&self.session.caller))
                 .await
                 .map_err(Stop::Broken)?
                 .map(|(message, _)| message)
             {
-                Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MAX_BYTES => Err(too_large())?,
+                Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MAX_BYTES => {
+                    Err(too_large(MAX_BYTES))?
+                }
                 Some(Frontend::CopyData(piece)) => {
+                    room.grow(piece.data.len())?;
                     allowance.grow(piece.data.len())?;
                     lines.extend_from_slice(&piece.data);
                 }
@@ -61,10 +66,13 @@ impl Connection {
         // A `COPY` that is a transaction by itself is decoded again if its default times turn late before it commits.
         let is_alone = is_last && self.session.has_nothing_to_commit();
         let mut retimings_left = if is_alone && table.has_default_event_time() { MAX_RETIMINGS } else { 0 };
+        let mut room = Some(room);
         loop {
             let sent = sent.clone();
             let decode = move |quota| read::rows(&sent.0, &sent.1, now, quota);
             let rows = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
+            // From here on the rows count instead of their lines.
+            drop(room.take());
             self.session.insert(table.clone(), rows.clone()).await?;
             let outcome = if is_last { self.session.finish().await } else { Ok(()) };
             let then = std::mem::replace(&mut now, self.gateway.writer.latest().time);

@@ -5,7 +5,7 @@ use deltaflow_model::{Chunk, Code, ColumnBuilder, CommitTime, Error, Result, Val
 use deltaflow_sql::{CopyIn, Quotes, Spelling};
 
 use super::binary::BinaryRows;
-use crate::session::too_large;
+use crate::transaction_memory::too_large;
 
 /// Decodes the data of a `COPY FROM` within `quota`. Columns that the statement does not list get their defaults, as
 /// of `now`.
@@ -24,7 +24,7 @@ pub(super) fn rows(
     while binary.as_mut().map_or_else(|| Ok(!lines.is_at_end()), |binary| binary.begin_row(columns.len()))? {
         count += 1;
         if count * builders.len() * size_of::<i64>() > MAX_BYTES {
-            return Err(too_large());
+            return Err(too_large(MAX_BYTES));
         }
         quota.spend_on_cells(builders.len() * size_of::<i64>())?;
         let mut row_bytes = 0;
