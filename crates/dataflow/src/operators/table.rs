@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::Expiry;
-use deltaflow_model::{self as model, Chunk, CommitTime, Diff};
+use deltaflow_model::{self as model, Chunk, CommitTime, Diff, NARROW_ROW_BYTES, ranges_within};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -16,11 +16,13 @@ use super::schedule::{self, Schedule};
 use super::workspace::halves;
 use super::{Intake, PhysicalOperator, Pieces, first_input, one};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
+use crate::arrangement::{Arrangement, Groups, Picks, RunFormat, Snapshot};
 use crate::table_sketch::{SharedSketch, TableSketch};
 
 /// The weight of the changes that are applied to a table's rows at once.
 const RUN_WEIGHT: usize = 4 * PIECE_WEIGHT;
+/// The long strings of the rows that are looked up at once in a table without a key, which make one piece.
+const COUNTED_BYTES: usize = PIECE_WEIGHT * NARROW_ROW_BYTES;
 
 pub(super) struct TableOperator {
     table: model::Table,
@@ -169,11 +171,23 @@ fn upsert(rows: &Arrangement, sent: &Chunk) -> Pieces {
     }))
 }
 
+/// How many copies of each of the `distinct` rows a table without a key holds. To count a row is to read it from every run
+/// that has it, so wide rows are counted a few at a time.
+fn count_held(rows: &Arrangement, distinct: &Groups) -> Vec<Diff> {
+    let held = rows.latest();
+    if distinct.rows.long_string_bytes() <= COUNTED_BYTES {
+        return held.count(distinct);
+    }
+    let format = rows.format();
+    let pieces = ranges_within(COUNTED_BYTES, distinct.rows.long_string_bytes_by_row()).into_iter();
+    pieces.flat_map(|piece| held.count(&format.groups(format.as_sorted(distinct.rows.slice(piece))))).collect()
+}
+
 /// Returns the changes that `sent` makes to a table without a key. A row's number of copies never goes below zero.
 fn add_and_remove(rows: &Arrangement, sent: &Chunk) -> Chunk {
     let format = rows.format();
     let distinct = format.groups(format.sort(&sent.with_diffs(vec![1; sent.len()])));
-    let held = rows.latest().count(&distinct);
+    let held = count_held(rows, &distinct);
 
     // The distinct rows come first, so that each group's number is the position of its distinct row.
     let (_, groups) = Chunk::concat(&[distinct.rows.clone(), sent.clone()]).group(0..sent.width());

@@ -1,0 +1,11 @@
+# Repeating the wide rows of a table without a key overran a budget of 256 MiB
+
+**How it showed.** Under `--memory 256MiB`, six sessions that inserted the same 12 MB of wide rows again and again took the process to 298 to 369 MiB, where 281 are allowed. The same batch of 19 MB, sent repeatedly, took it to 366 MiB.
+
+**Cause.** A table that has no key and is not append-only counts the copies that it holds of each row that arrives. It did so for a whole tick at once, which read each row from every run that had it, with all their pages.
+
+**Fix.** It counts rows with 2 MiB of long strings at a time (`count_held` in `crates/dataflow/src/operators/table.rs`). The two loads now peak at about 230 and 240 MiB.
+
+**Test.** `repeating_the_wide_rows_of_a_table_without_a_key_counts_them_in_pieces` in `testing/engine/tests/step_memory.rs`.
+
+**Cost.** Under any budget, a tick of more than 2 MiB of long strings for such a table takes several lookups instead of one. The cost in time was not measured.
