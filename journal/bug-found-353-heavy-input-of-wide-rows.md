@@ -1,6 +1,4 @@
-# Heavy input of wide rows overruns a budget of 256 MiB
-
-**This bug is still open** for batches of 8 MB or more, as the review below says.
+# Heavy input of wide rows overran a budget of 256 MiB
 
 **How it showed.** Under `--memory 256MiB`, six clients that sent batches of 800 rows of 10 kB took the process to 290 to 370 MiB, counting the replay after a kill. The limit is 281 MiB.
 On a busy machine it takes more clients. With batches of 2 MB, 24 took the process to 280 to 304 MiB, and 48 took one with 512 MiB to 643 MiB.
@@ -27,7 +25,28 @@ Marrow's 600 views still take 50,000 scans a second in 1 GiB.
 
 **Review.** The engine and the fault tests measure all resident memory, and not only the anonymous part. By that measure 24 clients with batches of 2 MB peak at 270 MiB, which is allowed.
 But batches of 8 to 16 MB peak at 282 to 288 MiB, and those of 19 MB at 311 to 333 MiB. About 55 MiB of each figure are the pages of a development build's program, but a release build also reached 311 MiB in one run.
-Under 512 MiB, batches of 19 MB peak at 498 MiB. No further fix has been tried, and `testing/known_issues/found/found-353-heavy-input-of-wide-rows.py` shows what remains. Every acknowledged row was there once after a kill.
+Under 512 MiB, batches of 19 MB peak at 498 MiB. The second fix below deals with that. Every acknowledged row was there once after a kill.
 The limit on a tick keeps the order of the segments of each precedence, and a reader claims room in the order of its ticks, so reading found no way to reorder or deadlock.
 The simulation sets no budget, so it was run on new seeds with the limit forced to a few rows, where the least real one is 16,384. At 16 rows all 200 seeds passed.
 At 4 rows 2 of 200, and at one row 21 of 400, missed the 2 s that a write may take during a fault, as is to be expected when a tick admits only one segment. No other check failed.
+
+## Batches of 8 to 19 MB
+
+**Cause.** A build whose allocator recorded every large block showed what was alive at the peak. The gateway held a batch four or five times, the replica and compaction once each, and the dataflow two or three times more while it spilled it.
+Packing copied its strings twice, and buffers that grew were held twice while they moved. Beside all that, state kept a quarter of the budget or more, since it gave way only after an overrun.
+
+**Fix.** Packing, unpacking and the encoding of a share size their buffers first. Under a budget of less than 2 GiB, an input is large if it passes a 64th of the budget. Such a chunk is spilled in parts of 1 MiB.
+Before a large batch is decoded or a large transaction commits, state is evicted to leave room for nine times the input that the gateway holds, though it keeps a sixteenth of the budget. A replica lowers its share likewise when it reads a large tick.
+That lasts for 15 s, during which the allocator gives back each block as it is freed.
+
+Batches of 8 to 19 MB now peak at 243 to 263 MiB, and in 30 s two clients got 17 to 37 batches of 19 MB accepted. Four such batches after 200 MB of state peak at 259 MiB, where they took 324.
+
+**Wrong guesses.** Fewer copies alone left the peak at 280 to 302 MiB. Evicting state as well still left peaks of up to 338 MiB on a busy machine, with few large blocks alive.
+The likely reason is that the eviction thread, which tells the allocator to give blocks back, was waiting for a sync. Those peaks went once the input itself told the allocator.
+
+**Tests.** `a_large_batch_is_packed_unpacked_and_spilled_without_spare_copies` in `testing/engine/tests/step_memory.rs`, and `pages_make_way_for_a_large_input_before_it_is_copied` in `crates/dataflow/src/arrangement/tests.rs`.
+No test covers the allocator's setting, or that the gateway and the replica ask for room.
+
+**Cost.** Under less than 2 GiB, a large input waits for state to be written to disk, and reads of that state are slower until 15 s after the last such input. Anyone who may send large batches can keep the cache that small.
+
+**What remained** is [found-640](bug-found-640-equal-wide-rows-without-a-key.md) and [found-641](bug-found-641-replay-of-large-transactions.md).

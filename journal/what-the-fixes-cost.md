@@ -39,6 +39,8 @@ On that commit it also passed once on one process and once on two shards, with r
 - A live query is [stopped if one step of its backfill takes about half a minute](bug-upgrade-04-slow-live-query-blocks-the-takeover.md), as it may when scores of them start on one worker thread.
 - Large reads [get 429 while slow readers fill their share of memory](bug-memory-27-slow-readers.md).
 - A batch may be [a sixteenth of `--memory`](bug-found-352-batches-ignored-the-budget.md), and at least 20 MiB, so one of 64 MiB needs a budget of 1 GiB.
+- A transaction may take [24 MiB of a budget of 256 MiB](bug-found-480-large-transactions-under-a-small-budget.md), and one of 64 MiB needs 496 MiB. Under less than 2 GiB, fewer large ones may be open at once.
+- Under less than 2 GiB, a large batch or transaction [moves state to disk](bug-found-353-heavy-input-of-wide-rows.md) for 15 s.
 - A budget of 256 MiB has room for [about 21,000 producers](bug-found-221-producers-fill-a-small-budget.md), and each GiB for about [9,000 idle connections](bug-found-320-idle-connections.md).
 - A worker that is over its budget [slows heavy input](bug-memory-33-marrow-under-a-small-budget.md). In 512 MiB, about a third of Marrow's 50,000 scans a second are admitted.
 - After a `PURGE`, [both replicas of each shard](bug-found-360-slow-worker-holds-up-a-rebuild.md) compute the views.

@@ -16,8 +16,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
-use deltaflow_model::Chunk;
 use deltaflow_model::containment::escalate;
+use deltaflow_model::{Chunk, NARROW_ROW_BYTES};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -39,6 +39,8 @@ const MIN_OVERDRAFT_BYTES: usize = 16 << 20;
 /// Under a smaller budget than this, steps get the room that they would under this one. Smaller steps would spare little
 /// beside the program itself, and each would read the same state from disk again.
 const LEAST_BUDGET_FOR_STEPS: usize = 256 << 20;
+/// A large item is spilled in parts of this size. Packing and encoding it whole would take twice its size again.
+const SPILLED_PART_BYTES: usize = 1 << 20;
 
 /// Data that a [`Buffer`] can hold. Cloning it should be cheap.
 pub trait Spillable: Clone + Serialize + DeserializeOwned {
@@ -48,6 +50,16 @@ pub trait Spillable: Clone + Serialize + DeserializeOwned {
     /// The [weight](deltaflow_model::weight) of the rows in the data, if it has any.
     fn weight(&self) -> usize {
         0
+    }
+
+    /// The data in one or more parts, of about `max_bytes` each if it can be divided.
+    fn parts(&self, _max_bytes: usize) -> Box<dyn Iterator<Item = Self> + '_> {
+        Box::new(std::iter::once(self.clone()))
+    }
+
+    /// Puts two or more [parts](Self::parts) together again.
+    fn join(_parts: &[Self]) -> Self {
+        unreachable!("this kind of data is never divided")
     }
 }
 
@@ -83,7 +95,7 @@ pub(crate) struct Loan {
 
 enum Storage<T> {
     Resident(T),
-    Spilled(Arc<Spilled>),
+    Spilled(Arc<[Spilled]>),
 }
 
 impl Spillable for Chunk {
@@ -94,6 +106,18 @@ impl Spillable for Chunk {
     fn weight(&self) -> usize {
         // Rows that share a long string weigh more than their memory.
         self.heap_weight().max(Chunk::weight(self))
+    }
+
+    fn parts(&self, max_bytes: usize) -> Box<dyn Iterator<Item = Self> + '_> {
+        // Rows that share a long string would come back with a copy of it for each part.
+        if self.is_empty() || self.value_bytes() > self.heap_bytes() {
+            return Box::new(std::iter::once(self.clone()));
+        }
+        Box::new(self.pieces(max_bytes / NARROW_ROW_BYTES))
+    }
+
+    fn join(parts: &[Self]) -> Self {
+        Self::concat(parts)
     }
 }
 
@@ -234,8 +258,14 @@ impl<T: Spillable> Buffer<T> {
             Storage::Resident(item) => return item.clone(),
             Storage::Spilled(spilled) => Arc::clone(spilled),
         };
-        let encoded = self.pool.memory.read_spilled(&spilled).unwrap_or_else(|error| escalate(error.to_string()));
-        postcard::from_bytes(&encoded).expect("a spilled item is as it was written")
+        let read = |part: &Spilled| -> T {
+            let encoded = self.pool.memory.read_spilled(part).unwrap_or_else(|error| escalate(error.to_string()));
+            postcard::from_bytes(&encoded).expect("a spilled item is as it was written")
+        };
+        match &*spilled {
+            [whole] => read(whole),
+            parts => T::join(&Vec::from_iter(parts.iter().map(read))),
+        }
     }
 
     /// The item, as one copy for all the readers that hold it at once. Each would otherwise read its own from the disk.
@@ -255,7 +285,7 @@ impl<T: Spillable> Buffer<T> {
     /// Has the disk begin to read the item, if it was spilled.
     pub(crate) fn prefetch(&self) {
         if let Storage::Spilled(spilled) = &*self.storage.lock() {
-            spilled.prefetch();
+            spilled.iter().for_each(Spilled::prefetch);
         }
     }
 
@@ -271,9 +301,16 @@ impl<T: Spillable> Buffer<T> {
 
     /// Moves the item to disk, and returns whether the write succeeded.
     fn spill(&self) -> bool {
-        let encoded = postcard::to_stdvec(&self.read()).expect("an item is plain data");
-        let Some(spilled) = self.pool.memory.spill(encoded) else { return false };
-        *self.storage.lock() = Storage::Spilled(Arc::new(spilled));
+        let memory = &self.pool.memory;
+        let write = |part: T| memory.spill(postcard::to_stdvec(&part).expect("an item is plain data"));
+        let item = self.read();
+        let spilled = if memory.is_large_input(self.bytes) {
+            item.parts(SPILLED_PART_BYTES).map(write).collect()
+        } else {
+            write(item).map(|whole| Arc::from([whole]))
+        };
+        let Some(spilled) = spilled else { return false };
+        *self.storage.lock() = Storage::Spilled(spilled);
         self.pool.release(self.bytes);
         true
     }

@@ -9,7 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::Gateway;
 use crate::access::Principal;
 use crate::budget::{Allowance, ByteBudget};
-use crate::offload::offload_decoding;
+use crate::offload::{offload, offload_decoding};
 
 /// The inputs that are being decoded may take one part in this many of the memory budget.
 const ROOM_FRACTION: usize = 4;
@@ -73,6 +73,7 @@ impl Gateway {
             }
         }
         let permit = self.decoding_permit(caller).await;
+        self.make_room_for_input(sent_bytes).await;
         let attempt = async |quota: Quota, decode: F, permit| {
             let room = self.decoding_room.reserve(sent_bytes + quota.peak_bytes()).await;
             // The permit and the room are held until the work ends, even if the client has disconnected.
@@ -91,6 +92,16 @@ impl Gateway {
                 attempt(whole, decode, permit).await.0
             }
             (outcome, ..) => outcome,
+        }
+    }
+
+    /// If an input of this size is large for the process, evicts state so that the copies of all input fit.
+    pub(crate) async fn make_room_for_input(&self, bytes: usize) {
+        let memory = self.replicas.row_store().memory();
+        if memory.is_large_input(bytes) {
+            let memory = Arc::clone(memory);
+            let all_bytes = self.budget.spent_bytes().max(bytes);
+            offload(move || memory.make_room_for_input(all_bytes)).await;
         }
     }
 }

@@ -64,7 +64,13 @@ impl Share {
                 share.runs.push((table.id, op, Packed::of_rows(&rows, range)));
             }
         }
-        shares.iter().map(|share| FORMAT.encode(share)).collect()
+        shares.into_iter().map(Self::encode).collect()
+    }
+
+    fn encode(self) -> Bytes {
+        let row_bytes: usize = self.runs.iter().map(|(.., rows)| rows.heap_bytes()).sum();
+        // The eighth is for the descriptions of the columns and of the batches.
+        FORMAT.encode_with_capacity(&self, row_bytes + row_bytes / 8)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {

@@ -188,6 +188,11 @@ impl Strings {
         }
     }
 
+    /// Makes room to [append](Self::extend_joined) long strings that have this many `bytes` together.
+    pub(crate) fn reserve_heap(&mut self, bytes: usize) {
+        self.heap.with_room_for(bytes + BLOCK, 0, 0);
+    }
+
     /// Freezes the heap, so that other lists can share it.
     pub(crate) fn shared(self) -> Self {
         match self.heap {

@@ -72,9 +72,17 @@ impl Format {
 
     /// Serializes `value` and wraps it in an envelope.
     pub fn encode<T: Serialize + ?Sized>(self, value: &T) -> Bytes {
+        self.encode_with_capacity(value, 0)
+    }
+
+    /// Like [`encode`](Self::encode), but begins with room for so many `bytes`. A buffer that grows is held twice while
+    /// it is moved, which matters for a large value.
+    pub fn encode_with_capacity<T: Serialize + ?Sized>(self, value: &T, bytes: usize) -> Bytes {
+        let mut buffer = self.header();
+        buffer.reserve(bytes);
         close(match self.version {
-            TAGGED => deltaflow_tagged::append(self.header(), value),
-            _ => postcard::to_io(value, self.header()).expect("our own types always serialize"),
+            TAGGED => deltaflow_tagged::append(buffer, value),
+            _ => postcard::to_io(value, buffer).expect("our own types always serialize"),
         })
     }
 

@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use deltaflow_dataflow::{MemoryBudget, RowSorter, RowStore};
-use deltaflow_model::{self as model, Chunk, CommitTime, Op, Value};
+use deltaflow_dataflow::{BufferPool, MemoryBudget, RowSorter, RowStore};
+use deltaflow_model::{self as model, Chunk, CommitTime, Layout as ValueLayout, Op, Packed, Value};
 use deltaflow_tests::rig::{Batch, Rig, Size};
 use itertools::Itertools;
 
@@ -34,6 +34,15 @@ fn deleting_wide_rows_by_key_reads_them_in_pieces() {
         start("CREATE TABLE t (id int PRIMARY KEY, body text); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t");
     load_wide_rows(&mut rig);
     tick_within_bounds(&mut rig, batch("t", Op::Delete, WIDE_ROWS.map(|id| vec![Some(id.to_string()), None])));
+}
+
+#[test]
+fn repeating_the_wide_rows_of_a_table_without_a_key_counts_them_in_pieces() {
+    let _turn = take_turn();
+    let mut rig = start("CREATE TABLE t (id int, body text); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t");
+    let padding = "x".repeat(40_000);
+    let rows = || (0..600).map(|id| vec![Some(id.to_string()), Some(format!("{id}{padding}"))]);
+    (0..8).for_each(|_| tick_within_bounds(&mut rig, batch("t", Op::Upsert, rows())));
 }
 
 #[test]
@@ -126,6 +135,25 @@ fn a_merge_takes_fewer_runs_at_once_if_their_rows_are_very_wide() {
     });
 }
 
+#[test]
+fn a_large_batch_is_packed_unpacked_and_spilled_without_spare_copies() {
+    const BATCH_BYTES: usize = 19_000_000;
+    let _turn = take_turn();
+    let row = |id: usize| ([Value::Bytes(format!("{id:010}").repeat(1000).into())], 1);
+    let rows = Chunk::from_rows(&[ValueLayout::Bytes], (0..BATCH_BYTES / 10_000).map(row));
+    let copies = |growth: usize| (growth + BATCH_BYTES / 2) / BATCH_BYTES;
+
+    let packed = Packed::new(&rows);
+    let packing = growth_during(|| drop(Packed::new(&rows)));
+    let unpacking = growth_during(|| assert!(packed.unpack() == rows));
+    let folder = tempfile::tempdir().unwrap();
+    let pool = BufferPool::for_shard_exchange(&MemoryBudget::new(256 << 20, folder.path().into()));
+    let buffer = pool.hold(rows.clone());
+    let spilling = growth_during(|| drop(pool.hold(rows.slice(0..1))));
+    assert_eq!([packing, unpacking, spilling].map(copies), [1, 1, 0]);
+    assert!(buffer.read() == rows);
+}
+
 fn take_turn() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
     TURN.lock().unwrap_or_else(PoisonError::into_inner)
@@ -163,12 +191,16 @@ fn tick_within_bounds(rig: &mut Rig, batch: Batch) {
 }
 
 fn within_bounds(work: impl FnOnce()) {
+    assert!(growth_during(work) < MAX_GROWTH_BYTES);
+}
+
+fn growth_during(work: impl FnOnce()) -> usize {
     let before = LIVE_BYTES.load(Relaxed);
     PEAK_BYTES.store(before, Relaxed);
     work();
     let growth = PEAK_BYTES.load(Relaxed) - before;
     println!("The heap grew by {} MiB.", growth >> 20);
-    assert!(growth < MAX_GROWTH_BYTES);
+    growth
 }
 
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]

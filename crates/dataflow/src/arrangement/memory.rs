@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::disk::{SpillDisk, Spilled};
 use super::page::Page;
-use super::share::{LEAST_KEPT_BUDGET_BYTES, MemorySample, SLACK, min_row_bytes};
+use super::share::{LEAST_KEPT_BUDGET_BYTES, MemorySample, SLACK, is_large_input, min_row_bytes, share_beside_input};
 use crate::row_set::RowSetAccounts;
 
 /// The page to evict is the least recently used of so many, drawn at random. So using a page takes no lock.
@@ -25,6 +25,8 @@ const CANDIDATES: usize = 16;
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// Bursts of memory are short, and only one review in ten or twenty falls within one. This spans sixty reviews.
 const BURST_REMEMBERED: Duration = Duration::from_secs(3);
+/// Room is kept for this long after a large input. Compaction may hold its rows until the next snapshot, 10 s later.
+const INPUT_REMEMBERED: Duration = Duration::from_secs(15);
 /// Writing no more between syncs keeps each burst short, for the sake of the log's own syncs on the same disk.
 const BURST_BYTES: usize = 8 << 20;
 /// The allocator keeps freed blocks of less than this size for a while, to use them again. This is its own default.
@@ -58,6 +60,8 @@ pub struct MemoryBudget {
     open_reads: AtomicUsize,
     /// The resident size of the process when the eviction thread last looked.
     resident_bytes: AtomicUsize,
+    /// When large input was last expected, and the most of it that has been under way at once since it began to come.
+    large_input: Mutex<Option<(Instant, usize)>>,
     /// Counts the pages that have joined `evictable`.
     clock: AtomicU64,
     /// Pages whose bodies are in memory, and some that are gone.
@@ -80,6 +84,7 @@ impl MemoryBudget {
             buffers: AtomicUsize::new(0),
             open_reads: AtomicUsize::new(0),
             resident_bytes: AtomicUsize::new(0),
+            large_input: Mutex::default(),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
             disk: SpillDisk::new(folder),
@@ -118,6 +123,38 @@ impl MemoryBudget {
     /// The resident size of the whole process a moment ago, if it is being [watched](Self::watch_process).
     pub fn resident_bytes(&self) -> usize {
         self.resident_bytes.load(Relaxed)
+    }
+
+    /// Whether an input of this size needs [room](Self::expect_input) to be made for it.
+    pub fn is_large_input(&self, bytes: usize) -> bool {
+        is_large_input(self.budget_bytes, bytes)
+    }
+
+    /// Lowers the arrangements' share for a while, so that the copies of `bytes` of large input fit beside them. Those
+    /// are made faster than the eviction thread can notice them.
+    pub fn expect_input(&self, bytes: usize) {
+        let bytes = bytes.max(self.expected_input_bytes().unwrap_or(0));
+        *self.large_input.lock() = Some((Instant::now(), bytes));
+        self.share_bytes.fetch_min(self.max_share_bytes(), Relaxed);
+        // Each copy must be given back as it is freed. The next review may be seconds away, behind a sync of the disk.
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, 0);
+    }
+
+    /// Like [`expect_input`](Self::expect_input), but blocks until the pages that are in the way have been evicted.
+    pub fn make_room_for_input(&self, bytes: usize) {
+        self.expect_input(bytes);
+        self.evict_down_to(self.max_share_bytes(), self.used_bytes());
+    }
+
+    fn expected_input_bytes(&self) -> Option<usize> {
+        self.large_input.lock().filter(|(at, _)| at.elapsed() < INPUT_REMEMBERED).map(|(_, bytes)| bytes)
+    }
+
+    /// The largest share that leaves room for the input that is expected.
+    fn max_share_bytes(&self) -> usize {
+        let pinned = self.used_bytes().saturating_sub(self.loose_bytes.load(Relaxed));
+        self.expected_input_bytes().map_or(usize::MAX, |input| share_beside_input(self.budget_bytes, input, pinned))
     }
 
     /// Whether the process was over its budget a moment ago, and that budget is large enough to be kept.
@@ -245,7 +282,8 @@ impl MemoryBudget {
         self.resident_bytes.store(sample.resident, Relaxed);
         *last_burst =
             sample.is_in_burst().then(Instant::now).or(last_burst.filter(|at| at.elapsed() < BURST_REMEMBERED));
-        self.share_bytes.store(sample.next_share(self.share_bytes.load(Relaxed), last_burst.is_some()), Relaxed);
+        let share = sample.next_share(self.share_bytes.load(Relaxed), last_burst.is_some());
+        self.share_bytes.store(share.min(self.max_share_bytes()), Relaxed);
         if sample.excess() > 0 || sample.is_near_limit() {
             // The program's allocator would give back only whole huge pages, which is faster, but pages die one here,
             // one there.
@@ -254,9 +292,10 @@ impl MemoryBudget {
         // The allocator keeps freed memory for a second or more. Wide rows can free a large part of the budget between
         // two looks, in blocks of sizes that are not asked for again. So near the limit each block is given back as it
         // is freed, which costs page faults, and so is all that was freed before.
-        let kept_kib = if sample.is_near_limit() { 0 } else { USUAL_KEPT_KIB };
+        let is_near_limit = sample.is_near_limit() || self.expected_input_bytes().is_some();
+        let kept_kib = if is_near_limit { 0 } else { USUAL_KEPT_KIB };
         mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, kept_kib);
-        if sample.is_near_limit() {
+        if is_near_limit {
             mimalloc::collect(true);
         }
     }

@@ -22,6 +22,14 @@ const FORGETTING_DIVISOR: usize = 200_000;
 /// Under a smaller budget than this an overrun takes nothing from rows, since that would spare little beside the size of
 /// the program itself.
 pub(super) const LEAST_KEPT_BUDGET_BYTES: usize = 256 << 20;
+/// An input is large if it passes this fraction of the budget, which is also where the log's ticks are full.
+const LARGE_INPUT_FRACTION: usize = 64;
+/// From this budget on, the headroom has room for the copies of any input.
+const AMPLE_BUDGET_BYTES: usize = 2 << 30;
+/// The gateway, the replica and compaction were measured to hold this many copies of a large input at once.
+const INPUT_COPIES: usize = 9;
+/// What the program itself and the allocator's slack were measured to take meanwhile.
+const PROGRAM_BYTES: usize = 112 << 20;
 
 /// All in bytes.
 #[derive(Clone, Copy)]
@@ -83,6 +91,16 @@ impl MemorySample {
         let for_bursts = if self.budget > HEADROOM_BYTES { for_bursts } else { 0 };
         self.budget - for_bursts.max(self.budget / SLACK)
     }
+}
+
+/// Whether the copies of an input of this size could overrun the budget before eviction has noticed them.
+pub(super) fn is_large_input(budget: usize, input: usize) -> bool {
+    (LEAST_KEPT_BUDGET_BYTES..AMPLE_BUDGET_BYTES).contains(&budget) && input > budget / LARGE_INPUT_FRACTION
+}
+
+/// The most that arrangements may take beside the copies of so much large `input`, if `pinned` of it cannot be evicted.
+pub(super) fn share_beside_input(budget: usize, input: usize, pinned: usize) -> usize {
+    (budget + budget / 10).saturating_sub(PROGRAM_BYTES + INPUT_COPIES * input).max(pinned + budget / 16)
 }
 
 /// Rows get this much as long as the process is within its budget. With less, pages go before a checkpoint has saved

@@ -447,6 +447,31 @@ fn a_snapshot_finds_its_keys_after_their_runs_have_left_the_arrangement() {
     assert!(arrangement.latest().lookup(&keys).rows.is_empty());
 }
 
+#[test]
+fn pages_make_way_for_a_large_input_before_it_is_copied() {
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(256 << 20, folder.path().into());
+    // No eviction thread runs.
+    memory.pretend_resident(0);
+    let format = RunFormat::new(&[Layout::Bytes], &[0], &[]);
+    let row = |id: usize| ([Value::Bytes(format!("{id:010}").repeat(1000).into())], 1);
+    let rows = format.sort(&Chunk::from_rows(&[Layout::Bytes], (0..5000).map(row)));
+    let mut run = Run::new(&memory);
+    run.push_rows(&format, &rows);
+    let evictable_mib = || (memory.used_bytes() - memory.unspillable_bytes()) >> 20;
+
+    memory.make_room_for_input(5 << 20);
+    assert!(evictable_mib() > 40);
+    memory.make_room_for_input(19 << 20);
+    assert!(evictable_mib() <= 16);
+    assert_eq!(
+        Snapshot::new(format, vec![Arc::new(run)], CommitTime(0)).scan().map(|it| it.len()).sum::<usize>(),
+        5000
+    );
+    assert!(memory.is_large_input(5 << 20) && !memory.is_large_input(2 << 20));
+    assert!(!MemoryBudget::new(2 << 30, folder.path().into()).is_large_input(64 << 20));
+}
+
 fn scattered_numbers(serials: std::ops::Range<i64>) -> Chunk {
     let keys = Vec::from_iter(serials.clone().map(|serial| serial.wrapping_mul(0x5851_f42d_4c95_7f2d)));
     Chunk::new(vec![keys.into()], serials.map(|_| 1).collect())

@@ -54,6 +54,7 @@ impl SqlSession {
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
         let mut last = self.backfill_shadow_views().await?;
+        self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;
         for _ in 0..MAX_RETIMINGS {
             match self.commit_or_run_again().await {
                 Err(error) if error.code == Code::TooLate && self.transaction.move_now_if_rows_turned_late() => {

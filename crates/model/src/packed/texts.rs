@@ -18,6 +18,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::bits::{BitField, BitPacker, BitRows};
 use crate::Strings;
 
+/// Below this size, moving a heap costs too little memory to be worth a pass that measures the strings.
+const LARGE_BYTES: usize = 1 << 20;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Texts {
     len: usize,
@@ -29,7 +32,7 @@ pub(super) struct Texts {
 
 impl Texts {
     pub(super) fn new(strings: &[&[u8]]) -> Self {
-        let mut bytes = Vec::with_capacity(strings.iter().map(|string| string.len()).sum());
+        let mut stored_bytes = 0;
         let mut places = [(); 4].map(|()| vec![0; strings.len()]);
         // Recent strings that are stored whole, with their offsets. Each is found by a hash of about its first half.
         let mut prefix_sources: [(&[u8], usize); 64] = [(&[], 0); 64];
@@ -37,17 +40,22 @@ impl Texts {
             let half = string.len() / 8 * 4;
             let source = &mut prefix_sources[xxh3_64(&string[..half]) as usize % 64];
             let shared = Some(common_prefix(source.0, string)).filter(|&shared| shared >= half).unwrap_or(0);
-            let place = [if shared > 0 { source.1 } else { 0 }, shared, bytes.len(), string.len() - shared];
+            let place = [if shared > 0 { source.1 } else { 0 }, shared, stored_bytes, string.len() - shared];
             places.iter_mut().zip(place).for_each(|(places, place)| places[index] = place as i64);
             if shared == 0 {
-                *source = (string, bytes.len());
+                *source = (string, stored_bytes);
             }
-            bytes.extend_from_slice(&string[shared..]);
+            stored_bytes += string.len() - shared;
+        }
+        // The buffer is filled only once its size is known, since shrinking it would take a second copy.
+        let mut bytes = Vec::with_capacity(stored_bytes);
+        let [_, prefix_lengths, ..] = &places;
+        for (string, &shared) in strings.iter().zip(prefix_lengths) {
+            bytes.extend_from_slice(&string[shared as usize..]);
         }
         let mut packer = BitPacker::new(strings.len());
         let fields = places.map(|places| packer.add(places));
-        // A copy, since shrinking in place seldom gives the room back.
-        Self { len: strings.len(), bytes: Bytes::copy_from_slice(&bytes), fields, places: packer.pack(strings.len()) }
+        Self { len: strings.len(), bytes: bytes.into(), fields, places: packer.pack(strings.len()) }
     }
 
     /// Prefetches the place of the string at `index`.
@@ -70,10 +78,21 @@ impl Texts {
     pub(super) fn unpack(&self, positions: &[i64], into: &mut Strings) {
         if positions.len() > 2 * self.len {
             let mut all = Strings::with_capacity(self.len);
+            self.make_room_in(&mut all);
             all.extend_joined(&self.bytes, (0..self.len).map(|index| self.parts(index)));
             into.extend_from(&all.shared(), positions.iter().map(|&position| position as usize));
         } else {
+            if positions.len() >= self.len {
+                self.make_room_in(into);
+            }
             into.extend_joined(&self.bytes, positions.iter().map(|&position| self.parts(position as usize)));
+        }
+    }
+
+    /// Reserves room for all the strings if they are large, since a heap that grows is held twice while it is moved.
+    fn make_room_in(&self, strings: &mut Strings) {
+        if self.bytes.len() >= LARGE_BYTES {
+            strings.reserve_heap(self.unpacked_bytes());
         }
     }
 

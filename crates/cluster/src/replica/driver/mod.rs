@@ -271,7 +271,11 @@ impl Driver {
         self.loaded_at.extend(loaded.map(|(&table, _)| (table, position.time)));
         let weight = weights.values().sum();
         self.backpressure.note_sent(self.running, position.time, position.next, weight);
-        self.log_volume.note_tick(position.time, batches.iter().map(|(.., rows)| rows.value_bytes()).sum());
+        let bytes = batches.iter().map(|(.., rows)| rows.value_bytes()).sum();
+        self.log_volume.note_tick(position.time, bytes);
+        if self.host.memory.is_large_input(bytes) {
+            self.host.memory.expect_input(bytes);
+        }
         let pool = self.host.pool();
         // Slices that were proposed in an earlier build say nothing of how far this one has got.
         let slices =
