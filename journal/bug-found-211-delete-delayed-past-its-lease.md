@@ -11,3 +11,7 @@ so a new gateway meets no old sequencer. If nodes are upgraded by hand in anothe
 **Test.** `a_batch_that_is_delayed_past_its_lease_is_guarded_before_an_upgrade_is_finalized` in `crates/log/src/tests/table_leases.rs`.
 
 **Cost.** None. No format has changed.
+
+**Review.** Clusters of 0.1.0, with one shard and with two, were upgraded and not finalized. Eight producers deleted 1.5 from a table that held it only in other forms, and resent each batch at either gateway until it was acknowledged.
+Meanwhile the stores, the sequencers or a gateway were paused 73 times, for 0.4 to 3.5 s. The 616 acknowledged batches removed exactly 616 rows.
+No build without the fix was at hand, so it is not shown that this attack reaches the race. The test remains the better proof.

@@ -10,3 +10,6 @@ failed `/readyz`, and `upgrade` waited for them for ever. So did the rollback.
 **Test.** `a_mirror_misses_a_view_that_failed_there_but_not_one_about_which_the_replicas_disagree` in `crates/cluster/src/feed/tests.rs`.
 
 **Cost.** None.
+
+**Review.** Clusters of 0.1.0, with one shard and with two, had that view, a view on it, and one that fails only in the new release. Each was upgraded, restarted, rolled back, upgraded again and finalized, and every command ended within 10 s.
+Both gateways were ready after each step. After each upgrade, reads of the three views failed as `damaged`, while another view stayed exact under writes. After the restart, and after the rollback, the three answered as the running release does.

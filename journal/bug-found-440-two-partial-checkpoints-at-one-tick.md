@@ -13,3 +13,7 @@ the next was begun at the same tick, perhaps with more views. A worker's late an
 
 **Review.** A second reader found that the first could still go unnoticed, if it timed out at the moment at which the driver began it. The next one is now given up in that case too, and the test covers it.
 A third reader found no fault in that. The driver takes requests in order, so a checkpoint of an unknown tick is no later than the next, which is given up.
+
+**Review.** A cluster had a view that lagged. Its sequencers were paused four times, so that no tick came. In three of those, one dataflow thread of each worker was frozen for 11 to 16 s, which outlasts a partial checkpoint's timeout.
+None was saved in those three pauses, and one for each worker in the fourth. Both workers were then killed each time. All eight restarts restored views from a partial checkpoint, and all 16 answers were right.
+No build without the fix was run, and the logs do not say whether a late answer met a second checkpoint.

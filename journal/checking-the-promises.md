@@ -1,7 +1,7 @@
 # Checking the promises
 
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
-These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was often overloaded about five times.
+These are all its runs during the round of fixes, failures included. Each used a debug build, unless it says otherwise, on a machine that was often overloaded about five times.
 
 **On the mended code no run that was judged found a lost row or a crash. One run on fbd25dd5 found a wrong answer, and two on 2fc83328 each found a bug. All three have been fixed.** In one of those two, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
@@ -13,6 +13,8 @@ An earlier set of runs on dcd3ce08, with seeds from about 843, was interrupted, 
 On 869b8a12, which also has the fixes of found-560, 561, 562 and 570, six runs of the history checker and three of the fault suite reported no violation, and **one run of the history checker failed**.
 One of its clients never finished. The evidence points to a flaw in that client, which has since been mended ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). No run there found a lost row, a wrong answer or a crash.
 These workloads do not send the long values or the hand-made LZ4 frames that those four fixes concern, so they check only that the fixes broke nothing else.
+On 54381183, with a release build, eight runs of the history checker reported no violation, and **one failed**: an alteration was refused as a conflict that it did not have ([found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md)).
+The logs of another showed [found-673](bug-found-673-repeated-purges-replay-ever-more.md). No run there found a lost row, a wrong answer or a crash.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -141,6 +143,15 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 8 | No violation, with a first edit of that client, which was less strict and has been replaced. |
 | 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 10 | No violation, with the mended client. |
 | 869b8a12 | extended | `--shape serve --seed 896 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
+| 54381183 | extended | `--shape shards --seed 900 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 22 | No violation. |
+| 54381183 | extended | `--shape serve --seed 901 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 12 | No violation. |
+| 54381183 | extended | `--shape cluster --seed 902 --seconds 150 --faults all --rate 10000 --memory 256MiB --ddl-every 2` | 25 | No violation. |
+| 54381183 | extended | `--shape shards --seed 903 --seconds 300 --faults rolling-restart --rate 8000 --memory 256MiB --ddl-every 2` | 4 | No violation, but the last restart took 181 s: found-673. |
+| 54381183 | extended | `--shape shards --seed 904 --seconds 150 --faults all --rate 4000` | 28 | **`status` 1**: found-671. Every other check held. |
+| 54381183 | extended | `--shape cluster --seed 905 --seconds 150 --faults all --rate 4000` | 27 | No violation. |
+| 54381183 | extended | `--shape serve --seed 906 --seconds 150 --faults all --rate 4000` | 7 | No violation. |
+| 54381183 | extended | `--shape root-shards --seed 907 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 24 | No violation. |
+| 54381183 | extended | `--shape wide --seed 908 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 29 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -267,6 +278,10 @@ the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and 
 The command waited for the replicas to catch up and take checkpoints, and went on 42 s after the last purge, which was 24 s after the load had ended. So the run does not show how soon it would have finished under load.
 With seed 865, the cluster likewise took 79 s to report that it had caught up, amid two purges. In both runs the views answered for most of that time.
 
+**That wait breaks no promise, but a bug can lengthen it.** Promises 110 and 112 set no time, and the contract's eighth forbids going on before the replicas have caught up, which each purge undoes. The command also begins again whenever the checker interrupts it.
+Seed 903 dealt only rolling restarts, under the same load and with a purge every minute. Three finished under load, in 14, 25 and 49 s. The fourth took 181 s, and ended 63 s after the load. Its two purges replayed 120 and 184 s of the log, where the manual
+implies about a minute ([found-673](bug-found-673-repeated-purges-replay-ever-more.md)). Seed 880 probably met the same, but its logs were not kept.
+
 **With seed 804, a reshard took 151 s, where four others took 10 to 23 s.** Two purges made every replica start again meanwhile. After each, the new pool's second replicas waited for the first to catch up, as they are
 meant to. The reshard finished 14 s after they had last started, and 9 s after the load had ended. So the run does not show how soon it would have finished under load.
 
@@ -333,5 +348,20 @@ to the pages on security, writes, the cluster, HTTP and live queries. The wordin
 | A gateway accepts only the server's token until it has reached the log, and answers no stale read beyond what it has read. | Promise 3 lets a read fail, and both closed a way around a revocation. |
 | `/readyz` fails on every gateway while the log takes no input. | That is what it was said to mean. `fail_open` keeps reads available. |
 | A data folder may not open in 0.1.0 again. | A format changed, and the changelog says so. |
+
+The other changes promise more than before, or remove an admission.
+
+### From 362a355c to 54381183
+
+Someone who wrote none of the fixes read every change to the manual and to the README's known issues in that range. The wording of the eight promises is unchanged, and **one admission stood in place of a fix**.
+
+| what the manual now says | verdict |
+| --- | --- |
+| A process needs at least 256 MiB, and a smaller budget can be overrun. | **It weakens promise 7**, since such a budget is accepted. It had no known issue, and is now [found-672](bug-found-672-budgets-below-256-mib.md). |
+| A gateway is open once it is started with no token of its own and none in the catalog ([found-347](bug-found-347-last-token-opens-a-gateway.md)). | It narrows the sentence before it, by which one token that had ever been created kept a gateway closed. Promises 120 to 122 hold, and such a gateway needs `--insecure` to listen beyond loopback. It is allowed, but only just. |
+| Promise 2 has one gap and promise 7 has five. A stalled upload keeps out large batches, Debezium's null may be stored, and roles may exchange names unseen. | None is offered as a fix. They are the known issues found-510, 480, 353, 580, 473, 571, 492, 330 and 331, and each has a script. |
+| Batches, producers, connections, pages, long statements and a transaction's own rows have limits that follow the memory. Small budgets slow heavy input. | Promise 7 lets what is too large be refused or slowed. They are recorded costs, and each replaces an overrun. |
+| A restart waits for as long as costly views keep being created ([found-349](bug-found-349-caught-up-amid-new-views.md)). | It restores promise 8, and is a recorded cost. |
+| After restoring a backup from before a source's first snapshot, drop the old slot yourself. | No promise covered that slot. |
 
 The other changes promise more than before, or remove an admission.

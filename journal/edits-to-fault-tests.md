@@ -58,3 +58,20 @@ The first edit repeated a request that had timed out, and **was less strict**, s
 | The server accepts no connection for 8 s. | It hangs, wrongly. | It ends. | It ends. |
 | The first request is ignored. | It hangs. | It hangs. | It hangs. |
 | The first request is held for 7 s and ignored. | It hangs. | It ends, wrongly. | It hangs. |
+
+## From c6e07695 to 54381183
+
+Someone who had written none of them read the other edits to existing tests in that range, commit by commit, and ran none. The last row is of earlier commits, whose tests were themselves newer than 362a355c.
+**No seed, rate, duration or limit of the fault suite or the history checker was changed**, apart from the edits above. Two tests lost cases with the fixes that were undone, and each of those bugs has a script that is expected to fail.
+
+| edit | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused` gained two frames of LZ4 with an undeclared record after an empty block. | No. | Yes. It only added cases. |
+| The same test then lost the frame whose empty block is compressed, and gained one that is too large and one that is valid. | No. That fix refused valid rows, and was narrowed. | **Not for that frame**, which still stops a source. It is the known issue [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md), whose script must fail in every run. The other old cases remain, and the new ones require more. |
+| `producer.py` lost the cases of a frame that is sent in parts, and requires that a batch is not divided. | No. That fix could lose rows, and was undone. | **Not for large frames**, which are the known issue [found-471](bug-found-471-frames-too-large.md). |
+| `planning_stops_at_the_memory_budget_but_may_copy_and_free_more` gives each statement a new server. | Yes. After the first statement the manual allows 429 as well as 413. | Yes. The statements, the budget and the statuses are the same. |
+| The stalled body of `one_token_holds_at_most_half_of_the_room_for_bodies` drips on, and the wait for it is bounded. | Yes. A gateway rightly gives up a silent body, and the wait was endless. | Yes. The sizes and the statuses are the same. |
+| An interrupted load of Parquet expects 25,250 rows instead of 25,000. | No, the system changed the size of its parts. | Yes. The counts are still exact, and the total is the same. |
+| The test of a Kafka source's large defaults has a second table. The helpers of `illness.rs` and `engine.rs` have moved. | No. | Yes. The old inputs and bounds remain. |
+| The script of found-353 sends larger batches from more clients, and no longer restarts. | No. It shows what remains after a partial fix. | It is expected to fail, so it guards nothing. |
+| The test of slowed input counts ticks. The test of a sink's compressible topic has half the allowance and fewer rows. The test of compressed batches sends 600 records instead of 900. | The second passed without its fix. The third was only slow. | The first two are. The third has less margin, but its 540 MB are still just over its bound of 512 MiB. |
