@@ -12,4 +12,4 @@ subscription or a PostgreSQL session is refused. A session gives its buffers bac
 
 **Cost.** Each GiB of budget keeps about 9,000 producers connected, and further ones connect for each batch. It has room for about 4,000 sessions. Each answer of over 4 KiB over the PostgreSQL protocol allocates its buffer.
 
-**Review.** Idle connections and subscriptions stayed within their room. Requests that stop in their headers or their bodies do not, which is open as [found-473](bug-found-473-unfinished-requests.md).
+**Review.** Idle connections and subscriptions stayed within their room. Requests that stop in their headers or their bodies did not, which was [found-473](bug-found-473-unfinished-requests.md).

@@ -1,16 +1,37 @@
-# Unfinished HTTP requests are not counted
-
-**This bug is open.**
+# Unfinished requests were not counted
 
 **How it showed.** Under `--memory 256MiB`, 5,000 connections that each sent 70 kB of headers and stopped took a server without a token to 478 MiB.
 A role with `CONNECTION LIMIT 20000` took one to 531 MiB with 5,000 such requests that stopped in their bodies, and to 593 MiB with 14,000 that had short headers.
-Strangers at a server with a token reached 104 MiB, since only 1,024 of them are let in. A token with the default limit of 100 connections can hold about 11 MB.
+The PostgreSQL port had the same gap after a login, where sessions that stopped in messages of 250 kB reached 312 MiB. Before a login it was bounded already.
 
-**Cause.** [found-320](bug-found-320-idle-connections.md) charges a connection when it is answered or subscribes. Until then only its body's bytes count, and not its task or its buffer.
+**Cause.** [found-320](bug-found-320-idle-connections.md) charged a connection when it was answered or subscribed. Until then only its body's bytes counted, and not its task or its buffer.
+A PostgreSQL message of up to 256 KiB was free.
 
-**Why it is open.** No fix was built, since each that we considered changes how every request is admitted. A request that finds no room could get 429, but a refused body is read to its end, so a stalled one would keep its memory.
-Accepting no more connections would let one token lock out all others. Closing the oldest, as is done for strangers, would cut off producers that wait for backpressure, and statements whose outcome is then unknown.
+**Fix.** At every moment a connection is now either charged or may be evicted (`crates/gateway/src/request_memory.rs`).
 
-**Test.** `testing/known_issues/found/found-473-unfinished-requests.py`.
+- A request is charged as soon as its token is known, to a room of a quarter of the budget. One that does not fit gets 429. A limited token leaves free as much as it holds,
+  and batches leave a sixteenth to other requests. A request that has been charged is never ended to make room, so one that waits for backpressure keeps its place.
+- A refused request keeps its slot among the unauthenticated connections, so one that stalls while its body is thrown away can be evicted.
+  On a server without a token, a new connection gives up that slot only once it has been charged.
+- Headers come before the token, so refusing long ones would let a stranger keep out everyone's. Instead a limited number of connections may be in the middle of over 8 KiB of headers
+  without a charge, and one more closes the oldest of the address that has the most. A request on a connection that has been evicted is not begun.
+- A PostgreSQL message of over 16 KiB is charged to the same room while it arrives.
 
-**Cost.** None, since nothing was changed.
+These are the peaks of a debug build under 256 MiB, in MiB.
+
+| what stalls | before | after |
+| --- | --- | --- |
+| 5,000 requests in 70 kB of headers, with no token | 479 | 74 |
+| 10,000 bodies, with no token | 427 | 138 |
+| 10,000 bodies of one limited token | 427 | 67 |
+| 5,000 bodies of one limited token, after 70 kB of headers | 533 | 89 |
+| 2,300 idle connections that then send 70 kB of headers | 252 | 91 |
+| up to 1,500 PostgreSQL messages of 250 kB | 312 | 89 |
+| up to 1,500 PostgreSQL messages of 1 MB | 277 | 150 |
+
+**Test.** In `testing/program/api/unfinished_requests.rs`: `unfinished_batches_are_refused_beyond_their_room_and_keep_out_no_other_token`, `connections_that_stop_in_long_headers_make_way_for_others`
+and `postgres_messages_that_stop_arriving_are_refused_beyond_their_room`.
+
+**Cost.** Each GiB of budget has room for about 10,000 requests at once on connections that stay open, or 5,000 on new ones, and one limited token for a little under half of that. Further ones get 429.
+A PostgreSQL session whose long message finds no room is ended, as it already was for one of over 256 KiB. Clients without limits are not told apart, so on a server without a token,
+or with an administrator's, stalled requests can get 429 for everyone. The time that the charge adds to a request was not measured.

@@ -22,6 +22,7 @@ use crate::operations::{AuditLog, SessionRegistry};
 use crate::read::ANSWER_BUDGET_BYTES;
 use crate::readiness::LatestTrial;
 use crate::recent_heads::RecentHeads;
+use crate::request_memory::RequestMemory;
 use crate::statement_memory::StatementMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`. It is half
@@ -48,6 +49,7 @@ pub struct Parts {
     pub(crate) statement_memory: StatementMemory,
     pub(crate) reader_memory: ReaderMemory,
     pub(crate) connection_memory: ConnectionMemory,
+    pub(crate) request_memory: RequestMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) latest_trial: LatestTrial,
@@ -138,6 +140,7 @@ impl Gateway {
             statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
             reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
             connection_memory: ConnectionMemory::within(replicas.row_store().budget_bytes()),
+            request_memory: RequestMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),

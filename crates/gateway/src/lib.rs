@@ -33,6 +33,7 @@ mod read;
 mod readiness;
 mod recent_heads;
 mod replan;
+mod request_memory;
 mod retry;
 mod serve;
 mod session;

@@ -42,6 +42,13 @@ pub(crate) struct UnauthenticatedConnection {
     id: u64,
 }
 
+impl UnauthenticatedConnection {
+    /// Gives up the slot. Returns false if the connection has been evicted already, and so is about to be closed.
+    pub(crate) fn leave(self) -> bool {
+        self.unauthenticated.slots.lock().remove(self.address, self.id).is_some()
+    }
+}
+
 impl UnauthenticatedConnections {
     /// Makes room for `limit` connections.
     pub(crate) fn new(limit: usize) -> Arc<Self> {
@@ -54,14 +61,27 @@ impl UnauthenticatedConnections {
         while let Some(retry_at) = self.make_room() {
             timeout_at(retry_at, self.vacated.notified()).await.ok();
         }
-        let address = network(address);
         let evicted = CancellationToken::new();
+        (self.admit_at_once(address, evicted.clone()), evicted)
+    }
+
+    /// Takes a slot for a connection from `address`. If none is free, it evicts a connection, however young.
+    pub(crate) fn admit_at_once(
+        self: &Arc<Self>,
+        address: IpAddr,
+        evicted: CancellationToken,
+    ) -> UnauthenticatedConnection {
+        let address = network(address);
         let mut slots = self.slots.lock();
+        if slots.taken >= self.limit {
+            let (address, id, _) = slots.next_to_evict();
+            slots.remove(address, id).expect("it has a place").cancel();
+        }
         let id = slots.next_id;
         slots.next_id += 1;
         slots.taken += 1;
-        slots.by_address.entry(address).or_default().insert(id, (Instant::now(), evicted.clone()));
-        (UnauthenticatedConnection { unauthenticated: self.clone(), address, id }, evicted)
+        slots.by_address.entry(address).or_default().insert(id, (Instant::now(), evicted));
+        UnauthenticatedConnection { unauthenticated: self.clone(), address, id }
     }
 
     /// Makes sure that a slot is free, evicting a connection if necessary. If none may be evicted yet, returns when to
@@ -71,11 +91,7 @@ impl UnauthenticatedConnections {
         if slots.taken < self.limit {
             return None;
         }
-        let oldest_of_each = slots.by_address.iter().filter_map(|(&address, connections)| {
-            let (&id, &(accepted_at, _)) = connections.first_key_value()?;
-            Some((std::cmp::Reverse(connections.len()), id, address, accepted_at))
-        });
-        let (_, id, address, accepted_at) = oldest_of_each.min().expect("some place is taken");
+        let (address, id, accepted_at) = slots.next_to_evict();
         if accepted_at.elapsed() < GRACE {
             return Some(accepted_at + GRACE);
         }
@@ -85,6 +101,16 @@ impl UnauthenticatedConnections {
 }
 
 impl UnauthenticatedSlots {
+    /// The oldest connection of the address that has the most.
+    fn next_to_evict(&self) -> (IpAddr, u64, Instant) {
+        let oldest_of_each = self.by_address.iter().filter_map(|(&address, connections)| {
+            let (&id, &(accepted_at, _)) = connections.first_key_value()?;
+            Some((std::cmp::Reverse(connections.len()), id, address, accepted_at))
+        });
+        let (_, id, address, accepted_at) = oldest_of_each.min().expect("some place is taken");
+        (address, id, accepted_at)
+    }
+
     fn remove(&mut self, address: IpAddr, id: u64) -> Option<CancellationToken> {
         let connections = self.by_address.get_mut(&address)?;
         let (_, evicted) = connections.remove(&id)?;

@@ -25,4 +25,5 @@ mod routes;
 mod sql;
 mod suspension;
 mod tls;
+mod unfinished_requests;
 mod views;

@@ -35,6 +35,7 @@ pub(super) struct Accounts(Mutex<HashMap<[u8; 32], Arc<Account>>>);
 pub(super) struct Account {
     name: Arc<str>,
     pub(super) connections: Arc<AtomicUsize>,
+    pub(super) request_bytes: Arc<AtomicUsize>,
     pub(super) input_bytes: Arc<AtomicUsize>,
     pub(super) body_bytes: Arc<AtomicUsize>,
     pub(super) decoding_permits: Arc<Semaphore>,
@@ -59,6 +60,7 @@ impl Accounts {
                 scanning_permits: Arc::new(Semaphore::new(SCANNING_PERMITS)),
                 name,
                 connections: Arc::default(),
+                request_bytes: Arc::default(),
                 input_bytes: Arc::default(),
                 body_bytes: Arc::default(),
                 decoding_permits,

@@ -14,6 +14,7 @@ use crate::Gateway;
 use crate::budget::{AccountCharge, Allowance};
 use crate::follow::ReaderAccount;
 use crate::offload::{offload, offload_scan, offload_untrusted};
+use crate::request_memory::RequestCharge;
 
 /// Counts one connection against a token's limit until it is dropped.
 pub(crate) struct ConnectionPermit {
@@ -37,6 +38,17 @@ impl Gateway {
     pub(crate) fn admit_connection(&self, limited: Option<&AccessToken>, bytes: usize) -> Result<AccountCharge> {
         let connections = limited.map(|token| self.authenticator.accounts.of(token).connections.load(Relaxed));
         self.connection_memory.admit(bytes, connections)
+    }
+
+    /// Reserves `bytes` for an unfinished request, which leaves room for others if it is a `limited` token's.
+    pub(crate) fn admit_request(
+        &self,
+        limited: Option<&AccessToken>,
+        bytes: usize,
+        is_batch: bool,
+    ) -> Result<RequestCharge> {
+        let account = limited.map(|token| self.authenticator.accounts.of(token));
+        self.request_memory.admit(bytes, is_batch, account.as_ref().map(|account| &account.request_bytes))
     }
 
     /// Returns an empty allowance of the gateway's budget for input.

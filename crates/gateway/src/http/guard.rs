@@ -18,11 +18,13 @@ use tokio::time::sleep;
 
 use super::console;
 use super::failure::HttpFailure;
+use super::metered_stream::INITIAL_BUFFER_BYTES;
 use super::origins::{self, AllowedOrigins};
 use crate::Gateway;
 use crate::access::{ConnectionPermit, Principal, RateUnit, SignedToken, secret};
 use crate::budget::AccountCharge;
 use crate::operations::{ClientProtocol, OpenSession};
+use crate::request_memory::{HTTP_REQUEST_BYTES, RequestCharge};
 use crate::unauthenticated::UnauthenticatedConnection;
 
 /// How long a connection is kept for a client that has shown no token.
@@ -35,8 +37,15 @@ pub(super) struct ConnectionGuard {
     pub(super) gateway: Gateway,
     pub(super) session: OpenSession,
     origins: AllowedOrigins,
-    /// The connection's slot among the unauthenticated connections, held until the client has shown a token.
+    /// The connection's slot among the unauthenticated connections, held until the client has shown a token and memory
+    /// has been reserved for it.
     unauthenticated: Mutex<Option<UnauthenticatedConnection>>,
+    /// The connection's slot among those with long headers, held until memory has been reserved for them.
+    long_head: Mutex<Option<UnauthenticatedConnection>>,
+    /// The bytes that have been read into a small buffer since the last response, or `None` during a request.
+    head_bytes: Mutex<Option<usize>>,
+    /// The charge for the current request. A connection that is closed after its response keeps it to the end.
+    request: Mutex<Option<RequestCharge>>,
     /// The permit for the token that the client showed last. A proxy may show many tokens on one connection.
     connection_permit: Mutex<Option<ConnectionPermit>>,
     /// The memory that has been reserved for the connection. It only grows, as the connection's buffers do.
@@ -68,35 +77,88 @@ impl ConnectionGuard {
         address: IpAddr,
         unauthenticated: UnauthenticatedConnection,
     ) -> Self {
-        let unauthenticated = Mutex::new((!gateway.is_open()).then_some(unauthenticated));
         let session = gateway.open_session(ClientProtocol::Http, address);
         Self {
             gateway,
             session,
             origins,
-            unauthenticated,
+            unauthenticated: Mutex::new(Some(unauthenticated)),
+            long_head: Mutex::default(),
+            head_bytes: Mutex::new(Some(0)),
+            request: Mutex::default(),
             connection_permit: Mutex::default(),
             memory: Mutex::default(),
         }
     }
 
+    /// Notes that `bytes` have been read. If they make a request's headers long, the connection may be evicted from now on.
+    pub(super) fn note_read(&self, bytes: usize) {
+        let Some(head_bytes) = &mut *self.head_bytes.lock() else { return };
+        *head_bytes += bytes;
+        if *head_bytes > INITIAL_BUFFER_BYTES {
+            let admit =
+                || self.gateway.request_memory.admit_long_head(self.session.address, self.session.ended.clone());
+            self.long_head.lock().get_or_insert_with(admit);
+        }
+    }
+
+    /// Notes that a request's headers have ended, and returns how much was read into a small buffer until then.
+    pub(super) fn end_head(&self) -> usize {
+        self.head_bytes.lock().take().unwrap_or(0)
+    }
+
+    /// Notes that what is read next belongs to another request.
+    pub(super) fn expect_head(&self) {
+        *self.head_bytes.lock() = Some(0);
+    }
+
+    /// Reserves `bytes` for a connection that would await a request, if it needs no token or has shown one, and if there
+    /// is room. Returns whether it has.
+    pub(super) fn keep_alive(&self, bytes: usize) -> bool {
+        !self.is_unauthenticated()
+            && self.reserve_memory(bytes, |bytes| self.gateway.connection_memory.keep_alive(bytes)).is_ok()
+    }
+
     /// Makes sure that `bytes` are reserved for the connection, so that it may stay open. `reserve` takes what is missing.
+    /// That replaces the charge for its request.
     pub(super) fn reserve_memory(
         &self,
         bytes: usize,
         reserve: impl FnOnce(usize) -> Result<AccountCharge>,
     ) -> Result<()> {
-        let mut charges = self.memory.lock();
-        let missing_bytes = bytes.saturating_sub(charges.iter().map(AccountCharge::amount).sum());
+        let missing_bytes = self.unreserved(bytes);
         if missing_bytes > 0 {
-            charges.push(reserve(missing_bytes)?);
+            self.memory.lock().push(reserve(missing_bytes)?);
         }
-        Ok(())
+        *self.request.lock() = None;
+        self.leave_slots()
     }
 
-    /// Authenticates a request, and checks that the caller may use its path. A refusal is audited.
-    pub(super) async fn admit(&self, method: &Method, uri: &Uri, headers: &HeaderMap) -> Result<RequestCredentials> {
-        let admitted = self.check(method, uri, headers).await;
+    /// The part of `bytes` that has not been reserved for the connection.
+    fn unreserved(&self, bytes: usize) -> usize {
+        bytes.saturating_sub(self.memory.lock().iter().map(AccountCharge::amount).sum())
+    }
+
+    /// Protects the connection from eviction, or fails if it is too late for that, so that no request is begun and then cut off.
+    fn leave_slots(&self) -> Result<()> {
+        let slots = [self.unauthenticated.lock().take(), self.long_head.lock().take()];
+        if slots.into_iter().flatten().all(UnauthenticatedConnection::leave) {
+            Ok(())
+        } else {
+            Err(Error::new(Code::Overloaded, "the connection is being closed to make room for others"))
+        }
+    }
+
+    /// Authenticates a request on a connection that takes `connection_bytes`, reserves its memory, and checks that the
+    /// caller may use its path. A refusal is audited.
+    pub(super) async fn admit(
+        &self,
+        method: &Method,
+        uri: &Uri,
+        headers: &HeaderMap,
+        connection_bytes: usize,
+    ) -> Result<RequestCredentials> {
+        let admitted = self.check(method, uri, headers, connection_bytes).await;
         if let Some(refusal) = admitted.as_ref().err().filter(|error| error.code != Code::Unavailable) {
             self.gateway.audit.refusal(&self.session, self.gateway.known_token(secret::name(bearer(headers))), refusal);
         }
@@ -117,19 +179,31 @@ impl ConnectionGuard {
         }
     }
 
-    async fn check(&self, method: &Method, uri: &Uri, headers: &HeaderMap) -> Result<RequestCredentials> {
+    async fn check(
+        &self,
+        method: &Method,
+        uri: &Uri,
+        headers: &HeaderMap,
+        connection_bytes: usize,
+    ) -> Result<RequestCredentials> {
         let application = headers.get(header::USER_AGENT).and_then(|agent| agent.to_str().ok());
         let gateway = &self.gateway;
         let audience = audience(method, uri.path());
         if let Audience::Public = audience {
             return Ok(RequestCredentials::Unneeded);
         }
+        let reserve_request = |limited| {
+            let bytes = HTTP_REQUEST_BYTES + self.unreserved(connection_bytes);
+            let is_batch = method == Method::POST && uri.path().starts_with("/v1/tables/");
+            *self.request.lock() = Some(gateway.admit_request(limited, bytes, is_batch)?);
+            self.leave_slots()
+        };
         if let Some(text) = signed_token(uri) {
             let signed = gateway.check_signed(&text).await?;
             // The connection is counted last. One that is refused would count against the signer, but not the page.
             gateway.check_page_rate(&signed).map_err(super::live::concealed)?;
             self.count_against(&signed.signer).map_err(super::live::concealed)?;
-            *self.unauthenticated.lock() = None;
+            reserve_request(Some(&*signed.signer)).map_err(super::live::concealed)?;
             self.session.log_in(&signed.principal(), application);
             return Ok(RequestCredentials::Signed(signed));
         }
@@ -139,7 +213,7 @@ impl ConnectionGuard {
             Principal::Owner => {}
             Principal::Holder(token) => self.count_against(token)?,
         }
-        *self.unauthenticated.lock() = None;
+        reserve_request(caller.limited())?;
         // A connection that was let in earlier may bring a token that has expired since.
         let rights = gateway.rights(&caller)?;
         self.session.log_in(&caller, application);

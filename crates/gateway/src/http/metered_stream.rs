@@ -20,12 +20,14 @@ pub(super) const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 pub(super) struct MeteredStream<'a, S> {
     stream: S,
     memory: &'a ConnectionMemory,
+    /// Is told the size of each read that no large buffer was reserved for. Long headers make the buffer grow even so.
+    on_short_read: &'a (dyn Fn(usize) + Sync),
     large_buffer: Option<AccountCharge>,
 }
 
 impl<'a, S> MeteredStream<'a, S> {
-    pub(super) fn new(stream: S, memory: &'a ConnectionMemory) -> Self {
-        Self { stream, memory, large_buffer: None }
+    pub(super) fn new(stream: S, memory: &'a ConnectionMemory, on_short_read: &'a (dyn Fn(usize) + Sync)) -> Self {
+        Self { stream, memory, on_short_read, large_buffer: None }
     }
 }
 
@@ -43,6 +45,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<'_, S> {
         let read_bytes = part.filled().len();
         if part.remaining() == 0 {
             self.large_buffer = self.memory.grow_buffer(MAX_HEADER_BYTES);
+        }
+        if self.large_buffer.is_none() {
+            (self.on_short_read)(read_bytes);
         }
         buffer.advance(read_bytes);
         Poll::Ready(Ok(()))
@@ -85,7 +90,7 @@ mod tests {
     async fn reads_stay_short_while_there_is_no_memory_for_a_large_buffer() {
         let memory = ConnectionMemory::within(0);
         let others = memory.admit(32 << 20, None).unwrap();
-        let mut stream = MeteredStream::new(tokio::io::repeat(7), &memory);
+        let mut stream = MeteredStream::new(tokio::io::repeat(7), &memory, &|_| {});
         let mut buffer = vec![0; 20_000];
         let mut read = async || stream.read(&mut buffer).await.unwrap();
         assert_eq!([read().await, read().await], [8_191; 2]);

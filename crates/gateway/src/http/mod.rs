@@ -68,13 +68,16 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
         let acceptor = tls.as_ref().map(|tls| tls.current().for_http.clone());
         let router = router.clone();
         let guard = ConnectionGuard::new(gateway.clone(), origins.clone(), address, unauthenticated);
+        let idle_bytes = HTTP_BYTES + if acceptor.is_some() { TLS_BYTES } else { 0 };
+        // A client that needs no token is safe from eviction at once, if there is room for it.
+        guard.keep_alive(idle_bytes);
         async move {
             let conversation = async {
-                let Some(acceptor) = acceptor else { return converse(stream, HTTP_BYTES, &guard, &router).await };
+                let Some(acceptor) = acceptor else { return converse(stream, idle_bytes, &guard, &router).await };
                 // The future is boxed, so that a connection without TLS does not reserve the memory for TLS.
                 Box::pin(async {
                     let stream = timeout(MAX_HANDSHAKE, acceptor.accept(stream)).await??;
-                    converse(stream, HTTP_BYTES + TLS_BYTES, &guard, &router).await
+                    converse(stream, idle_bytes, &guard, &router).await
                 })
                 .await
             };
@@ -98,21 +101,25 @@ async fn converse(
 ) -> io::Result<()> {
     let mut protocol = http1::Builder::new();
     protocol.timer(TokioTimer::new()).header_read_timeout(MAX_IDLE).max_buf_size(MAX_HEADER_BYTES);
-    let service = service_fn(|request| respond(idle_bytes, guard, router, request));
-    let stream = MeteredStream::new(stream, &guard.gateway.connection_memory);
+    let service = service_fn(|request| {
+        // This cannot wait for the future's first poll, since some of the body may be read before that.
+        let connection_bytes = idle_bytes + read_buffer_growth(&request, guard.end_head());
+        respond(connection_bytes, guard, router, request)
+    });
+    let note_read = |bytes| guard.note_read(bytes);
+    let stream = MeteredStream::new(stream, &guard.gateway.connection_memory, &note_read);
     protocol.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }
 
 async fn respond(
-    idle_bytes: usize,
+    connection_bytes: usize,
     guard: &ConnectionGuard,
     router: &TowerToHyperService<Router>,
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     let origin = request.headers().get(header::ORIGIN).filter(|origin| guard.allows(origin)).cloned();
     let is_preflight = request.method() == Method::OPTIONS;
-    let admitted = guard.admit(request.method(), request.uri(), request.headers()).await;
-    let connection_bytes = idle_bytes + read_buffer_growth(&request);
+    let admitted = guard.admit(request.method(), request.uri(), request.headers(), connection_bytes).await;
     let admitted = admitted.and_then(|credentials| {
         if request.uri().path() == SUBSCRIBE_PATH && !is_preflight {
             let limited = match &credentials {
@@ -157,20 +164,21 @@ async fn respond(
     // may have connections, at the price of connecting for each batch.
     if is_near_connection_limit()
         || is_signed
-        || guard.is_unauthenticated()
         || response.status() == StatusCode::UNAUTHORIZED
-        || guard.reserve_memory(connection_bytes, |bytes| guard.gateway.connection_memory.keep_alive(bytes)).is_err()
+        || !guard.keep_alive(connection_bytes)
     {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
+    guard.expect_head();
     Ok(response)
 }
 
-/// About how much a connection's buffer has grown to hold the first line and the headers of this request.
-fn read_buffer_growth(request: &Request<Incoming>) -> usize {
+/// About how much a connection's buffer has grown to hold the first line and the headers of this request. With
+/// their white space they may have had as many as `read_bytes`.
+fn read_buffer_growth(request: &Request<Incoming>, read_bytes: usize) -> usize {
     let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
     let head_bytes = headers.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len());
-    head_bytes.next_power_of_two().clamp(INITIAL_BUFFER_BYTES, MAX_HEADER_BYTES) - INITIAL_BUFFER_BYTES
+    head_bytes.max(read_bytes).next_power_of_two().clamp(INITIAL_BUFFER_BYTES, MAX_HEADER_BYTES) - INITIAL_BUFFER_BYTES
 }
 
 fn router(gateway: Gateway) -> Router {

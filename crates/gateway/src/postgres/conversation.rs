@@ -75,8 +75,7 @@ impl Connection {
     /// Receives the next message, or closes the connection if it has been idle for longer than its role allows.
     async fn receive_in_time(&mut self) -> PgWireResult<Option<(Frontend, Result<(), Error>)>> {
         shrink_output(&mut self.socket, MAX_IDLE_OUTPUT_BYTES);
-        let allowance = || self.gateway.allowance(&self.session.caller);
-        let receiving = receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, allowance);
+        let receiving = receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, &self.gateway, &self.session.caller);
         let Some(limit) = self.session.idle_timeout() else { return receiving.await };
         if let Ok(received) = tokio::time::timeout(limit, receiving).await {
             return received;

@@ -15,10 +15,14 @@ use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec};
 use tokio::io::AsyncReadExt;
 use tokio_util::codec::{Decoder, Framed};
 
-use crate::budget::{Allowance, error_text};
+use crate::Gateway;
+use crate::access::Principal;
+use crate::budget::error_text;
 
-/// A message of up to this size is free of charge, so that ordinary statements are never refused for it.
+/// A message of up to this size does not count as input, so that ordinary statements are never refused for others' rows.
 const UNCHARGED_BYTES: usize = 256 << 10;
+/// One of up to this size fits in what is counted with the connection. A longer one counts as an unfinished request.
+const SHORT_BYTES: usize = 16 << 10;
 /// A message begins with its type and its length, which counts itself but not the type.
 const HEADER_BYTES: usize = 5;
 /// Between the pieces of an answer, a connection keeps a buffer of less than this for its output. The usual pieces fit in one.
@@ -52,11 +56,12 @@ pub(super) async fn receive(socket: &mut PostgresSocket, max_bytes: usize) -> Pg
 
 /// Like [`receive`], for a client that has logged in. The codec would quietly repair a statement's text, by replacing
 /// what is not UTF-8 and cutting it at a zero byte, so each message comes with the verdict on its bytes as they were sent.
-/// A long message is charged to `allowance` while it arrives.
+/// A long message is charged to the `caller` while it arrives.
 pub(super) async fn receive_checked(
     socket: &mut PostgresSocket,
     max_bytes: usize,
-    allowance: impl FnOnce() -> Allowance,
+    gateway: &Gateway,
+    caller: &Principal,
 ) -> PgWireResult<Option<(Frontend, Result<(), Error>)>> {
     if !fill(socket, HEADER_BYTES).await? {
         return Ok(None);
@@ -67,7 +72,13 @@ pub(super) async fn receive_checked(
     if bytes > max_bytes + HEADER_BYTES {
         return refuse_size(socket, max_bytes).await;
     }
-    let mut charge = (bytes > UNCHARGED_BYTES).then(allowance);
+    // A message that counts as input too counts by half here, so that several of the longest fit under any budget.
+    let admit = || gateway.admit_request(caller.limited(), bytes.min(UNCHARGED_BYTES).max(bytes / 2), false);
+    let _request = match (bytes > SHORT_BYTES).then(admit).transpose() {
+        Ok(request) => request,
+        Err(error) => return refuse(socket, error).await,
+    };
+    let mut charge = (bytes > UNCHARGED_BYTES).then(|| gateway.allowance(caller));
     if let Some(Err(error)) = charge.as_mut().map(|charge| charge.grow(bytes)) {
         return refuse(socket, error).await;
     } else if bytes < HEADER_BYTES || !fill(socket, bytes).await? {

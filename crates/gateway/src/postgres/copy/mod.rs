@@ -34,7 +34,7 @@ impl Connection {
         let mut lines = Vec::new();
         let mut allowance = self.gateway.allowance(&self.session.caller);
         loop {
-            match receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, || self.gateway.allowance(&self.session.caller))
+            match receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, &self.gateway, &self.session.caller)
                 .await
                 .map_err(Stop::Broken)?
                 .map(|(message, _)| message)
