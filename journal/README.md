@@ -274,7 +274,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overrun a budget of 256 MiB
 - [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
-- [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload keeps out others' large batches under a small budget
+- [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload kept out others' large batches under a small budget
 - [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole
 - [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that is moved past the year 262,142 stops there
 - [found-530](bug-found-530-lookup-overtaken-by-a-retention.md): A lookup that was overtaken by a shorter retention had expired rows

@@ -12,7 +12,7 @@ That was of little account in 512 MiB. Since [found-352](bug-found-352-batches-i
 
 **Cost.** With up to 1 GiB, a limited token's largest batch gets 429 while another of its batches is under way.
 Beside a token that holds its half, others' batches may have a quarter of the room, which is 10 MiB under the smallest budget and all 64 MiB from 2 GiB on.
-Larger ones get 429, which promise 5 allows and the table of threats now says. Room for both would be 80 MiB of a budget of 256 MiB.
+Larger ones got 429, which promise 5 allows. Room for both would be 80 MiB of a budget of 256 MiB.
 
-**Review.** The limit holds. Release 0.1.0 did not refuse those larger batches, so that is an open bug, [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md).
+**Review.** The limit holds. Release 0.1.0 did not refuse those larger batches, so that was a bug, [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md).
 The test relied on ending within the 30 s for which a body may be silent, and could otherwise fail or wait for ever. Its stalled body now drips, and its wait has a limit.

@@ -40,6 +40,7 @@ On that commit it also passed once on one process and once on two shards, with r
 - Large reads [get 429 while slow readers fill their share of memory](bug-memory-27-slow-readers.md).
 - A batch may be [a sixteenth of `--memory`](bug-found-352-batches-ignored-the-budget.md), and at least 20 MiB, so one of 64 MiB needs a budget of 1 GiB.
 - A budget of 256 MiB has room for [about 21,000 producers](bug-found-221-producers-fill-a-small-budget.md), and each GiB for about [9,000 idle connections](bug-found-320-idle-connections.md).
+- A large batch may wait while [other tokens' unfinished uploads are moved to the gateway's disk](bug-found-492-stalled-upload-keeps-out-large-batches.md).
 - Each GiB has room for [about 10,000 unfinished requests](bug-found-473-unfinished-requests.md), and one limited token for about half of them. Further ones get 429.
 - A worker that is over its budget [slows heavy input](bug-memory-33-marrow-under-a-small-budget.md). In 512 MiB, about a third of Marrow's 50,000 scans a second are admitted.
 - After a `PURGE`, [both replicas of each shard](bug-found-360-slow-worker-holds-up-a-rebuild.md) compute the views.
@@ -51,4 +52,4 @@ On that commit it also passed once on one process and once on two shards, with r
 - `deltaflow load` sends a batch that is too large in [80 or more round trips](bug-found-394-very-wide-parquet-rows.md).
 - A PostgreSQL source with a `regclass` column [takes a snapshot](bug-found-331-name-that-another-object-has.md) when a sequence is altered or a plain index is rebuilt, anywhere in its database.
 - A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
-- The limits that follow `--memory` brought two bugs that are still open: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md). Those limits stay, because without them processes overran their memory.
+- The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md). Those limits stay, because without them processes overran their memory.

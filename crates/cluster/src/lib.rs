@@ -27,7 +27,8 @@ mod threads;
 mod topology;
 
 pub use deltaflow_dataflow::{
-    BackfillStats, ChangeSet, Changes, CrashRecord, NodeStats, RowSet, RowSorter, RowStore, RowStream, WorkerStats,
+    BackfillStats, ChangeSet, Changes, CrashRecord, NodeStats, RowSet, RowSorter, RowStore, RowStream, SpilledBytes,
+    WorkerStats,
 };
 pub use deltaflow_ir::Sharding;
 pub use feed::{Advance, Content, Feed, FeedSubscription, Update, ViewFeed};

@@ -44,7 +44,7 @@ pub use protocol::{
     BackfillStats, BackfillStatus, ChangeSet, Changes, Command, EngineReport, HeldNodes, NodeStats, Opening,
     OutputSize, RescalingState, STATE_VERSION, SavedBackfills, TraceId, ViewBackfill, WorkerState, WorkerStats,
 };
-pub use row_set::{EncodedRows, RowSet, RowSorter, RowStore, RowStream, SortedRun, SortedRunBuilder};
+pub use row_set::{EncodedRows, RowSet, RowSorter, RowStore, RowStream, SortedRun, SortedRunBuilder, SpilledBytes};
 pub use shard_exchange::ExchangeMessage;
 pub use table_sketch::{TableSketch, TableSketches, statistics_of};
 

@@ -67,14 +67,15 @@ impl Allowance {
         Ok(())
     }
 
-    /// The same, but a limited token holds at most half of the budget, even if one of its requests is that large.
-    pub(crate) fn grow_within_half(&mut self, bytes: usize) -> Result<()> {
+    /// Fails if a limited token would hold more than half of the budget with `bytes` more, even in one request.
+    pub(crate) fn check_within_half(&self, bytes: usize) -> Result<()> {
         let held_bytes = self.charge.as_ref().map(|charge| charge.others() + self.bytes + bytes);
-        if held_bytes.is_some_and(|held| held > self.budget.limit_bytes / 2) {
-            Err(exhausted())
-        } else {
-            self.grow(bytes)
-        }
+        if held_bytes.is_some_and(|held| held > self.budget.limit_bytes / 2) { Err(exhausted()) } else { Ok(()) }
+    }
+
+    /// Gives back all that it holds. It may grow again.
+    pub(crate) fn release(&mut self) {
+        *self = self.budget.empty_allowance(self.charge.as_ref().map(|charge| AccountCharge::empty(&charge.total)));
     }
 
     /// Takes `bytes` more even if the budget lacks them, for what cannot be refused. Later requests find less room.

@@ -11,6 +11,7 @@ use deltaflow_log::Writer;
 use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
+use crate::arriving_bodies::ArrivingBodies;
 use crate::budget::ByteBudget;
 use crate::connection_memory::ConnectionMemory;
 use crate::decoding::DecodingRoom;
@@ -44,6 +45,7 @@ pub struct Parts {
     pub(crate) authenticator: Authenticator,
     pub(crate) budget: ByteBudget,
     pub(crate) decoding_room: DecodingRoom,
+    pub(crate) arriving_bodies: ArrivingBodies,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
     pub(crate) statement_memory: StatementMemory,
@@ -146,6 +148,7 @@ impl Gateway {
             authenticator: Authenticator::new(token),
             budget: ByteBudget::new(in_flight_bytes),
             answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
+            arriving_bodies: ArrivingBodies::default(),
             counters: Counters::default(),
             recent_heads: RecentHeads::default(),
             latest_trial: LatestTrial::default(),

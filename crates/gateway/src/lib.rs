@@ -11,6 +11,7 @@
 //! cannot reach the log refuses a request instead of answering from stale information.
 
 mod access;
+mod arriving_bodies;
 mod backfills;
 mod budget;
 mod connection_memory;

@@ -151,3 +151,31 @@ async fn postgres_messages_that_stop_arriving_are_refused_beyond_their_room() {
     tokio::spawn(connection);
     session.batch_execute("SELECT 1").await.unwrap();
 }
+
+#[tokio::test]
+async fn a_slow_upload_makes_way_for_another_tokens_large_batch_and_is_still_applied_whole() {
+    let data = TempDir::new().unwrap();
+    let (_server, client, _) = launch_small(&data, &["--token=sesame"]).await;
+    let owner = client.bearing("sesame");
+    let [slow, truck] = two_scanners(&owner).await;
+    // Each row takes 1 KiB, so that there are some in every part of the body.
+    let body = |rows: usize| format!("n\n{}", String::from_iter((1..=rows).map(|n| format!("{n:\n<1024}"))));
+
+    let mut stream = TcpStream::connect(client.address).await.unwrap();
+    stream.write_all(format!("{}\r\n", batch_head(&slow)).as_bytes()).await.unwrap();
+    let finish = CancellationToken::new();
+    let upload = drip(stream, body(19_000), finish.clone());
+    let held_bytes = async || -> usize {
+        let metrics = owner.get("/metrics").await.text;
+        metrics.lines().find_map(|line| line.strip_prefix("deltaflow_in_flight_bytes ")).unwrap().parse().unwrap()
+    };
+    let held = async { while held_bytes().await < 19_000 << 10 {} };
+    tokio::time::timeout(Duration::from_secs(100), held).await.expect("the gateway holds the body");
+
+    // The room is 40 MiB, of which a large batch must leave 10 MiB free.
+    client.bearing(&truck).csv("t", &body(20_000)).await.expect(200);
+    finish.cancel();
+    assert_eq!(upload.await.unwrap(), 200);
+    let sum = 19_000 * 19_001 / 2 + 20_000 * 20_001 / 2;
+    assert_eq!(owner.rows("SELECT count(*), sum(n) FROM t").await, json!([[39_000, sum]]));
+}

@@ -3,6 +3,7 @@
 //! Blocks are read from first to last, and seldom, so keeping the recently used ones would gain little. A block stays
 //! in memory if there is room when it is made, and otherwise goes to disk for good.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,8 @@ const MERGING_FRACTION: usize = 16;
 const MIN_MERGING_BYTES: usize = 16 << 20;
 /// The errors that await reporting may take this fraction, and no less than one view needs to replace all of its own.
 const ERROR_FRACTION: usize = 8;
+/// [`SpilledBytes`] are written in pieces of this size, since each is copied in memory first.
+const SPILLED_PIECE_BYTES: usize = 256 << 10;
 
 /// The part of a process's memory and disk that holds sets of rows.
 #[derive(Clone, Debug)]
@@ -47,6 +50,12 @@ pub(super) struct StoredBytes {
 enum BytesPlace {
     Memory(Bytes),
     Disk(Spilled),
+}
+
+/// Bytes that are on disk until this is dropped, for a caller that can do without them if the disk fails.
+pub struct SpilledBytes {
+    store: RowStore,
+    pieces: Vec<Spilled>,
 }
 
 /// The memory that one sorter's unsorted rows or the inputs of one merge take, which is counted until this is dropped.
@@ -129,6 +138,12 @@ impl RowStore {
         }
     }
 
+    /// Writes `bytes` to disk, unless the disk has no room for them.
+    pub fn spill(&self, bytes: &[u8]) -> Option<SpilledBytes> {
+        let pieces = bytes.chunks(SPILLED_PIECE_BYTES).map(|piece| self.0.spill(piece.to_vec()));
+        Some(SpilledBytes { store: self.clone(), pieces: pieces.collect::<Option<_>>()? })
+    }
+
     pub(super) fn keep(&self, bytes: Bytes) -> StoredBytes {
         let resident = self.0.row_sets.block_bytes.load(Relaxed) + bytes.len();
         if resident > self.budget_bytes() / BUDGET_FRACTION {
@@ -141,6 +156,16 @@ impl RowStore {
         }
         self.0.row_sets.block_bytes.fetch_add(bytes.len(), Relaxed);
         StoredBytes { store: self.clone(), place: BytesPlace::Memory(bytes) }
+    }
+}
+
+impl SpilledBytes {
+    /// Appends the bytes to `out`, or fails if the disk has lost or damaged them.
+    pub fn read_into(&self, out: &mut Vec<u8>) -> io::Result<()> {
+        for piece in &self.pieces {
+            out.extend_from_slice(&self.store.0.read_spilled(piece)?);
+        }
+        Ok(())
     }
 }
 

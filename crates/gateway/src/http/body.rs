@@ -15,6 +15,7 @@ use futures::StreamExt;
 
 use crate::Gateway;
 use crate::access::Principal;
+use crate::arriving_bodies::ArrivingBody;
 use crate::budget::Allowance;
 use crate::operations::SessionActivity;
 
@@ -45,11 +46,11 @@ pub(super) async fn read(
         discard(request).await;
         return Err(too_large(limit_bytes));
     }
-    let mut body = Vec::with_capacity(announced_bytes.min(MAX_BYTES_ON_TRUST));
+    let body = ArrivingBody::new(gateway, caller, announced_bytes.min(MAX_BYTES_ON_TRUST));
+    let mut body_bytes = 0;
     let session = request.extensions().get::<Arc<SessionActivity>>().expect("each request has a session").clone();
     let mut stream = request.into_body().into_data_stream();
     let mut allowance = gateway.allowance(caller);
-    let mut body_allowance = gateway.body_allowance(caller);
     loop {
         let frame = tokio::select! {
             biased;
@@ -60,23 +61,25 @@ pub(super) async fn read(
             }
             frame = next_frame(&mut stream) => frame?,
         };
-        let Some(frame) = frame else { return Ok(ChargedBody { body: body.into(), allowance, body_allowance }) };
-        let fits = body.len() + frame.len() <= limit_bytes;
-        let mut charge = || {
-            // A batch that is too large to be decoded must still fit, since it may be a resend of one that was applied.
-            let counted = frame.len().min(gateway.decoding_room.max_input_bytes - body_allowance.bytes());
-            if counted > 0 {
-                body_allowance.grow_within_half(counted)?;
-            }
-            allowance.grow(frame.len())
+        let Some(frame) = frame else {
+            let (body, body_allowance) = body.finish(body_bytes).await?;
+            return Ok(ChargedBody { body: body.into(), allowance, body_allowance });
         };
-        if let Err(refusal) = if fits { charge() } else { Err(too_large(limit_bytes)) } {
+        body_bytes += frame.len();
+        let append = async {
+            if body_bytes > limit_bytes {
+                return Err(too_large(limit_bytes));
+            }
+            // What has been moved to disk still counts as input, which bounds the space that it takes there.
+            allowance.grow(frame.len())?;
+            body.append(&frame, body_bytes).await
+        };
+        if let Err(refusal) = append.await {
             // The room is given back at once, or bodies that arrive together might all be refused.
-            drop((body_allowance, allowance, body));
+            drop((allowance, body));
             drain(stream).await;
             return Err(refusal);
         }
-        body.extend_from_slice(&frame);
     }
 }
 
