@@ -35,3 +35,11 @@ and `postgres_messages_that_stop_arriving_are_refused_beyond_their_room`.
 **Cost.** Each GiB of budget has room for about 10,000 requests at once on connections that stay open, or 5,000 on new ones, and one limited token for a little under half of that. Further ones get 429.
 A PostgreSQL session whose long message finds no room is ended, as it already was for one of over 256 KiB. Clients without limits are not told apart, so on a server without a token,
 or with an administrator's, stalled requests can get 429 for everyone. The time that the charge adds to a request was not measured.
+Two kinds of ordinary client are now cut off before anything is carried out, and have to connect again. Under 256 MiB and without a token, 742 of 4,000 connections that were opened long before their first request were closed.
+Beside 1,600 open connections, so were 237 of 400 that all paused at once in 12 kB of headers.
+
+**Review.** Under 256 MiB, with no token, an administrator's and a limited one, we ran crowds of up to 5,000 new connections, pipelined batches, `Expect: 100-continue`, refused bodies and subscriptions on which the client keeps writing.
+With an administrator's token we also ran TLS. The table always held exactly what was acknowledged, and thousands of abandoned requests left the room as large as before. Crowds now get some 429s, as the cost says.
+Two limited tokens that took all they could kept out neither a third token's nor an administrator's batches, `COPY` or long statements.
+Marrow at 50,000 scans a second in 1 GiB had no request refused, even from 5,000 producers. The fault `hostile-tokens` passed, as did 17 earlier reproductions about the gateway's limits.
+The review found the two costs above, and one regression, which was [found-630](bug-found-630-strangers-evict-long-headers.md).

@@ -28,3 +28,8 @@ In a run by hand, eight clients of five tokens sent batches of up to 19 MiB for 
 
 **Cost.** Unfinished bodies may take as much disk as the room for input, which is 256 to 512 MiB, and the scratch files keep up to 128 MiB of that for reuse. The large batch waits while they are written.
 A gateway whose disk has less than twice its reserve free, which is 512 MiB on most disks, answers 429 as before. The uploads of administrators, and those at a server without a token, are never moved.
+
+**Review.** Eleven clients of six tokens sent batches of up to 20 MiB for 30 s, with pauses, and broke off about a third, at one process and at a cluster's gateway. Each acknowledged batch was there once and whole, and no other was.
+Nothing hung, no charge remained, and the scratch file kept under 90 MiB. It has no name, so it goes with the process, but a purge does not overwrite what it held.
+With the scratch file damaged, the moved upload got 503 and nothing of it was applied. With the folder missing, the large batch got 429 as before, and small batches went on.
+Moved bodies of 63 MiB took the process to 116 MiB of its 256. A disk that is nearly full or hangs was not tried.

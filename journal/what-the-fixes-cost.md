@@ -41,7 +41,7 @@ On that commit it also passed once on one process and once on two shards, with r
 - A batch may be [a sixteenth of `--memory`](bug-found-352-batches-ignored-the-budget.md), and at least 20 MiB, so one of 64 MiB needs a budget of 1 GiB.
 - A budget of 256 MiB has room for [about 21,000 producers](bug-found-221-producers-fill-a-small-budget.md), and each GiB for about [9,000 idle connections](bug-found-320-idle-connections.md).
 - A large batch may wait while [other tokens' unfinished uploads are moved to the gateway's disk](bug-found-492-stalled-upload-keeps-out-large-batches.md).
-- Each GiB has room for [about 10,000 unfinished requests](bug-found-473-unfinished-requests.md), and one limited token for about half of them. Further ones get 429.
+- Each GiB has room for [about 10,000 unfinished requests](bug-found-473-unfinished-requests.md), and one limited token for about half of them. Further ones get 429. When memory is short, connections that pause in long headers are closed, and so are unused ones at a server without a token.
 - A worker that is over its budget [slows heavy input](bug-memory-33-marrow-under-a-small-budget.md). In 512 MiB, about a third of Marrow's 50,000 scans a second are admitted.
 - After a `PURGE`, [both replicas of each shard](bug-found-360-slow-worker-holds-up-a-rebuild.md) compute the views.
 - A restart or a resize [waits while one replica keeps finishing new views late](bug-found-349-caught-up-amid-new-views.md).

@@ -26,7 +26,7 @@ const OTHER_REQUESTS_FRACTION: usize = 16;
 /// Limited tokens leave one part in this many to administrators.
 const ADMIN_FRACTION: usize = 32;
 /// One connection for each this many bytes of the limit may be in the middle of long headers. Each was measured at up to
-/// 100 kB, so they add a quarter to the limit.
+/// 100 kB, so they add a quarter to the limit. As many again may be strangers', who have yet to show a token.
 const BYTES_FOR_EACH_LONG_HEAD: usize = 400 << 10;
 
 /// What an HTTP request was measured to take, beyond an idle connection.
@@ -37,6 +37,8 @@ pub(crate) struct RequestMemory {
     limit_bytes: usize,
     held_bytes: Arc<AtomicUsize>,
     long_heads: Arc<UnauthenticatedConnections>,
+    /// These are counted apart, so that a stranger can evict no connection that has shown a token.
+    strangers_long_heads: Arc<UnauthenticatedConnections>,
 }
 
 /// The memory of one request, which is counted until this is dropped.
@@ -49,8 +51,8 @@ impl RequestMemory {
     /// The share of a process that has this budget.
     pub(crate) fn within(budget_bytes: usize) -> Self {
         let limit_bytes = (budget_bytes / BUDGET_FRACTION).max(MIN_LIMIT_BYTES);
-        let long_heads = UnauthenticatedConnections::new(limit_bytes / BYTES_FOR_EACH_LONG_HEAD);
-        Self { limit_bytes, held_bytes: Arc::default(), long_heads }
+        let slots = || UnauthenticatedConnections::new(limit_bytes / BYTES_FOR_EACH_LONG_HEAD);
+        Self { limit_bytes, held_bytes: Arc::default(), long_heads: slots(), strangers_long_heads: slots() }
     }
 
     /// Reserves `bytes` for a request, or refuses it. A limited token, whose requests hold `token_bytes`, must leave as
@@ -75,7 +77,13 @@ impl RequestMemory {
 
     /// Counts a connection from `address` that is in the middle of long headers, whose token cannot be known yet. If
     /// there are too many, the oldest of the address that has the most is told through its `evicted` to close.
-    pub(crate) fn admit_long_head(&self, address: IpAddr, evicted: CancellationToken) -> UnauthenticatedConnection {
-        self.long_heads.admit_at_once(address, evicted)
+    pub(crate) fn admit_long_head(
+        &self,
+        address: IpAddr,
+        is_stranger: bool,
+        evicted: CancellationToken,
+    ) -> UnauthenticatedConnection {
+        let slots = if is_stranger { &self.strangers_long_heads } else { &self.long_heads };
+        slots.admit_at_once(address, evicted)
     }
 }

@@ -86,6 +86,17 @@ async fn begin_batches_until_refused(
     }
 }
 
+/// Opens `count` connections that show no token, and stop in the middle of long headers.
+async fn stall_in_long_headers(address: SocketAddr, count: usize) -> Vec<TcpStream> {
+    let mut stalled = Vec::new();
+    for _ in 0..count {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(format!("GET /v1/head HTTP/1.1\r\nPadding: {}", "x".repeat(20_000)).as_bytes()).await.ok();
+        stalled.push(stream);
+    }
+    stalled
+}
+
 /// Waits until the server has closed one of these connections, or has sent something on it.
 async fn await_first_to_end(streams: &mut [TcpStream]) -> &mut TcpStream {
     let ends = select_all(streams.iter_mut().map(|stream| Box::pin(async { stream.peek(&mut [0]).await.ok() })));
@@ -120,14 +131,30 @@ async fn unfinished_batches_are_refused_beyond_their_room_and_keep_out_no_other_
 async fn connections_that_stop_in_long_headers_make_way_for_others() {
     let data = TempDir::new().unwrap();
     let (_server, client, _) = launch_small(&data, &[]).await;
-    let mut stalled = Vec::new();
-    for _ in 0..800 {
-        let mut stream = TcpStream::connect(client.address).await.unwrap();
-        stream.write_all(format!("GET /v1/head HTTP/1.1\r\nPadding: {}", "x".repeat(20_000)).as_bytes()).await.ok();
-        stalled.push(stream);
-    }
+    let mut stalled = stall_in_long_headers(client.address, 800).await;
     assert!(await_first_to_end(&mut stalled).await.read_u8().await.is_err());
     client.get("/v1/head").await.expect(200);
+}
+
+#[tokio::test]
+async fn strangers_with_long_headers_close_no_connection_that_has_shown_a_token() {
+    let data = TempDir::new().unwrap();
+    let (_server, client, _) = launch_small(&data, &["--token=sesame"]).await;
+    // The answer to `HEAD` has no body.
+    let head = "HEAD /v1/head HTTP/1.1\r\nAuthorization: Bearer sesame\r\n";
+    let mut known = TcpStream::connect(client.address).await.unwrap();
+    known.write_all(format!("{head}\r\n").as_bytes()).await.unwrap();
+    assert_eq!(status(&mut known).await, 200);
+
+    // The first strangers take every large buffer, and the later ones evict all who came before them.
+    let mut earlier = stall_in_long_headers(client.address, 650).await;
+    await_first_to_end(&mut earlier).await;
+    known.write_all(format!("{head}Cookie: {}", "x".repeat(12_000)).as_bytes()).await.unwrap();
+    let mut later = stall_in_long_headers(client.address, 350).await;
+    await_first_to_end(&mut later).await;
+
+    known.write_all(b"\r\n\r\n").await.unwrap();
+    assert_eq!(status(&mut known).await, 200);
 }
 
 #[tokio::test]

@@ -96,8 +96,10 @@ impl ConnectionGuard {
         let Some(head_bytes) = &mut *self.head_bytes.lock() else { return };
         *head_bytes += bytes;
         if *head_bytes > INITIAL_BUFFER_BYTES {
+            let session = &self.session;
+            let is_stranger = self.is_unauthenticated();
             let admit =
-                || self.gateway.request_memory.admit_long_head(self.session.address, self.session.ended.clone());
+                || self.gateway.request_memory.admit_long_head(session.address, is_stranger, session.ended.clone());
             self.long_head.lock().get_or_insert_with(admit);
         }
     }
