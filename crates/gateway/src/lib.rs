@@ -11,6 +11,7 @@
 //! cannot reach the log refuses a request instead of answering from stale information.
 
 mod access;
+mod arriving_bodies;
 mod backfills;
 mod budget;
 mod connection_memory;
@@ -33,6 +34,7 @@ mod read;
 mod readiness;
 mod recent_heads;
 mod replan;
+mod request_memory;
 mod retry;
 mod serve;
 mod session;
