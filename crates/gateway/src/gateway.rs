@@ -11,6 +11,7 @@ use deltaflow_log::Writer;
 use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
+use crate::arriving_bodies::ArrivingBodies;
 use crate::budget::ByteBudget;
 use crate::connection_memory::ConnectionMemory;
 use crate::decoding::DecodingRoom;
@@ -22,6 +23,7 @@ use crate::operations::{AuditLog, SessionRegistry};
 use crate::read::ANSWER_BUDGET_BYTES;
 use crate::readiness::LatestTrial;
 use crate::recent_heads::RecentHeads;
+use crate::request_memory::RequestMemory;
 use crate::statement_memory::StatementMemory;
 use crate::transaction_memory::TransactionMemory;
 
@@ -44,12 +46,14 @@ pub struct Parts {
     pub(crate) authenticator: Authenticator,
     pub(crate) budget: ByteBudget,
     pub(crate) decoding_room: DecodingRoom,
+    pub(crate) arriving_bodies: ArrivingBodies,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
     pub(crate) statement_memory: StatementMemory,
     pub(crate) transaction_memory: TransactionMemory,
     pub(crate) reader_memory: ReaderMemory,
     pub(crate) connection_memory: ConnectionMemory,
+    pub(crate) request_memory: RequestMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) latest_trial: LatestTrial,
@@ -141,11 +145,13 @@ impl Gateway {
             transaction_memory: TransactionMemory::within(replicas.row_store().budget_bytes()),
             reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
             connection_memory: ConnectionMemory::within(replicas.row_store().budget_bytes()),
+            request_memory: RequestMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),
             budget: ByteBudget::new(in_flight_bytes),
             answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
+            arriving_bodies: ArrivingBodies::default(),
             counters: Counters::default(),
             recent_heads: RecentHeads::default(),
             latest_trial: LatestTrial::default(),

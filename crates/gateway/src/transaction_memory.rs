@@ -65,9 +65,8 @@ impl TransactionAllowance {
     /// Takes `bytes` more of the room, or fails and takes nothing.
     pub(crate) fn grow(&mut self, bytes: usize) -> Result<()> {
         let is_within_limit = self.earlier_bytes + self.allowance.bytes() + bytes <= self.max_bytes;
-        self.allowance
-            .grow_within_half(bytes)
-            .map_err(|error| if is_within_limit { error } else { too_large(self.max_bytes) })
+        let grown = self.allowance.check_within_half(bytes).and_then(|()| self.allowance.grow(bytes));
+        grown.map_err(|error| if is_within_limit { error } else { too_large(self.max_bytes) })
     }
 }
 

@@ -36,7 +36,7 @@ impl Connection {
         let mut allowance = self.gateway.allowance(&self.session.caller);
         let mut room = self.session.statement_allowance();
         loop {
-            match receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, || self.gateway.allowance(&self.session.caller))
+            match receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, &self.gateway, &self.session.caller)
                 .await
                 .map_err(Stop::Broken)?
                 .map(|(message, _)| message)
