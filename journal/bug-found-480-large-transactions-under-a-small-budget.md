@@ -25,3 +25,9 @@ A limit of 32 MiB reached 251 to 291 MiB, and a room of a quarter of the budget 
 
 **Cost.** A transaction of 64 MiB needs a budget of 496 MiB, or 683 MiB if it is a limited token's. That also bounds `CREATE TABLE AS`, an `ALTER TABLE` that copies its table, and so a dbt model that is a table.
 Under less than 2 GiB, large transactions that are open together are refused as `overloaded` sooner, and an idle one keeps its room. With 2 GiB or more nothing has changed.
+
+**Review.** Under 256 MiB, with an administrator and with a limited token, a transaction of 23 MiB survived repeated `ROLLBACK TO` and a commit that ran again, so its rows were not counted twice.
+Abandoned `COPY` statements and cancelled inserts left no charge behind. Six sessions that ran refused transactions again committed every row exactly once.
+The review found two more costs. The lines of a `COPY` count in place of its rows, so a limited token's second `COPY` of 19 MiB of hexadecimal is `too_large`, though the rows of both have only 19 MiB.
+And two limited tokens with idle transactions can hold 36 of the 48 MiB. An administrator's transaction of 2 MiB is then refused, where one of 11 MiB used to pass. One of 1 MiB, `DELETE`, `PURGE` and `DROP` still worked.
+A role's `idle_in_transaction_session_timeout` ends such transactions.

@@ -14,3 +14,6 @@ No profile of those runs was taken. `testing/known_issues/found/found-640-equal-
 **Test.** `repeating_the_wide_rows_of_a_table_without_a_key_counts_them_in_pieces` in `testing/engine/tests/step_memory.rs`.
 
 **Cost.** Under any budget, a tick of more than 2 MiB of long strings for such a table takes several lookups instead of one. The cost in time was not measured.
+
+**Review.** Under 256 MiB and 2 GiB, batches of 8 to 17 MB inserted and deleted duplicates, absent rows, nulls, arrays, equal numbers in different forms and rows of 2.6 MB.
+The table and two views matched a model throughout, and after a kill. On a busy machine the heap of the test grew by at most 133 MiB in ten runs, where 160 are allowed.

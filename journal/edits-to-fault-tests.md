@@ -75,3 +75,11 @@ Someone who had written none of them read the other edits to existing tests in t
 | The test of a Kafka source's large defaults has a second table. The helpers of `illness.rs` and `engine.rs` have moved. | No. | Yes. The old inputs and bounds remain. |
 | The script of found-353 sends larger batches from more clients, and no longer restarts. | No. It shows what remains after a partial fix. | It is expected to fail, so it guards nothing. |
 | The test of slowed input counts ticks. The test of a sink's compressible topic has half the allowance and fewer rows. The test of compressed batches sends 600 records instead of 900. | The second passed without its fix. The third was only slow. | The first two are. The third has less margin, but its 540 MB are still just over its bound of 512 MiB. |
+
+Someone who had not written the fixes of found-480, found-353 and found-640 checked their edits to existing tests, and ran the edited test.
+
+| edit | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `the_input_buffer_is_smaller_under_a_small_budget` fills the buffer with twelve unfinished messages instead of twelve `COPY` statements. | No, the system changed. Those statements are now refused sooner, by the room for uncommitted rows. | Yes, for the buffer. The budget, the twelve exact readings of 15 MiB each, and the refusal are the same. It no longer shows that the lines of a `COPY` count in that buffer, but a new test in `limits.rs` shows that they count in the smaller room. |
+| That test then moved from a budget of 256 MiB to 512 MiB, and its wait became bounded. The checker made this edit, and nobody else has checked it. | No, the system changed. Since [found-473](bug-found-473-unfinished-requests.md) only eight such messages fit in 256 MiB, and the test waited for ever. | The buffer has 256 MiB under both budgets, and the readings and the refusal are the same. **It no longer tests the buffer's least size**, which other limits now keep from being reached. |
+| The scripts of found-353 and found-480 were deleted. | No, their bugs are fixed. | They were expected to fail, so they guarded nothing. Run unchanged, they now peak at 241 and 73 MiB. The second is that low because its transactions are refused. |

@@ -818,7 +818,8 @@ async fn a_role_cannot_push_an_administrators_definitions_out_of_the_audit_log()
 async fn the_input_buffer_is_smaller_under_a_small_budget() {
     let data = TempDir::new().unwrap();
     let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
-    let (_server, client, postgres) = launch_with_postgres(program, data.path(), &["--memory=256MiB"]).await;
+    // The buffer is no smaller under a smaller budget than this, but other limits would keep it from filling.
+    let (_server, client, postgres) = launch_with_postgres(program, data.path(), &["--memory=512MiB"]).await;
     client.sql("CREATE TABLE t (s text)").await.expect(200);
     // A message counts in full once its length is known, which leaves out the byte for its kind.
     let unfinished = [&b"Q"[..], &((15_u32 << 20) - 1).to_be_bytes()].concat();
@@ -829,7 +830,8 @@ async fn the_input_buffer_is_smaller_under_a_small_budget() {
         socket.write_all(&unfinished).await.unwrap();
         sockets.push(socket);
         let held = format!("deltaflow_in_flight_bytes {}\n", count * (15 << 20));
-        while !client.get("/metrics").await.text.contains(&held) {}
+        let wait = async { while !client.get("/metrics").await.text.contains(&held) {} };
+        tokio::time::timeout(Duration::from_secs(60), wait).await.expect("the message is counted");
     }
     let refusal = client.csv("t", &"x".repeat(15 << 20)).await.fails(429, "overloaded");
     assert!(refusal.to_string().contains("unfinished input"), "{refusal}");
