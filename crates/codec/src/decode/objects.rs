@@ -106,6 +106,11 @@ impl<'a> Objects<'a> {
         Ok(())
     }
 
+    /// The memory that the rows' values of variable length have taken so far, including their defaults.
+    pub fn value_bytes(&self) -> usize {
+        MAX_BYTES - self.builder.quota.value_bytes_left()
+    }
+
     /// Returns the rows. A malformed row's position counts the calls to [`Self::push`].
     pub fn finish(self) -> Decoded {
         self.builder.finish()

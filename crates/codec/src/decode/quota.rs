@@ -86,6 +86,11 @@ impl Quota {
         self.nanos = Some((RECORD_NANOS + sent_bytes * NANOS_PER_BYTE).min(MAX_NANOS));
     }
 
+    /// The memory that values of variable length may still take.
+    pub(super) fn value_bytes_left(&self) -> usize {
+        self.value_bytes
+    }
+
     /// Whether it was time, rather than memory, that ran out.
     pub(super) fn is_out_of_time(&self) -> bool {
         self.nanos.is_none()

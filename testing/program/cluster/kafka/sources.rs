@@ -315,6 +315,34 @@ async fn a_backlog_of_small_records_for_a_table_with_large_defaults_is_read_with
 }
 
 #[tokio::test]
+async fn a_backlog_is_read_exactly_once_and_within_the_memory_if_the_size_of_a_default_varies() {
+    let broker = Broker::with(&["events"]).await;
+    let mut engine = broker.engine_with(&["--memory", "256MiB"]);
+    let producer = broker.producer(&[]);
+    // Every tenth record is refused, which shows whether any is skipped or repeated though the table has few keys.
+    let record = |number| if number % 10 == 0 { json!([number]) } else { json!({"id": number % 30, "number": number}) };
+    (0..9_000).for_each(|number| producer.send("events", number % 3, "", record(number).to_string()));
+    producer.flush();
+    let default = "repeat('x', least(extract(year FROM now())::int - 2000, 20) * 3000)";
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
+    engine
+        .sql
+        .run(&format!("CREATE TABLE t (id int PRIMARY KEY, number int, c text DEFAULT {default}); {source}"))
+        .await;
+    engine.sql.comes_to("SELECT count(*) >= 300 FROM s_refused", json!([[true]])).await;
+    let peak_mib = engine.peak_memory_mib();
+    println!("the peak was {peak_mib} MiB");
+    assert!(peak_mib < 384);
+
+    engine.crash_and_restart().await;
+    engine.sql.shows("s", |line| line["offsets"] == json!([3_000, 3_000, 3_000])).await;
+    let refused = engine.sql.rows("SELECT count(*), count(DISTINCT value) FROM s_refused").await;
+    assert_eq!(refused, json!([[900, 900]]));
+    let rows = engine.sql.rows("SELECT count(*), min(number), min(length(c)) FROM t").await;
+    assert_eq!(rows, json!([[27, 8_971, 60_000]]));
+}
+
+#[tokio::test]
 async fn compressed_batches_of_any_size_and_number_are_read_within_the_memory() {
     const CODECS: [&str; 3] = ["gzip", "lz4", "zstd"];
     let broker = Broker::with(&CODECS).await;

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
-use deltaflow_model::{ADMISSION_WINDOW, Chunk, CommitTime, Error, Op, Result, Table, Value};
+use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Op, Result, Table, Value};
 use serde::de::IgnoredAny;
 
 use super::debezium::{DebeziumEvents, PartialUpdates};
@@ -19,6 +19,9 @@ use crate::refused::{RefusedRecord, bad};
 /// A record is refused unread if it is this many times larger than a row may be. A change event holds the row twice,
 /// with its names and its schema.
 const RECORD_BYTES_PER_ROW_BYTE: usize = 4;
+/// Small records may make large values, by a default or a padded `char`, so a batch ends with the record that takes its
+/// values past this size. That is twice what a reader gathers at once, so ordinary records are not divided.
+const MAX_VALUE_BYTES: usize = 4 << 20;
 
 /// Consecutive records of a topic, decoded and ready to commit.
 #[derive(Clone)]
@@ -75,27 +78,25 @@ type Malformed = Vec<(u32, Error)>;
 type Span = Option<Range<usize>>;
 
 impl SourceBatch {
-    pub(super) fn decode(
-        records: Records,
-        inflow: &Inflow,
-        table: &Table,
-        offsets: Offsets,
-        behind: u64,
-        now: CommitTime,
-    ) -> Self {
-        let received = records.len() as u32;
+    /// Takes as many of the first `records` as fit a batch, and at least one if there is any. The caller sets its offsets.
+    pub(super) fn decode(records: &mut Records, inflow: &Inflow, table: &Table, now: CommitTime) -> Self {
+        let count = records.len() as u32;
         let mut batch = Self {
-            records,
-            received,
+            records: std::mem::take(records),
+            received: 0,
             now,
             runs: Vec::new(),
             malformed: Vec::new(),
             partial: PartialUpdates::default(),
-            offsets,
-            records_behind: behind,
+            offsets: Offsets::default(),
+            records_behind: 0,
             topic_id: None,
         };
-        batch.decode_some(0..received, inflow, table);
+        batch.received = batch.decode_some(0..count, inflow, table, MAX_VALUE_BYTES);
+        if batch.received < count {
+            *records = batch.records.copy(batch.received..count);
+            batch.records = batch.records.copy(0..batch.received);
+        }
         batch
     }
 
@@ -105,12 +106,21 @@ impl SourceBatch {
         !table.defaults.is_empty() && now.since(self.now) > ADMISSION_WINDOW
     }
 
-    /// Decodes the records again, with their defaults as of `now`.
-    pub(super) fn decode_again(&mut self, inflow: &Inflow, table: &Table, now: CommitTime) {
-        self.now = now;
-        self.runs.clear();
-        self.malformed.retain(|&(at, _)| at >= self.received);
-        self.decode_some(0..self.received, inflow, table);
+    /// Decodes the records of `batches` again, with their defaults as of `now`. Fails if that would make them several times
+    /// as large. The source then starts again from its committed offsets, and makes smaller batches.
+    pub(super) fn decode_again(batches: &mut [Self], inflow: &Inflow, table: &Table, now: CommitTime) -> Result<()> {
+        // A default whose size is left to chance must not pass this in the ordinary course.
+        let mut room_bytes = 2 * (batches.iter().map(Self::bytes).sum::<usize>() + MAX_VALUE_BYTES);
+        for batch in batches {
+            batch.now = now;
+            batch.runs.clear();
+            batch.malformed.retain(|&(at, _)| at >= batch.received);
+            if batch.decode_some(0..batch.received, inflow, table, room_bytes) < batch.received {
+                return Err(Error::new(Code::Unavailable, "its table's defaults have grown, so it reads again"));
+            }
+            room_bytes = room_bytes.saturating_sub(batch.bytes());
+        }
+        Ok(())
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -147,18 +157,27 @@ impl SourceBatch {
     }
 
     /// Decodes a range of the records. If the range is too large to decode, it is split in halves, until a record that
-    /// is too large by itself is alone and can be refused.
-    fn decode_some(&mut self, some: Range<u32>, inflow: &Inflow, table: &Table) {
-        match self.records.decode(some.clone(), inflow, table, self.now, &mut self.partial) {
-            Ok((runs, malformed)) => {
+    /// is too large by itself is alone and can be refused. Stops early once the values have passed `max_bytes`, and
+    /// returns the index after the last record that it has decoded.
+    fn decode_some(&mut self, some: Range<u32>, inflow: &Inflow, table: &Table, max_bytes: usize) -> u32 {
+        match self.records.decode(some.clone(), inflow, table, self.now, max_bytes, &mut self.partial) {
+            Ok((runs, malformed, end)) => {
                 self.runs.extend(runs.into_iter().filter(|run| !run.records.is_empty()));
                 self.malformed.extend(malformed);
+                end
             }
-            Err(error) if some.len() == 1 => self.malformed.push((some.start, error)),
+            Err(error) if some.len() == 1 => {
+                self.malformed.push((some.start, error));
+                some.end
+            }
             Err(_) => {
                 let middle = some.start.midpoint(some.end);
-                self.decode_some(some.start..middle, inflow, table);
-                self.decode_some(middle..some.end, inflow, table);
+                let bytes_before = self.bytes();
+                let end = self.decode_some(some.start..middle, inflow, table, max_bytes);
+                match max_bytes.checked_sub(self.bytes() - bytes_before) {
+                    Some(left_bytes) if end == middle => self.decode_some(middle..some.end, inflow, table, left_bytes),
+                    _ => end,
+                }
             }
         }
     }
@@ -205,6 +224,18 @@ impl Records {
         Ok(())
     }
 
+    fn copy(&self, some: Range<u32>) -> Self {
+        let mut copy = Self::default();
+        for at in some {
+            if !self.transcoded.is_empty() {
+                let spans = self.json(at).map(|parts| parts.map(|part| copy.keep(part)));
+                copy.transcoded.push(spans);
+            }
+            copy.push(self.get(at));
+        }
+        copy
+    }
+
     fn keep(&mut self, part: Option<&[u8]>) -> Span {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(part?);
@@ -224,15 +255,17 @@ impl Records {
         SourceRecord { partition, offset, key, value }
     }
 
-    /// Decodes a range of the records, and fails only if their rows together are too large.
+    /// Decodes a range of the records until their values have passed `max_bytes`, and also returns the index at which it
+    /// stopped. Fails only if their rows together are too large.
     fn decode(
         &self,
         some: Range<u32>,
         inflow: &Inflow,
         table: &Table,
         now: CommitTime,
+        max_bytes: usize,
         partial: &mut PartialUpdates,
-    ) -> Result<(Vec<RowRun>, Malformed)> {
+    ) -> Result<(Vec<RowRun>, Malformed, u32)> {
         let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, Objects::new(table, op), Vec::new()));
         builders.iter_mut().for_each(|(_, objects, _)| objects.set_now(now));
         // Avro has no type for JSON, so as in Debezium's events, a string holds it.
@@ -243,7 +276,12 @@ impl Records {
         let mut malformed = Vec::new();
         let mut events = DebeziumEvents::new(inflow.epoch_unit, partial);
         // Sort each record into the upserts, the deletes or the refused.
+        let mut end = some.end;
         for at in some {
+            if builders.iter().map(|(_, objects, _)| objects.value_bytes()).sum::<usize>() > max_bytes {
+                end = at;
+                break;
+            }
             let [key, value] = match self.json(at) {
                 Ok(parts) => parts,
                 Err(error) => {
@@ -282,7 +320,7 @@ impl Records {
             records.retain(|&at| at != u32::MAX);
             RowRun { op, rows, records }
         });
-        Ok((in_order(upserts, deletes, table), malformed))
+        Ok((in_order(upserts, deletes, table), malformed, end))
     }
 }
 

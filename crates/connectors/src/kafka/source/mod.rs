@@ -131,10 +131,10 @@ pub(crate) async fn run(
                         let table = tables.rows.clone();
                         let decode_again = move || {
                             let mut batches = Arc::unwrap_or_clone(batches);
-                            batches.iter_mut().for_each(|batch| batch.decode_again(&inflow, &table, head.time));
-                            Arc::new(batches)
+                            SourceBatch::decode_again(&mut batches, &inflow, &table, head.time)
+                                .map(|()| Arc::new(batches))
                         };
-                        batches = offload(decode_again).await?;
+                        batches = offload(decode_again).await??;
                     }
                     batches = omitted::refuse_doubtful_updates(context, &head, &tables.rows, batches).await?;
                     let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();

@@ -23,6 +23,14 @@ pub(super) struct Offsets {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RecordDigest(pub i64, u64);
 
+/// Where a partition stood before one of its records was read.
+#[derive(Clone, Copy)]
+pub(super) struct PartitionOffset {
+    partition: usize,
+    next: i64,
+    last: Option<RecordDigest>,
+}
+
 impl Offsets {
     /// Returns the committed offsets, or `None` if the source has never reached its topic.
     pub(super) fn at(position: &Position, source: ConnectorId) -> Option<Self> {
@@ -39,6 +47,25 @@ impl Offsets {
     pub(super) fn encode(&self, has_digests: bool) -> String {
         let next = format!("[{}]", itertools::join(&self.next, ", "));
         if has_digests { format!("{next}\n{}", serde_json::json!(self.last)) } else { next }
+    }
+
+    /// Moves `partition` past a `record`, and returns where it stood.
+    pub(super) fn advance(&mut self, partition: usize, record: RecordDigest) -> PartitionOffset {
+        let next = std::mem::replace(&mut self.next[partition], record.0 + 1);
+        PartitionOffset { partition, next, last: self.last.insert(partition, record) }
+    }
+
+    /// The offsets as they were before the latest records, given what [`Self::advance`] returned for each, in order.
+    pub(super) fn before(&self, records: &[PartitionOffset]) -> Self {
+        let mut offsets = self.clone();
+        for &PartitionOffset { partition, next, last } in records.iter().rev() {
+            offsets.next[partition] = next;
+            match last {
+                Some(last) => offsets.last.insert(partition, last),
+                None => offsets.last.remove(&partition),
+            };
+        }
+        offsets
     }
 
     /// Where to begin reading `partition`, so that its last record comes again and can be compared.

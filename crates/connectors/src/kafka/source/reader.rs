@@ -1,7 +1,7 @@
 //! Reads every partition of a topic from given offsets on, one batch at a time.
 //!
 //! Invariant: no offset is skipped silently. The client is told never to choose an offset itself, and records that the
-//! broker deleted before they were read, or that cannot be decompressed, are reported as refused.
+//! broker deleted before they were read, or whose batch cannot be read, are reported as refused.
 //! Offsets mean something only in the topic that they
 //! were read from, so no batch is given once the topic has another id. A broker that has been restored from a copy keeps
 //! the id, so on each new connection the last record of each partition is read again, and must be the same.
@@ -11,22 +11,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, Inflow};
-use deltaflow_model::{Code, CommitTime, Error, Result, Table, Type, Value};
-use deltaflow_scalar::{Expr, rules};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use rdkafka::Message;
 
 use super::batch::{Records, SourceBatch, SourceRecord};
-use super::offsets::{Offsets, RecordDigest};
+use super::offsets::{Offsets, PartitionOffset, RecordDigest};
 use super::unreadable;
 use crate::kafka::client::{Consumer, Polled, is_compacted};
 use crate::kafka::registry::AvroTranscoder;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
 const MAX_BATCH_BYTES: usize = 2 << 20;
-/// Small records may make large rows, since a null takes as much memory as any short value, and a default or a padded
-/// `char` takes more. This bounds those in a batch. A table of up to 50 short columns is not held back by it.
-const MAX_BATCH_FILLING_BYTES: usize = 4_000_000;
-const CELL_BYTES: usize = 16;
+/// Small records may make large rows, since a null takes as much memory as any short value. A table of up to 50 columns is
+/// not held back by this.
+const MAX_BATCH_CELLS: usize = 250_000;
 /// How long a batch waits for more records after its first.
 const GATHER_FOR: Duration = Duration::from_millis(8);
 /// How often a quiet topic yields an empty batch, which updates the source's lag.
@@ -45,7 +43,12 @@ pub(super) struct TopicReader {
     table: Arc<Table>,
     /// The most records in a batch.
     max_records: usize,
+    /// The offsets that follow all that has been gathered, including what is `waiting`.
     offsets: Offsets,
+    /// The records that have been gathered and are in no batch yet, since the rows before them were large.
+    waiting: Records,
+    /// Where its partition stood before each of those.
+    before_waiting: Vec<PartitionOffset>,
     /// The partitions whose last record has been asked for again, and has yet to come.
     unconfirmed: BTreeSet<usize>,
     /// The last known end offset of each partition.
@@ -53,8 +56,8 @@ pub(super) struct TopicReader {
     refreshed_at: Instant,
     /// The id of the topic that `offsets` belong to, once it is known.
     topic_id: Option<String>,
-    /// Ranges of offsets that the broker deleted before they were read, or that cannot be read. The next batch reports
-    /// them as refused.
+    /// Ranges of offsets that the broker deleted before they were read, or that cannot be read. The first batch whose
+    /// offsets are past a range reports it as refused.
     lost: Vec<(SourceRecord<'static>, Error)>,
 }
 
@@ -102,10 +105,12 @@ impl TopicReader {
             consumer,
             avro,
             inflow,
-            max_records: MAX_BATCH_RECORDS.min(MAX_BATCH_FILLING_BYTES.div_ceil(filling_bytes(&table).max(1))),
+            max_records: MAX_BATCH_RECORDS.min(MAX_BATCH_CELLS.div_ceil(table.fields.len().max(1))),
             table,
             unconfirmed: offsets.last.keys().copied().collect(),
             offsets,
+            waiting: Records::default(),
+            before_waiting: Vec::new(),
             ends,
             refreshed_at: Instant::now(),
             topic_id,
@@ -116,15 +121,22 @@ impl TopicReader {
     /// Reads a batch. In its rows' defaults, `now()` gives what `now` returns once the records have arrived. Fails with
     /// `HistoryGone` if a partition has other records in place of those that were read.
     pub(super) fn next_batch(&mut self, now: impl FnOnce() -> CommitTime) -> Result<SourceBatch> {
-        let records = self.gather();
-        self.check_topic_id()?;
-        let records = records?;
-        if self.refreshed_at.elapsed() >= REFRESH_EVERY {
-            self.refresh_partitions()?;
+        if self.waiting.len() == 0 {
+            let records = self.gather();
+            self.check_topic_id()?;
+            self.waiting = records?;
+            if self.refreshed_at.elapsed() >= REFRESH_EVERY {
+                self.refresh_partitions()?;
+            }
         }
-        let behind = self.ends.iter().zip(&self.offsets.next).map(|(end, next)| (end - next).max(0) as u64).sum();
-        let mut batch = SourceBatch::decode(records, &self.inflow, &self.table, self.offsets.clone(), behind, now());
-        self.lost.drain(..).for_each(|(record, why)| batch.refuse(record, why));
+        assert_eq!(self.waiting.len(), self.before_waiting.len(), "a reader must not be used after it has failed");
+        let mut batch = SourceBatch::decode(&mut self.waiting, &self.inflow, &self.table, now());
+        self.before_waiting.drain(..self.before_waiting.len() - self.waiting.len());
+        let offsets = self.offsets.before(&self.before_waiting);
+        let passed = self.lost.extract_if(.., |(record, _)| record.offset < offsets.next[record.partition]);
+        passed.for_each(|(record, why)| batch.refuse(record, why));
+        batch.records_behind = self.ends.iter().zip(&offsets.next).map(|(end, next)| (end - next).max(0) as u64).sum();
+        batch.offsets = offsets;
         batch.topic_id = self.consumer.topic_id();
         Ok(batch)
     }
@@ -192,8 +204,7 @@ impl TopicReader {
             if offset < self.offsets.next[partition] {
                 return Err(self.consumer.failure(format_args!("partition {partition} went back to offset {offset}")));
             }
-            self.offsets.next[partition] = offset + 1;
-            self.offsets.last.insert(partition, digest);
+            self.before_waiting.push(self.offsets.advance(partition, digest));
             let record = SourceRecord { partition, offset, key: message.key(), value: message.payload() };
             match &mut self.avro {
                 Some(avro) => records.push_avro(record, avro, &self.inflow, &self.table)?,
@@ -240,7 +251,7 @@ impl TopicReader {
         Ok(self.offsets.last.len() < known_before)
     }
 
-    /// Refuses the next batch of each partition if it cannot be decompressed, and returns whether there was any.
+    /// Refuses the next batch of each partition if it cannot be read, and returns whether there was any.
     fn refuse_unreadable_batches(&mut self) -> Result<bool> {
         let lost_before = self.lost.len();
         for (partition, (next, (_, end))) in self.offsets.next.iter_mut().zip(self.consumer.extents()?).enumerate() {
@@ -248,7 +259,7 @@ impl TopicReader {
                 && let Some(after) = unreadable::end_of_batch(&self.source, partition, *next, end)?
             {
                 let why = format!(
-                    "offsets {next} to {} are in a compressed batch that is damaged, or too large for this node's memory",
+                    "offsets {next} to {} are in a batch that is damaged, or too large for this node's memory",
                     after - 1
                 );
                 let record = SourceRecord { partition, offset: *next, key: None, value: None };
@@ -277,15 +288,4 @@ impl TopicReader {
         }
         Ok(())
     }
-}
-
-/// Roughly how much memory a row of `table` may take beyond what its record holds.
-fn filling_bytes(table: &Table) -> usize {
-    let now = Expr::Literal(Value::Word(0), Type::TimestampTz);
-    let bytes_of = |column: usize| {
-        let default = rules::default_of(table, column, &now, 0, &Expr::bigint(0));
-        let padding = if let Type::Char(Some(width)) = table.fields[column].ty { width as usize } else { 0 };
-        CELL_BYTES + default.map_or(0, |default| default.fold().literal_bytes()).max(padding)
-    };
-    (0..table.fields.len()).map(bytes_of).sum()
 }

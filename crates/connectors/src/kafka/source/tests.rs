@@ -23,22 +23,15 @@ fn decode_topic_and(
     topic: &[&str],
     change: impl FnOnce(&mut SourceBatch, &Inflow, &Table),
 ) -> Vec<String> {
-    let source = format!("CREATE SOURCE s INTO t FROM KAFKA (brokers = 'b', topic = 't'{options})");
-    let mut catalog = Catalog::default();
-    for parsed in deltaflow_sql::parse(&format!("CREATE TABLE t ({columns}); {source}")).unwrap() {
-        let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
-        edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
-    }
-    let Flow::KafkaSource(inflow) = &catalog.connector("s").unwrap().flow else { panic!() };
-    let table = SourceTables::of(inflow, &catalog).unwrap().rows;
+    let (inflow, table) = define(columns, options);
     let mut records = Records::default();
     for (offset, record) in (0..).zip(topic) {
         let parts = record.split_once(" =>").map_or(["", record], Into::into);
         let [key, value] = parts.map(|part| Some(part.trim().as_bytes()).filter(|part| !part.is_empty()));
         records.push(SourceRecord { partition: 0, offset, key, value });
     }
-    let mut batch = SourceBatch::decode(records, inflow, &table, Offsets::default(), 0, CommitTime(1_000));
-    change(&mut batch, inflow, &table);
+    let mut batch = SourceBatch::decode(&mut records, &inflow, &table, CommitTime(1_000));
+    change(&mut batch, &inflow, &table);
     batch.malformed.sort_by_key(|&(at, _)| at);
     let mut lines = Vec::new();
     for (run, row) in batch.runs.iter().flat_map(|run| (0..run.rows.len()).map(move |row| (run, row))) {
@@ -51,6 +44,41 @@ fn decode_topic_and(
     lines
 }
 
+fn define(columns: &str, options: &str) -> (Inflow, Arc<Table>) {
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA (brokers = 'b', topic = 't'{options})");
+    let mut catalog = Catalog::default();
+    for parsed in deltaflow_sql::parse(&format!("CREATE TABLE t ({columns}); {source}")).unwrap() {
+        let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
+        edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
+    }
+    let Flow::KafkaSource(inflow) = &catalog.connector("s").unwrap().flow else { panic!() };
+    (inflow.clone(), SourceTables::of(inflow, &catalog).unwrap().rows)
+}
+
+#[test]
+fn defaults_that_have_grown_divide_a_batch_and_are_not_computed_for_one_that_was_made_before() {
+    let (inflow, table) = define("id int, c text DEFAULT repeat('x', extract(epoch FROM now())::int)", "");
+    let values = Vec::from_iter((0..1_000).map(|id| json!({"id": id}).to_string()));
+    let mut records = Records::default();
+    for (offset, value) in (0..).zip(&values) {
+        records.push(SourceRecord { partition: 0, offset, key: None, value: Some(value.as_bytes()) });
+    }
+    let later = CommitTime(100_000_000);
+    let mut early = [SourceBatch::decode(&mut records.clone(), &inflow, &table, CommitTime(1_000))];
+    assert_eq!(early[0].runs[0].rows.len(), 1_000);
+    assert!(SourceBatch::decode_again(&mut early, &inflow, &table, later).is_err());
+
+    let mut offsets = Vec::new();
+    while records.len() > 0 {
+        let mut batches = [SourceBatch::decode(&mut records, &inflow, &table, later)];
+        SourceBatch::decode_again(&mut batches, &inflow, &table, later).unwrap();
+        let [batch] = batches;
+        assert!(batch.bytes() < 5 << 20);
+        offsets.extend(batch.runs[0].records.iter().map(|&at| batch.record(at).offset));
+    }
+    assert_eq!(offsets, Vec::from_iter(0..1_000));
+}
+
 #[test]
 fn a_default_time_is_the_time_of_the_log_even_just_after_it_has_leapt() {
     let columns = "id int, at timestamptz DEFAULT now()";
@@ -61,7 +89,7 @@ fn a_default_time_is_the_time_of_the_log_even_just_after_it_has_leapt() {
         assert!(
             !batch.has_stale_defaults(table, CommitTime(2_000)) && batch.has_stale_defaults(table, CommitTime(60_000))
         );
-        batch.decode_again(inflow, table, CommitTime(60_000));
+        SourceBatch::decode_again(std::slice::from_mut(batch), inflow, table, CommitTime(60_000)).unwrap();
     });
     assert!(second[0].contains("1970-01-01T00:01:00") && second[1] == first[1], "{second:?}");
 }
