@@ -25,4 +25,5 @@ shows an error until it has done so.
 
 **Siblings.** A PostgreSQL source fills every column itself. Batches and `COPY` are charged for each default that they compute,
 and `INSERT` for all that it computes, so each refused 15,000 rows with either default within 176 MiB. Batches in Arrow and
-`COPY` were charged too late for a much larger default, which is found-622.
+`COPY` were charged too late for a much larger default, which is
+[found-622](bug-found-622-large-defaults-computed-before-they-were-charged.md).

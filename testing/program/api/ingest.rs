@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::process::Command;
 
 use crate::client::{Client, Engine, NOON, send};
+use crate::openings::peak_resident_bytes;
 use crate::restart::launch_within;
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
@@ -278,6 +279,27 @@ async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
     let body = |rows| format!("id,c0\n{}", "1,a text that makes the body long enough\n".repeat(rows));
     client.csv("t", &body(20_000)).await.fails(413, "too_large");
     client.csv("t", &body(5_000)).await.expect(200);
+}
+
+#[tokio::test]
+async fn the_large_defaults_of_a_batch_are_computed_within_the_memory() {
+    let data = TempDir::new().unwrap();
+    let (child, client) = launch_within(data.path(), "256MiB").await;
+    let default = ["repeat(gen_random_uuid()::text, 3000)"; 9].join(" || ");
+    client.sql(&format!("CREATE TABLE t (id bigint, c text DEFAULT {default})")).await.expect(200);
+    let body = |rows| {
+        let batch = RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from_iter_values(0..rows)) as _)]).unwrap();
+        let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+        writer.write(&batch).unwrap();
+        writer.into_inner().unwrap()
+    };
+    send(client.batch("t", ARROW, body(1_000))).await.fails(413, "too_large");
+    let peak_mib = peak_resident_bytes(&child) >> 20;
+    assert!(peak_mib < 256, "the peak was {peak_mib} MiB");
+
+    send(client.batch("t", ARROW, body(7))).await.expect(200);
+    let rows = client.rows("SELECT count(DISTINCT left(c, 36)), min(length(c)) FROM t").await;
+    assert_eq!(rows, json!([[7, 972_000]]));
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ fn fill() -> String {
     format!("INSERT INTO t SELECT g, repeat(md5(g::text), 10) FROM generate_series(1, {ROWS}) g")
 }
 
-fn peak_resident_bytes(child: &Child) -> usize {
+pub(crate) fn peak_resident_bytes(child: &Child) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{}/status", child.id().unwrap())).unwrap();
     let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() << 10

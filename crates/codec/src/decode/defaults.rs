@@ -8,11 +8,12 @@ use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use deltaflow_model::{Chunk, CommitTime, Result, Table, Type, ValueRef};
-use deltaflow_scalar::{Expr, Map, Mapped, PreparedMap, rules};
+use deltaflow_scalar::{Expr, Map, Mapped, PreparedMap, meter, rules};
 
-/// How many rows get a default at once. The caller's quota is charged for each value afterwards, and a function may
-/// lengthen a text by 128 KiB, so this keeps what has not been charged yet to tens of megabytes.
+/// How many rows get a default at once. The caller's quota is charged for each value only afterwards, so a slice is halved
+/// if computing it takes more than twice the least that a quota allows.
 const SLICE_ROWS: u32 = 256;
+const SLICE_BYTES: usize = 16 << 20;
 
 /// Computes the defaults of one input, all at the same time and from the same seed.
 pub(super) struct Defaults {
@@ -42,13 +43,21 @@ impl Defaults {
             let default = rules::default_of(table, column, &self.now, self.seed, &Expr::Column(0, Type::Int8));
             Map { filter: Vec::new(), project: vec![default.expect("the column has a default").fold()] }.prepare()
         });
-        for first in rows.clone().step_by(SLICE_ROWS as usize) {
-            let positions = Vec::from_iter((first..rows.end.min(first + SLICE_ROWS)).map(i64::from));
-            let count = positions.len();
-            let Mapped { rows: computed, failures } = map.apply(&Chunk::new(vec![positions.into()], vec![1; count]));
+        let mut first = rows.start;
+        let mut slice_rows = SLICE_ROWS;
+        while first < rows.end {
+            let count = slice_rows.min(rows.end - first);
+            let positions = Vec::from_iter((first..first + count).map(i64::from));
+            let apply = || map.apply(&Chunk::new(vec![positions.into()], vec![1; count as usize]));
+            let mapped = if count == 1 { Some(apply()) } else { meter::within(SLICE_BYTES, apply) };
+            let Some(Mapped { rows: computed, failures }) = mapped else {
+                slice_rows = count / 2;
+                continue;
+            };
+            first += count;
             let mut values = computed.column(0).iter();
             let mut failures = failures.into_iter().peekable();
-            for position in 0..count as u32 {
+            for position in 0..count {
                 use_value(match failures.next_if(|(failed, _)| *failed == position) {
                     Some((_, error)) => Err(error),
                     None => Ok(values.next().expect("a row that did not fail has a value")),
