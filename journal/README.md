@@ -286,6 +286,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-571](bug-found-571-default-whose-size-varies.md): A backlog overran the memory if the size of a default varied
 - [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overrun the budget (open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
+- [found-620](bug-found-620-false-lengths-and-offsets-of-records.md): A record with a false length or offset stopped a Kafka source, or hid the next record
+- [found-621](bug-found-621-lz4-that-could-not-be-measured.md): A batch of LZ4 that our decoder rejected passed the limit on its size
 - [found-622](bug-found-622-large-defaults-computed-before-they-were-charged.md): Very large defaults of a batch or a `COPY` overran the memory before they were charged
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live

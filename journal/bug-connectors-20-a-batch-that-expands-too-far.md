@@ -26,4 +26,5 @@ and expanding to 400 MB. It rejected 16. The rest showed three bugs: [found-460]
 [found-461](bug-found-461-gzip-that-cannot-be-measured.md) and [found-462](bug-found-462-bytes-after-a-frame-of-lz4.md). Each
 is now read whole or refused. A batch that is damaged on the broker's disk stops the source with an error about its checksum.
 With the checksum forged too, gzip, LZ4 and zstd were refused. Snappy expanded to malformed records, at which the source stayed
-`running` without going on. A broker rejects such records when they are sent, so we left that.
+`running` without going on. We left that, believing that a broker rejects such records when they are sent. It does not reject
+all, which is [found-620](bug-found-620-false-lengths-and-offsets-of-records.md).

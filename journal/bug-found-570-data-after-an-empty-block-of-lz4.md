@@ -1,24 +1,25 @@
 # Data after an empty block of LZ4 stopped a Kafka source, and was not measured
 
-**Part of this bug is still open.** Undeclared records after an empty block still stop the source if that block is compressed.
-
 **How it showed.** A frame that was made by hand had two records, an empty block, and then more records. A broker accepted it
 as a batch of two. The source then failed for good, since the other records took the offsets of later ones. With 250 MB
 after the empty block, it also passed the limit on a batch's size, and took 265 MiB under `--memory 256MiB`.
 
 **Cause.** A broker takes an empty, uncompressed block for the frame's end, and a compressed one too if it follows the last
-declared record. The decoder that [measures a batch](bug-connectors-20-a-batch-that-expands-too-far.md) stopped at either,
+declared record. The decoder that [measured a batch](bug-connectors-20-a-batch-that-expands-too-far.md) stopped at either,
 but librdkafka reads on. The broker refused the like in gzip, zstd and Snappy.
 
-**Fix.** The wrapper in `crates/deltaflow/src/decompression.rs` follows the headers of the frame's blocks, and refuses the
-batch as damaged if one with data follows an empty, uncompressed one. The measurement now reads past empty blocks.
+**Fix.** A batch is refused as damaged if a block with data follows an empty, uncompressed one, and the measurement reads past
+empty blocks. That left the records after an empty, compressed block, since a valid record can have such a block inside it.
 
-**What remains.** To tell undeclared records from declared ones, the wrapper would need the batch's count of records, which
-the library does not pass to it. Refusing an empty, compressed block only between two records has not been tried. It would
-cover the frame above, but probably not one that the broker and the library divide into records differently.
+To tell those from declared records takes the batch's header, which the library does not pass to its decompression. But it
+computes the batch's checksum just before, so `crates/deltaflow/src/decompression.rs` wraps that too, and notes the header.
+The expanded records are then cut off after the one that has the batch's last offset (`crates/deltaflow/src/record_batch.rs`).
+The declared records arrive, and what follows them is ignored, since it has no offset in the topic. A batch that the broker
+and the library divide into records differently is [found-620](bug-found-620-false-lengths-and-offsets-of-records.md).
 
-**Test.** `a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused` in `testing/program/cluster/kafka/sources.rs`.
-`testing/known_issues/found/found-570-records-after-an-empty-block-of-lz4.py` shows what remains.
+**Test.** `records_after_the_last_of_their_batch_take_no_offsets` and
+`a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused` in `testing/program/cluster/kafka/sources.rs`. The second
+fails with no fix, and with the first fix below, when its wait of three minutes for the rows ends.
 
 **Cost.** The declared records of a refused batch are not applied, and one refused record stands for them all.
 
@@ -28,7 +29,7 @@ the first record or between the two, but it accepted 186 batches with compressed
 arrived before the first fix and none after it, so the fix was narrowed as above, and all arrive again.
 With the narrower fix, all 15,605 rows of ordinary batches arrived. They came from the Java producer and from librdkafka, in
 one block or many, and from the `lz4` program with and without checksums, the content's size and a last, empty block.
-Three batches with 250 MB after empty blocks were refused within 26 MiB. The test passes in 30 s. With the first fix or with
-none, it had not finished when it was stopped after two minutes.
+Three batches with 250 MB after empty blocks were refused within 26 MiB.
 
-The narrower fix was only read by a third person, who found no endless loop and no valid batch that it refuses. A frame that our decoder rejects, such as one with a dictionary's id, is still not measured. Whether a broker accepts one was not tested.
+Those cases were all run again once records were cut off at the last offset, with the same rows and refusals. The narrower fix
+did not measure a frame that our decoder rejected, which is [found-621](bug-found-621-lz4-that-could-not-be-measured.md).

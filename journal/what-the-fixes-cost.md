@@ -44,7 +44,7 @@ On that commit it also passed once on one process and once on two shards, with r
 - After a `PURGE`, [both replicas of each shard](bug-found-360-slow-worker-holds-up-a-rebuild.md) compute the views.
 - A restart or a resize [waits while one replica keeps finishing new views late](bug-found-349-caught-up-amid-new-views.md).
 - On several shards, roles' ad-hoc queries [wait for up to 135 s](bug-found-250-slow-ad-hoc-queries-in-turn.md) once they have prevented checkpoints for a minute.
-- A Kafka source [fetches less at a time](bug-connectors-20-a-batch-that-expands-too-far.md) under a small budget, and the program wraps four internal functions of librdkafka, whose version is therefore pinned.
+- A Kafka source [fetches less at a time](bug-connectors-20-a-batch-that-expands-too-far.md) under a small budget, and the program wraps eight internal functions of librdkafka, whose version is therefore pinned. It [refuses a whole batch](bug-found-620-false-lengths-and-offsets-of-records.md) if one of its records has a false length or offset.
 - A Kafka source [starts again from its committed offsets](bug-found-571-default-whose-size-varies.md) if defaults that it has to compute again have more than doubled in size.
 - With less than 2 GiB, [ticks are smaller](bug-found-353-heavy-input-of-wide-rows.md). Sequencers with 256 MiB admit about half a million live rows a second for each shard.
 - [A long statement gets 429](bug-found-348-planning-copies-a-long-constant.md) while its gateway is over its budget, and so does [a very large answer](bug-found-393-many-queries-of-long-rows.md) at a gateway whose disk is full.

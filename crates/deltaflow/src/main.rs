@@ -4,6 +4,8 @@
 mod command_reference;
 #[cfg(target_os = "linux")]
 mod decompression;
+#[cfg(target_os = "linux")]
+mod record_batch;
 
 use std::process::ExitCode;
 

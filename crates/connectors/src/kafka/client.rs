@@ -44,7 +44,7 @@ pub(super) enum Polled<'a> {
     Nothing,
 }
 
-/// A compressed batch that is damaged, or that expands to more than [`KafkaLimits::batch_bytes`].
+/// A batch that is damaged, or that expands to more than [`KafkaLimits::batch_bytes`].
 pub(super) struct UnreadableBatch {
     pub first_offset: i64,
     pub error: Error,

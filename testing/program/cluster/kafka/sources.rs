@@ -7,6 +7,7 @@ use rdkafka::producer::Producer as _;
 use serde_json::{Value, json};
 
 use super::broker::Broker;
+use crate::engine::Engine;
 use crate::rig::TIMEOUT;
 
 #[tokio::test]
@@ -444,6 +445,80 @@ async fn a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused() {
 }
 
 #[tokio::test]
+async fn records_after_the_last_of_their_batch_take_no_offsets() {
+    let broker = Broker::with(&["events"]).await;
+    let engine = broker.engine();
+    for (id, hidden_offset) in [(0, 2), (2, 50), (4, 0)] {
+        let declared = [raw_record(0, id), raw_record(1, id + 1)].concat();
+        broker.send_batch("events", 3, 2, &lz4_frame(&[&declared, &[], &raw_record(hidden_offset, 99)]));
+    }
+    broker.send_batch("events", 0, 1, &raw_record(0, 6));
+    assert_eq!(read_to_offset(&broker, &engine, 7).await, json!([[[0], [1], [2], [3], [4], [5], [6]], []]));
+}
+
+#[tokio::test]
+async fn a_batch_whose_records_have_false_lengths_or_offsets_is_refused_in_every_codec() {
+    let broker = Broker::with(&["events"]).await;
+    let engine = broker.engine();
+    let gzip = |bytes: &[u8]| {
+        let mut member = GzBuilder::new().write(Vec::new(), Compression::fast());
+        member.write_all(bytes).unwrap();
+        member.finish().unwrap()
+    };
+    // A block of Snappy has its size and one literal. The Java client sends several, and may divide a record.
+    let snappy = |bytes: &[u8]| [&[bytes.len() as u8, 4 * (bytes.len() as u8 - 1)], bytes].concat();
+    let chunk = |bytes: &[u8]| [&(bytes.len() as u32 + 2).to_be_bytes(), &snappy(bytes)[..]].concat();
+    let chunks = |bytes: &[u8]| [b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01".to_vec(), chunk(&bytes[..9]), chunk(&bytes[9..])];
+    let compress = |format, bytes: &[u8]| match format {
+        "none" => (0, bytes.to_vec()),
+        "gzip" => (1, gzip(bytes)),
+        "snappy" => (2, snappy(bytes)),
+        "chunks" => (2, chunks(bytes).concat()),
+        "lz4" => (3, lz4_frame(&[bytes])),
+        _ => (4, zstd::encode_all(bytes, 0).unwrap()),
+    };
+    let pair = |id| [raw_record(0, id), raw_record(1, id + 1)].concat();
+    let with_byte = |at: usize, byte: u8| [&pair(90)[..at], &[byte], &pair(90)[at + 1..]].concat();
+    let length = pair(90)[0];
+    let key_of_negative_length = with_byte(4, 3);
+    let offset_of_33_bits = [&[length + 8, 0, 0, 0x80, 0x80, 0x80, 0x80, 0x10], &pair(90)[4..]].concat();
+    let too_short = with_byte(0, length - 10);
+    let as_long_as_both = with_byte(0, 2 * length + 2);
+    let offsets_going_back = [raw_record(1, 90), raw_record(0, 91)].concat();
+
+    let mut ids = Vec::new();
+    let mut refused = Vec::new();
+    for format in ["none", "gzip", "snappy", "chunks", "lz4", "zstd"] {
+        // These are the ones that a broker accepts.
+        let others = if format == "none" { vec![&offsets_going_back] } else { vec![&too_short, &as_long_as_both] };
+        for damaged in [&key_of_negative_length, &offset_of_33_bits].into_iter().chain(others) {
+            let (codec, batch) = compress(format, damaged);
+            broker.send_batch("events", codec, 2, &batch);
+            let offset = ids.len() + 2 * refused.len();
+            refused.push([format!("offsets {offset} to {}", offset + 1)]);
+        }
+        let (codec, batch) = compress(format, &pair(ids.len()));
+        broker.send_batch("events", codec, 2, &batch);
+        ids.extend([[ids.len()], [ids.len() + 1]]);
+    }
+    assert_eq!(read_to_offset(&broker, &engine, ids.len() + 2 * refused.len()).await, json!([ids, refused]));
+}
+
+#[tokio::test]
+async fn a_batch_of_lz4_is_measured_though_it_has_a_match_at_a_distance_of_zero() {
+    let broker = Broker::with(&["events"]).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    // This block stands for 17 bytes of the record's value: a literal, a match of 4 bytes, and 12 more literals.
+    let odd_block = [&[17, 0, 0, 0, 0x10, b' ', 0, 0, 0xc0][..], &[b' '; 12]].concat();
+    let record = raw_record_of(0, &vec![b' '; 120_000_000]);
+    let before = lz4_frame(&[&record[..20]]);
+    let after = lz4_frame(&Vec::from_iter(record[37..].chunks(4 << 20)));
+    broker.send_batch("events", 3, 1, &[&before[..before.len() - 4], &odd_block, &after[7..]].concat());
+    broker.send_batch("events", 0, 1, &raw_record(0, 1));
+    assert_eq!(read_to_offset(&broker, &engine, 2).await, json!([[[1]], [["offsets 0 to 0"]]]));
+}
+
+#[tokio::test]
 async fn a_batch_that_expands_too_far_is_refused_and_the_records_around_it_arrive() {
     let broker = Broker::with(&["events"]).await;
     let engine = broker.engine_with(&["--memory", "256MiB"]);
@@ -462,4 +537,34 @@ async fn a_batch_that_expands_too_far_is_refused_and_the_records_around_it_arriv
     let refused = "SELECT kafka_partition, code, split_part(message, ' are ', 1) FROM s_refused ORDER BY kafka_offset";
     let expected = json!([[1, "too_large", "offsets 1 to 110"], [1, "too_large", "offsets 112 to 221"]]);
     assert_eq!(engine.sql.rows(refused).await, expected);
+}
+
+/// Reads the topic `events` up to `offset`, and returns the ids that have arrived and the ranges that have been refused.
+async fn read_to_offset(broker: &Broker, engine: &Engine, offset: usize) -> Value {
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
+    engine.sql.run(&format!("CREATE TABLE t (id int); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == offset).await;
+    let ids = engine.sql.rows("SELECT id FROM t ORDER BY id").await;
+    json!([ids, engine.sql.rows("SELECT split_part(message, ' are ', 1) FROM s_refused ORDER BY kafka_offset").await])
+}
+
+fn raw_record(offset: usize, id: usize) -> Vec<u8> {
+    raw_record_of(offset, json!({"id": id}).to_string().as_bytes())
+}
+
+/// A record has its length, attributes, time, offset, key, value and headers. A signed number is written doubled.
+fn raw_record_of(offset: usize, value: &[u8]) -> Vec<u8> {
+    let number = |number: usize| postcard::to_allocvec(&(2 * number)).unwrap();
+    let record = [&[0, 0][..], &number(offset), &[1], &number(value.len()), value, &[0]].concat();
+    [number(record.len()), record].concat()
+}
+
+fn lz4_frame(blocks: &[&[u8]]) -> Vec<u8> {
+    let mut frame = vec![0x04, 0x22, 0x4d, 0x18, 0x60, 0x70, 0x73];
+    for block in blocks.iter().map(|block| lz4_flex::block::compress(block)) {
+        frame.extend((block.len() as u32).to_le_bytes());
+        frame.extend(block);
+    }
+    frame.extend([0; 4]);
+    frame
 }

@@ -1,4 +1,4 @@
-//! Finds the offsets of a compressed batch that the client will not expand, so that a source can refuse it and go on.
+//! Finds the offsets of a batch that is damaged or expands too far, so that a source can refuse it and go on.
 //!
 //! The client reports only where such a batch begins, and not even in which partition. But a read from any of the
 //! batch's offsets fails with that same beginning, so a search finds its end.
