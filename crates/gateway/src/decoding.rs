@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota};
 use deltaflow_model::{Code, Error, Result};
+use deltaflow_scalar::work;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Gateway;
@@ -29,6 +30,8 @@ const MAX_BUDGET_BYTES: usize = 64 << 30;
 /// An input is first decoded with room for this many times its size, or for [`MIN_USUAL_BYTES`] if that is more.
 const USUAL_EXPANSION: usize = 4;
 const MIN_USUAL_BYTES: usize = 4 << 20;
+/// The work that a table's defaults may take on an async thread, which is a few milliseconds. No quota is charged for it.
+const QUICK_UNITS: usize = 1 << 20;
 
 /// The memory that inputs may take while they are being decoded.
 pub(crate) struct DecodingRoom {
@@ -67,9 +70,10 @@ impl Gateway {
             return Err(Error::new(Code::TooLarge, message).with_hint("Send it in several parts."));
         }
         if sent_bytes <= quick_bytes {
-            match decode(Quota::QUICK) {
-                Err(error) if error.code == Code::TooLarge => {}
-                outcome => return outcome,
+            match work::within(QUICK_UNITS, || decode(Quota::QUICK)) {
+                None => {}
+                Some(Err(error)) if error.code == Code::TooLarge => {}
+                Some(outcome) => return outcome,
             }
         }
         let permit = self.decoding_permit(caller).await;

@@ -303,6 +303,26 @@ async fn the_large_defaults_of_a_batch_are_computed_within_the_memory() {
 }
 
 #[tokio::test]
+async fn small_batches_whose_defaults_take_minutes_hold_up_no_other_request() {
+    let data = TempDir::new().unwrap();
+    let (_child, client) = launch_within(data.path(), "1GiB").await;
+    let default = ["length(md5(repeat(gen_random_uuid()::text, 3000)))"; 50].join(" + ");
+    client.sql(&format!("CREATE TABLE t (id int, c int DEFAULT {default}); CREATE TABLE u (id int)")).await.expect(200);
+    client.csv("t", "id\n1\n2\n").await.expect(200);
+    assert_eq!(client.rows("SELECT c FROM t").await, json!([[1_600], [1_600]]));
+
+    // There are more of these than async threads.
+    for _ in 0..8 {
+        tokio::spawn(client.batch("t", "text/csv", format!("id\n{}", "1\n".repeat(15_000))).send());
+    }
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let answer = tokio::time::timeout(Duration::from_secs(60), client.csv("u", "id\n1\n")).await;
+        answer.expect("the other batch is answered").expect(200);
+    }
+}
+
+#[tokio::test]
 async fn heavy_input_is_slowed_while_memory_that_is_not_state_overruns_the_budget() {
     // The test runs again in a process of its own, since the server shares that process's memory.
     const IS_ALONE: &str = "DELTAFLOW_TEST_IS_ALONE";
