@@ -27,3 +27,9 @@ shows an error until it has done so.
 and `INSERT` for all that it computes, so each refused 15,000 rows with either default within 176 MiB. Batches in Arrow and
 `COPY` were charged too late for a much larger default, which is
 [found-622](bug-found-622-large-defaults-computed-before-they-were-charged.md).
+
+**Review.** Four sources with a default of 54 kB were read through five kills. One had three partitions with aborted transactions
+and damaged batches, one had Avro among junk, one had Debezium's updates with doubtful nulls, and one had a `CHECK` that refused
+nearly every row. Each table and its refused records were as expected, and each damaged batch was reported once. A default that is
+too large for any row does not end a batch, so the first of 5,000 such records came after 8 s and not 1 s, and the last at about
+the same time as before. Starting again after defaults have grown was only read.

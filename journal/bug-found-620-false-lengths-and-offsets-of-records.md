@@ -26,3 +26,9 @@ consumer, and nothing was refused. So it was for the two formats from before Kaf
 **Cost.** The sound records of a refused batch are not applied, and a damaged batch is reported even if its transaction was
 aborted. Each record's framing is read twice. The program now wraps eight internal functions of librdkafka, and calls two more.
 The formats from before Kafka 0.11 declare nothing, and are not checked. No broker but Apache Kafka was tried.
+
+**Review.** Sarama, franz-go and kafka-python sent 13,750 committed records in all five codecs, with headers, times that go back
+and values of 150 kB, and franz-go also aborted transactions. All arrived and none was refused, as before the fix. So it was for
+a compacted topic with tombstones, whose batches had gaps and delete horizons in four codecs. A sink in the same process went on
+writing. A topic in which the cleaner had left five empty batches was read whole, and so were 60 batches of 700 kB under 256 MiB.
+The handling of the older formats was not run again.

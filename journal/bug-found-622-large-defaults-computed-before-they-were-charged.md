@@ -12,3 +12,7 @@ Both cases now take 135 MiB or less.
 **Test.** `the_large_defaults_of_a_batch_are_computed_within_the_memory` in `testing/program/api/ingest.rs`.
 
 **Cost.** Up to eight attempts are thrown away for each column whose default is that large.
+
+**Review.** No caller decodes within another meter, so the new one hides nothing from a role's limit. CSV, NDJSON and `COPY` of
+1 to 700 rows got distinct defaults of up to 62 kB, or computed from 108 kB. The time that defaults take was not bounded, which is
+[found-623](bug-found-623-slow-default-froze-a-gateway.md) and [found-624](bug-found-624-slow-default-keeps-others-waiting.md).
