@@ -9,7 +9,7 @@ the time that a default takes.
 
 **Fix.** That attempt now also has a budget of work, which expressions are charged to (`crates/gateway/src/decoding.rs`). An input
 that exhausts it is decoded on another thread, as a large one is. The other requests above are now answered within half a second,
-also if the default has 3 MB. The time on that other thread is still not bounded, which is
+also if the default has 3 MB. The time on that other thread is the subject of
 [found-624](bug-found-624-slow-default-keeps-others-waiting.md).
 
 **Test.** `small_batches_whose_defaults_take_minutes_hold_up_no_other_request` in `testing/program/api/ingest.rs`. By hand, CSV,

@@ -1,6 +1,4 @@
-# One token's batch for a table with a slow default or constraint keeps others' large batches waiting
-
-**This bug is open.**
+# One token's batch for a table with a slow default or constraint kept others' large batches waiting
 
 **How it showed.** Under `--memory 256MiB`, a scanner sent 100,000 rows in 5 MB to a table whose default hashes a megabyte for
 each row. Another token's batch of 700 kB, for another table, had no answer within 30 s. A `CHECK` of the same cost did the same.
@@ -11,10 +9,20 @@ the constraints. Since [memory-22](bug-memory-22-decoding-is-outside-the-budget.
 until it is done, and under a small budget one of a few megabytes holds all of it. Inputs that are small enough to be decoded on an
 async thread need no room.
 
-**Why it is open.** No fix was built. Charging defaults and constraints to that limit would refuse batches and `COPY` statements
-that are applied today, and Kafka records too, which get 0.1 ms each. Holding a token to half of the room would not let it send
-a batch of the size that the contract allows.
+**Fix.** A limited token's input that has been decoded for 10 s is abandoned as soon as another's input is waiting for room
+(`crates/gateway/src/decoding.rs`). It is checked before each slice of defaults and each piece of a constraint
+(`crates/scalar/src/preemption.rs`), so an input that has neither is never stopped. Nothing has reached the log by then.
+The refusal is `overloaded` and not `too_large`, since it depends on the load, and another copy of the batch may yet be applied.
 
-**Test.** `testing/known_issues/found/found-624-slow-default-keeps-others-waiting.py`.
+Charging defaults and constraints to the limit on work would have refused batches that harm nobody, and Kafka records too, which
+get 0.1 ms each. Holding a token to half of the room would not let it send a batch of the size that the contract allows.
 
-**Cost.** None, since nothing was changed.
+**Test.** `a_batch_whose_defaults_or_constraints_take_minutes_gives_its_room_to_another_token` in
+`testing/program/api/ingest.rs`, and `only_a_limited_token_is_preempted_and_only_while_someone_else_waits` beside the code.
+By hand, a batch that takes 40 s was refused after 10 s when another token waited, and so was a `COPY`, whose session went on.
+It was applied whole when it was alone, when only its own token waited, when the other token's batches were small, when the
+waiting client had hung up, and when an administrator sent it.
+
+**Cost.** Such a batch is refused for as long as others keep waiting, however often it is resent, and two tokens that resend such
+batches can keep stopping each other. They must send fewer rows at a time. The other token still waits for 10 s, or for 20 s
+behind two such batches, and for the slice of up to 256 defaults that is being computed. An administrator's batch is not stopped.

@@ -1,10 +1,11 @@
 //! Chooses where input is decoded, so that no client's input holds up another's.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_scalar::work;
+use deltaflow_scalar::{preemption, work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Gateway;
@@ -32,6 +33,9 @@ const USUAL_EXPANSION: usize = 4;
 const MIN_USUAL_BYTES: usize = 4 << 20;
 /// The work that a table's defaults may take on an async thread, which is a few milliseconds. No quota is charged for it.
 const QUICK_UNITS: usize = 1 << 20;
+/// How long a limited token's input may keep its room while another's waits, if it has defaults or constraints left to
+/// evaluate. That gives each row of the largest batch 0.1 ms, which is far more than ordinary ones take.
+const TIME_SLICE: Duration = Duration::from_secs(10);
 
 /// The memory that inputs may take while they are being decoded.
 pub(crate) struct DecodingRoom {
@@ -42,16 +46,24 @@ pub(crate) struct DecodingRoom {
     max_cell_bytes: usize,
     total_mib: usize,
     free_mib: Arc<Semaphore>,
+    waiters: Waiters,
     /// The budget for what decoded rows take beyond the usual for their input's size, while they await their stamp.
     expansion: ByteBudget,
 }
+
+/// The name of a limited token, or `None` for any other caller.
+type InputSender = Option<Arc<str>>;
+
+/// The senders of the inputs that wait for room. Each input owns its entry, which so ends when it stops waiting.
+#[derive(Clone, Default)]
+struct Waiters(Arc<Mutex<Vec<Weak<InputSender>>>>);
 
 impl Gateway {
     /// Runs `decode`, which must stay within the quota that it is given, on an input of `sent_bytes`.
     ///
     /// An input of at most `quick_bytes` is first tried on this async thread, with a quota of about a millisecond. If
     /// that is too little, or the input is larger, it waits for one of its token's permits and for room, and is
-    /// decoded on another thread.
+    /// decoded on another thread. There it fails with [`Code::Overloaded`] if it outlasts its [`TIME_SLICE`].
     pub(crate) async fn decode<T, F>(
         &self,
         caller: &Principal,
@@ -78,11 +90,16 @@ impl Gateway {
         }
         let permit = self.decoding_permit(caller).await;
         let attempt = async |quota: Quota, decode: F, permit| {
-            let room = self.decoding_room.reserve(sent_bytes + quota.peak_bytes()).await;
+            let sender = caller.limited().map(|token| token.name.clone());
+            let room = self.decoding_room.reserve(&sender, sent_bytes + quota.peak_bytes()).await;
+            let waiters = self.decoding_room.waiters.clone();
             // The permit and the room are held until the work ends, even if the client has disconnected.
             offload_decoding(move || {
                 let _room = room;
-                (decode(quota), decode, permit)
+                let started = Instant::now();
+                let must_stop = move || started.elapsed() > TIME_SLICE && waiters.preempt(&sender);
+                let outcome = preemption::unless(must_stop, || decode(quota));
+                (outcome.unwrap_or_else(|| Err(preempted())), decode, permit)
             })
             .await
         };
@@ -112,6 +129,7 @@ impl DecodingRoom {
             max_cell_bytes,
             total_mib,
             free_mib: Arc::new(Semaphore::new(total_mib)),
+            waiters: Waiters::default(),
             expansion: ByteBudget::new(2 * max_cell_bytes),
         }
     }
@@ -124,10 +142,37 @@ impl DecodingRoom {
     }
 
     /// Waits until `bytes` are free, or all the room if that is less.
-    async fn reserve(&self, bytes: usize) -> OwnedSemaphorePermit {
-        let mib = bytes.div_ceil(1 << 20).min(self.total_mib);
-        self.free_mib.clone().acquire_many_owned(mib as u32).await.expect("the semaphore is never closed")
+    async fn reserve(&self, sender: &InputSender, bytes: usize) -> OwnedSemaphorePermit {
+        let mib = bytes.div_ceil(1 << 20).min(self.total_mib) as u32;
+        if let Ok(room) = self.free_mib.clone().try_acquire_many_owned(mib) {
+            return room;
+        }
+        let _entry = self.waiters.add(sender);
+        self.free_mib.clone().acquire_many_owned(mib).await.expect("the semaphore is never closed")
     }
+}
+
+impl Waiters {
+    /// Counts `sender` as waiting until the result is dropped.
+    fn add(&self, sender: &InputSender) -> Arc<InputSender> {
+        let entry = Arc::new(sender.clone());
+        let mut entries = self.0.lock().unwrap();
+        entries.retain(|entry| entry.strong_count() > 0);
+        entries.push(Arc::downgrade(&entry));
+        entry
+    }
+
+    /// Whether `holder` is a limited token, and someone else is waiting.
+    fn preempt(&self, holder: &InputSender) -> bool {
+        holder.is_some() && self.0.lock().unwrap().iter().filter_map(Weak::upgrade).any(|waiter| *waiter != *holder)
+    }
+}
+
+fn preempted() -> Error {
+    let seconds = TIME_SLICE.as_secs();
+    let message =
+        format!("the table's defaults and constraints took over {seconds} s for this input, while others waited");
+    Error::new(Code::Overloaded, message).with_hint("Send it again later, and send fewer rows at a time.")
 }
 
 /// The most that an ordinary input of this size expands to.
@@ -144,11 +189,29 @@ mod tests {
     #[tokio::test]
     async fn inputs_wait_for_room_and_one_that_needs_more_than_there_is_goes_alone() {
         let room = DecodingRoom::within(1 << 30);
-        let small = [room.reserve(100 << 20).await, room.reserve(100 << 20).await];
-        assert!(room.reserve(100 << 20).now_or_never().is_none());
+        let small = [room.reserve(&None, 100 << 20).await, room.reserve(&None, 100 << 20).await];
+        assert!(room.reserve(&None, 100 << 20).now_or_never().is_none());
         drop(small);
-        let _huge = room.reserve(1 << 30).await;
-        assert!(room.reserve(1).now_or_never().is_none());
+        let _huge = room.reserve(&None, 1 << 30).await;
+        assert!(room.reserve(&None, 1).now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn only_a_limited_token_is_preempted_and_only_while_someone_else_waits() {
+        let room = DecodingRoom::within(1 << 30);
+        let holder = Some("holder".into());
+        let _all = room.reserve(&holder, 1 << 30).await;
+        let mut own = room.reserve(&holder, 1).boxed();
+        assert!((&mut own).now_or_never().is_none());
+        assert!(!room.waiters.preempt(&holder));
+        for other in [None, Some("other".into())] {
+            let mut waiting = room.reserve(&other, 1).boxed();
+            assert!((&mut waiting).now_or_never().is_none());
+            assert!(room.waiters.preempt(&holder));
+            assert!(!room.waiters.preempt(&None));
+            drop(waiting);
+            assert!(!room.waiters.preempt(&holder));
+        }
     }
 
     #[test]

@@ -25,6 +25,7 @@ pub mod meter;
 mod nulls;
 mod numeric;
 pub mod postgres;
+pub mod preemption;
 mod record;
 mod regproc;
 pub mod rules;

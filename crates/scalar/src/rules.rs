@@ -7,7 +7,7 @@ use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, Error, Result, StoredExpr, Table, Type};
 use deltaflow_tagged::UnknownFields;
 
-use crate::{BytesFunction, Expr, Function, Map, TextFunction, meter, work};
+use crate::{BytesFunction, Expr, Function, Map, TextFunction, meter, preemption, work};
 
 /// In a default, this stands for random bytes that no other row has.
 pub const ENTROPY: Expr = Expr::Column(0, Type::Bytea);
@@ -72,6 +72,7 @@ pub fn violations<'a>(table: &'a Table, rows: &'a Chunk) -> impl Iterator<Item =
         let mut pieces = Vec::from_iter(starts.rev().map(|start| start..rows.len().min(start + MAX_PIECE_ROWS)));
         let check_piece = move || {
             let piece = pieces.pop()?;
+            preemption::point();
             // Each row carries its position through the filter as its diff. A constraint that is null is satisfied.
             let numbered = rows.slice(piece.clone()).with_diffs(piece.clone().map(|row| row as i64).collect());
             let apply =

@@ -15,7 +15,7 @@ use tokio::process::Command;
 
 use crate::client::{Client, Engine, NOON, send};
 use crate::openings::peak_resident_bytes;
-use crate::restart::launch_within;
+use crate::restart::{launch_with, launch_within};
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 const SCHEMA: &str = "CREATE TABLE hubs (id int PRIMARY KEY, name text NOT NULL);
@@ -320,6 +320,38 @@ async fn small_batches_whose_defaults_take_minutes_hold_up_no_other_request() {
         let answer = tokio::time::timeout(Duration::from_secs(60), client.csv("u", "id\n1\n")).await;
         answer.expect("the other batch is answered").expect(200);
     }
+}
+
+#[tokio::test]
+async fn a_batch_whose_defaults_or_constraints_take_minutes_gives_its_room_to_another_token() {
+    let gives_way = async |column: String| {
+        let data = TempDir::new().unwrap();
+        let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+        let (_child, client) = launch_with(program, data.path(), &["--memory=256MiB", "--token=sesame"]).await;
+        let schema = format!(
+            "CREATE TABLE slow (note text, {column}); CREATE TABLE t (n int); CREATE ROLE scanner;
+            GRANT INSERT ON slow, t TO scanner; CREATE TOKEN thief, truck FOR ROLE scanner"
+        );
+        let tokens = client.bearing("sesame").rows(&schema).await;
+        let [thief, truck] = [0, 1].map(|row| client.bearing(tokens[row][1].as_str().unwrap()));
+        let notes = |rows| format!("note\n{}", format!("{}\n", "x".repeat(50)).repeat(rows));
+        let first_batch = |rows| {
+            let request = thief.batch("slow", "text/csv", notes(rows));
+            send(request.header("Deltaflow-Producer", "thief").header("Deltaflow-Sequence", 1))
+        };
+        let slow = tokio::spawn(first_batch(100_000));
+        while !slow.is_finished() {
+            truck.csv("t", &format!("n\n{}", "1234567\n".repeat(90_000))).await.expect(200);
+        }
+        slow.await.unwrap().fails(429, "overloaded");
+        // The refused batch has not even used up its sequence.
+        assert_eq!(first_batch(2).await.expect(200)["duplicate"], false);
+    };
+    let hashes = |text| Vec::from_iter((2_000..2_050).map(|n| format!("length(md5(repeat({text}, {n})))"))).join(" + ");
+    let default = gives_way(format!("n int DEFAULT {}", hashes("gen_random_uuid()::text")));
+    let constraint = gives_way(format!("CHECK ({} > 0)", hashes("note")));
+    let both = futures::future::join(default, constraint);
+    tokio::time::timeout(Duration::from_secs(120), both).await.expect("the other token's batches are answered");
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use deltaflow_model::{Chunk, CommitTime, Result, Table, Type, ValueRef};
-use deltaflow_scalar::{Expr, Map, Mapped, PreparedMap, meter, rules};
+use deltaflow_scalar::{Expr, Map, Mapped, PreparedMap, meter, preemption, rules};
 
 /// How many rows get a default at once. The caller's quota is charged for each value only afterwards, so a slice is halved
 /// if computing it takes more than twice the least that a quota allows.
@@ -46,6 +46,7 @@ impl Defaults {
         let mut first = rows.start;
         let mut slice_rows = SLICE_ROWS;
         while first < rows.end {
+            preemption::point();
             let count = slice_rows.min(rows.end - first);
             let positions = Vec::from_iter((first..first + count).map(i64::from));
             let apply = || map.apply(&Chunk::new(vec![positions.into()], vec![1; count as usize]));
