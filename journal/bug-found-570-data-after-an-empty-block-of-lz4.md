@@ -33,3 +33,10 @@ Three batches with 250 MB after empty blocks were refused within 26 MiB.
 
 Those cases were all run again once records were cut off at the last offset, with the same rows and refusals. The narrower fix
 did not measure a frame that our decoder rejected, which is [found-621](bug-found-621-lz4-that-could-not-be-measured.md).
+
+**Review.** A second reviewer made 830 frames by hand, with and without checksums of blocks and of the content, and with blocks of
+three sizes. The broker refused 241, which had linked blocks, a skippable frame first, a wrong checksum of a block, no end mark, or
+records divided between two frames. Each of the other 589 arrived whole or was refused visibly, and no undeclared record arrived.
+Those with a record after an empty, compressed block all arrived. Those with a false size other than zero, a wrong checksum of
+the content, or a second or skippable frame at the end were refused. So were those with an empty, uncompressed block in place of
+the end mark and then a checksum of the content, as they were before records were cut off. Each refusal took about 0.4 s.

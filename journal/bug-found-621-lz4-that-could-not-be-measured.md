@@ -15,3 +15,8 @@ have lost valid rows, since the broker and the library both accept a frame that 
 `testing/program/cluster/kafka/sources.rs`.
 
 **Cost.** None is known.
+
+**Review.** Eleven frames that a broker accepted held 250 MB, in declared records, after an empty block, in one oversized block, in
+a second frame, or after a skippable one. Some had checksums, or stated their size truly, falsely or as zero. All were refused
+under `--memory 256MiB`, and so were small frames that stated 200 MiB or 2^62 bytes. A frame with 80 MiB after an empty block is
+within the limit, and its declared records arrived. The process that read it peaked at 104 MiB, and the others at 21 MiB.

@@ -16,3 +16,9 @@ also if the default has 3 MB. The time on that other thread is the subject of
 NDJSON and `COPY` of 1 to 700 rows got their defaults, whether or not they fitted the first attempt.
 
 **Cost.** A small batch with costly defaults loses its first attempt, and waits for its token's turn. Nothing more is refused.
+
+**Review.** Twelve small batches at a time were sent to tables with a slow `CHECK`, and with defaults that use regular
+expressions, `LIKE`, long numbers or costly constants. Another table's batches were answered within 0.1 s throughout. A batch with
+a `CHECK` never finishes its first attempt, and generated columns and sequences are not supported. An abandoned attempt left no
+trace: 10,360 rows in CSV, NDJSON, Arrow and `COPY`, from 1 to 600 at a time, each arrived once with all four of its defaults,
+and every resent batch was recognised.
