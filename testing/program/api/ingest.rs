@@ -14,7 +14,8 @@ use tokio::net::TcpStream;
 use tokio::process::Command;
 
 use crate::client::{Client, Engine, NOON, send};
-use crate::restart::launch_within;
+use crate::openings::peak_resident_bytes;
+use crate::restart::{launch_with, launch_within};
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 const SCHEMA: &str = "CREATE TABLE hubs (id int PRIMARY KEY, name text NOT NULL);
@@ -278,6 +279,79 @@ async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
     let body = |rows| format!("id,c0\n{}", "1,a text that makes the body long enough\n".repeat(rows));
     client.csv("t", &body(20_000)).await.fails(413, "too_large");
     client.csv("t", &body(5_000)).await.expect(200);
+}
+
+#[tokio::test]
+async fn the_large_defaults_of_a_batch_are_computed_within_the_memory() {
+    let data = TempDir::new().unwrap();
+    let (child, client) = launch_within(data.path(), "256MiB").await;
+    let default = ["repeat(gen_random_uuid()::text, 3000)"; 9].join(" || ");
+    client.sql(&format!("CREATE TABLE t (id bigint, c text DEFAULT {default})")).await.expect(200);
+    let body = |rows| {
+        let batch = RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from_iter_values(0..rows)) as _)]).unwrap();
+        let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+        writer.write(&batch).unwrap();
+        writer.into_inner().unwrap()
+    };
+    send(client.batch("t", ARROW, body(1_000))).await.fails(413, "too_large");
+    let peak_mib = peak_resident_bytes(&child) >> 20;
+    assert!(peak_mib < 256, "the peak was {peak_mib} MiB");
+
+    send(client.batch("t", ARROW, body(7))).await.expect(200);
+    let rows = client.rows("SELECT count(DISTINCT left(c, 36)), min(length(c)) FROM t").await;
+    assert_eq!(rows, json!([[7, 972_000]]));
+}
+
+#[tokio::test]
+async fn small_batches_whose_defaults_take_minutes_hold_up_no_other_request() {
+    let data = TempDir::new().unwrap();
+    let (_child, client) = launch_within(data.path(), "1GiB").await;
+    let default = ["length(md5(repeat(gen_random_uuid()::text, 3000)))"; 50].join(" + ");
+    client.sql(&format!("CREATE TABLE t (id int, c int DEFAULT {default}); CREATE TABLE u (id int)")).await.expect(200);
+    client.csv("t", "id\n1\n2\n").await.expect(200);
+    assert_eq!(client.rows("SELECT c FROM t").await, json!([[1_600], [1_600]]));
+
+    // There are more of these than async threads.
+    for _ in 0..8 {
+        tokio::spawn(client.batch("t", "text/csv", format!("id\n{}", "1\n".repeat(15_000))).send());
+    }
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let answer = tokio::time::timeout(Duration::from_secs(60), client.csv("u", "id\n1\n")).await;
+        answer.expect("the other batch is answered").expect(200);
+    }
+}
+
+#[tokio::test]
+async fn a_batch_whose_defaults_or_constraints_take_minutes_gives_its_room_to_another_token() {
+    let gives_way = async |column: String| {
+        let data = TempDir::new().unwrap();
+        let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+        let (_child, client) = launch_with(program, data.path(), &["--memory=256MiB", "--token=sesame"]).await;
+        let schema = format!(
+            "CREATE TABLE slow (note text, {column}); CREATE TABLE t (n int); CREATE ROLE scanner;
+            GRANT INSERT ON slow, t TO scanner; CREATE TOKEN thief, truck FOR ROLE scanner"
+        );
+        let tokens = client.bearing("sesame").rows(&schema).await;
+        let [thief, truck] = [0, 1].map(|row| client.bearing(tokens[row][1].as_str().unwrap()));
+        let notes = |rows| format!("note\n{}", format!("{}\n", "x".repeat(50)).repeat(rows));
+        let first_batch = |rows| {
+            let request = thief.batch("slow", "text/csv", notes(rows));
+            send(request.header("Deltaflow-Producer", "thief").header("Deltaflow-Sequence", 1))
+        };
+        let slow = tokio::spawn(first_batch(100_000));
+        while !slow.is_finished() {
+            truck.csv("t", &format!("n\n{}", "1234567\n".repeat(90_000))).await.expect(200);
+        }
+        slow.await.unwrap().fails(429, "overloaded");
+        // The refused batch has not even used up its sequence.
+        assert_eq!(first_batch(2).await.expect(200)["duplicate"], false);
+    };
+    let hashes = |text| Vec::from_iter((2_000..2_050).map(|n| format!("length(md5(repeat({text}, {n})))"))).join(" + ");
+    let default = gives_way(format!("n int DEFAULT {}", hashes("gen_random_uuid()::text")));
+    let constraint = gives_way(format!("CHECK ({} > 0)", hashes("note")));
+    let both = futures::future::join(default, constraint);
+    tokio::time::timeout(Duration::from_secs(120), both).await.expect("the other token's batches are answered");
 }
 
 #[tokio::test]
