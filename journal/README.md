@@ -270,7 +270,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget
 - [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
 - [found-473](bug-found-473-unfinished-requests.md): Unfinished HTTP requests are not counted
-- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column cannot be read at once
+- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column could not be loaded (partly open)
 - [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overrun a budget of 256 MiB
 - [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
@@ -286,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-571](bug-found-571-default-whose-size-varies.md): A backlog overruns the memory if the size of a default varies
 - [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overrun the budget (open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
+- [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -17,7 +17,7 @@ Two files were each interrupted ten times, by killing the loaders or the server,
 **Cost.** Parts are sent one at a time, so a batch that is too large takes 80 round trips or more, where it took 20. A file that has such a batch takes two producers.
 The engine forgets each of the two a week after its own last batch, so a load that is repeated more than a week after it began can repeat some parts.
 
-The command still reads 20,000 rows at once, which is [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md).
+The command still read 20,000 rows at once, which was [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md).
 
 **Review.** Each row was there once after loads with killed loaders and a killed server, two loaders at once, two limited tokens, `--skip-bad-rows` with wholly refused parts,
 equal files in a folder, and a cluster whose gateways and sequencers were killed. A keyed table kept each key's last row. Null, dictionary, list, UUID and JSON columns were divided correctly.

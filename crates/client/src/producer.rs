@@ -70,6 +70,11 @@ impl BatchProducer {
         Self { client, name, sequence: 0 }
     }
 
+    /// A producer whose last batch had this `sequence`.
+    pub(crate) fn at(client: ApiClient, name: String, sequence: u64) -> Self {
+        Self { client, name, sequence }
+    }
+
     /// Sends a batch, and resends it until the outcome is known. Returns `None` if every row was too late.
     pub async fn send(&mut self, upload: &BatchUpload) -> Result<Option<BatchReceipt>> {
         match self.offer(upload).await? {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::ops::Range;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,6 +13,8 @@ use arrow_array::{ArrayRef, DictionaryArray, Int64Array, RecordBatch, StringArra
 use deltaflow_model::CommitTime;
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -254,6 +257,69 @@ async fn very_wide_parquet_rows_are_loaded_however_their_strings_are_stored() {
         let output = command.current_dir(&folder).kill_on_drop(true).output().await.unwrap();
         assert_eq!(output.stdout, b"220 rows loaded, 0 loaded before, 0 refused\n", "{output:?}");
         assert_eq!(client.rows("SELECT count(DISTINCT substr(note::text, 1, 10)) FROM t").await, json!([[220]]));
+    }
+}
+
+/// A Parquet file of 41,000 rows, whose `note` has over 2 GiB in the 200 `wide` rows. A table refuses those rows
+/// for their size, so the engine need not store them. Each of the `numbered` columns has the row's number.
+fn parquet_with_two_gibibytes(numbered: &[&str], wide: Range<i32>) -> Vec<u8> {
+    let keys = (0..41_000).map(|n| i32::from(wide.contains(&n)));
+    let notes = Arc::new(StringArray::from(vec!["short".to_owned(), "x".repeat(11_000_000)]));
+    let notes: ArrayRef = Arc::new(DictionaryArray::<Int32Type>::new(keys.collect(), notes));
+    let numbers = numbered.iter().map(|&name| (name, Arc::new(Int64Array::from_iter_values(0..41_000)) as _));
+    let rows = RecordBatch::try_from_iter(numbers.chain([("note", notes)])).unwrap();
+    let properties = WriterProperties::builder().set_statistics_enabled(EnabledStatistics::None);
+    let properties = properties.set_dictionary_page_size_limit(32 << 20).build();
+    // Without its Arrow schema, the column is read as plain strings.
+    let options = ArrowWriterOptions::new().with_properties(properties).with_skip_arrow_metadata(true);
+    let mut writer = ArrowWriter::try_new_with_options(Vec::new(), rows.schema(), options).unwrap();
+    writer.write(&rows).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn a_later_parquet_batch_with_two_gibibytes_in_a_column_is_loaded_once_and_so_are_those_around_it() {
+    let engine = Engine::with(SCHEMA).await;
+    let file = parquet_with_two_gibibytes(&["n"], 25_010..25_210);
+    for counts in ["40,800 rows loaded, 0 loaded before", "0 rows loaded, 40,800 loaded before"] {
+        let report = load(&engine, "t.parquet", &file, &["--skip-bad-rows"]).await;
+        assert!(report.contains("row 25011: ") && report.contains(&format!("\n{counts}, 200 refused\n")), "{report}");
+        assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
+    }
+}
+
+#[tokio::test]
+async fn a_parquet_file_that_begins_with_two_gibibytes_in_a_column_is_loaded_once_even_if_that_is_renamed() {
+    let engine = Engine::with(SCHEMA).await;
+    let file = parquet_with_two_gibibytes(&["n"], 10..210);
+    let flags = ["--skip-bad-rows", "--ignore-extra-columns"];
+    for counts in ["40,800 rows loaded, 0 loaded before", "0 rows loaded, 40,800 loaded before"] {
+        let report = load(&engine, "t.parquet", &file, &flags).await;
+        assert!(report.contains(&format!("\n{counts}, 200 refused\n")), "{report}");
+    }
+    engine.sql("ALTER TABLE t RENAME note TO remark").await.expect(200);
+    let report = load(&engine, "t.parquet", &file, &flags).await;
+    assert!(report.contains("has been loaded before"), "{report}");
+    assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
+}
+
+#[tokio::test]
+async fn a_parquet_file_that_was_loaded_without_its_two_gibibytes_is_not_loaded_again_when_the_table_gains_columns() {
+    let few: &[&str] = &["n", "m"];
+    let many: &[&str] = &["n", "m", "a", "b", "c", "d", "e", "f", "g"];
+    for (numbered, last_refusal) in [(few, "has been loaded before"), (many, "by itself with --again")] {
+        let engine = Engine::with(&SCHEMA.replace("note text", "CHECK (n >= 20000)")).await;
+        let file = parquet_with_two_gibibytes(numbered, 10..210);
+        let flags = ["--skip-bad-rows", "--ignore-extra-columns"];
+        // The whole first batch is refused, so only the later ones show that the file has been loaded.
+        let report = load(&engine, "t.parquet", &file, &flags).await;
+        assert!(report.contains("\n21,000 rows loaded, 0 loaded before, 20,000 refused\n"), "{report}");
+        for (column, refusal) in [("m bigint", "has been loaded before"), ("note text", last_refusal)] {
+            engine.sql(&format!("ALTER TABLE t ADD COLUMN {column}")).await.expect(200);
+            let report = load(&engine, "t.parquet", &file, &flags).await;
+            assert!(report.contains(refusal), "with {column}: {report}");
+        }
+        assert!(engine.get("/v1/views/totals").await.text.contains("[[21000,21000]]"));
     }
 }
 

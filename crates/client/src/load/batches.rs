@@ -5,17 +5,18 @@
 
 use std::fs::File;
 use std::io::BufRead;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow_array::RecordBatch;
+use arrow_array::{RecordBatch, RecordBatchReader};
 use bytes::Bytes;
 use clap::ValueEnum;
 use csv_core::ReadRecordResult;
 use itertools::Itertools;
-use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use super::inputs::{InputProgress, LoadInput, OpenInput};
+use super::oversized::{ParquetRange, is_overflow};
 use crate::arrow_stream;
 use crate::producer::ARROW;
 
@@ -43,6 +44,10 @@ pub(super) struct FileBatch {
     pub ends: Vec<usize>,
     /// In the first batch of a Parquet file of which some columns are not read, the body that all the columns make.
     pub whole_body: Option<Bytes>,
+    /// The rows, if they are too large to read at once. The body then has just their schema.
+    pub oversized: Option<ParquetRange>,
+    /// In the first batch of a Parquet file, its rows with all their columns, if those cannot be read at once.
+    pub unreadable_whole: Option<ParquetRange>,
     pub content_type: &'static str,
     pub rows: usize,
     /// The fraction of the file that has been read once this batch is sent, from 0 to 1.
@@ -91,33 +96,52 @@ pub(super) fn read(input: &LoadInput, format: Option<FileFormat>, wanted: &[Stri
 }
 
 fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
-    let open =
-        || anyhow::Ok(ParquetRecordBatchReaderBuilder::try_new(file.try_clone()?)?.with_batch_size(MAX_BATCH_ROWS));
-    let reader = open()?;
+    let contents = ParquetRecordBatchReaderBuilder::try_new(file.try_clone()?)?;
+    let fields = contents.schema().fields();
+    let length_rows = usize::try_from(contents.metadata().file_metadata().num_rows())?;
+    let first = ParquetRange { file: Arc::new(file), columns: Vec::new(), rows: 0..MAX_BATCH_ROWS };
     // The engine cannot read every type that Parquet has, even to ignore it. If no column is wanted, it says so.
-    let kept = Vec::from_iter(reader.schema().fields().iter().positions(|field| wanted.contains(field.name())));
+    let kept = Vec::from_iter(fields.iter().positions(|field| wanted.contains(field.name())));
     // A file is known by all its columns, since the table may gain some. One that cannot be read must not stop the load.
-    let whole = || Some(arrow_stream(&open().ok()?.build().ok()?.next()?.ok()?));
-    let mut whole_body = (1..reader.schema().fields().len()).contains(&kept.len()).then(whole).flatten();
-    let mask =
-        if kept.is_empty() { ProjectionMask::all() } else { ProjectionMask::roots(reader.parquet_schema(), kept) };
-    let reader = reader.with_projection(mask);
-    let length_rows = reader.metadata().file_metadata().num_rows();
-    let mut rows_read = 0;
-    Ok(Box::new(reader.build()?.map(move |rows| {
-        let rows = rows?;
-        rows_read += rows.num_rows();
-        let progress = rows_read as f64 / length_rows as f64;
-        Ok(FileBatch {
-            body: arrow_stream(&rows),
+    let whole = (1..fields.len()).contains(&kept.len()).then(|| first.read(Vec::new()));
+    let is_whole_unreadable = matches!(whole, Some(Err(_)));
+    let mut whole_body = whole.and_then(Result::ok).map(|rows| arrow_stream(&rows));
+
+    let mut next = ParquetRange { columns: kept, ..first.clone() };
+    let mut reader = Some(next.reader_from_start(MAX_BATCH_ROWS)?.build()?);
+    let mut read_batch = move || {
+        let current = match &mut reader {
+            Some(reader) => reader,
+            None => reader.insert(next.reader_from_start(MAX_BATCH_ROWS)?.build()?),
+        };
+        let start = next.rows.start;
+        next.rows.end = length_rows.min(start + MAX_BATCH_ROWS);
+        let schema = current.schema();
+        let (columns, oversized) = match current.next().transpose().map_err(anyhow::Error::from) {
+            Ok(None) => return Ok(None),
+            Ok(Some(columns)) => (Some(columns), None),
+            Err(error) if is_overflow(&error) && !next.rows.is_empty() => {
+                // The reader has stopped within the batch, so another must begin after it.
+                reader = None;
+                (None, Some(next.clone()))
+            }
+            Err(error) => return Err(error),
+        };
+        let rows = columns.as_ref().map_or(next.rows.len(), RecordBatch::num_rows);
+        next.rows.start += rows;
+        Ok(Some(FileBatch {
+            body: arrow_stream(columns.as_ref().unwrap_or(&RecordBatch::new_empty(schema))),
             whole_body: whole_body.take(),
+            unreadable_whole: (start == 0 && (is_whole_unreadable || oversized.is_some())).then(|| first.clone()),
+            oversized,
             content_type: ARROW,
-            rows: rows.num_rows(),
-            columns: Some(rows),
+            rows,
+            columns,
             ends: Vec::new(),
-            progress,
-        })
-    })))
+            progress: next.rows.start as f64 / length_rows as f64,
+        }))
+    };
+    Ok(Box::new(std::iter::from_fn(move || read_batch().transpose())))
 }
 
 impl FileBatch {
@@ -152,6 +176,8 @@ impl TextFile {
             columns: None,
             ends,
             whole_body: None,
+            oversized: None,
+            unreadable_whole: None,
             content_type,
             rows,
             progress,

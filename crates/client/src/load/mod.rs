@@ -8,6 +8,7 @@
 
 mod batches;
 mod inputs;
+mod oversized;
 mod parts;
 mod suggest;
 
@@ -17,20 +18,26 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anstream::println;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use itertools::Itertools;
 use tokio::task::{block_in_place, spawn_blocking};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::batches::{Batches, FileBatch, FileFormat, MAX_BATCH_ROWS};
+use self::batches::{Batches, FileBatch, FileFormat, MAX_BATCH_ROWS, NDJSON};
 use self::inputs::LoadInput;
+use self::oversized::ParquetRange;
 use crate::producer::{Refused, UploadOutcome};
 use crate::{ApiClient, BatchProducer, BatchUpload, ConnectOptions, Problem};
 
 const MAX_REFUSALS_SHOWN: u64 = 10;
 /// No gateway accepts a larger body, under any budget.
 const MAX_BODY_BYTES: usize = 64 << 20;
+/// Each question about a sequence waits for a tick, so several are asked at once.
+const CONCURRENT_QUESTIONS: usize = 16;
+const LOADED_OTHERWISE: &str = "this file has been loaded before, wholly or in part, with another token, other options or \
+    other columns. Use the same ones to carry on, or add --again to load all of it once more";
 
 /// The number of digits after the tilde in a token that `CREATE TOKEN` made.
 const SECRET_DIGITS: usize = 48;
@@ -80,6 +87,8 @@ struct Loader {
     files_by_hash: HashMap<u64, usize>,
     /// What comes before and after the hash in the name of a file's producer.
     producer_affixes: [String; 2],
+    /// Whether this run made up the label in those names, so that no earlier run has used any of them.
+    has_new_label: bool,
     skip_bad_rows: bool,
 }
 
@@ -134,6 +143,7 @@ pub async fn run(options: LoadOptions) -> Result<()> {
         wanted,
         files_by_hash: HashMap::new(),
         producer_affixes: [owner, label],
+        has_new_label: again == Some(None),
         skip_bad_rows,
     };
 
@@ -166,10 +176,19 @@ impl Loader {
         let mut reading = read_next(batches);
         while let (Some(batch), rest) = reading.await? {
             let batch = batch.with_context(|| format!("{}, but the rest of {input} cannot be read", tally.so_far()))?;
-            // The next batch is read while this one is sent.
-            reading = read_next(rest);
-            let producer = producer.get_or_insert_with(|| self.producer_for(&batch));
-            self.deliver(producer, &batch, &mut tally, &bar).await?;
+            let producer = match &mut producer {
+                Some(producer) => producer,
+                None => producer.insert(self.producer_for(&batch).await?),
+            };
+            if batch.oversized.is_some() {
+                // This batch is read as it is sent, and a file can have only one reader at a time.
+                self.deliver(producer, &batch, &mut tally, &bar).await?;
+                reading = read_next(rest);
+            } else {
+                // The next batch is read while this one is sent.
+                reading = read_next(rest);
+                self.deliver(producer, &batch, &mut tally, &bar).await?;
+            }
             bar.set_message(format!("{} rows", HumanCount(tally.passed)));
             bar.set_position((1000.0 * batch.progress) as u64);
         }
@@ -189,7 +208,7 @@ impl Loader {
         tally: &mut LoadTally,
         bar: &ProgressBar,
     ) -> Result<()> {
-        if batch.body.len() > MAX_BODY_BYTES {
+        if batch.oversized.is_some() || batch.body.len() > MAX_BODY_BYTES {
             producer.skip();
         } else {
             let whole = self.offer(producer, batch).await;
@@ -199,13 +218,13 @@ impl Loader {
         }
         let upload = |body| BatchUpload { path: self.path.clone(), content_type: batch.content_type, body };
         let names_the_file = tally.passed == 0;
-        let mut parts = parts::of(batch);
+        let mut parts = parts::of(batch)?;
         let mut part_producer = producer.for_parts(MAX_BATCH_ROWS);
         // These rows precede the part that an earlier run applied first, if there is one, and so that run had them refused.
         let mut conflicting_rows = 0;
         let mut rows_left = batch.rows;
         let (outcome, rows) = loop {
-            let Some((rows, body)) = parts.next() else {
+            let Some((rows, body)) = parts.next().transpose().with_context(|| tally.unreadable())? else {
                 return if conflicting_rows > 0 {
                     self.count(Ok(UploadOutcome::Conflict), 0, tally, bar)
                 } else {
@@ -224,7 +243,13 @@ impl Loader {
         tally.refused += conflicting_rows as u64;
         tally.passed += conflicting_rows as u64;
         self.count(outcome, rows, tally, bar)?;
-        for (rows, body) in parts {
+        for part in parts {
+            let (rows, body) = match part {
+                Err(error) if names_the_file => {
+                    bail!("{}, and a mended copy of this file would repeat them: {error}", tally.so_far())
+                }
+                part => part.with_context(|| tally.unreadable())?,
+            };
             match part_producer.offer(&upload(body)).await {
                 Ok(UploadOutcome::Refused(problem)) if names_the_file && self.stops_at(&problem) => {
                     bar.suspend(|| tally.note(&problem.rows));
@@ -266,10 +291,7 @@ impl Loader {
                 bar.suspend(|| tally.note(&problem.rows));
                 bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
             }
-            UploadOutcome::Conflict if tally.passed == 0 => bail!(
-                "this file has been loaded before, wholly or in part, with another token, other options or other \
-                     columns. Use the same ones to carry on, or add --again to load all of it once more"
-            ),
+            UploadOutcome::Conflict if tally.passed == 0 => bail!(LOADED_OTHERWISE),
             UploadOutcome::Conflict => bail!(
                 "{}, but what follows is not as it was when it was loaded. Put new rows in a file of their own",
                 tally.so_far()
@@ -287,12 +309,70 @@ impl Loader {
     }
 
     /// The producer for the file that begins with this batch.
-    fn producer_for(&mut self, first: &FileBatch) -> BatchProducer {
-        let [owner, label] = &self.producer_affixes;
-        let hash = xxh3_64_with_seed(first.whole_body.as_ref().unwrap_or(&first.body), self.table_origin);
+    async fn producer_for(&mut self, first: &FileBatch) -> Result<BatchProducer> {
+        let hash = match &first.unreadable_whole {
+            Some(whole) if first.oversized.is_some() => block_in_place(|| whole.hash_of_slices(self.table_origin))?,
+            _ => xxh3_64_with_seed(first.whole_body.as_ref().unwrap_or(&first.body), self.table_origin),
+        };
         let files = *self.files_by_hash.entry(hash).and_modify(|files| *files += 1).or_insert(1);
         let copy = if files > 1 { format!("-copy{files}") } else { String::new() };
-        BatchProducer::new(self.client.clone(), format!("{owner}load-{hash:016x}{label}{copy}"))
+        let name = self.producer_name(hash) + &copy;
+        if let Some(whole) = first.unreadable_whole.as_ref().filter(|_| !self.has_new_label)
+            && !self.has_loaded(std::slice::from_ref(&name), whole).await?
+        {
+            self.check_other_names(first, whole, hash).await?;
+        }
+        Ok(BatchProducer::new(self.client.clone(), name))
+    }
+
+    fn producer_name(&self, hash: u64) -> String {
+        let [owner, label] = &self.producer_affixes;
+        format!("{owner}load-{hash:016x}{label}")
+    }
+
+    /// Fails if a file may have been loaded under another hash than its `own_hash`.
+    ///
+    /// If the `whole` of its `first` batch cannot be read at once, its hash depends on which of its columns the table has.
+    /// So it can change when a column is added or renamed.
+    async fn check_other_names(&self, first: &FileBatch, whole: &ParquetRange, own_hash: u64) -> Result<()> {
+        let seed = self.table_origin;
+        let mut hashes = match block_in_place(|| whole.hashes_of_other_columns(seed))? {
+            Some(hashes) => hashes,
+            None if first.oversized.is_some() => bail!(
+                "a column has over 2 GiB in the first {} rows, and there is too much else to find out whether the file \
+                 has been loaded without that column. If it has not, load it by itself with --again",
+                HumanCount(MAX_BATCH_ROWS as u64)
+            ),
+            None => first.narrower_bodies(&self.wanted).map(|body| xxh3_64_with_seed(&body, seed)).collect(),
+        };
+        if first.oversized.is_none() {
+            // If the file cannot be read in slices, it has not been loaded so either.
+            hashes.extend(block_in_place(|| whole.hash_of_slices(seed)).ok());
+        }
+        let names = hashes.into_iter().filter(|&hash| hash != own_hash).map(|hash| self.producer_name(hash));
+        ensure!(!self.has_loaded(&names.collect_vec(), whole).await?, LOADED_OTHERWISE);
+        Ok(())
+    }
+
+    /// Whether a producer with one of these `names` has applied any batch of the file that `range` is from. Its first
+    /// batch is not enough to ask about, since every row of that may have been refused.
+    async fn has_loaded(&self, names: &[String], range: &ParquetRange) -> Result<bool> {
+        // A batch of no rows uses up no sequence, but conflicts with one that is used.
+        let empty = &BatchUpload { path: self.path.clone(), content_type: NDJSON, body: Default::default() };
+        let is_used = |(name, sequence): (&String, u64)| {
+            let producer = BatchProducer::at(self.client.clone(), name.clone(), sequence);
+            async move {
+                match producer.offer_again(empty).await? {
+                    UploadOutcome::Conflict | UploadOutcome::AppliedLongAgo => Ok(true),
+                    UploadOutcome::Applied(receipt) => Ok(receipt.duplicate),
+                    UploadOutcome::Refused(problem) => bail!(problem.message),
+                    UploadOutcome::TooLarge(refusal) => Err(refusal),
+                }
+            }
+        };
+        let sequences = 1..=range.file_rows()?.div_ceil(MAX_BATCH_ROWS as u64);
+        let answers = stream::iter(names.iter().cartesian_product(sequences)).map(is_used);
+        answers.buffer_unordered(CONCURRENT_QUESTIONS).try_any(std::future::ready).await
     }
 
     /// Sends a batch. If its sequence has been used for other content, finds out whether that was the same part of the
@@ -353,6 +433,10 @@ impl LoadTally {
 
     fn sending(&self) -> String {
         format!("sending the batch from row {}", self.passed + 1)
+    }
+
+    fn unreadable(&self) -> String {
+        format!("{}, but the rest of the file cannot be read", self.so_far())
     }
 
     fn so_far(&self) -> String {
