@@ -13,4 +13,17 @@ A clear refusal is the lesser bug, so the attempt was undone, and was never rele
 
 Smaller batches throughout would give a frame other sequences than the released client gives it. A program that sent it again after an upgrade could then repeat rows.
 
-**Test.** `testing/known_issues/found/found-471-frame-that-decodes-to-too-much.py` is expected to fail.
+**The second attempt.** The gateway was given the limits on decoding that it has under 1 GiB, so that the batch could stay whole. Under 256 MiB it then took the vectors and a categorical column.
+But one client that inserted the frame of vectors eight times, a second apart, took a development build to 308 MiB, where 281 MiB are allowed. It passed that limit at the third frame.
+That brings back found-352 for every client, so it was undone too. Nor could any limit be enough, since a categorical column of a few kilobytes can decode to gigabytes.
+
+**Why no client can divide a batch safely.** A released client sends the batch whole under its sequence, and may do so at any time and at a gateway of any budget. Suppose that another client has applied only some of its rows.
+
+- If that client left the sequence unused, a gateway with more memory applies the whole batch, and those rows are repeated.
+- If it used the sequence, the engine forgets after 64 batches and a minute what it was used for. The released client then gets `already_applied` and reports success, and the other rows are lost.
+
+A trial confirmed that the answer is then the same after a part as after the whole batch. So the rows must be applied in one step with the sequence, or the engine must remember that a sequence is unfinished.
+The first needs the memory that the budget lacks, or batches that are staged in the log. Staging and remembering would each change the commit protocol or a stored format.
+
+**Test.** `testing/known_issues/found/found-471-frame-that-decodes-to-too-much.py` is expected to fail. Its vectors show the regression.
+Its categorical column expands to over 128 times its size, which 0.1.0 refuses too, as does any budget.
