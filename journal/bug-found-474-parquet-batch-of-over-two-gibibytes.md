@@ -1,6 +1,6 @@
 # Parquet rows that have 2 GiB in one column could not be loaded
 
-**This bug is partly open.** Some such files load only with `--again`.
+**This bug is partly open.** A file that begins with such rows loads only with `--again`.
 
 **How it showed.** `deltaflow load` of 2,300 Parquet rows of 1 MB stopped with "index overflow decoding byte array", and loaded nothing. It happened if a `string` or `binary` column averaged over 107 kB in 20,000 rows.
 
@@ -13,19 +13,16 @@ If it is the first batch, the file is named by a hash of those slices.
 A first version joined the slices, so that parts would end where they do in a batch that is read whole. Its test showed that they need not: under a null, Parquet's reader leaves a value that depends on where reading began, and for string views that changes a part's size.
 So the parts of such a batch carry a mark. If an edit changes whether a half-loaded batch overflows, its first part conflicts, and the load stops there and does not carry on from the wrong row.
 
-The new name could have repeated rows. With `--ignore-extra-columns`, the same file may have been loaded before its table had the large column, and it was then named by the columns that the table did have.
-So before it begins such a file, the command computes the name for every combination of the other columns, and asks whether any has been used for any batch of the file. It asks with batches of no rows, which use up no sequence.
-If one has, it refuses the file as loaded before. The same question mended most of [found-660](bug-found-660-file-with-an-unreadable-column.md).
+The new name could repeat rows. With `--ignore-extra-columns`, the same file may have been loaded before its table had the large column, and it was then named by the columns that the table did have.
+So a file whose first batch overflows is begun only under a label that `--again` has just made up. It is carried on with `--again=LABEL` if the engine knows the file under that label, and is otherwise refused, as it was before the fix.
 
-**What remains.** If the first batch overflows and there are over eight other columns, or their combinations take over 8 GiB, there are too many names to ask about. The command then refuses the file, and says to load it with `--again`.
-Asking only about the table's first few columns would do for added columns, but would repeat rows after a renaming. `testing/known_issues/found/found-474-parquet-batch-of-over-two-gibibytes.py` shows the refusal.
+**What remains.** Such a file needs `--again`, as `testing/known_issues/found/found-474-parquet-batch-of-over-two-gibibytes.py` shows. As after any load with `--again`, only a run with the same label recognises it.
+A second version began the file without a label, after it had asked the engine about every other name that the file could have, as is done for [found-660](bug-found-660-file-with-an-unreadable-column.md).
+That missed a load that starts at the same moment from before an `ALTER TABLE`, and the numbered names of a folder's files that begin alike. It was withdrawn, since repeated rows are worse than a refusal.
 
-**Tests.** `a_later_parquet_batch_with_two_gibibytes_in_a_column_is_loaded_once_and_so_are_those_around_it` and `a_parquet_file_that_begins_with_two_gibibytes_in_a_column_is_loaded_once_even_if_that_is_renamed` in `testing/program/api/commands.rs`,
+**Tests.** `parquet_files_with_two_gibibytes_in_a_column_are_loaded_once` in `testing/program/api/commands.rs`,
 and `a_batch_that_is_read_in_slices_has_the_same_rows_but_never_the_same_first_part` in `crates/client/src/load/parts.rs`.
 By hand, 0.1.0 began a file whose second batch overflowed. The load was then killed four times, with one or two loaders at once, and the server once. Every row was there once.
 Files that were loaded before the fix were recognised after it, and the other way round.
 
-**Cost.** The command still holds up to 2 GiB of each column before it finds that a batch overflows. It reads such a batch twice, and a first batch up to four times, and sends it in 313 or more round trips. It asks up to 256 questions for each batch of a file that begins so.
-
-**Not covered.** The questions are asked once, before the first batch, and leave out the numbered names of a folder's files that begin alike. So they miss a load that starts at the same moment, from before an `ALTER TABLE`,
-and a second such file if every row of the first was refused. Neither case was tried.
+**Cost.** The command still holds up to 2 GiB of each column before it finds that a batch overflows. It reads such a batch twice, and a first batch up to four times, and sends it in 313 or more round trips.

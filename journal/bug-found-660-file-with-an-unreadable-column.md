@@ -12,6 +12,6 @@ It reported 45,000 rows loaded, and each was there twice. This was found while [
 **What remains.** If there are over eight readable columns, or their combinations take over 8 GiB, it asks only about the names that the file had before columns were added. A renamed column can then still make it count as another file.
 The engine keeps no former names of columns, and to refuse every such file would refuse some that load today. `testing/known_issues/found/found-660-unreadable-column-and-a-renamed-one.py` shows it.
 
-**Test.** `a_parquet_file_that_was_loaded_without_its_two_gibibytes_is_not_loaded_again_when_the_table_gains_columns` in `testing/program/api/commands.rs`.
+**Test.** The last case of `parquet_files_with_two_gibibytes_in_a_column_are_loaded_once` in `testing/program/api/commands.rs`.
 
-**Cost.** Before such a file is begun, its first batch is read twice more, and the command asks up to 256 questions for each of its batches. After its table has gained one of its columns, an unfinished load of it cannot be carried on.
+**Cost.** Before such a file is begun, its first batch is read up to twice more, and the command asks up to 256 questions for each of its batches. After its table has gained one of its columns, an unfinished load of it cannot be carried on.

@@ -277,8 +277,15 @@ fn parquet_with_two_gibibytes(numbered: &[&str], wide: Range<i32>) -> Vec<u8> {
     writer.into_inner().unwrap()
 }
 
+/// Each load of such a file takes over 2 GiB of memory. The cases are one test, so that no two loads run at once.
 #[tokio::test]
-async fn a_later_parquet_batch_with_two_gibibytes_in_a_column_is_loaded_once_and_so_are_those_around_it() {
+async fn parquet_files_with_two_gibibytes_in_a_column_are_loaded_once() {
+    a_later_batch_is_loaded_and_so_are_those_around_it().await;
+    a_first_batch_is_begun_only_under_a_new_label().await;
+    a_file_that_was_loaded_without_the_column_is_refused_when_the_table_gains_columns().await;
+}
+
+async fn a_later_batch_is_loaded_and_so_are_those_around_it() {
     let engine = Engine::with(SCHEMA).await;
     let file = parquet_with_two_gibibytes(&["n"], 25_010..25_210);
     for counts in ["40,800 rows loaded, 0 loaded before", "0 rows loaded, 40,800 loaded before"] {
@@ -288,33 +295,39 @@ async fn a_later_parquet_batch_with_two_gibibytes_in_a_column_is_loaded_once_and
     }
 }
 
-#[tokio::test]
-async fn a_parquet_file_that_begins_with_two_gibibytes_in_a_column_is_loaded_once_even_if_that_is_renamed() {
+async fn a_first_batch_is_begun_only_under_a_new_label() {
     let engine = Engine::with(SCHEMA).await;
     let file = parquet_with_two_gibibytes(&["n"], 10..210);
-    let flags = ["--skip-bad-rows", "--ignore-extra-columns"];
-    for counts in ["40,800 rows loaded, 0 loaded before", "0 rows loaded, 40,800 loaded before"] {
-        let report = load(&engine, "t.parquet", &file, &flags).await;
-        assert!(report.contains(&format!("\n{counts}, 200 refused\n")), "{report}");
+    let load_with = async |again: &[&str]| {
+        load(&engine, "t.parquet", &file, &[&["--skip-bad-rows", "--ignore-extra-columns"], again].concat()).await
+    };
+    for again in [&[][..], &["--again=1"]] {
+        let report = load_with(again).await;
+        assert!(report.contains("by itself with --again"), "{report}");
     }
+    let report = load_with(&["--again"]).await;
+    assert!(report.contains("\n40,800 rows loaded, 0 loaded before, 200 refused\n"), "{report}");
+    let label = report.split_whitespace().find(|word| word.starts_with("--again=")).unwrap();
+    let report = load_with(&[label]).await;
+    assert!(report.contains("\n0 rows loaded, 40,800 loaded before, 200 refused\n"), "{report}");
+
     engine.sql("ALTER TABLE t RENAME note TO remark").await.expect(200);
-    let report = load(&engine, "t.parquet", &file, &flags).await;
-    assert!(report.contains("has been loaded before"), "{report}");
+    let report = load_with(&[label]).await;
+    assert!(report.contains("with another token, other options or other columns"), "{report}");
     assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
 }
 
-#[tokio::test]
-async fn a_parquet_file_that_was_loaded_without_its_two_gibibytes_is_not_loaded_again_when_the_table_gains_columns() {
+async fn a_file_that_was_loaded_without_the_column_is_refused_when_the_table_gains_columns() {
     let few: &[&str] = &["n", "m"];
     let many: &[&str] = &["n", "m", "a", "b", "c", "d", "e", "f", "g"];
-    for (numbered, last_refusal) in [(few, "has been loaded before"), (many, "by itself with --again")] {
+    for numbered in [few, many] {
         let engine = Engine::with(&SCHEMA.replace("note text", "CHECK (n >= 20000)")).await;
         let file = parquet_with_two_gibibytes(numbered, 10..210);
         let flags = ["--skip-bad-rows", "--ignore-extra-columns"];
         // The whole first batch is refused, so only the later ones show that the file has been loaded.
         let report = load(&engine, "t.parquet", &file, &flags).await;
         assert!(report.contains("\n21,000 rows loaded, 0 loaded before, 20,000 refused\n"), "{report}");
-        for (column, refusal) in [("m bigint", "has been loaded before"), ("note text", last_refusal)] {
+        for (column, refusal) in [("m bigint", "or other columns"), ("note text", "by itself with --again")] {
             engine.sql(&format!("ALTER TABLE t ADD COLUMN {column}")).await.expect(200);
             let report = load(&engine, "t.parquet", &file, &flags).await;
             assert!(report.contains(refusal), "with {column}: {report}");

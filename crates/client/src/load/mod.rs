@@ -38,6 +38,9 @@ const MAX_BODY_BYTES: usize = 64 << 20;
 const CONCURRENT_QUESTIONS: usize = 16;
 const LOADED_OTHERWISE: &str = "this file has been loaded before, wholly or in part, with another token, other options or \
     other columns. Use the same ones to carry on, or add --again to load all of it once more";
+/// Only a new label makes it certain that no run is loading such a file, or has loaded it, under another name.
+const NEEDS_NEW_LABEL: &str = "a column has over 2 GiB in the first 20,000 rows, so this command cannot find out whether \
+    the file has been loaded before. If it has not, load it by itself with --again";
 
 /// The number of digits after the tilde in a token that `CREATE TOKEN` made.
 const SECRET_DIGITS: usize = 48;
@@ -310,6 +313,7 @@ impl Loader {
 
     /// The producer for the file that begins with this batch.
     async fn producer_for(&mut self, first: &FileBatch) -> Result<BatchProducer> {
+        ensure!(first.oversized.is_none() || self.has_label(), NEEDS_NEW_LABEL);
         let hash = match &first.unreadable_whole {
             Some(whole) if first.oversized.is_some() => block_in_place(|| whole.hash_of_slices(self.table_origin))?,
             _ => xxh3_64_with_seed(first.whole_body.as_ref().unwrap_or(&first.body), self.table_origin),
@@ -320,9 +324,15 @@ impl Loader {
         if let Some(whole) = first.unreadable_whole.as_ref().filter(|_| !self.has_new_label)
             && !self.has_loaded(std::slice::from_ref(&name), whole).await?
         {
+            ensure!(first.oversized.is_none(), NEEDS_NEW_LABEL);
             self.check_other_names(first, whole, hash).await?;
         }
         Ok(BatchProducer::new(self.client.clone(), name))
+    }
+
+    fn has_label(&self) -> bool {
+        let [_, label] = &self.producer_affixes;
+        !label.is_empty()
     }
 
     fn producer_name(&self, hash: u64) -> String {
@@ -338,15 +348,10 @@ impl Loader {
         let seed = self.table_origin;
         let mut hashes = match block_in_place(|| whole.hashes_of_other_columns(seed))? {
             Some(hashes) => hashes,
-            None if first.oversized.is_some() => bail!(
-                "a column has over 2 GiB in the first {} rows, and there is too much else to find out whether the file \
-                 has been loaded without that column. If it has not, load it by itself with --again",
-                HumanCount(MAX_BATCH_ROWS as u64)
-            ),
             None => first.narrower_bodies(&self.wanted).map(|body| xxh3_64_with_seed(&body, seed)).collect(),
         };
-        if first.oversized.is_none() {
-            // If the file cannot be read in slices, it has not been loaded so either.
+        if self.has_label() {
+            // A file is loaded in slices only under a label. If it cannot be read so, it has not been loaded so either.
             hashes.extend(block_in_place(|| whole.hash_of_slices(seed)).ok());
         }
         let names = hashes.into_iter().filter(|&hash| hash != own_hash).map(|hash| self.producer_name(hash));
