@@ -22,7 +22,14 @@ That missed a load that starts at the same moment from before an `ALTER TABLE`, 
 
 **Tests.** `parquet_files_with_two_gibibytes_in_a_column_are_loaded_once` in `testing/program/api/commands.rs`,
 and `a_batch_that_is_read_in_slices_has_the_same_rows_but_never_the_same_first_part` in `crates/client/src/load/parts.rs`.
+The first runs one load at a time. It took at most 2.3 GiB with its server, and 94 seconds of processor time, which was four minutes on an overloaded machine.
 By hand, 0.1.0 began a file whose second batch overflowed. The load was then killed four times, with one or two loaders at once, and the server once. Every row was there once.
 Files that were loaded before the fix were recognised after it, and the other way round.
 
 **Cost.** The command still holds up to 2 GiB of each column before it finds that a batch overflows. It reads such a batch twice, and a first batch up to four times, and sends it in 313 or more round trips.
+
+**Review.** Each row was there once when a later batch overflowed in a `string`, `binary`, dictionary or list column, or was the file's last, and with row groups that end within a batch.
+String views do not overflow, and such a file was recognised as before. The engine refuses `BinaryView` and struct columns, as it did before.
+A half-loaded batch was edited in its loaded rows and in its later rows, and so that it began or ceased to overflow. The load carried on or stopped at a conflict, and repeated no row.
+A file whose first batch overflows was refused without a label, with an unused label, in a folder, and after it had been loaded without that column. With `--again` it was killed, and two loaders at once finished it under its label, with each row there once.
+A file is still refused, even with `--again`, if its first batch overflows and it also has an ignored column that cannot be read in slices. That follows from the code, and was not run.

@@ -14,4 +14,10 @@ The engine keeps no former names of columns, and to refuse every such file would
 
 **Test.** The last case of `parquet_files_with_two_gibibytes_in_a_column_are_loaded_once` in `testing/program/api/commands.rs`.
 
-**Cost.** Before such a file is begun, its first batch is read up to twice more, and the command asks up to 256 questions for each of its batches. After its table has gained one of its columns, an unfinished load of it cannot be carried on.
+**Cost.** Before such a file is begun, its first batch is read up to twice more, and the command asks up to 256 questions for each of its batches.
+It prints nothing meanwhile. With eight readable columns, on a busy machine, two million rows took 6 seconds before the fix and were stopped after 90 seconds with it.
+The questions count towards a token's limits: 45,000 rows took 11 seconds with four connections and 38 seconds at 20 requests a second, and had not begun after 400 seconds at one a second.
+`--again` asks no questions. After its table has gained one of its columns, an unfinished load of it cannot be carried on.
+
+**Review.** Files with a Brotli column that were loaded by 0.1.0 or just before the fix were recognised, and refused after the table gained a column. The same held against a server of 0.1.0, and a load from after the fix was recognised by the loader from before it.
+The questions used up no sequence, needed only `INSERT`, and worked with a keyed table, `--null`, and equal files in a folder. Their cost, above, was the only thing found.
