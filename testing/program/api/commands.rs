@@ -56,6 +56,18 @@ async fn a_load_that_stops_at_a_bad_row_carries_on_once_it_is_mended() {
 }
 
 #[tokio::test]
+async fn a_load_that_stops_under_a_new_label_says_to_carry_on_under_that_label() {
+    let engine = Engine::with(SCHEMA).await;
+    let file = format!("n\n{}\nmany\n", (1..=20_000).join("\n"));
+    let stopped = load(&engine, "t.csv", &file, &["--again"]).await;
+    let (_, advice) = stopped.split_once("To carry on, use ").expect(&stopped);
+    let (label, _) = advice.split_once(" in place of --again").expect(&stopped);
+
+    load(&engine, "t.csv", file.replace("many", "0"), &[label]).await;
+    assert!(engine.get("/v1/views/totals").await.text.contains("[[20001,20001]]"));
+}
+
+#[tokio::test]
 async fn a_load_that_loads_nothing_fails_and_says_how_to_load_again() {
     let engine = Engine::with(SCHEMA).await;
     load(&engine, "t.csv", "n\n1\n2\n", &[]).await;

@@ -137,7 +137,7 @@ pub async fn run(options: LoadOptions) -> Result<()> {
     // A role's token may use only producers that begin with its own name.
     let owner = client.token().and_then(|token| token.split_once('~')).filter(|(_, it)| it.len() == SECRET_DIGITS);
     let owner = owner.map(|(name, _)| format!("{name}/")).unwrap_or_default();
-    let label = again.map_or(String::new(), |label| format!("-{}", label.unwrap_or_else(new_label)));
+    let label = again.map(|label| label.unwrap_or_else(new_label));
     let mut loader = Loader {
         client,
         table_origin: definition.origin.unwrap_or(definition.id),
@@ -145,7 +145,7 @@ pub async fn run(options: LoadOptions) -> Result<()> {
         former_paths,
         wanted,
         files_by_hash: HashMap::new(),
-        producer_affixes: [owner, label],
+        producer_affixes: [owner, label.map_or(String::new(), |label| format!("-{label}"))],
         has_new_label: again == Some(None),
         skip_bad_rows,
     };
@@ -154,6 +154,9 @@ pub async fn run(options: LoadOptions) -> Result<()> {
     for input in &inputs {
         let batches = block_in_place(|| batches::read(input, format, &loader.wanted));
         let tally = loader.send(input, batches.with_context(|| format!("cannot read {input}"))?).await;
+        if let Some(label) = label.filter(|_| loader.has_new_label && tally.is_err()) {
+            eprintln!("To carry on, use --again={label} in place of --again, which would begin once more.");
+        }
         if inputs.len() == 1 {
             total = tally?;
         } else {
