@@ -270,7 +270,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget
 - [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
 - [found-473](bug-found-473-unfinished-requests.md): Unfinished requests were not counted
-- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column cannot be read at once
+- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column could not be loaded (partly open)
 - [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overrun a budget of 256 MiB
 - [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
@@ -292,6 +292,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-623](bug-found-623-slow-default-froze-a-gateway.md): Small batches for a table with a slow default froze a gateway
 - [found-624](bug-found-624-slow-default-keeps-others-waiting.md): One token's batch for a table with a slow default or constraint kept others' large batches waiting
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
+- [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
+- [found-661](bug-found-661-load-again-advised-to-begin-once-more.md): A load with `--again` that stopped gave advice that repeated its rows
 - [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waits after its stream has ended says that it is running (open)
 - [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions make an alteration fail as a conflict (open)
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
