@@ -250,7 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-372](bug-found-372-no-test-of-an-unheard-writer.md): No test showed that a standby steps in for a leader that cannot hear a writer
 - [found-380](bug-found-380-restart-recomputes-a-view-that-a-lagging-one-reads.md): A restart computed a view from its tables because a new, lagging view read it
 - [found-381](bug-found-381-partial-checkpoint-deletes-the-only-whole-one.md): A partial checkpoint deleted the only whole one
-- [found-382](bug-found-382-two-slow-views-delay-a-restart.md): Two slow views delay a restart by ten seconds
+- [found-382](bug-found-382-two-slow-views-delay-a-restart.md): Two slow views delayed a restart by ten seconds (partly open)
 - [found-390](bug-found-390-parquet-batches-too-large.md): A Parquet file of wide rows could no longer be loaded under a small budget
 - [found-391](bug-found-391-one-token-fills-the-room-for-connections.md): One token's subscriptions locked out every other token, and the administrators
 - [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write

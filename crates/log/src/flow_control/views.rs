@@ -12,6 +12,8 @@
 //!   and some other view keeps up. Holding back the other tables' input would do nothing for it.
 //! - A bulk load has no deadline, so it also waits for every view that has some of it to work through and is not a
 //!   straggler.
+//! - A view is **busy** while it has been on one heavy tick for a while, and no later tick has brought many rows to its
+//!   tables. A replay runs as far ahead of a few busy views as live work would, since little piles up for them.
 //!
 //! Invariant: no view holds back ticks for good. A view may wait for a shard that has dropped it already, and then only a
 //! later tick can end its wait.
@@ -33,6 +35,11 @@ const VIEWS_WINDOW: LagWindow = LagWindow { ticks: 1024, weight: 1_000_000 };
 /// The same while the replica replays the log. Another tick is always at hand then, so the tables would take most of the
 /// workers' time, and the views would seem stuck and be left behind. These ticks take a worker less than [`STUCK_AFTER`].
 const REPLAY_WINDOW: LagWindow = LagWindow { ticks: 16, ..VIEWS_WINDOW };
+/// A tick of this weight is heavy. A replay of such ticks fills the ordinary window as soon as its own.
+const HEAVY_TICK_WEIGHT: usize = VIEWS_WINDOW.weight / REPLAY_WINDOW.ticks as usize;
+/// A replay runs ahead of no more busy views than this. The ordinary window then leaves them as many ticks to work
+/// through, in all, as the window of a replay leaves a thousand views.
+const MAX_BUSY_VIEWS: usize = 16;
 /// A replica replays the log while it has this much of it still to read, by when none of its answers is fresh.
 const REPLAYING_LAG: Duration = Duration::from_secs(2);
 /// A view that lags the tables by no more than this has caught up, unless it is stuck.
@@ -72,6 +79,7 @@ struct ViewProgress {
     /// Whether many rows of its own tables are waiting for the view.
     is_loaded: bool,
     is_set_aside: bool,
+    is_busy: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -161,7 +169,11 @@ impl ViewBackpressure {
             let is_loaded = complete < applied && complete < loaded_at(view);
             let progress = self.follow(before.get(&view), complete, applied, overdue, now);
             let is_set_aside = progress.is_set_aside && loaded_at(view) <= overdue;
-            (view, ViewProgress { is_loaded, is_set_aside, ..progress })
+            let is_busy = now - progress.advanced_at > STUCK_AFTER
+                && self
+                    .after(complete)
+                    .is_some_and(|(time, weight)| weight >= HEAVY_TICK_WEIGHT && loaded_at(view) <= time);
+            (view, ViewProgress { is_loaded, is_set_aside, is_busy, ..progress })
         };
         self.views = views.map(follow).collect();
 
@@ -182,8 +194,13 @@ impl ViewBackpressure {
         let slow = self.at(nth_slowest(0, &|view| view.is_loaded && view.complete >= overdue).min(done.time));
 
         // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
-        let views_window = if self.head.since(self.last().time) > REPLAYING_LAG { REPLAY_WINDOW } else { VIEWS_WINDOW };
-        let has_room = self.is_within(applied, self.tables_window) && self.is_within(keeping_up, views_window);
+        let mut has_room = self.is_within(applied, self.tables_window) && self.is_within(keeping_up, VIEWS_WINDOW);
+        if self.head.since(self.last().time) > REPLAYING_LAG {
+            let are_few_busy =
+                self.views.values().filter(|it| it.is_busy && !it.is_left_behind).count() <= MAX_BUSY_VIEWS;
+            let is_awaited = |view: &ViewProgress| !(view.is_left_behind || view.is_busy && are_few_busy);
+            has_room &= self.is_within(nth_slowest(count.div_ceil(LONE_IN), &is_awaited), REPLAY_WINDOW);
+        }
         // Forget the ticks that are both applied and overdue, except for the last of them.
         while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
             self.sent.pop_front();
@@ -205,8 +222,7 @@ impl ViewBackpressure {
         let unmoved = before.filter(|before| before.complete == complete && complete < applied);
         let advanced_at = unmoved.map_or(now, |before| before.advanced_at);
         let is_stuck = || {
-            let current = self.sent.get(self.sent.partition_point(|sent| sent.time <= complete));
-            let weight = current.map_or(0, |current| current.weight_so_far - self.at(complete).weight_so_far);
+            let weight = self.after(complete).map_or(0, |(_, weight)| weight);
             now - advanced_at > STUCK_AFTER + TIME_PER_WEIGHT * weight as u32
         };
         let is_late = before.is_none_or(|before| before.is_left_behind) || complete < overdue;
@@ -214,7 +230,7 @@ impl ViewBackpressure {
         // stops growing.
         let is_left_behind = (applied.since(complete) > CAUGHT_UP_LAG && is_late) || (unmoved.is_some() && is_stuck());
         let is_set_aside = is_left_behind && now - advanced_at > SET_ASIDE_AFTER;
-        ViewProgress { complete, advanced_at, is_left_behind, is_loaded: false, is_set_aside }
+        ViewProgress { complete, advanced_at, is_left_behind, is_loaded: false, is_set_aside, is_busy: false }
     }
 
     /// The latest time that a view should have completed by now.
@@ -233,6 +249,12 @@ impl ViewBackpressure {
     /// The last tick sent at or before `time`, or the oldest that is remembered.
     fn at(&self, time: CommitTime) -> SentTick {
         self.sent[self.sent.partition_point(|sent| sent.time <= time).saturating_sub(1)]
+    }
+
+    /// The time and the weight of the first tick that was sent after `time`.
+    fn after(&self, time: CommitTime) -> Option<(CommitTime, usize)> {
+        let next = self.sent.get(self.sent.partition_point(|sent| sent.time <= time))?;
+        Some((next.time, next.weight_so_far - self.at(time).weight_so_far))
     }
 
     fn last(&self) -> SentTick {

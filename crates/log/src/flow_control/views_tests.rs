@@ -106,6 +106,29 @@ fn a_replay_keeps_the_tables_close_to_the_views_until_those_are_stuck() {
 }
 
 #[test]
+fn a_replay_runs_ahead_of_a_few_views_that_are_busy_with_one_heavy_tick_as_far_as_live_work_would() {
+    // The first tick has 500,000 rows, and some views are still on it. Five others keep up with the later ticks.
+    let ticks_sent = |busy_views: u64, later_weight, loaded_at, elapsed_ms| {
+        let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
+        backpressure.note_head(at(5000));
+        let mut has_room_after = |tick| {
+            let now = Duration::from_millis(if tick > 1 { elapsed_ms } else { 0 });
+            if tick > 0 {
+                backpressure.note_sent(now, at(tick), tick, if tick == 1 { 500_000 } else { later_weight });
+            }
+            let views = (0..busy_views + 5).map(|view| (ViewId(view), at(if view < 5 { tick } else { 0 })));
+            backpressure.review(now, at(tick), views, |_| at(tick.min(loaded_at)), OtherShards::NONE).has_room
+        };
+        (0..2000).find(|&tick| !has_room_after(tick)).unwrap()
+    };
+    assert_eq!(ticks_sent(2, 0, 1, 600), VIEWS_WINDOW.ticks);
+    assert_eq!(ticks_sent(2, 5000, 1, 600), 101, "the rows that wait are bounded as ever");
+    assert_eq!(ticks_sent(2, 0, 1, 400), REPLAY_WINDOW.ticks, "the views may be about to finish");
+    assert_eq!(ticks_sent(2, 10_000, 2, 600), REPLAY_WINDOW.ticks, "a load would pile up for them");
+    assert_eq!(ticks_sent(17, 0, 1, 600), REPLAY_WINDOW.ticks, "they are too many");
+}
+
+#[test]
 fn stuck_views_hold_back_no_tick_however_little_time_the_ticks_in_the_window_span() {
     // First a burst of ticks fills the window of a replay, and then one heavy tick fills the ordinary window.
     for (head, ticks, weight) in [(at(100), REPLAY_WINDOW.ticks, 0), (at(0), 1, VIEWS_WINDOW.weight)] {
