@@ -1,22 +1,40 @@
-# The errors of a hundred or more views overrun the budget
+# The errors of a hundred or more views overran the budget
 
-**This bug is still open.**
+**This bug is partly fixed.**
 
 **How it showed.** It is a sibling of [found-93](bug-found-93-errors-of-many-views.md). Every view cast a text column to an integer, and every row of every batch raised a different error in each.
-Most of the views were suspended, but the process often passed its budget first. These peaks are of a debug build on a busy machine, and vary from run to run.
+Most of the views were suspended, but the process passed its budget first. These peaks were measured on a busy machine, with debug builds after the fix and mostly release builds before it.
 
-| `--memory` | views | rows in a batch | peak | peak if the views raise no error |
+| `--memory` | views | rows in a batch | peak before | peak after |
 | --- | --- | --- | --- | --- |
-| 256 MiB | 100 | 5,000 of 20 bytes or less | 274 to 374 MiB | 136 MiB |
-| 256 MiB | 1,000 | 100 of 400 bytes | 365 MiB | not measured |
-| 512 MiB | 400 | 5,000 of 20 bytes | 374 MiB | not measured |
-| 512 MiB | 1,000 | 500 of 400 bytes | 719 MiB | 256 MiB |
+| 256 MiB | 100 | 5,000 of 20 bytes or less | 318 and 329 MiB | 208 to 230 MiB, in four runs |
+| 256 MiB | 100 | 100,000 of 20 bytes or less | not measured | 212 MiB |
+| 256 MiB | 400 | 2,000 of 20 bytes or less | not measured | 209 MiB |
+| 256 MiB | 1,000 | 100 of 400 bytes | 557 MiB | 242 MiB |
+| 512 MiB | 1,000 | 500 of 400 bytes | 738 MiB | 494 MiB |
+| 256 MiB | 1,000 | 500 of 400 bytes | 485 MiB, after half of the batches | **356 MiB** |
+| 256 MiB | 1 | 20,000 of 20 bytes or less | 254 MiB | 178 MiB |
 
-A server that was killed at a tenth over 256 MiB came back at its first restart.
+**Cause.** We sampled the allocations of the first case. At a peak of 315 MiB, 256 MiB were in use. The views' feeds held 141 MiB of errors, their counts took 10 MiB, and 36 MiB awaited reporting in the collector.
+The feeds were meant to hold two copies of 32 MiB. But a view that failed was no longer counted, although its feed keeps its errors until the log has suspended it, a second or more later. So each failure made room that
+did not exist, and the other views filled it. In the collector, each view could have 256 KiB at each time, however many views and times were under way.
 
-**Cause.** These likely causes were found by reading, and no profile was taken. The limits on errors are never less than 32 MiB for those that are held and 64 MiB for those that await reporting,
-and errors take about three times what is counted. Even beyond the second limit, each view may raise 256 KiB at each time, however many views and times are under way.
+**Fix.**
 
-**What has been done.** No fix has been tried. Lower limits would suspend views that are within the documented limit of one view.
+- The errors of a failed view count until it has been suspended (`crates/cluster/src/replica/held_errors.rs`). There is no room once they bring the sum to a quarter over the limit, or once the process is over its budget
+  and errors take a quarter of the limit. A view that gains over 16 KiB while there is no room fails, and is given neither that time nor any later one.
+- The errors that await reporting share a 64th of the budget, and the rest go to disk. They are decoded for a few views at a time (`crates/dataflow/src/collector/output.rs`). This suspends no view.
+- A feed adds up errors in place. It used to build a tree with a further copy of each.
+- Two replicas that both have too many errors need not fail the same views (`crates/cluster/src/replica/trouble.rs`). Each suspends its own in the log, so both stop them at the same tick.
 
-**Test.** `testing/known_issues/found/found-580-errors-of-hundreds-of-views.py`. It depends on timing, and shows the bug in most runs.
+**Wrong guesses.** We had blamed the collector first, but the feeds held four times as much. The fix at first lacked its last part, and in a cluster each replica then resigned in turn, since it alone had failed some view.
+
+**Tests.** `errors_of_failed_views_count_until_the_log_suspends_them_but_a_view_with_few_goes_on`, `errors_of_many_views_wait_on_disk_and_come_back_whole_a_view_at_a_time` and
+`replicas_that_are_both_full_of_errors_need_not_fail_the_same_views`, beside the three files named above.
+
+**Cost.** A flood of errors suspends more views than it did, and which ones depends on timing. A view that gains about two hundred errors during another's flood can be among them.
+Errors may be written to disk and read back. While the disk is full they stay in memory, where only the earlier limit of 256 KiB for each view and time bounds them.
+
+**What remains.** A thousand views take 228 MiB of a budget of 256 MiB under that load even if they raise no error. With errors, the process passes its budget and goes on growing for tens of seconds, until the suspensions
+take effect. In a second run it had reached 302 MiB when we sampled it. The feeds held only 16 MiB of errors by then. The largest item was 26 MiB of the arrangements' directories of runs, and 77 MiB were not in use
+but had not been given back. So a lower limit on errors would not close the gap. `testing/known_issues/found/found-580-errors-of-hundreds-of-views.py` now shows it.

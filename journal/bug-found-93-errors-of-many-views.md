@@ -12,4 +12,4 @@ a view fails if it raises over 256 KiB more at one time.
 
 **Cost.** A view that is within its own limit can be suspended, and so can one whose different errors keep coming and going.
 
-**Review.** Many views that each raise a few hundred kilobytes of errors in every batch still overrun the budget, which is [found-580](bug-found-580-errors-of-hundreds-of-views.md). Under 256 MiB, 30 views that each raised 2 MB a batch peaked at 216 MiB, and a backfill of 60 views over thousands of bad rows at 225 MiB.
+**Review.** Many views that each raise a few hundred kilobytes of errors in every batch still overran the budget, which was [found-580](bug-found-580-errors-of-hundreds-of-views.md). Under 256 MiB, 30 views that each raised 2 MB a batch peaked at 216 MiB, and a backfill of 60 views over thousands of bad rows at 225 MiB.

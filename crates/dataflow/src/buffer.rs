@@ -29,6 +29,8 @@ use crate::arrangement::Spilled;
 const WORKERS_FRACTION: usize = 8;
 /// The messages to other shards, and those from them, each get this fraction of the budget.
 const SHARD_EXCHANGE_FRACTION: usize = 32;
+/// The errors that await reporting get this fraction. It is room for 50,000 of them under the least budget that is enforced.
+const ERRORS_FRACTION: usize = 64;
 /// A queue is full at this fraction of the pool, so that several wide changes can flow at once without spilling.
 const QUEUE_FRACTION: usize = 8;
 /// A queue of this size holds two of the parts that an operator takes at once, so a longer one would gain no speed.
@@ -108,6 +110,11 @@ impl<T: Spillable> BufferPool<T> {
         Self::new(memory, memory.budget_bytes() / SHARD_EXCHANGE_FRACTION)
     }
 
+    /// Creates the pool for the errors that a collector has yet to report.
+    pub(crate) fn for_errors(memory: &Arc<MemoryBudget>) -> Arc<Self> {
+        Self::new(memory, memory.budget_bytes() / ERRORS_FRACTION)
+    }
+
     fn new(memory: &Arc<MemoryBudget>, limit_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             memory: Arc::clone(memory),
@@ -147,6 +154,12 @@ impl<T: Spillable> BufferPool<T> {
     /// See [`MemoryBudget::is_disk_behind`].
     pub(crate) fn is_disk_behind(&self) -> bool {
         self.memory.is_disk_behind()
+    }
+
+    /// How much the pool has in memory now.
+    #[cfg(test)]
+    pub(crate) fn resident_bytes(&self) -> usize {
+        self.resident_bytes.load(Relaxed)
     }
 
     /// The most that the pool keeps in memory.

@@ -48,7 +48,7 @@ pub use row_set::{EncodedRows, RowSet, RowSorter, RowStore, RowStream, SortedRun
 pub use shard_exchange::ExchangeMessage;
 pub use table_sketch::{TableSketch, TableSketches, statistics_of};
 
-/// The size that one view's distinct errors may have at any time. A reader sees only the first, so they never spill.
+/// The size that one view's distinct errors may have at any time. A reader sees only the first, so a feed never spills them.
 pub const MAX_ERROR_BYTES: usize = 32 << 20;
 
 /// Ends the reason for a failure that a worker with a larger budget need not have.

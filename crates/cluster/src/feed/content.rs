@@ -3,11 +3,10 @@
 //! The base of a small view is one chunk. That of a large view also has a few sorted runs, each several times the size
 //! of the next, as in a log-structured merge tree. Readers share the runs, and sort only the latest changes themselves.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_dataflow::{ChangeSet, Changes, RowSet, RowSorter, RowStore, SortedRun};
-use deltaflow_model::{CommitTime, Diff, Error, diffs};
+use deltaflow_model::{Code, CommitTime, Diff, Error, diffs};
 
 use super::update::Update;
 
@@ -99,11 +98,20 @@ impl Content {
 }
 
 /// Adds up the copies of each error, and leaves out the errors that have none.
-pub(crate) fn consolidate_errors(errors: Vec<(Diff, Error)>) -> Vec<(Diff, Error)> {
-    let mut sums = BTreeMap::new();
-    for (diff, error) in errors {
-        let (sum, _) = sums.entry((error.code, error.message.clone())).or_insert((0, error));
-        *sum = diffs::add(*sum, diff);
+///
+/// It works in place, since a view may hold hundreds of thousands of errors.
+pub(crate) fn consolidate_errors(mut errors: Vec<(Diff, Error)>) -> Vec<(Diff, Error)> {
+    fn key((_, error): &(Diff, Error)) -> (Code, &str) {
+        (error.code, &error.message)
     }
-    sums.into_values().filter(|(diff, _)| *diff != 0).collect()
+    errors.sort_unstable_by(|this, that| key(this).cmp(&key(that)));
+    errors.dedup_by(|next, sum| {
+        let is_same = key(next) == key(sum);
+        if is_same {
+            sum.0 = diffs::add(sum.0, next.0);
+        }
+        is_same
+    });
+    errors.retain(|(diff, _)| *diff != 0);
+    errors
 }

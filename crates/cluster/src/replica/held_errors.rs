@@ -2,12 +2,15 @@
 //!
 //! Errors never spill, and a feed keeps several copies of them. Only the feed knows which a view holds, since the dataflow
 //! keeps no state for them. Whether a view passes its own limit depends on the log alone, so its replicas agree.
+//!
+//! Invariant: a view is given all the errors of a time, or neither that time nor any later one.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::MAX_ERROR_BYTES;
+use deltaflow_dataflow::{MAX_ERROR_BYTES, MemoryBudget};
 use deltaflow_model::{CommitTime, Diff, Error, ViewId};
 
 use crate::feed::ViewFeed;
@@ -17,6 +20,8 @@ const FIXED_ERROR_BYTES: usize = 32;
 /// The errors of all views may take this fraction of the budget, and no less than those of one view may. They take about
 /// three times what is counted.
 const BUDGET_FRACTION: usize = 16;
+/// While there is no room for more errors, a view may still gain this much, which is about two hundred of them.
+const FEW_ERROR_BYTES: usize = 16 << 10;
 /// How long an error that has been retracted stays in its view's history.
 const RETRACTED_FOR: Duration = Duration::from_secs(70);
 
@@ -26,6 +31,12 @@ pub(super) struct HeldErrors {
     /// The sum of the views' [`feed_bytes`](ViewErrors::feed_bytes).
     feed_bytes: usize,
     limit_bytes: usize,
+    /// The size of the errors of each view that has failed here. Its feed keeps them until the log suspends it, which takes
+    /// a second or more.
+    failed_bytes: HashMap<ViewId, usize>,
+    /// How much each view has gained since there was last room.
+    gained_bytes: HashMap<ViewId, usize>,
+    memory: Arc<MemoryBudget>,
 }
 
 /// Counts the different errors of one view.
@@ -40,11 +51,14 @@ struct ViewErrors {
 }
 
 impl HeldErrors {
-    pub(super) fn within(budget_bytes: usize) -> Self {
+    pub(super) fn within(memory: &Arc<MemoryBudget>) -> Self {
         Self {
             views: HashMap::new(),
             feed_bytes: 0,
-            limit_bytes: (budget_bytes / BUDGET_FRACTION).max(MAX_ERROR_BYTES),
+            limit_bytes: (memory.budget_bytes() / BUDGET_FRACTION).max(MAX_ERROR_BYTES),
+            failed_bytes: HashMap::new(),
+            gained_bytes: HashMap::new(),
+            memory: Arc::clone(memory),
         }
     }
 
@@ -59,31 +73,65 @@ impl HeldErrors {
         if view.complete().map_or_else(|| !view.is_backfilling(), |complete| time <= complete) {
             return Vec::new();
         }
-        let before = self.views.get(&view.id()).map_or(0, ViewErrors::feed_bytes);
-        let errors = self.views.entry(view.id()).or_insert_with(|| ViewErrors::restored(view));
+        let errors = self.views.entry(view.id()).or_insert_with(|| {
+            let restored = ViewErrors::restored(view);
+            self.feed_bytes += restored.feed_bytes();
+            restored
+        });
+        let before = errors.feed_bytes();
         errors.advance(time, changes);
         let after = errors.feed_bytes();
         self.feed_bytes = self.feed_bytes + after - before;
 
         let mut suspended = Vec::new();
+        let count = errors.copies.len();
         if errors.bytes > MAX_ERROR_BYTES {
-            suspended.push((view.id(), format!("its rows raise {} different errors at one time", errors.copies.len())));
-            self.forget(view.id());
+            suspended.push((view.id(), format!("its rows raise {count} different errors at one time")));
+            self.fail(view.id(), before);
+        } else if after > before && !self.has_room_for(view.id(), after - before) {
+            let reason =
+                format!("its rows raise {count} different errors, and those of all views leave no room for more");
+            suspended.push((view.id(), reason));
+            self.fail(view.id(), before);
         }
         while self.feed_bytes > self.limit_bytes {
             let largest = self.views.iter().map(|(&id, errors)| (errors.feed_bytes(), id)).max();
-            let (_, id) = largest.expect("some view holds the errors");
+            let (bytes, id) = largest.expect("some view holds the errors");
             let limit = self.limit_bytes >> 20;
             let reason =
                 format!("its rows raise the most different errors, and those of all views take over {limit} MiB");
             suspended.push((id, reason));
-            self.forget(id);
+            self.fail(id, if id == view.id() { before } else { bytes });
         }
         suspended
     }
 
     pub(super) fn forget(&mut self, view: ViewId) {
         self.feed_bytes -= self.views.remove(&view).map_or(0, |errors| errors.feed_bytes());
+        self.failed_bytes.remove(&view);
+        self.gained_bytes.remove(&view);
+    }
+
+    /// Notes that `view` takes no further changes, and that its feed has these `bytes` of errors.
+    fn fail(&mut self, view: ViewId, bytes: usize) {
+        self.forget(view);
+        self.failed_bytes.insert(view, bytes);
+    }
+
+    /// Whether `view` may gain these `bytes`, which have been counted already.
+    ///
+    /// Failing the view with the most errors frees nothing at once. So there is no room if the views that have failed bring
+    /// the sum to a quarter over the limit, or if the process is over its budget and errors are a good part of that.
+    fn has_room_for(&mut self, view: ViewId, bytes: usize) -> bool {
+        let all_bytes = self.feed_bytes.min(self.limit_bytes) + self.failed_bytes.values().sum::<usize>();
+        let max_bytes = if self.memory.is_overrun() { self.limit_bytes / 4 } else { self.limit_bytes / 4 * 5 };
+        if all_bytes <= max_bytes {
+            self.gained_bytes.clear();
+            return true;
+        }
+        let gained_bytes = self.gained_bytes.entry(view).or_default();
+        *gained_bytes += bytes;
+        *gained_bytes <= FEW_ERROR_BYTES
     }
 }
 
@@ -124,5 +172,47 @@ impl ViewErrors {
             gone_bytes += bytes * usize::from(after == 0);
         }
         gone_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use deltaflow_model::Code;
+
+    use super::*;
+    use crate::feed::tests::counters;
+
+    /// As many different errors as `count`, which are counted as 100 bytes each.
+    fn errors(time: CommitTime, count: usize) -> Vec<(Diff, Error)> {
+        (0..count).map(|row| (1, Error::new(Code::InvalidText, format!("{:034}{row:034}", time.0)))).collect()
+    }
+
+    #[tokio::test]
+    async fn errors_of_failed_views_count_until_the_log_suspends_them_but_a_view_with_few_goes_on() {
+        let folder = tempfile::tempdir().unwrap();
+        // A budget this small is not enforced, so the size of the test's process plays no part.
+        let mut held = HeldErrors::within(&MemoryBudget::new(64 << 20, folder.path().into()));
+        let (_feed, views) = counters(103);
+        let start = views[0].complete().unwrap();
+        let mut failed = BTreeSet::new();
+        let mut given_bytes = 0;
+        // The first view raises no errors, the second raises ten at each tick, and the third waits for later.
+        let counts = [0, 10, 0].into_iter().chain([5000; 100]);
+        for time in (1..=5).map(|tick| CommitTime(start.0 + tick)) {
+            for (view, count) in views.iter().zip(counts.clone()) {
+                if !failed.contains(&view.id()) {
+                    failed.extend(held.admit(view, time, &errors(time, count)).into_iter().map(|(id, _)| id));
+                    given_bytes += if failed.contains(&view.id()) { 0 } else { 100 * count };
+                }
+            }
+        }
+        assert!(given_bytes < 42 << 20, "the feeds were given {given_bytes} bytes of errors");
+        assert!(views[..3].iter().all(|view| !failed.contains(&view.id())));
+
+        failed.iter().for_each(|&view| held.forget(view));
+        let later = CommitTime(start.0 + 6);
+        assert_eq!(held.admit(&views[2], later, &errors(later, 5000)), []);
     }
 }

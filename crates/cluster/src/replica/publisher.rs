@@ -56,7 +56,7 @@ impl Publisher {
             applied,
             backfills,
             sinks,
-            errors: Arc::new(Mutex::new(HeldErrors::within(feed.store().budget_bytes()))),
+            errors: Arc::new(Mutex::new(HeldErrors::within(feed.store().memory()))),
             failed,
             outputs: Arc::default(),
         };

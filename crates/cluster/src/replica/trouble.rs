@@ -4,7 +4,7 @@
 //! on other machines.
 //!
 //! Invariant: a view is never suspended while another replica that has caught up with the log has room to spare and
-//! no trouble with it.
+//! no trouble with it. A replica that has lately had too many errors has no room for those of another view.
 //! This module uses no socket or clock. See `journal/containing-failures.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 /// How long another replica must be free of the trouble before this one resigns. Each replica notices a view that is
 /// bad everywhere within two of its one-second checks, and this leaves as long again for a busy machine.
 const RESIGN_AFTER: Duration = Duration::from_secs(5);
+/// How long a replica that had too many errors is taken to have no room for more. Its troubles end as soon as its views have
+/// been suspended, and this allows for one replica to be as far behind the other as a minute of history.
+const FULL_OF_ERRORS_FOR: Duration = Duration::from_secs(60);
 
 /// How one replica is doing with its views.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,6 +53,11 @@ pub(crate) struct Trouble {
 impl Trouble {
     /// Stands for a view in the trouble of a replica that has run out of room. No view or query has this id.
     pub(super) const WHOLE_REPLICA: ViewId = ViewId(u64::MAX - 1);
+
+    /// Whether the view has passed one of the limits on errors, all of whose reasons have these words.
+    fn is_too_many_errors(&self) -> bool {
+        self.cause == Cause::Failed && self.reason.contains(" different errors")
+    }
 }
 
 /// The kinds of trouble, ordered from the mildest to the most severe.
@@ -78,10 +86,14 @@ pub(super) struct Verdict {
     pub(super) is_degraded: bool,
 }
 
-/// Decides between suspending a view and resigning. It remembers since when each troubled view has had its current
-/// outlook.
+/// Decides between suspending a view and resigning.
 #[derive(Default)]
-pub(super) struct SuspensionPolicy(BTreeMap<ViewId, (PeerOutlook, Duration)>);
+pub(super) struct SuspensionPolicy {
+    /// The outlook of each troubled view, and since when it has had that.
+    outlooks: BTreeMap<ViewId, (PeerOutlook, Duration)>,
+    /// When another replica last had a view with too many errors.
+    other_full_of_errors_at: Option<Duration>,
+}
 
 /// How the other replicas are doing with a view that troubles this one.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,13 +116,22 @@ impl SuspensionPolicy {
     /// If it fails there too, it is suspended at once. If the other replica does not answer, it is suspended after the
     /// timeout of its cause.
     pub(super) fn review(&mut self, now: Duration, own: &Condition, others: Option<&[Condition]>) -> Verdict {
-        let before = std::mem::take(&mut self.0);
+        let before = std::mem::take(&mut self.outlooks);
+        if others.into_iter().flatten().flat_map(|other| other.troubles.values()).any(Trouble::is_too_many_errors) {
+            self.other_full_of_errors_at = Some(now);
+        }
+        let is_other_full_of_errors = self.other_full_of_errors_at.is_some_and(|at| now - at < FULL_OF_ERRORS_FOR);
         let mut verdict = Verdict::default();
-        for (&view, Trouble { cause, reason }) in &own.troubles {
-            let outlook = others.map_or(PeerOutlook::Shared, |others| PeerOutlook::of(view, *cause, others));
+        for (&view, trouble @ Trouble { cause, reason }) in &own.troubles {
+            let outlook = match others {
+                // Which views find no room for their errors depends on the order in which a replica finishes them.
+                Some(_) if is_other_full_of_errors && trouble.is_too_many_errors() => PeerOutlook::Shared,
+                Some(others) => PeerOutlook::of(view, *cause, others),
+                None => PeerOutlook::Shared,
+            };
             let since = before.get(&view).filter(|(then, _)| *then == outlook).map_or(now, |&(_, since)| since);
             // A view's time spent merely lagging does not count towards what is done once it is worse.
-            self.0.insert(view, (outlook, if *cause < Cause::Slow { now } else { since }));
+            self.outlooks.insert(view, (outlook, if *cause < Cause::Slow { now } else { since }));
             let lasted = now - since;
 
             verdict.is_degraded |= outlook == PeerOutlook::Served;

@@ -64,6 +64,26 @@ fn a_view_that_every_replica_fails_is_suspended_at_once() {
 }
 
 #[test]
+fn replicas_that_are_both_full_of_errors_need_not_fail_the_same_views() {
+    let full_of_errors = |view| {
+        let mut condition = troubled_by(view, Failed);
+        condition.troubles.get_mut(&view).unwrap().reason = "its rows raise 5000 different errors".into();
+        condition
+    };
+    let other = [full_of_errors(ViewId(2))];
+    assert_eq!(outcome(&full_of_errors(VIEW), Some(&other)), ("suspends", 0));
+    assert_eq!(outcome(&full_of_errors(VIEW), Some(&[healthy()])).0, "resigns");
+    assert_eq!(outcome(&troubled(Failed), Some(&other)).0, "resigns");
+
+    let suspends_after = |seconds| {
+        let mut policy = SuspensionPolicy::default();
+        policy.review(Duration::ZERO, &healthy(), Some(&other));
+        !policy.review(Duration::from_secs(seconds), &full_of_errors(VIEW), Some(&[healthy()])).suspend.is_empty()
+    };
+    assert_eq!([10, 100].map(suspends_after), [true, false]);
+}
+
+#[test]
 fn a_replica_that_is_short_of_disk_still_serves_the_view() {
     assert_eq!(beside(Slow, troubled(Disk)).0, "resigns");
     assert_eq!(beside(Disk, troubled(Slow)).0, "carries on");

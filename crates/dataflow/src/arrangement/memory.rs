@@ -121,7 +121,7 @@ impl MemoryBudget {
     }
 
     /// Whether the process was over its budget a moment ago, and that budget is large enough to be kept.
-    pub(crate) fn is_overrun(&self) -> bool {
+    pub fn is_overrun(&self) -> bool {
         self.budget_bytes >= LEAST_KEPT_BUDGET_BYTES && self.resident_bytes() > self.budget_bytes
     }
 

@@ -314,7 +314,7 @@ impl Collector {
                     let outcome = contain(|| {
                         let is_large = || share.value_bytes() + rows.value_bytes() > self.store.small_bytes();
                         if reader.holds_errors {
-                            share.add_errors(&self.store, &rows);
+                            share.add_errors(&self.store, &self.router.error_pool, &rows);
                         } else if self.router.is_exchanged(reader.view) && is_large() {
                             // The view's owner sorts the rows, so there is no need to keep them here.
                             self.router.send_share_ahead(reader.view, time, &rows, share);

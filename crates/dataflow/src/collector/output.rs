@@ -2,15 +2,18 @@
 //!
 //! Small changes pass straight through. A change that is too wide for memory has to be merged from its runs, which may
 //! take many seconds, so that is done in slices between the collector's other work. Only that view's later times wait.
+//! Many errors wait for a slice too, so that only those of a few views are decoded at once.
 //! A merge holds memory between its slices, so once many are under way, those finish before others begin.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Layout, ViewId};
 use foldhash::HashMap;
 
+use crate::buffer::{Buffer, BufferPool};
 use crate::row_set::ErrorCharge;
 use crate::shard_exchange::{ReceivedRows, unpack_batch};
 use crate::{ChangeSet, MAX_ERROR_BYTES, PIECE_WEIGHT, RowSet, RowSorter, RowStore};
@@ -22,6 +25,8 @@ const MAX_MERGING: Duration = Duration::from_millis(50);
 
 /// While the errors of all views fill their share of memory, one view may raise only this much at one time.
 const FEW_ERROR_BYTES: usize = 256 << 10;
+/// More errors than this wait for their view's turn to be decoded, which doubles their size. It is about a dozen of them.
+const PROMPT_ERROR_BYTES: usize = 1 << 10;
 
 /// For each time, the views that are complete then.
 pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, ChangeSet)>>;
@@ -30,8 +35,8 @@ pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, ChangeSet)>>;
 #[derive(Default)]
 pub(super) struct PartialChanges {
     pub(super) rows: Option<RowSorter>,
-    /// Rows of an error's code and message.
-    pub(super) errors: Vec<Chunk>,
+    /// Rows of an error's code and message. They spill, since any number of views and times may be under way.
+    errors: Vec<Arc<Buffer>>,
     /// The size of the errors that have come since they were last added up.
     error_bytes: usize,
     /// The size of all of `errors`, as a part of what the process's views hold.
@@ -74,15 +79,15 @@ impl PartialChanges {
     }
 
     /// Adds rows that end in an error's code and message.
-    pub(super) fn add_errors(&mut self, store: &RowStore, errors: &Chunk) {
+    pub(super) fn add_errors(&mut self, store: &RowStore, pool: &Arc<BufferPool>, errors: &Chunk) {
         let errors = errors.project(errors.width() - 2..errors.width()).consolidate();
         self.error_bytes += errors.value_bytes();
         let charge = self.error_charge.get_or_insert_with(|| ErrorCharge::new(store));
         charge.set(charge.bytes() + errors.value_bytes());
-        self.errors.push(errors);
+        self.errors.push(pool.hold(errors));
         let max_bytes = if charge.is_crowded() { FEW_ERROR_BYTES } else { MAX_ERROR_BYTES };
         if self.error_bytes > max_bytes {
-            let sum = Chunk::concat(&self.errors).consolidate();
+            let sum = sum_of(std::mem::take(&mut self.errors));
             self.error_bytes = 0;
             // The errors that are retracted were within the limit when the view held them.
             let raised = sum.filter(|row| sum.diffs()[row] > 0);
@@ -90,8 +95,17 @@ impl PartialChanges {
                 containment::fail(format!("its rows raise {} different errors at one time", raised.len()));
             }
             charge.set(sum.value_bytes());
-            self.errors = vec![sum];
+            self.errors = vec![pool.hold(sum)];
         }
+    }
+
+    /// The errors so far, as rows of a code and a message.
+    pub(super) fn errors(&self) -> impl Iterator<Item = Chunk> {
+        self.errors.iter().map(|errors| errors.read())
+    }
+
+    fn has_few_errors(&self) -> bool {
+        self.error_charge.as_ref().is_none_or(|charge| charge.bytes() <= PROMPT_ERROR_BYTES)
     }
 
     /// The unpacked size of the rows so far.
@@ -107,7 +121,7 @@ impl PartialChanges {
 
     fn finish(self, no_rows: &Chunk) -> ChangeSet {
         let rows = self.rows.map_or_else(|| RowSet::from(no_rows.clone()), RowSorter::finish);
-        ChangeSet { rows, errors: decode_errors(&self.errors) }
+        ChangeSet { rows, errors: decode_errors(self.errors) }
     }
 }
 
@@ -144,7 +158,7 @@ impl ViewOutputs {
             let mut changes = sum(&self.store);
             changes.unpack_some(&self.store);
             let is_small = changes.received.is_empty() && changes.rows.as_ref().is_none_or(RowSorter::is_small);
-            if is_small && output.waiting.is_empty() {
+            if is_small && changes.has_few_errors() && output.waiting.is_empty() {
                 let changes = changes.finish(&output.no_rows);
                 return completed.entry(time).or_default().push((view, changes));
             }
@@ -197,12 +211,18 @@ impl ViewOutputs {
     }
 }
 
+/// Consolidates `errors`, of which there must be some.
+fn sum_of(errors: Vec<Arc<Buffer>>) -> Chunk {
+    let all = Chunk::concat(&Vec::from_iter(errors.into_iter().map(|errors| errors.read())));
+    all.consolidate()
+}
+
 /// Consolidates rows of an error's code and message, and decodes them in a fixed order.
-fn decode_errors(errors: &[Chunk]) -> Vec<(i64, Error)> {
+fn decode_errors(errors: Vec<Arc<Buffer>>) -> Vec<(i64, Error)> {
     if errors.is_empty() {
         return Vec::new();
     }
-    let errors = Chunk::concat(errors).consolidate().sort(&[]);
+    let errors = sum_of(errors).sort(&[]);
     let codes = errors.column(0).words().iter().map(|&code| Code::ALL[code as usize]);
     let messages = errors.column(1).strings().iter().map(String::from_utf8_lossy);
     errors.diffs().iter().copied().zip(codes.zip(messages).map(|(code, message)| Error::new(code, message))).collect()
@@ -238,5 +258,38 @@ mod tests {
         }
         let views = &completed[&CommitTime(1)];
         assert!(views.len() == VIEWS as usize && views.iter().all(|(_, changes)| changes.rows.len() == 6));
+    }
+
+    #[test]
+    fn errors_of_many_views_wait_on_disk_and_come_back_whole_a_view_at_a_time() {
+        const VIEWS: u64 = 100;
+        const ERRORS: usize = 2000;
+        let folder = tempfile::tempdir().unwrap();
+        let memory = MemoryBudget::new(256 << 20, folder.path().into());
+        let store = RowStore::new(&memory);
+        let pool = BufferPool::for_errors(&memory);
+        let mut outputs = ViewOutputs::new(store.clone());
+        let mut completed = Completed::new();
+        let messages = |view: ViewId| (0..ERRORS).map(move |row| format!("row {row:060} breaks view {}", view.0));
+        for view in (0..VIEWS).map(ViewId) {
+            let text: Strings = messages(view).collect();
+            let errors = Chunk::new(vec![vec![0; ERRORS].into(), text.into()], vec![1; ERRORS]);
+            let mut changes = PartialChanges::default();
+            changes.add_errors(&store, &pool, &errors);
+            outputs.add(view, &[Layout::Word]);
+            outputs.complete(view, CommitTime(1), |_| changes, &mut completed);
+            outputs.complete(view, CommitTime(2), |_| PartialChanges::default(), &mut completed);
+        }
+        assert!(pool.resident_bytes() <= 4 << 20, "the errors take {} bytes", pool.resident_bytes());
+        assert!(completed.is_empty(), "the errors were all decoded at once, or a later time passed them");
+
+        while outputs.is_merging() {
+            outputs.merge_slice(&mut completed);
+        }
+        assert!(completed.values().all(|views| views.len() == VIEWS as usize));
+        for (view, changes) in &completed[&CommitTime(1)] {
+            let expected = messages(*view).map(|message| (1, Error::new(Code::ALL[0], message)));
+            assert!(changes.errors.iter().cloned().eq(expected));
+        }
     }
 }

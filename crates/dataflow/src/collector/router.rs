@@ -14,6 +14,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::InstalledView;
 use super::output::{Completed, PartialChanges, ViewOutputs};
+use crate::buffer::BufferPool;
 use crate::shard_exchange::{ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, ReceivedPayload};
 use crate::worker::WorkerCommand;
 use crate::worker_commands::WorkerCommands;
@@ -31,6 +32,8 @@ pub(super) struct Router {
     /// The nodes whose imports may have a batch that can be delivered to the workers.
     delivering: BTreeSet<NodeId>,
     pub(super) outputs: ViewOutputs,
+    /// Holds the errors of all views until they are reported or sent.
+    pub(super) error_pool: Arc<BufferPool>,
     /// The views that this shard owns and that no other shard computes a part of.
     unshared: HashSet<ViewId>,
     now: CommitTime,
@@ -51,6 +54,7 @@ impl Router {
             imports: HashMap::default(),
             delivering: BTreeSet::new(),
             outputs: ViewOutputs::new(RowStore::new(memory)),
+            error_pool: BufferPool::for_errors(memory),
             unshared: HashSet::default(),
             now: CommitTime::default(),
             exchanged: Default::default(),
@@ -186,8 +190,8 @@ impl Router {
         if !self.is_exchanged(view) {
             return self.outputs.complete(view, time, |_| share, completed);
         }
+        let errors = share.errors().map(|errors| Packed::new(&errors)).collect();
         let rows = share.rows.into_iter().flat_map(|rows| rows.into_pieces()).map(|rows| Packed::new(&rows)).collect();
-        let errors = share.errors.iter().map(Packed::new).collect();
         let payload = (self.place.sharding.owner_of(view), ChannelPayload::new(rows, errors));
         self.outgoing.send(ExchangeChannel::View(view), time, [payload], &mut self.incoming);
     }
@@ -200,7 +204,7 @@ impl Router {
                 ExchangeChannel::View(view) => {
                     let sum = |store: &RowStore| {
                         let mut sum = PartialChanges::received(rows);
-                        errors.iter().for_each(|errors| sum.add_errors(store, &errors.unpack()));
+                        errors.iter().for_each(|errors| sum.add_errors(store, &self.error_pool, &errors.unpack()));
                         sum
                     };
                     self.outputs.complete(view, time, sum, completed);

@@ -55,7 +55,7 @@ pub(super) struct SorterCharge {
     bytes: usize,
 }
 
-/// The memory that one view's errors at one time take until they are reported, which is counted until this is dropped.
+/// The size of one view's errors at one time, in memory or on disk, which is counted until this is dropped.
 pub(crate) struct ErrorCharge {
     store: RowStore,
     bytes: usize,
