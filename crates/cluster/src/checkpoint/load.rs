@@ -231,7 +231,8 @@ impl Assembly {
 
     fn updates(&mut self, stored: &Stored) -> io::Result<Vec<Arc<Update>>> {
         let CheckpointPiece::Updates(updates) = self.piece()? else { return Err(cut_short()) };
-        self.ledger.note(updates.last().ok_or_else(cut_short)?, stored);
+        updates.last().ok_or_else(cut_short)?;
+        self.ledger.note_updates(&updates, stored);
         Ok(updates)
     }
 

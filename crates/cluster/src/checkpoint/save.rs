@@ -39,6 +39,8 @@ pub(crate) struct CheckpointLedger {
     /// Where everything but pages is stored, by the address of the object (for a group of updates, of its last, and for
     /// indexes, of their run). The `Weak` keeps the allocator from reusing that address.
     stored: HashMap<usize, (Weak<dyn Any + Send + Sync>, Stored)>,
+    /// What each group of updates in `stored` holds, by the same address.
+    groups: HashMap<usize, SavedUpdates>,
     /// The ranges of pages that have been written, by the address of their first page.
     stretches: HashMap<usize, Arc<SavedPages>>,
     /// The leases on all the part's pages. Two ranges may begin with the same page, and only one is in `stretches`.
@@ -60,6 +62,15 @@ struct SavedPages {
     pages: Vec<Weak<Page>>,
     extent: Extent,
     lease: Arc<Lease>,
+}
+
+/// Consecutive updates of a view that were written as one piece.
+///
+/// An update is replaced by another object when it spills, so the last of a group does not vouch for the others.
+struct SavedUpdates {
+    first: CommitTime,
+    /// The times of those whose rows were in runs.
+    in_runs: Vec<CommitTime>,
 }
 
 /// The state of one save that is in progress.
@@ -124,6 +135,24 @@ impl CheckpointLedger {
 
     pub(super) fn note<T: Any + Send + Sync>(&mut self, anchor: &Arc<T>, stored: &Stored) {
         self.stored.insert(address(anchor), (Arc::downgrade(anchor) as _, stored.clone()));
+    }
+
+    /// Notes a group of `updates`, of which there must be some.
+    pub(super) fn note_updates(&mut self, updates: &[Arc<Update>], stored: &Stored) {
+        let last = updates.last().expect("a group has an update");
+        self.note(last, stored);
+        let group = SavedUpdates { first: updates[0].time(), in_runs: times_in_runs(updates).collect() };
+        self.groups.insert(address(last), group);
+    }
+
+    /// Where just these `updates` are stored, as they are now. If they are the `oldest` of their history, the piece may
+    /// begin with others that have been trimmed.
+    fn find_updates(&self, updates: &[Arc<Update>], are_oldest: bool) -> Option<&Stored> {
+        let (first, last) = (updates.first()?.time(), address(updates.last()?));
+        let group = self.groups.get(&last)?;
+        let has_same_times = group.first == first || are_oldest && group.first < first;
+        let has_same_runs = group.in_runs.iter().copied().filter(|&time| time >= first).eq(times_in_runs(updates));
+        self.stored.get(&last).filter(|_| has_same_times && has_same_runs).map(|(_, stored)| stored)
     }
 
     pub(super) fn note_pages(&mut self, pages: &[Arc<Page>], extent: Extent, lease: Arc<Lease>) {
@@ -267,16 +296,17 @@ impl Saving<'_> {
         let runs = history.base_and_updates().flat_map(|update| update.runs()).map(|run| self.sorted_run(run));
         let runs = runs.collect::<io::Result<_>>()?;
         let History { outline, base, updates } = history;
-        let base = self.updates(std::slice::from_ref(&base), FileClass::for_size(base.bytes_without_runs()))?;
+        let base = self.updates(std::slice::from_ref(&base), false, FileClass::for_size(base.bytes_without_runs()))?;
         let old = self.old;
         let updates = Vec::from(updates);
-        // Splitting after each update that ended a saved group reproduces the old groups, which are then reused.
+        // Splitting after each update that ended a saved group reproduces the old groups, which are then reused
+        // unless some of their updates have spilled since.
         let stretches = updates.split_inclusive(|update| old.stored.contains_key(&address(update)));
         let stretches = stretches.flat_map(|stretch| {
             let pieces = ranges_within(PIECE_BYTES, stretch.iter().map(|update| update.bytes_without_runs()));
             pieces.into_iter().map(|piece| &stretch[piece])
         });
-        let stretches = stretches.map(|stretch| self.updates(stretch, FileClass::Updates));
+        let stretches = stretches.enumerate().map(|(at, stretch)| self.updates(stretch, at == 0, FileClass::Updates));
         Ok(StoredView { id, outline, base, stretches: stretches.collect::<io::Result<_>>()?, runs })
     }
 
@@ -291,9 +321,14 @@ impl Saving<'_> {
         })
     }
 
-    fn updates(&mut self, updates: &[Arc<Update>], class: FileClass) -> io::Result<Stored> {
-        let last = updates.last().expect("a stretch has an update");
-        self.store(last, class, || CheckpointPiece::Updates(updates.to_vec()))
+    /// Writes `updates` as one piece, unless the last part stored the same in a file that is being kept.
+    fn updates(&mut self, updates: &[Arc<Update>], are_oldest: bool, class: FileClass) -> io::Result<Stored> {
+        let stored = match self.old.find_updates(updates, are_oldest) {
+            Some(stored) if stored.iter().all(|extent| self.reusable.contains(&extent.file)) => stored.clone(),
+            _ => vec![self.append(class, &CheckpointPiece::Updates(updates.to_vec()), &[])?],
+        };
+        self.new.note_updates(updates, &stored);
+        Ok(stored)
     }
 
     /// Writes `piece`, unless the last part stored it under the address of `anchor` in a file that is being kept.
@@ -339,6 +374,10 @@ impl FileClass {
 /// open. The smallest files beyond that are rewritten. Eight hours of checkpoints make about 6,000 files of large runs.
 fn max_files() -> usize {
     (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8).clamp(500, 8192) as usize
+}
+
+fn times_in_runs(updates: &[Arc<Update>]) -> impl Iterator<Item = CommitTime> {
+    updates.iter().filter(|update| update.has_runs()).map(|update| update.time())
 }
 
 fn address<T>(anchor: &Arc<T>) -> usize {

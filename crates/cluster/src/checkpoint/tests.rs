@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use super::manifest::{CheckpointManifest, MANIFEST};
 use super::*;
-use crate::feed::tests::{count, counters};
+use crate::feed::tests::{count, counters, gain_many_rows, spill_through};
 use crate::feed::{Feed, ViewFeed};
 
 const REPLICA: Incarnation = Incarnation { nonce: 1, processes: 1, threads: 1 };
@@ -38,6 +38,10 @@ impl Bench {
 
     fn run_and_save(&mut self) -> io::Result<PartId> {
         count(&self.view, 10);
+        self.save()
+    }
+
+    fn save(&mut self) -> io::Result<PartId> {
         let id = part(self.view.complete().unwrap().0, REPLICA, 0);
         let views = vec![(self.view.id(), self.view.history().unwrap())];
         let head = CheckpointHead {
@@ -137,6 +141,29 @@ async fn each_checkpoint_writes_only_what_is_new_and_the_folder_levels_off() {
         assert!(bytes(bench.files()) < 10 * first_bytes);
         assert_eq!(bench.folder.parts().await.len(), 2);
     }
+}
+
+#[tokio::test]
+async fn a_history_is_loaded_as_it_was_although_some_of_its_updates_have_spilled_since_an_earlier_checkpoint() {
+    let checksums = |history: History| {
+        Vec::from_iter(history.updates.iter().map(|update| (update.time(), update.changes().rows.checksum())))
+    };
+    // Two checkpoints write three updates each. The spill then ends at each of those in turn.
+    let mut wrong = Vec::new();
+    for last_spilled in 0..6 {
+        let mut bench = Bench::new();
+        for _ in 0..2 {
+            (0..3).for_each(|_| gain_many_rows(&bench.view));
+            bench.save().unwrap();
+        }
+        spill_through(&bench.view, times(&bench.view.history().unwrap())[last_spilled]);
+        assert!(bench.view.history().unwrap().updates[last_spilled].has_runs());
+        gain_many_rows(&bench.view);
+        let id = bench.save().unwrap();
+        let is_same = checksums(bench.load(id).await.unwrap()) == checksums(bench.view.history().unwrap());
+        wrong.extend((!is_same).then_some(last_spilled));
+    }
+    assert_eq!(wrong, [0; 0]);
 }
 
 /// Builds the pages of a table of many serial numbers, each beside a random number.

@@ -31,6 +31,17 @@ pub(crate) fn count(view: &ViewFeed, seconds: u64) {
     compact_now(view);
 }
 
+/// Advances the view by one tick, at which it gains so many rows that the update can spill.
+pub(crate) fn gain_many_rows(view: &ViewFeed) {
+    let time = view.complete().unwrap().0 + TICK_MS as u64;
+    let word = |row: u64| (time * 1000 + row).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    view.advance(CommitTime(time), &rows(&Vec::from_iter((0..1000).map(|row| (word(row), 1)))));
+}
+
+pub(crate) fn spill_through(view: &ViewFeed, time: CommitTime) {
+    view.spill_through(time);
+}
+
 pub(super) fn compact_now(view: &ViewFeed) {
     view.due_rebase().into_iter().for_each(|content| view.rebase(content));
     view.trim(&mut (view.store.budget_bytes() / PIN_BUDGET_FRACTION));
