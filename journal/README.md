@@ -287,6 +287,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overran the budget (partly open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
 - [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
+- [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

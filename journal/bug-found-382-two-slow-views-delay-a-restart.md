@@ -20,3 +20,6 @@ The reproductions of memory-01, memory-02, memory-03, memory-08 and memory-15 we
 
 **What remains.** The delay is as before if more than 16 views are busy, if another load of their tables follows, or if the replay fills the ordinary window. A wider exception would let the tables run far ahead of sound views.
 The reproduction in `testing/known_issues` now shows the second case.
+
+**Review.** Under `--memory 256MiB`, 16 views were busy with one tick of 500,000 rows, and 270 batches of 400 kB followed it. The process peaked at 181 MiB before it was killed, and at 187 MiB in the replay.
+Another view gave the right answer, but only after 11 s, presumably because those wide rows filled the ordinary window. The reproduction of memory-15 passed.

@@ -22,7 +22,7 @@ did not exist, and the other views filled it. In the collector, each view could 
 **Fix.**
 
 - The errors of a failed view count until it has been suspended (`crates/cluster/src/replica/held_errors.rs`). There is no room once they bring the sum to a quarter over the limit, or once the process is over its budget
-  and errors take a quarter of the limit. A view that gains over 16 KiB while there is no room fails, and is given neither that time nor any later one.
+  and errors take a quarter of the limit. A view that gains more than [its share](bug-found-651-flood-suspends-a-bystander.md), which is at least 16 KiB, while there is no room fails, and is given neither that time nor any later one.
 - The errors that await reporting share a 64th of the budget, and the rest go to disk. They are decoded for a few views at a time (`crates/dataflow/src/collector/output.rs`). This suspends no view.
 - A feed adds up errors in place. It used to build a tree with a further copy of each.
 - Two replicas that both have too many errors need not fail the same views (`crates/cluster/src/replica/trouble.rs`). Each suspends its own in the log, so both stop them at the same tick.
@@ -38,3 +38,9 @@ Errors may be written to disk and read back. While the disk is full they stay in
 **What remains.** A thousand views take 228 MiB of a budget of 256 MiB under that load even if they raise no error. With errors, the process passes its budget and goes on growing for tens of seconds, until the suspensions
 take effect. In a second run it had reached 302 MiB when we sampled it. The feeds held only 16 MiB of errors by then. The largest item was 26 MiB of the arrangements' directories of runs, and 77 MiB were not in use
 but had not been given back. So a lower limit on errors would not close the gap. `testing/known_issues/found/found-580-errors-of-hundreds-of-views.py` now shows it.
+
+**Review.** Subscribers of four views and a live query added up their rows and errors at every change, while ad-hoc queries read the broken views, 30 other views were flooded, and views were created, dropped, suspended and resumed.
+That ran on one process and on two shards, with three kills each, and once with a full disk for spilling. No broken view answered as if it were sound, and no sum was wrong. It found two bugs, which are fixed:
+[found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md), which is older than this fix, and [found-651](bug-found-651-flood-suspends-a-bystander.md), which came with it. A limited token's live queries did not get a view suspended, since their errors are rows.
+When the spill file was damaged amid the flood, `serve` ended with "spilled state is damaged", as it does for any spilled state. The build before the fix ran on in the same case.
+The reproductions of memory-07 and memory-08 passed.

@@ -34,7 +34,7 @@ On that commit it also passed once on one process and once on two shards, with r
 - A batch of deletes for a table without a key [may read the whole table](bug-http-11-delete-misses-an-equal-row.md).
 - A PostgreSQL source [reads the catalog before each commit](bug-connectors-04-publication-changed-back.md), and takes a new snapshot after some harmless statements.
 - A process that used to run on over its budget now [refuses rows and suspends views](bug-memory-18-state-that-cannot-spill.md).
-- When the errors of all views fill their share of memory, [every view that gains two hundred more is suspended](bug-found-580-errors-of-hundreds-of-views.md), and not only those with the most.
+- When the errors of all views fill their share of memory, [a view that gains as few as two hundred more can be suspended](bug-found-580-errors-of-hundreds-of-views.md), and not only those with the most.
 - `serve` syncs its log twice for each tick.
 - A subscription to `*` [ends with `history_gone` whenever a view is created](bug-found-58-resume-all-after-a-new-view.md).
 - A live query is [stopped if one step of its backfill takes about half a minute](bug-upgrade-04-slow-live-query-blocks-the-takeover.md), as it may when scores of them start on one worker thread.

@@ -20,7 +20,10 @@ const FIXED_ERROR_BYTES: usize = 32;
 /// The errors of all views may take this fraction of the budget, and no less than those of one view may. They take about
 /// three times what is counted.
 const BUDGET_FRACTION: usize = 16;
-/// While there is no room for more errors, a view may still gain this much, which is about two hundred of them.
+/// While there is no room for more errors, the views that have some may still gain this fraction of the limit, in equal
+/// shares. A flood in a few views then does not cost another that gains a little meanwhile.
+const SPARE_FRACTION: usize = 16;
+/// The least that such a share may be, which is about two hundred errors.
 const FEW_ERROR_BYTES: usize = 16 << 10;
 /// How long an error that has been retracted stays in its view's history.
 const RETRACTED_FOR: Duration = Duration::from_secs(70);
@@ -131,7 +134,10 @@ impl HeldErrors {
         }
         let gained_bytes = self.gained_bytes.entry(view).or_default();
         *gained_bytes += bytes;
-        *gained_bytes <= FEW_ERROR_BYTES
+        *gained_bytes <= FEW_ERROR_BYTES || {
+            let holders = self.views.values().filter(|it| it.feed_bytes() > 0).count() + self.failed_bytes.len();
+            *gained_bytes * holders <= self.limit_bytes / SPARE_FRACTION
+        }
     }
 }
 
@@ -214,5 +220,21 @@ mod tests {
         failed.iter().for_each(|&view| held.forget(view));
         let later = CommitTime(start.0 + 6);
         assert_eq!(held.admit(&views[2], later, &errors(later, 5000)), []);
+    }
+
+    #[tokio::test]
+    async fn a_flood_in_two_views_does_not_cost_a_third_that_gains_a_thousand_errors_meanwhile() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut held = HeldErrors::within(&MemoryBudget::new(64 << 20, folder.path().into()));
+        let (_feed, views) = counters(3);
+        let start = views[0].complete().unwrap();
+        let mut fails = |view: usize, tick, count| {
+            let time = CommitTime(start.0 + tick);
+            Vec::from_iter(held.admit(&views[view], time, &errors(time, count)).into_iter().map(|(id, _)| id))
+        };
+        assert_eq!(fails(0, 1, 240_000), []);
+        assert_eq!(fails(1, 1, 220_000), [views[0].id()]);
+        assert_eq!(fails(2, 1, 1000), []);
+        assert_eq!(fails(2, 2, 10_000), [views[2].id()], "there is no room for another flood");
     }
 }
