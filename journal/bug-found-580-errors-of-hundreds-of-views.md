@@ -43,4 +43,4 @@ but had not been given back. So a lower limit on errors would not close the gap.
 That ran on one process and on two shards, with three kills each, and once with a full disk for spilling. No broken view answered as if it were sound, and no sum was wrong. It found two bugs, which are fixed:
 [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md), which is older than this fix, and [found-651](bug-found-651-flood-suspends-a-bystander.md), which came with it. A limited token's live queries did not get a view suspended, since their errors are rows.
 When the spill file was damaged amid the flood, `serve` ended with "spilled state is damaged", as it does for any spilled state. The build before the fix ran on in the same case.
-The reproductions of memory-07 and memory-08 passed.
+The reproductions of memory-07 and memory-08 passed. With both further fixes, the first case above peaked at 202 and 203 MiB.

@@ -15,6 +15,8 @@ A restart from such a checkpoint had a wrong history. If the damage was later th
 
 **Test.** `a_history_is_loaded_as_it_was_although_some_of_its_updates_have_spilled_since_an_earlier_checkpoint` in `crates/cluster/src/checkpoint/tests.rs`.
 
+The case above then sent every row, under budgets of 32, 64 and 256 MiB, each of which had lost some.
+
 **Cost.** A group is written again whenever some of its updates have spilled. The ledger takes a few dozen bytes more for each group.
 
 **What remains.** Loading does not notice a checkpoint that was written with this bug. No release wrote one.

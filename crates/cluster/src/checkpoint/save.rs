@@ -148,7 +148,8 @@ impl CheckpointLedger {
     /// Where just these `updates` are stored, as they are now. If they are the `oldest` of their history, the piece may
     /// begin with others that have been trimmed.
     fn find_updates(&self, updates: &[Arc<Update>], are_oldest: bool) -> Option<&Stored> {
-        let (first, last) = (updates.first()?.time(), address(updates.last()?));
+        let first = updates.first()?.time();
+        let last = address(updates.last()?);
         let group = self.groups.get(&last)?;
         let has_same_times = group.first == first || are_oldest && group.first < first;
         let has_same_runs = group.in_runs.iter().copied().filter(|&time| time >= first).eq(times_in_runs(updates));
