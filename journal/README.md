@@ -250,7 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-372](bug-found-372-no-test-of-an-unheard-writer.md): No test showed that a standby steps in for a leader that cannot hear a writer
 - [found-380](bug-found-380-restart-recomputes-a-view-that-a-lagging-one-reads.md): A restart computed a view from its tables because a new, lagging view read it
 - [found-381](bug-found-381-partial-checkpoint-deletes-the-only-whole-one.md): A partial checkpoint deleted the only whole one
-- [found-382](bug-found-382-two-slow-views-delay-a-restart.md): Two slow views delay a restart by ten seconds
+- [found-382](bug-found-382-two-slow-views-delay-a-restart.md): Two slow views delayed a restart by ten seconds (partly open)
 - [found-390](bug-found-390-parquet-batches-too-large.md): A Parquet file of wide rows could no longer be loaded under a small budget
 - [found-391](bug-found-391-one-token-fills-the-room-for-connections.md): One token's subscriptions locked out every other token, and the administrators
 - [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write
@@ -284,7 +284,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-562](bug-found-562-sort-keys-copied-a-long-value.md): Sorting an aggregate by one long value, many times over, ended the process
 - [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md): Data after an empty block of LZ4 stopped a Kafka source, and was not measured
 - [found-571](bug-found-571-default-whose-size-varies.md): A backlog overran the memory if the size of a default varied
-- [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overrun the budget (open)
+- [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overran the budget (partly open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
 - [found-620](bug-found-620-false-lengths-and-offsets-of-records.md): A record with a false length or offset stopped a Kafka source, or hid the next record
 - [found-621](bug-found-621-lz4-that-could-not-be-measured.md): A batch of LZ4 that our decoder rejected passed the limit on its size
@@ -292,6 +292,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-623](bug-found-623-slow-default-froze-a-gateway.md): Small batches for a table with a slow default froze a gateway
 - [found-624](bug-found-624-slow-default-keeps-others-waiting.md): One token's batch for a table with a slow default or constraint kept others' large batches waiting
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
+- [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
+- [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
 - [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
 - [found-661](bug-found-661-load-again-advised-to-begin-once-more.md): A load with `--again` that stopped gave advice that repeated its rows
 - [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waits after its stream has ended says that it is running (open)
