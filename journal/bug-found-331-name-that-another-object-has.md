@@ -20,15 +20,34 @@ read that column twice. With `regclass`, it takes a snapshot when a sequence is 
 constraint is altered or rebuilt, as by `TRUNCATE`, anywhere in the database. With `regrole` or `aclitem` and that right, it
 takes one when any role is altered. While a row names a temporary table, it takes one for each that anybody creates.
 
-**What is still open.** The attempt failed for three cases, which we ran against it. In each, all that the source may read of
-the catalog is the same before and after, and the streamed name is that of another object.
+**The second fix.** Three cases were left, in which all that the source may read of the catalog is the same before and after.
+Two of them show in PostgreSQL's statistics, which any user may read. So the check now has the number of updates of `pg_authid`,
+if the user may not read its `xmin`, and for `regproc` the number of deletes from `pg_proc`. The numbers are read before a
+snapshot's slot is made, so a change that the snapshot lacks is never counted as part of it.
 
-- Two roles exchange names twice, and the source's user may not read `pg_authid`. The script in
-  `testing/known_issues/connectors` shows this one. `GRANT SELECT (xmin) ON pg_authid` prevents it.
+| upstream, on PostgreSQL 15 | before | now |
+| --- | --- | --- |
+| Two roles exchange names twice, and the user may not read `pg_authid`. | wrong for good | right after 0.4 s, or after 13 s if the session had just reported its statistics |
+| A `regproc` names a function that comes and goes, and two others have its name. | wrong for good | right, in the same way |
+| Rows change, temporary tables come and go, and `VACUUM FREEZE` and `ANALYZE` run. | no snapshot | no snapshot |
+
+The test is `a_change_of_names_that_only_the_statistics_show_leads_to_a_snapshot`, in the same file.
+
+It costs more snapshots, and only for a source with such a column. With `regrole` or `aclitem`, any user's source now takes one
+when a role is altered, even if only its password changes or the change is rolled back. A rename or a dropped function may
+lead to two, since the count follows the catalog. A count that is not zero also leads to one when it is reset, as by a crash,
+and at the upgrade.
+
+**What is still open.**
+
+- In those two cases the wrong name is visible until the session reports its statistics, which it does only between transactions.
+  It stays if they are never reported, as with `track_counts` off, on a standby, or if the server crashes first.
+  For roles, `GRANT SELECT (xmin) ON pg_authid` prevents all that.
 - A row names a table that comes and goes between two checks, and that meanwhile hides one of the same name on the search path.
-- A `regproc` names a function that comes and goes between two checks, and two other functions have its name.
+  The script in `testing/known_issues/connectors` shows this. The counts of `pg_class` include temporary tables, so a source
+  that followed them would be loaded without end.
 
-We weighed four ways to remove the whole class, and built none of them.
+We weighed five ways to remove the whole class, and built none of them.
 
 | option | why not |
 | --- | --- |
@@ -36,7 +55,8 @@ We weighed four ways to remove the whole class, and built none of them.
 | Carry the id. | Only the binary form of the stream has it, and that applies to every column, which would need a decoder for each type. |
 | Take a snapshot for each commit with such a value. | A table that is written all the time would be loaded without end, as in [found-410](bug-found-410-snapshot-for-each-commit.md). |
 | Compare each streamed row with the table upstream. | A row may have changed since, so a commit would have to wait for the stream to catch up. A table without a key would be scanned for each commit. |
+| Compare only the distinct names with those that the table holds upstream. | A wrong name passes whenever another row holds it, and each commit would scan the table. |
 
-**Review.** Seven sources read one database as users who are no superusers, with and without the right to `pg_authid`, and release 0.1.0 had made three of them.
+**Review of the first fix.** Seven sources read one database as users who are no superusers, with and without the right to `pg_authid`, and release 0.1.0 had made three of them.
 They went through temporary tables, `VACUUM FREEZE`, `TRUNCATE`, altered roles and sequences, the loss and return of that right, and a restart. Every table stayed right.
 The two without such a column took no snapshot. The others took at most one at each step, and none while only rows changed, even rows that named a TOAST table.

@@ -170,6 +170,31 @@ async fn names_that_were_exchanged_twice_upstream_are_not_confused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_of_names_that_only_the_statistics_show_leads_to_a_snapshot() {
+    let exchange = "ALTER ROLE a RENAME TO c; ALTER ROLE b RENAME TO a; ALTER ROLE c RENAME TO b";
+    let function = |ty| format!("CREATE FUNCTION f({ty}) RETURNS int LANGUAGE sql AS 'SELECT 1'");
+    let cases = [
+        (
+            "regrole",
+            "CREATE ROLE a; CREATE ROLE b".into(),
+            format!("{exchange}; INSERT INTO t VALUES (1, 'a'); {exchange}"),
+        ),
+        (
+            "regproc",
+            ["int", "text"].map(function).join("; "),
+            format!("{}; INSERT INTO t VALUES (1, 'f(date)'::regprocedure); DROP FUNCTION f(date)", function("date")),
+        ),
+    ];
+    for (ty, objects, script) in cases {
+        let schema = format!("CREATE TABLE t (id int PRIMARY KEY, n {ty}); {objects}; ALTER USER erp NOSUPERUSER");
+        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
+        // A session adds its counts to the statistics when it ends.
+        database.connect_as("oracle").await.batch_execute(&script).await.unwrap();
+        database.is_replicated(sql, "t", "id n").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_name_of_a_temporary_table_upstream_goes_when_the_table_does() {
     for ty in ["regclass", "regtype"] {
         let schema = format!("CREATE TABLE t (id int PRIMARY KEY, n {ty})");
