@@ -303,3 +303,20 @@ impl Registry {
         }
     }
 }
+
+#[tokio::test]
+async fn a_header_whose_name_is_not_utf8_is_passed_over() {
+    let broker = Broker::with(&["boards"]).await;
+    let engine = broker.engine();
+    // This record has the key `k`, the value `{}`, and a header whose name is the byte 0xff.
+    broker.send_batch("boards", 0, 1, &[24, 0, 0, 0, 2, b'k', 4, b'{', b'}', 2, 2, 0xff, 1]);
+    let topic = broker.topic("boards");
+    let script = format!(
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t;
+         CREATE SOURCE s INTO t FROM KAFKA ({topic}, format = 'debezium');
+         CREATE SINK k FROM v INTO KAFKA ({topic}, format = 'upsert', key = 'n')"
+    );
+    engine.sql.run(&script).await;
+    engine.sql.comes_to("SELECT count(*) FROM s_refused", json!([[1]])).await;
+    engine.sql.fails_with("k", "give the sink a topic of its own").await;
+}

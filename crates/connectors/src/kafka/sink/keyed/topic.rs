@@ -6,6 +6,7 @@
 //! deltaflow-state: 5c1f0b7a9e44d213 0 19 44     the partition's checksum so far, and where the value holds the new row
 //! ```
 
+use std::ffi::CStr;
 use std::sync::Arc;
 
 use deltaflow_catalog::Connector;
@@ -13,16 +14,17 @@ use deltaflow_model::{Code, CommitTime, Error, Result};
 use foldhash::HashSet;
 use itertools::Itertools;
 use rdkafka::Message;
-use rdkafka::message::{BorrowedMessage, Header, Headers, OwnedHeaders};
+use rdkafka::message::{BorrowedMessage, Header, OwnedHeaders};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::difference::{KeyedChange, KeyedRows};
 use super::format::{KeyedEncoder, RowPlace};
+use crate::kafka::headers::header;
 use crate::kafka::sink::replay;
 use crate::kafka::sink::topic_producer::TopicProducer;
 
-const TIME_HEADER: &str = "deltaflow-time";
-const STATE_HEADER: &str = "deltaflow-state";
+const TIME_HEADER: &CStr = c"deltaflow-time";
+const STATE_HEADER: &CStr = c"deltaflow-state";
 
 /// A topic that this instance alone may write to.
 pub(super) struct KeyedTopic {
@@ -149,7 +151,7 @@ pub(super) async fn read_rows(
 impl RecordHeaders {
     /// Reads a record's headers, or returns `None` if no keyed sink wrote it.
     fn of(record: &BorrowedMessage<'_>) -> Option<Self> {
-        let text = |name| str::from_utf8(record.headers()?.iter().find(|header| header.key == name)?.value?).ok();
+        let text = |name| str::from_utf8(header(record, name)?).ok();
         let mut state = text(STATE_HEADER)?.split(' ');
         let checksum = u64::from_str_radix(state.next()?, 16).ok()?;
         let place = state.filter_map(|number| number.parse().ok()).collect_tuple();
@@ -161,7 +163,7 @@ impl RecordHeaders {
         let place = self.place.map_or(String::new(), |(frame, rest)| format!(" {frame} {} {}", rest.start, rest.end));
         let state = format!("{:016x}{place}", self.checksum);
         OwnedHeaders::new()
-            .insert(Header { key: TIME_HEADER, value: Some(&self.time.to_string()) })
-            .insert(Header { key: STATE_HEADER, value: Some(&state) })
+            .insert(Header { key: &TIME_HEADER.to_string_lossy(), value: Some(&self.time.to_string()) })
+            .insert(Header { key: &STATE_HEADER.to_string_lossy(), value: Some(&state) })
     }
 }

@@ -1,0 +1,13 @@
+# A header whose name is not UTF-8 made a keyed sink panic
+
+**How it showed.** A sink with `format = 'upsert'` was given a topic that held another producer's record, with such a header.
+Its client's thread panicked, and the sink failed with "there is no thread for the connector's client".
+
+**Cause.** The iterator over headers in the crate `rdkafka` unwraps each name as UTF-8.
+
+**Fix.** Headers are looked up by name through librdkafka itself (`crates/connectors/src/kafka/headers.rs`). The sink now says
+that the topic has records which it did not write.
+
+**Test.** `a_header_whose_name_is_not_utf8_is_passed_over` in `testing/program/cluster/kafka/formats.rs`.
+
+**Cost.** The program has one more block of unsafe code.
