@@ -223,7 +223,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
 - [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
 - [found-323](bug-found-323-stalled-bodies.md): Stalled uploads could take 384 MiB under any budget
-- [found-330](bug-found-330-null-with-no-earlier-value.md): Debezium's null for an unchanged large value is stored if the table lacks that value (open)
+- [found-330](bug-found-330-null-with-no-earlier-value.md): Debezium's null for an unchanged large value is stored if the table lacks that value (partly open)
 - [found-331](bug-found-331-name-that-another-object-has.md): A source kept a name that another object has by now (partly open)
 - [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
 - [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well

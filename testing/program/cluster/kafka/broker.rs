@@ -12,6 +12,7 @@ use rdkafka::admin::{
     AdminClient, AdminOptions, AlterConfig, NewPartitions, NewTopic, ResourceSpecifier, TopicReplication,
 };
 use rdkafka::client::DefaultClientContext;
+use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer as _, ThreadedProducer};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 use rustix::process::{Pid, Signal, kill_process};
@@ -288,6 +289,12 @@ impl Producer {
     pub(super) fn send(&self, topic: &str, partition: i32, key: &str, value: impl AsRef<[u8]>) {
         let [key, payload] = [key.as_bytes(), value.as_ref()].map(|part| Some(part).filter(|part| !part.is_empty()));
         let record = BaseRecord { key, payload, ..BaseRecord::to(topic).partition(partition) };
+        self.0.send(record).map_err(|(error, _)| error).unwrap();
+    }
+
+    pub(super) fn send_with_header(&self, topic: &str, partition: i32, header: &str, value: &str) {
+        let headers = OwnedHeaders::new().insert(Header { key: header, value: Some("{}") });
+        let record = BaseRecord::<str, _>::to(topic).partition(partition).payload(value).headers(headers);
         self.0.send(record).map_err(|(error, _)| error).unwrap();
     }
 

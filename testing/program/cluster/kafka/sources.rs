@@ -164,6 +164,69 @@ async fn an_update_is_refused_if_its_null_may_stand_for_a_large_value() {
 }
 
 #[tokio::test]
+async fn a_change_of_key_is_refused_if_its_null_may_stand_for_a_large_value() {
+    let broker = Broker::with(&["readings"]).await;
+    let engine = broker.engine();
+    let sql = &engine.sql;
+    let producer = broker.producer(&[]);
+    let null = &Value::Null;
+    let large = &json!(vec![1; 3000]);
+    let event = |op: &str, part: &str, lsn: u32, id: u32, floats: &Value| {
+        let source = json!({"connector": "postgresql", "lsn": lsn, "txId": 7});
+        json!({"op": op, part: {"id": id, "floats": floats}, "source": source}).to_string()
+    };
+    let insert = |id, floats| producer.send("readings", 0, "", event("c", "after", 0, id, floats));
+    // These two make up the change of the key `id` to `id + 100`.
+    let delete = |id, before| {
+        producer.send_with_header("readings", 0, "__debezium.newkey", &event("d", "before", id, id, before));
+    };
+    let create = |partition, id| {
+        producer.send_with_header("readings", partition, "__debezium.oldkey", &event("c", "after", id, id + 100, null));
+    };
+    let ids = "SELECT id FROM t ORDER BY id";
+    let refused = "SELECT count(*) FROM s_refused WHERE message LIKE '%REPLICA IDENTITY FULL%'";
+
+    println!("a null is real if the value was null or small at the change, or if the delete has the old row");
+    let small = &json!([1, 2, 3]);
+    for (id, floats, before) in [(1, large, null), (2, null, null), (3, small, null), (4, large, large)] {
+        insert(id, floats);
+        delete(id, before);
+        create(0, id);
+    }
+    insert(2, large);
+    producer.send("readings", 0, "", event("d", "before", 0, 2, null));
+    [5, 6, 7].into_iter().for_each(|id| insert(id, large));
+    producer.flush();
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
+    sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
+    sql.comes_to(ids, json!([[5], [6], [7], [102], [103], [104]])).await;
+    assert_eq!(sql.rows(refused).await, json!([[1]]));
+
+    println!("the delete may be in another partition and an earlier commit");
+    delete(5, null);
+    sql.comes_to("SELECT id FROM t WHERE id = 5", json!([])).await;
+    create(1, 5);
+    sql.comes_to(refused, json!([[2]])).await;
+
+    println!("a row is not judged before its delete, since changes to it may be yet to come");
+    create(1, 6);
+    sql.comes_to("SELECT id FROM t WHERE id = 106", json!([[106]])).await;
+    insert(6, null);
+    delete(6, null);
+
+    println!("a change that Debezium repeats is judged as it was at first");
+    insert(3, large);
+    for id in [3, 5] {
+        delete(id, null);
+        create(0, id);
+    }
+    sql.comes_to(ids, json!([[7], [102], [103], [104], [106]])).await;
+    insert(8, null);
+    sql.comes_to("SELECT id FROM t WHERE id = 8", json!([[8]])).await;
+    assert_eq!(sql.rows(refused).await, json!([[3]]));
+}
+
+#[tokio::test]
 async fn a_source_stops_at_a_topic_that_has_been_made_again_however_long_that_is() {
     let broker = Broker::with(&["scans"]).await;
     let mut engine = broker.engine();
