@@ -228,6 +228,23 @@ async fn a_change_of_key_is_refused_if_its_null_may_stand_for_a_large_value() {
 }
 
 #[tokio::test]
+async fn a_change_of_key_is_applied_if_its_large_column_has_been_dropped_upstream() {
+    let broker = Broker::with(&["readings"]).await;
+    let engine = broker.engine();
+    let producer = broker.producer(&[]);
+    let source = json!({"connector": "postgresql", "lsn": 1, "txId": 7});
+    let event = |op: &str, part: &str, row: Value| json!({"op": op, part: row, "source": source}).to_string();
+    producer.send("readings", 0, "", event("c", "after", json!({"id": 1, "floats": vec![1; 3000]})));
+    producer.send_with_header("readings", 0, "__debezium.newkey", &event("d", "before", json!({"id": 1})));
+    producer.send_with_header("readings", 0, "__debezium.oldkey", &event("c", "after", json!({"id": 2})));
+    producer.flush();
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 3).await;
+    assert_eq!(engine.sql.rows("TABLE t").await, json!([[2, null]]));
+}
+
+#[tokio::test]
 async fn a_batch_that_is_divided_keeps_its_changes_of_key() {
     let broker = Broker::with(&["readings"]).await;
     let engine = broker.engine();
@@ -244,8 +261,9 @@ async fn a_batch_that_is_divided_keeps_its_changes_of_key() {
         producer.send_with_header("readings", 0, "__debezium.oldkey", &event("c", "after", id, id + 100, null));
     }
     producer.flush();
-    // With this default, a batch ends after about 70 rows.
-    let table = "CREATE TABLE t (id int PRIMARY KEY, floats float8[], c text DEFAULT repeat('x', 60000))";
+    // With these defaults, a batch ends after about 70 rows.
+    let table = "CREATE TABLE t (id int PRIMARY KEY, floats float8[], c text DEFAULT repeat('x', 30000),
+        d text DEFAULT repeat('y', 30000))";
     let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
     engine.sql.run(&format!("{table}; {source}")).await;
     engine.sql.shows("s", |line| line["offsets"][0] == 300).await;

@@ -44,6 +44,8 @@ pub(super) struct KeyChangeEvent {
     pub id: ChangeId,
     /// The members that are not null in the event's `before`. A large value is there only if none was left out.
     pub members_before: Vec<String>,
+    /// The members that are null in the event's `after`. A column that has been dropped upstream is not among them.
+    pub nulls_after: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -164,10 +166,16 @@ impl KeyChangeEvent {
             event = serde_json::from_str(payload.get()).ok()?;
         }
         let source: PostgresEventSource<'_> = serde_json::from_str(event.source?.get()).ok()?;
-        let before: BTreeMap<String, Option<IgnoredAny>> =
-            serde_json::from_str(event.before.map_or("{}", RawValue::get)).ok()?;
-        let members_before = before.into_iter().filter_map(|(member, value)| value.map(|_| member)).collect();
-        (source.connector == "postgresql").then_some(Self { id: (source.lsn, source.transaction), members_before })
+        let members = |row: Option<&RawValue>, are_null: bool| {
+            let row: BTreeMap<String, Option<IgnoredAny>> =
+                serde_json::from_str(row.map_or("{}", RawValue::get)).ok()?;
+            Some(row.into_iter().filter(|(_, value)| value.is_none() == are_null).map(|(member, _)| member).collect())
+        };
+        (source.connector == "postgresql").then_some(Self {
+            id: (source.lsn, source.transaction),
+            members_before: members(event.before, false)?,
+            nulls_after: members(event.after, true)?,
+        })
     }
 }
 

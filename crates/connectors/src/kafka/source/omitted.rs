@@ -216,9 +216,12 @@ impl DoubtfulColumns {
         let mut refused = Vec::new();
         for RowRun { rows, records, .. } in batch.runs.iter().filter(|run| run.op == Op::Upsert) {
             for (row, &record) in records.iter().enumerate() {
-                if let Some(columns) = batch.key_change(record).and_then(|change| key_changes.get(&change.id))
-                    && let Some(&column) = columns.iter().find(|&&column| rows.column(column).is_null(row))
-                {
+                let Some(change) = batch.key_change(record) else { continue };
+                let is_sent_as_null = |&&column: &&usize| {
+                    rows.column(column).is_null(row)
+                        && change.nulls_after.iter().any(|it| it.eq_ignore_ascii_case(&self.table.fields[column].name))
+                };
+                if let Some(&column) = key_changes.get(&change.id).into_iter().flatten().find(is_sent_as_null) {
                     refused.push((record, in_doubt(&self.table.fields[column].name)));
                 }
             }
