@@ -195,6 +195,15 @@ async fn a_change_of_names_that_only_the_statistics_show_leads_to_a_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_source_needs_no_right_to_the_statistics() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+        REVOKE EXECUTE ON FUNCTION pg_stat_get_tuples_updated, pg_stat_get_tuples_deleted FROM PUBLIC;
+        ALTER USER erp NOSUPERUSER";
+    let (database, Engine { sql, .. }) = &replicating(schema, "TABLE t").await;
+    database.is_replicated(sql, "t", "id").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_name_of_a_temporary_table_upstream_goes_when_the_table_does() {
     for ty in ["regclass", "regtype"] {
         let schema = format!("CREATE TABLE t (id int PRIMARY KEY, n {ty})");

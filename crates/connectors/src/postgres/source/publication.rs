@@ -20,7 +20,7 @@ use crate::postgres::literal;
 /// table uses, it also has a hash of all the objects of that kind, the schemas and the search path. A relation's version
 /// is taken from its row type or its constraint if it has one, which a rename changes and `TRUNCATE` does not. `$2` gives
 /// the versions of the roles. Overloaded functions print alike as a `regproc`, so only PostgreSQL's count of the dropped
-/// functions shows that one of them came and went.
+/// functions, which is `$3`, shows that one of them came and went.
 const TABLES_QUERY: &str = "
     SELECT jsonb_build_object(
         'oid', class.oid::bigint, 'schema', listed.schemaname, 'name', listed.tablename,
@@ -68,7 +68,7 @@ const TABLES_QUERY: &str = "
                         LEFT JOIN pg_constraint AS enforced ON conindid = named.oid AND contype IN ('p', 'u', 'x')
                         WHERE relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace)
                     WHEN 'regtype' THEN type_names
-                    WHEN 'regproc' THEN function_names + pg_stat_get_tuples_deleted('pg_proc'::regclass)
+                    WHEN 'regproc' THEN function_names + $3
                     WHEN 'regprocedure' THEN function_names + type_names
                     WHEN 'regoper' THEN operator_names
                     WHEN 'regoperator' THEN operator_names + type_names
@@ -132,8 +132,13 @@ const TABLES_QUERY: &str = "
     ORDER BY class.oid";
 /// Only a superuser may run this, or a user who has been granted that column.
 const ROLE_VERSIONS_QUERY: &str = "(SELECT sum(hashtext(xmin::text)) FROM pg_authid)";
-/// Any user may read how often roles have been altered. PostgreSQL adds to that count some seconds after the commit.
+/// By default any user may read these two counts. PostgreSQL adds to them some seconds after the commit.
 const ROLE_UPDATES_QUERY: &str = "pg_stat_get_tuples_updated('pg_authid'::regclass)";
+const FUNCTION_DROPS_QUERY: &str = "pg_stat_get_tuples_deleted('pg_proc'::regclass)";
+/// A query that names a function needs the right to it, even in a branch that is not taken.
+const SEES_COUNTS_QUERY: &str = "
+    SELECT 1 WHERE has_function_privilege('pg_stat_get_tuples_updated(oid)', 'EXECUTE')
+        AND has_function_privilege('pg_stat_get_tuples_deleted(oid)', 'EXECUTE')";
 
 /// A table of the publication, as it is now.
 #[derive(Deserialize, PartialEq, Eq)]
@@ -185,8 +190,10 @@ pub(super) async fn describe(connection: &mut PostgresConnection, publication: &
     }
     let sees_roles =
         connection.query_value("SELECT 1 WHERE has_column_privilege('pg_authid', 'xmin', 'SELECT')").await?;
-    let query =
-        TABLES_QUERY.replace("$2", sees_roles.map_or(ROLE_UPDATES_QUERY, |_| ROLE_VERSIONS_QUERY)).replace("$1", &name);
+    let sees_counts = connection.query_value(SEES_COUNTS_QUERY).await?;
+    let [role_updates, function_drops] = sees_counts.map_or(["0"; 2], |_| [ROLE_UPDATES_QUERY, FUNCTION_DROPS_QUERY]);
+    let role_versions = sees_roles.map_or(role_updates, |_| ROLE_VERSIONS_QUERY);
+    let query = TABLES_QUERY.replace("$2", role_versions).replace("$3", function_drops).replace("$1", &name);
     let descriptions = connection.query(&query).await?.rows.into_iter().flatten().flatten();
     let tables: Vec<PublishedTable> = descriptions.map(|it| serde_json::from_str(&it).map_err(broken)).try_collect()?;
     if let Some(part) = tables.iter().find_map(|table| table.unlogged_part.as_ref()) {
