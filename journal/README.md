@@ -287,6 +287,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overrun the budget (open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
 - [found-610](bug-found-610-header-that-is-not-utf8.md): A header whose name is not UTF-8 made a keyed sink panic
+- [found-611](bug-found-611-repeated-change-of-key.md): A change of key that Debezium repeats after a restart of the source can be refused, and its row lost (open)
+- [found-612](bug-found-612-change-of-key-after-a-dropped-column.md): A change of key was refused if its large column had been dropped upstream
+- [found-613](bug-found-613-no-right-to-the-statistics.md): A PostgreSQL source failed if its user might not read the statistics
+- [found-614](bug-found-614-deferrable-keys-that-are-exchanged.md): A source loses a row from Debezium if a key that is `DEFERRABLE` is held by two rows for a moment (open)
 - [found-620](bug-found-620-false-lengths-and-offsets-of-records.md): A record with a false length or offset stopped a Kafka source, or hid the next record
 - [found-621](bug-found-621-lz4-that-could-not-be-measured.md): A batch of LZ4 that our decoder rejected passed the limit on its size
 - [found-622](bug-found-622-large-defaults-computed-before-they-were-charged.md): Very large defaults of a batch or a `COPY` overran the memory before they were charged

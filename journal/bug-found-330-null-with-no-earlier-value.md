@@ -49,6 +49,7 @@ With `REPLICA IDENTITY FULL`, on one partition and on four, every row was right 
 are the same as if it had left the value alone. The fix of found-176 has the same cost. The old row is deleted all the same, so the
 table lacks the row until its next update. A change of key is also refused if the table still has a large value because the update
 to null was refused. A commit with a change of key takes one lookup if the table has such a column.
+The fix also brought [found-611](bug-found-611-repeated-change-of-key.md), which is open.
 
 **What is still open.** The null is still stored in these cases.
 
@@ -62,3 +63,11 @@ to null was refused. A commit with a change of key takes one lookup if the table
 
 **What to do.** With `REPLICA IDENTITY FULL` no value is left out. [A PostgreSQL source](../docs/guides/postgres.md) is not
 affected, since PostgreSQL's own stream marks such a value.
+
+**Review.** Debezium 3.7 sent 400 random steps for each of five tables, with both identities, on one partition and on four, and through
+a partitioned table's root. They had chains and exchanges of keys, statements that change many keys, and ordinary updates, but no value was left out.
+Every row was right and none was refused. Among 2,116 marked records, no two changes of key in one table had the same position in the WAL. Five changes
+in Avro were judged rightly, and so were changes that were repeated without a restart. Three cases were worse than before the fix.
+One is [found-611](bug-found-611-repeated-change-of-key.md), and one is [found-612](bug-found-612-change-of-key-after-a-dropped-column.md), which is fixed.
+In the third, one statement exchanged two keys that are `DEFERRABLE`. That lost one of the rows before the fix too
+([found-614](bug-found-614-deferrable-keys-that-are-exchanged.md)), and now the other row is refused as well. A commit that is tried again was only read, not run.

@@ -41,7 +41,7 @@ and at the upgrade.
 **What is still open.**
 
 - In those two cases the wrong name is visible until the session reports its statistics, which it does only between transactions.
-  It stays if they are never reported, as with `track_counts` off, on a standby, or if the server crashes first.
+  It stays if they are never reported, as with `track_counts` off, on a standby, if the server crashes first, or if the user may not read them.
   For roles, `GRANT SELECT (xmin) ON pg_authid` prevents all that.
 - A row names a table that comes and goes between two checks, and that meanwhile hides one of the same name on the search path.
   The script in `testing/known_issues/connectors` shows this. The counts of `pg_class` include temporary tables, so a source
@@ -60,3 +60,10 @@ We weighed five ways to remove the whole class, and built none of them.
 **Review of the first fix.** Seven sources read one database as users who are no superusers, with and without the right to `pg_authid`, and release 0.1.0 had made three of them.
 They went through temporary tables, `VACUUM FREEZE`, `TRUNCATE`, altered roles and sequences, the loss and return of that right, and a restart. Every table stayed right.
 The two without such a column took no snapshot. The others took at most one at each step, and none while only rows changed, even rows that named a TOAST table.
+
+**Review of the second fix.** Sources with `regrole`, `aclitem[]`, `regproc` and none of them read one database as users who are no superusers.
+Release 0.1.0 had made four, and the build before this fix four more. They went through the upgrade, a reset of the statistics, `VACUUM FREEZE`, a crash and
+`track_counts` off. Every table stayed right, with at most one snapshot at each step, and none while only rows changed or for the table without such a column.
+While a password was changed or a temporary function was dropped four times a second, the sources with such a column took about one snapshot a second,
+where the build before took none. They stopped when that did. A user without the right to the statistics broke every source, which is
+[found-613](bug-found-613-no-right-to-the-statistics.md) and is fixed. A standby was not tried, since PostgreSQL 15 cannot decode on one.

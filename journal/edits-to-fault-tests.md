@@ -58,3 +58,18 @@ The first edit repeated a request that had timed out, and **was less strict**, s
 | The server accepts no connection for 8 s. | It hangs, wrongly. | It ends. | It ends. |
 | The first request is ignored. | It hangs. | It hangs. | It hangs. |
 | The first request is held for 7 s and ignored. | It hangs. | It ends, wrongly. | It hangs. |
+
+## The reproductions of found-330 and found-331
+
+Both bugs were fixed in part, so their scripts in `testing/known_issues/connectors` were changed to show what is left. Someone who had not written
+the edits ran the old and the new scripts against the builds before and after the fixes. Neither old script was wrong, but each now passes.
+
+| script | before the fixes | after them |
+| --- | --- | --- |
+| The old script of found-330 changes a key. | It shows the bug. | It passes. |
+| The new one also updates the row. | It shows the bug. | It shows the bug. |
+| The old script of found-331 exchanges two roles' names twice. | It shows the bug. | It passes. |
+| The new one names a table that hid another. | It shows the bug. | It shows the bug. |
+
+The new scripts are as strict. Their verdicts are the same, and that of found-331 waits 20 s instead of 10 s for the right value, which can only make the bug harder to show.
+The case of each old script is now in a test that must pass. That of found-330 sends records of its own making, and does not run Debezium.

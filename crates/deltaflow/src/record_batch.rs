@@ -33,7 +33,7 @@ impl RecordBatchHeader {
         let mut next_offset = 0;
         let mut count = 0;
         while !rest.is_empty() && (count == 0 || next_offset <= self.last_offset) {
-            // A record has its length, attributes, time, offset, key and value. Its headers, which follow, are never read.
+            // A record has its length, attributes, time, offset, key and value. Its headers, which follow, are not checked.
             let mut record = field(&mut rest)?.get(1..)?;
             varint(&mut record)?;
             next_offset = varint(&mut record).filter(|offset| (next_offset..=self.last_offset).contains(offset))? + 1;
