@@ -223,7 +223,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
 - [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
 - [found-323](bug-found-323-stalled-bodies.md): Stalled uploads could take 384 MiB under any budget
-- [found-330](bug-found-330-null-with-no-earlier-value.md): Debezium's null for an unchanged large value is stored if the table lacks that value (partly open)
+- [found-330](bug-found-330-null-with-no-earlier-value.md): Debezium's null for an unchanged large value is stored if the table lacks that value (open)
 - [found-331](bug-found-331-name-that-another-object-has.md): A source kept a name that another object has by now (partly open)
 - [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
 - [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well
@@ -287,7 +287,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overrun the budget (open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
 - [found-610](bug-found-610-header-that-is-not-utf8.md): A header whose name is not UTF-8 made a keyed sink panic
-- [found-611](bug-found-611-repeated-change-of-key.md): A change of key that Debezium repeats after a restart of the source can be refused, and its row lost (open)
+- [found-611](bug-found-611-repeated-change-of-key.md): A change of key that Debezium repeated after a restart of the source could be refused, and its row lost
 - [found-612](bug-found-612-change-of-key-after-a-dropped-column.md): A change of key was refused if its large column had been dropped upstream
 - [found-613](bug-found-613-no-right-to-the-statistics.md): A PostgreSQL source failed if its user might not read the statistics
 - [found-614](bug-found-614-deferrable-keys-that-are-exchanged.md): A source loses a row from Debezium if a key that is `DEFERRABLE` is held by two rows for a moment (open)

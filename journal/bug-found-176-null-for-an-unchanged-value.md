@@ -12,7 +12,7 @@ no `before` and a null in such a column, and follows them through the commit's r
 if it has more than 24 bytes and is the largest in a row of more than 2 kB. So a value is in doubt if its size times the
 number of the event's columns, plus the row's numerics, passes that.
 
-One case is open, as [found-330](bug-found-330-null-with-no-earlier-value.md). If the table does not hold the earlier value, there is nothing to go by. That can be so after
+One case is open, as [found-330](bug-found-330-null-with-no-earlier-value.md). If the table does not hold the earlier value, there is nothing to go by. That is so after
 a change of the key, which arrives as a delete and a create on any two partitions, and when the source began after the
 row was created. Refusing every such null would refuse most rows of a compacted topic that have one. The estimate of the
 size also assumes PostgreSQL's default storage settings, and that Debezium sends most of the columns.

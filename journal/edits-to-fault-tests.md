@@ -61,15 +61,16 @@ The first edit repeated a request that had timed out, and **was less strict**, s
 
 ## The reproductions of found-330 and found-331
 
-Both bugs were fixed in part, so their scripts in `testing/known_issues/connectors` were changed to show what is left. Someone who had not written
-the edits ran the old and the new scripts against the builds before and after the fixes. Neither old script was wrong, but each now passes.
+Found-331 was fixed in part, so its script in `testing/known_issues/connectors` was changed to show what is left. Someone who had not written
+the edit ran the old and the new script against the builds before and after the fix. The old script was not wrong, but it now passes.
 
-| script | before the fixes | after them |
+| script | before the fix | after it |
 | --- | --- | --- |
-| The old script of found-330 changes a key. | It shows the bug. | It passes. |
-| The new one also updates the row. | It shows the bug. | It shows the bug. |
-| The old script of found-331 exchanges two roles' names twice. | It shows the bug. | It passes. |
+| The old script exchanges two roles' names twice. | It shows the bug. | It passes. |
 | The new one names a table that hid another. | It shows the bug. | It shows the bug. |
 
-The new scripts are as strict. Their verdicts are the same, and that of found-331 waits 20 s instead of 10 s for the right value, which can only make the bug harder to show.
-The case of each old script is now in a test that must pass. That of found-330 sends records of its own making, and does not run Debezium.
+The new script is as strict. Its verdict is the same, and it waits 20 s instead of 10 s for the right value, which can only make the bug harder to show.
+The case of the old script is now in a test that must pass.
+
+The script of found-330 was changed in the same way, and was restored when [that fix was undone](bug-found-330-null-with-no-earlier-value.md).
+The two tests of what that fix refused were removed with it. The script of found-611 became a test that must pass.

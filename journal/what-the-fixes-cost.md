@@ -49,8 +49,6 @@ On that commit it also passed once on one process and once on two shards, with r
 - With less than 2 GiB, [ticks are smaller](bug-found-353-heavy-input-of-wide-rows.md). Sequencers with 256 MiB admit about half a million live rows a second for each shard.
 - [A long statement gets 429](bug-found-348-planning-copies-a-long-constant.md) while its gateway is over its budget, and so does [a very large answer](bug-found-393-many-queries-of-long-rows.md) at a gateway whose disk is full.
 - `deltaflow load` sends a batch that is too large in [80 or more round trips](bug-found-394-very-wide-parquet-rows.md).
-- Without `REPLICA IDENTITY FULL`, an update from Debezium that changes a key and sets a large `numeric` or array to null [is refused](bug-found-330-null-with-no-earlier-value.md).
-  With any identity, a change of key that Debezium repeats after a restart of the source [can lose its row](bug-found-611-repeated-change-of-key.md).
 - A PostgreSQL source with a `regclass` column [takes a snapshot](bug-found-331-name-that-another-object-has.md) when a sequence is altered or a plain index is rebuilt, anywhere in its database.
   One with `regrole` or `aclitem` takes a snapshot when any role is altered. It may take one when PostgreSQL's statistics are reset, as may one with `regproc`.
 - A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.

@@ -165,66 +165,32 @@ async fn an_update_is_refused_if_its_null_may_stand_for_a_large_value() {
 }
 
 #[tokio::test]
-async fn a_change_of_key_is_refused_if_its_null_may_stand_for_a_large_value() {
+async fn changes_of_key_that_are_repeated_after_a_restart_lose_no_row() {
     let broker = Broker::with(&["readings"]).await;
-    let engine = broker.engine();
-    let sql = &engine.sql;
+    let mut engine = broker.engine();
     let producer = broker.producer(&[]);
-    let null = &Value::Null;
-    let large = &json!(vec![1; 3000]);
+    let rows = [(3, Value::Null), (2, Value::Null), (1, json!(vec![1; 3000]))];
     let event = |op: &str, part: &str, lsn: u32, id: u32, floats: &Value| {
         let source = json!({"connector": "postgresql", "lsn": lsn, "txId": 7});
         json!({"op": op, part: {"id": id, "floats": floats}, "source": source}).to_string()
     };
-    let insert = |id, floats| producer.send("readings", 0, "", event("c", "after", 0, id, floats));
-    // These two make up the change of the key `id` to `id + 100`.
-    let delete = |id, before| {
-        producer.send_with_header("readings", 0, "__debezium.newkey", &event("d", "before", id, id, before));
+    let add_one_to_each_key = || {
+        for (lsn, (id, floats)) in (1..).zip(&rows) {
+            producer.send_with_header("readings", 0, "__debezium.newkey", &event("d", "before", lsn, *id, floats));
+            producer.send_with_header("readings", 0, "__debezium.oldkey", &event("c", "after", lsn, id + 1, floats));
+        }
     };
-    let create = |partition, id| {
-        producer.send_with_header("readings", partition, "__debezium.oldkey", &event("c", "after", id, id + 100, null));
-    };
-    let ids = "SELECT id FROM t ORDER BY id";
-    let refused = "SELECT count(*) FROM s_refused WHERE message LIKE '%REPLICA IDENTITY FULL%'";
-
-    println!("a null is real if the value was null or small at the change, or if the delete has the old row");
-    let small = &json!([1, 2, 3]);
-    for (id, floats, before) in [(1, large, null), (2, null, null), (3, small, null), (4, large, large)] {
-        insert(id, floats);
-        delete(id, before);
-        create(0, id);
-    }
-    insert(2, large);
-    producer.send("readings", 0, "", event("d", "before", 0, 2, null));
-    [5, 6, 7].into_iter().for_each(|id| insert(id, large));
-    producer.flush();
+    rows.iter().for_each(|(id, floats)| producer.send("readings", 0, "", event("c", "after", 0, *id, floats)));
+    add_one_to_each_key();
     let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
-    sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
-    sql.comes_to(ids, json!([[5], [6], [7], [102], [103], [104]])).await;
-    assert_eq!(sql.rows(refused).await, json!([[1]]));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 9).await;
 
-    println!("the delete may be in another partition and an earlier commit");
-    delete(5, null);
-    sql.comes_to("SELECT id FROM t WHERE id = 5", json!([])).await;
-    create(1, 5);
-    sql.comes_to(refused, json!([[2]])).await;
-
-    println!("a row is not judged before its delete, since changes to it may be yet to come");
-    create(1, 6);
-    sql.comes_to("SELECT id FROM t WHERE id = 106", json!([[106]])).await;
-    insert(6, null);
-    delete(6, null);
-
-    println!("a change that Debezium repeats is judged as it was at first");
-    insert(3, large);
-    for id in [3, 5] {
-        delete(id, null);
-        create(0, id);
-    }
-    sql.comes_to(ids, json!([[7], [102], [103], [104], [106]])).await;
-    insert(8, null);
-    sql.comes_to("SELECT id FROM t WHERE id = 8", json!([[8]])).await;
-    assert_eq!(sql.rows(refused).await, json!([[3]]));
+    engine.crash_and_restart().await;
+    add_one_to_each_key();
+    engine.sql.shows("s", |line| line["offsets"][0] == 15).await;
+    let held = engine.sql.rows("SELECT id, cardinality(floats) FROM t ORDER BY id").await;
+    assert_eq!(held, json!([[2, 3000], [3, null], [4, null]]));
 }
 
 #[tokio::test]
@@ -242,35 +208,6 @@ async fn a_change_of_key_is_applied_if_its_large_column_has_been_dropped_upstrea
     engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
     engine.sql.shows("s", |line| line["offsets"][0] == 3).await;
     assert_eq!(engine.sql.rows("TABLE t").await, json!([[2, null]]));
-}
-
-#[tokio::test]
-async fn a_batch_that_is_divided_keeps_its_changes_of_key() {
-    let broker = Broker::with(&["readings"]).await;
-    let engine = broker.engine();
-    let producer = broker.producer(&[]);
-    let null = &Value::Null;
-    let event = |op: &str, part: &str, lsn: u32, id: u32, floats: &Value| {
-        let source = json!({"connector": "postgresql", "lsn": lsn, "txId": 7});
-        json!({"op": op, part: {"id": id, "floats": floats}, "source": source}).to_string()
-    };
-    for id in 0..100 {
-        let floats = if id % 2 == 0 { &json!(vec![1; 3000]) } else { null };
-        producer.send("readings", 0, "", event("c", "after", 0, id, floats));
-        producer.send_with_header("readings", 0, "__debezium.newkey", &event("d", "before", id, id, null));
-        producer.send_with_header("readings", 0, "__debezium.oldkey", &event("c", "after", id, id + 100, null));
-    }
-    producer.flush();
-    // With these defaults, a batch ends after about 70 rows.
-    let table = "CREATE TABLE t (id int PRIMARY KEY, floats float8[], c text DEFAULT repeat('x', 30000),
-        d text DEFAULT repeat('y', 30000))";
-    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
-    engine.sql.run(&format!("{table}; {source}")).await;
-    engine.sql.shows("s", |line| line["offsets"][0] == 300).await;
-    let kept = Vec::from_iter((101..200).step_by(2).map(|id| [id]));
-    assert_eq!(engine.sql.rows("SELECT id FROM t ORDER BY id").await, json!(kept));
-    let refused = "SELECT count(*) FROM s_refused WHERE message LIKE '%REPLICA IDENTITY FULL%'";
-    assert_eq!(engine.sql.rows(refused).await, json!([[50]]));
 }
 
 #[tokio::test]

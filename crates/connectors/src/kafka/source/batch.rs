@@ -11,7 +11,7 @@ use deltaflow_codec::decode::{Decoded, Notations, Objects};
 use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Op, Result, Table, Value};
 use serde::de::IgnoredAny;
 
-use super::debezium::{DebeziumEvents, KeyChangeEvent, PartialUpdates};
+use super::debezium::{DebeziumEvents, PartialUpdates};
 use super::offsets::Offsets;
 use crate::kafka::registry::AvroTranscoder;
 use crate::refused::{RefusedRecord, bad};
@@ -71,8 +71,6 @@ pub(super) struct Records {
     /// If the records are in Avro, the ranges of `bytes` that hold each one's key and value as JSON, or why it has
     /// none.
     transcoded: Vec<Result<[Span; 2]>>,
-    /// The index of each record that, by its headers, is part of a change of key.
-    key_changes: BTreeSet<u32>,
 }
 
 /// The index in the batch of each refused record, with what is wrong with it.
@@ -158,16 +156,6 @@ impl SourceBatch {
         serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(row).map_or(1, |members| members.len())
     }
 
-    pub(super) fn has_key_changes(&self) -> bool {
-        !self.records.key_changes.is_empty()
-    }
-
-    /// Reads a record as part of a change of key in PostgreSQL, if it is one.
-    pub(super) fn key_change(&self, at: u32) -> Option<KeyChangeEvent> {
-        let [_, value] = self.records.json(*self.records.key_changes.get(&at)?).ok()?;
-        KeyChangeEvent::read(value?)
-    }
-
     /// Decodes a range of the records. If the range is too large to decode, it is split in halves, until a record that
     /// is too large by itself is alone and can be refused. Stops early once the values have passed `max_bytes`, and
     /// returns the index after the last record that it has decoded.
@@ -236,10 +224,6 @@ impl Records {
         Ok(())
     }
 
-    pub(super) fn mark_last_as_key_change(&mut self) {
-        self.key_changes.insert(self.len() as u32 - 1);
-    }
-
     fn copy(&self, some: Range<u32>) -> Self {
         let mut copy = Self::default();
         for at in some {
@@ -248,9 +232,6 @@ impl Records {
                 copy.transcoded.push(spans);
             }
             copy.push(self.get(at));
-            if self.key_changes.contains(&at) {
-                copy.mark_last_as_key_change();
-            }
         }
         copy
     }

@@ -3,19 +3,14 @@
 //! An update is an upsert of its `after`, since Debezium sends a change of key as a delete and a create. So the table's
 //! primary key must be that of the table upstream, and `before` is needed only for a delete.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::CStr;
+use std::collections::BTreeSet;
 
 use deltaflow_codec::decode::{Notation, Notations};
 use deltaflow_model::{Code, Error, Op, Result};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
 use crate::refused::bad;
-
-/// Debezium gives one of these headers to the delete, and the other to the create, that make up a change of key.
-pub(super) const KEY_CHANGE_HEADERS: [&CStr; 2] = [c"__debezium.newkey", c"__debezium.oldkey"];
 
 /// Reads a sequence of change events, and caches what their schemas say.
 pub(super) struct DebeziumEvents<'a> {
@@ -35,19 +30,6 @@ pub(super) struct PartialUpdates {
     pub members_without_placeholder: BTreeSet<String>,
 }
 
-/// The position of a change in PostgreSQL's WAL, and the id of its transaction.
-pub(super) type ChangeId = (u64, u64);
-
-/// The delete or the create that Debezium has made of an update that changed a key in PostgreSQL.
-pub(super) struct KeyChangeEvent {
-    /// The delete and the create have the same id.
-    pub id: ChangeId,
-    /// The members that are not null in the event's `before`. A large value is there only if none was left out.
-    pub members_before: Vec<String>,
-    /// The members that are null in the event's `after`. A column that has been dropped upstream is not among them.
-    pub nulls_after: Vec<String>,
-}
-
 #[derive(Deserialize)]
 struct DebeziumEvent<'a> {
     #[serde(borrow)]
@@ -62,14 +44,6 @@ struct DebeziumEvent<'a> {
 #[derive(Deserialize)]
 struct EventSource<'a> {
     connector: Option<&'a str>,
-}
-
-#[derive(Deserialize)]
-struct PostgresEventSource<'a> {
-    connector: &'a str,
-    lsn: u64,
-    #[serde(rename = "txId")]
-    transaction: u64,
 }
 
 #[derive(Deserialize)]
@@ -155,27 +129,6 @@ impl<'a> DebeziumEvents<'a> {
             *known = (text, Notations::of_debezium(self.epoch_unit, declared.collect()).with_strings(strings));
         }
         Ok(&known.1)
-    }
-}
-
-impl KeyChangeEvent {
-    /// Reads the value of a record that has one of [`KEY_CHANGE_HEADERS`]. Returns `None` if it is not from PostgreSQL.
-    pub(super) fn read(value: &[u8]) -> Option<Self> {
-        let mut event: DebeziumEvent<'_> = serde_json::from_slice(value).ok()?;
-        if let Some(payload) = event.payload {
-            event = serde_json::from_str(payload.get()).ok()?;
-        }
-        let source: PostgresEventSource<'_> = serde_json::from_str(event.source?.get()).ok()?;
-        let members = |row: Option<&RawValue>, are_null: bool| {
-            let row: BTreeMap<String, Option<IgnoredAny>> =
-                serde_json::from_str(row.map_or("{}", RawValue::get)).ok()?;
-            Some(row.into_iter().filter(|(_, value)| value.is_none() == are_null).map(|(member, _)| member).collect())
-        };
-        (source.connector == "postgresql").then_some(Self {
-            id: (source.lsn, source.transaction),
-            members_before: members(event.before, false)?,
-            nulls_after: members(event.after, true)?,
-        })
     }
 }
 

@@ -24,7 +24,6 @@ use tokio::sync::{Semaphore, mpsc};
 
 use self::batch::SourceBatch;
 use self::offsets::Offsets;
-use self::omitted::KeyChanges;
 use self::reader::TopicReader;
 use crate::context::{ConnectorContext, required_table};
 use crate::kafka::registry::{AvroTranscoder, RegistryClient};
@@ -107,7 +106,6 @@ pub(crate) async fn run(
         }
     };
     let committing = async {
-        let key_changes = Arc::new(KeyChanges::default());
         loop {
             let mut batches = Vec::new();
             read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
@@ -138,8 +136,7 @@ pub(crate) async fn run(
                         };
                         batches = offload(decode_again).await??;
                     }
-                    batches =
-                        omitted::refuse_doubtful_updates(context, &head, &tables.rows, &key_changes, batches).await?;
+                    batches = omitted::refuse_doubtful_updates(context, &head, &tables.rows, batches).await?;
                     let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();
                     match commit(context, &mut committer, &tables, batches.clone(), &offsets, may_decode_again).await {
                         Ok(()) => break,

@@ -10,16 +10,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, Envelope, Inflow};
+use deltaflow_catalog::{Connector, Inflow};
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use rdkafka::Message;
 
 use super::batch::{Records, SourceBatch, SourceRecord};
-use super::debezium::KEY_CHANGE_HEADERS;
 use super::offsets::{Offsets, PartitionOffset, RecordDigest};
 use super::unreadable;
 use crate::kafka::client::{Consumer, Polled, is_compacted};
-use crate::kafka::headers::header;
 use crate::kafka::registry::AvroTranscoder;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
@@ -211,10 +209,6 @@ impl TopicReader {
             match &mut self.avro {
                 Some(avro) => records.push_avro(record, avro, &self.inflow, &self.table)?,
                 None => records.push(record),
-            }
-            let has_header = |name| header(&message, name).is_some();
-            if self.inflow.envelope == Envelope::Debezium && KEY_CHANGE_HEADERS.into_iter().any(has_header) {
-                records.mark_last_as_key_change();
             }
         }
         if let Some(failure) = failure
