@@ -8,11 +8,11 @@ array of 30 elements out of line.
 **Cause.** The event is the same as for a real null. The fix of [found-176](bug-found-176-null-for-an-unchanged-value.md) tells
 them apart by the size of the earlier value, which in the first three cases the table lacks, and in the last is misjudged.
 
-**The attempt.** We took a create with the header `__debezium.oldkey` to be an update, and refused each such null unless the
+**The first attempt.** We took a create with the header `__debezium.oldkey` to be an update, and refused each such null unless the
 table had the row. That took ten lines, and the reproduction passed. We ran both builds against Debezium, with the columns
 `large float8[]` and `price numeric`, and undid the change, because it loses rows of ordinary streams.
 
-| upstream | as it is | with the attempt |
+| upstream | before | with the attempt |
 | --- | --- | --- |
 | The key changes, and `large` is large. | wrong null | refused |
 | The key changes, and `large` is null. | right | refused |
@@ -26,9 +26,26 @@ table had the row. That took ten lines, and the reproduction passed. We ran both
 but the topic. So any reader either stores the wrong null, or refuses every row of such a topic that has been updated and has
 a null `numeric`, with or without any large value.
 
-A change of key alone could sometimes be told apart by the old row, which we did not build. The delete and the create may be
-in different partitions and commits, in either order, so the old row may be gone, or not yet as it was at the change. And
-once the create has been refused, the row's next update finds no earlier value, and stores the null after all.
+**The second attempt.** We judged a change of key by the old row (commits dc8d87fe and d5b35846). Debezium marks the delete and the
+create with headers, and gives both the same position in the WAL. The source measured the old row at the delete, remembered the last
+20,000 changes of key in memory, and refused a create that had a null in place of a large value. We ran both builds against
+Debezium 3.7, with 20 rows of each kind below. To force the order of commits, we also copied its records to two partitions, one after the other.
+
+| the key changes, and `large` | before | one partition, or the delete in an earlier commit | four partitions | the create in an earlier commit |
+| --- | --- | --- | --- | --- |
+| is large and unchanged | 20 wrong | 20 refused | 15 to 19 refused, the rest wrong | 20 wrong |
+| is null, small, replaced, or small and set to null | right | right | right | right |
+| is large, and the same statement sets it to null | right | 20 refused | 15 to 20 refused, the rest right | right |
+| is large, and another column is updated afterwards | 20 wrong | 20 refused, and then wrong | 20 wrong | 20 wrong |
+
+In its review, Debezium sent 400 random steps for each of five tables, with no value left out, and every row was right. But three
+other cases were worse than before. A repeat after a restart lost a row ([found-611](bug-found-611-repeated-change-of-key.md)), a column
+that had been dropped upstream did too ([found-612](bug-found-612-change-of-key-after-a-dropped-column.md)), and an exchange of
+`DEFERRABLE` keys lost both rows instead of [one](bug-found-614-deferrable-keys-that-are-exchanged.md).
+
+We mended found-612, and then undid the whole attempt, which no release had. Found-611 lost its row even under `REPLICA IDENTITY FULL`,
+the one setting with which no null had been wrong, so the attempt took away the remedy that we advise. And it gained little, since the
+next update of a refused row finds no earlier value, and stores the null after all.
 
 **Test.** `testing/known_issues/connectors/found-330-debezium-sends-null-when-a-key-changes.py` is expected to fail.
 

@@ -75,3 +75,13 @@ Someone who had written none of them read the other edits to existing tests in t
 | The test of a Kafka source's large defaults has a second table. The helpers of `illness.rs` and `engine.rs` have moved. | No. | Yes. The old inputs and bounds remain. |
 | The script of found-353 sends larger batches from more clients, and no longer restarts. | No. It shows what remains after a partial fix. | It is expected to fail, so it guards nothing. |
 | The test of slowed input counts ticks. The test of a sink's compressible topic has half the allowance and fewer rows. The test of compressed batches sends 600 records instead of 900. | The second passed without its fix. The third was only slow. | The first two are. The third has less margin, but its 540 MB are still just over its bound of 512 MiB. |
+## The reproductions of found-330 and found-331
+Found-331 was fixed in part, so its script in `testing/known_issues/connectors` was changed to show what is left. Someone who had not written
+the edit ran the old and the new script against the builds before and after the fix. The old script was not wrong, but it now passes.
+| script | before the fix | after it |
+| The old script exchanges two roles' names twice. | It shows the bug. | It passes. |
+| The new one names a table that hid another. | It shows the bug. | It shows the bug. |
+The new script is as strict. Its verdict is the same, and it waits 20 s instead of 10 s for the right value, which can only make the bug harder to show.
+The case of the old script is now in a test that must pass.
+The script of found-330 was changed in the same way, and was restored when [that fix was undone](bug-found-330-null-with-no-earlier-value.md).
+The two tests of what that fix refused were removed with it. The script of found-611 became a test that must pass.

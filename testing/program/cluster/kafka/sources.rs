@@ -165,6 +165,52 @@ async fn an_update_is_refused_if_its_null_may_stand_for_a_large_value() {
 }
 
 #[tokio::test]
+async fn changes_of_key_that_are_repeated_after_a_restart_lose_no_row() {
+    let broker = Broker::with(&["readings"]).await;
+    let mut engine = broker.engine();
+    let producer = broker.producer(&[]);
+    let rows = [(3, Value::Null), (2, Value::Null), (1, json!(vec![1; 3000]))];
+    let event = |op: &str, part: &str, lsn: u32, id: u32, floats: &Value| {
+        let source = json!({"connector": "postgresql", "lsn": lsn, "txId": 7});
+        json!({"op": op, part: {"id": id, "floats": floats}, "source": source}).to_string()
+    };
+    let add_one_to_each_key = || {
+        for (lsn, (id, floats)) in (1..).zip(&rows) {
+            producer.send_with_header("readings", 0, "__debezium.newkey", &event("d", "before", lsn, *id, floats));
+            producer.send_with_header("readings", 0, "__debezium.oldkey", &event("c", "after", lsn, id + 1, floats));
+        }
+    };
+    rows.iter().for_each(|(id, floats)| producer.send("readings", 0, "", event("c", "after", 0, *id, floats)));
+    add_one_to_each_key();
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 9).await;
+
+    engine.crash_and_restart().await;
+    add_one_to_each_key();
+    engine.sql.shows("s", |line| line["offsets"][0] == 15).await;
+    let held = engine.sql.rows("SELECT id, cardinality(floats) FROM t ORDER BY id").await;
+    assert_eq!(held, json!([[2, 3000], [3, null], [4, null]]));
+}
+
+#[tokio::test]
+async fn a_change_of_key_is_applied_if_its_large_column_has_been_dropped_upstream() {
+    let broker = Broker::with(&["readings"]).await;
+    let engine = broker.engine();
+    let producer = broker.producer(&[]);
+    let source = json!({"connector": "postgresql", "lsn": 1, "txId": 7});
+    let event = |op: &str, part: &str, row: Value| json!({"op": op, part: row, "source": source}).to_string();
+    producer.send("readings", 0, "", event("c", "after", json!({"id": 1, "floats": vec![1; 3000]})));
+    producer.send_with_header("readings", 0, "__debezium.newkey", &event("d", "before", json!({"id": 1})));
+    producer.send_with_header("readings", 0, "__debezium.oldkey", &event("c", "after", json!({"id": 2})));
+    producer.flush();
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 3).await;
+    assert_eq!(engine.sql.rows("TABLE t").await, json!([[2, null]]));
+}
+
+#[tokio::test]
 async fn a_source_stops_at_a_topic_that_has_been_made_again_however_long_that_is() {
     let broker = Broker::with(&["scans"]).await;
     let mut engine = broker.engine();
