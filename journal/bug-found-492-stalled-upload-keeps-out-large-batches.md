@@ -32,4 +32,6 @@ A gateway whose disk has less than twice its reserve free, which is 512 MiB on m
 **Review.** Eleven clients of six tokens sent batches of up to 20 MiB for 30 s, with pauses, and broke off about a third, at one process and at a cluster's gateway. Each acknowledged batch was there once and whole, and no other was.
 Nothing hung, no charge remained, and the scratch file kept under 90 MiB. It has no name, so it goes with the process, but a purge does not overwrite what it held.
 With the scratch file damaged, the moved upload got 503 and nothing of it was applied. With the folder missing, the large batch got 429 as before, and small batches went on.
-Moved bodies of 63 MiB took the process to 116 MiB of its 256. A disk that is nearly full or hangs was not tried.
+Moved bodies of 63 MiB took the process to 116 MiB of its 256. A disk that hangs was not tried.
+On file systems of 2 GiB and 128 MiB, each at five levels from over twice the reserve to just above it, 22 uploads stalled while another token sent small batches.
+None of those got `disk_full`, and moved bodies took the free space to no less than about twice the reserve.

@@ -26,3 +26,9 @@ waiting client had hung up, and when an administrator sent it.
 **Cost.** Such a batch is refused for as long as others keep waiting, however often it is resent, and two tokens that resend such
 batches can keep stopping each other. They must send fewer rows at a time. The other token still waits for 10 s, or for 20 s
 behind two such batches, and for the slice of up to 256 defaults that is being computed. An administrator's batch is not stopped.
+
+**Review.** Under 256 MiB, we had batches of CSV and NDJSON stopped in their defaults, one of CSV in its constraint, and a `COPY` inside a transaction. Each got `overloaded` and left no row.
+The sequence of the NDJSON batch was still free, the transaction was rolled back, its session went on, and nothing panicked.
+When the process was paused for 10.5 s under four tokens' ordinary batches, two got this 429, which blames their defaults. The table held exactly what was acknowledged.
+Under 4 GiB, four tokens' slow batches took all eight threads and were not stopped, so another's large batch had no answer in 25 s, as the table of threats allows. Its small batch got in.
+The review found [found-625](bug-found-625-slow-batches-keep-stopping-each-other.md), [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md) and [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md).

@@ -10,3 +10,6 @@ The table of threats says that a flood closes no connection that has shown a tok
 **Test.** `strangers_with_long_headers_close_no_connection_that_has_shown_a_token` in `testing/program/api/unfinished_requests.rs`.
 
 **Cost.** At a server with a token, long headers may take another sixteenth of the budget, or 16 MiB if that is more.
+
+**Review.** Under 256 MiB, an administrator's connection and a limited token's paused in 12 kB of headers amid 1,400 connections that stalled in long headers. Both were then answered, and so was a new connection.
+That also held when the others had first called `/healthz`, or had shown a wrong token. The process took under 50 MiB. TLS was not tried.
