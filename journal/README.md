@@ -250,7 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-372](bug-found-372-no-test-of-an-unheard-writer.md): No test showed that a standby steps in for a leader that cannot hear a writer
 - [found-380](bug-found-380-restart-recomputes-a-view-that-a-lagging-one-reads.md): A restart computed a view from its tables because a new, lagging view read it
 - [found-381](bug-found-381-partial-checkpoint-deletes-the-only-whole-one.md): A partial checkpoint deleted the only whole one
-- [found-382](bug-found-382-two-slow-views-delay-a-restart.md): Two slow views delay a restart by ten seconds
+- [found-382](bug-found-382-two-slow-views-delay-a-restart.md): Two slow views delayed a restart by ten seconds (partly open)
 - [found-390](bug-found-390-parquet-batches-too-large.md): A Parquet file of wide rows could no longer be loaded under a small budget
 - [found-391](bug-found-391-one-token-fills-the-room-for-connections.md): One token's subscriptions locked out every other token, and the administrators
 - [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write
@@ -270,8 +270,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget
 - [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
 - [found-473](bug-found-473-unfinished-requests.md): Unfinished requests were not counted
-- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column cannot be read at once
 - [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overran a budget of 256 MiB
+- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column could not be loaded (partly open)
 - [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
 - [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload kept out others' large batches under a small budget
@@ -283,12 +283,29 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-561](bug-found-561-many-windows-over-a-long-value.md): Many window functions over one long value exhausted the memory
 - [found-562](bug-found-562-sort-keys-copied-a-long-value.md): Sorting an aggregate by one long value, many times over, ended the process
 - [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md): Data after an empty block of LZ4 stopped a Kafka source, and was not measured
-- [found-571](bug-found-571-default-whose-size-varies.md): A backlog overruns the memory if the size of a default varies
-- [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overrun the budget (open)
+- [found-571](bug-found-571-default-whose-size-varies.md): A backlog overran the memory if the size of a default varied
+- [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overran the budget (partly open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
 - [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB
 - [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions can overrun a budget of 256 MiB slightly
+- [found-610](bug-found-610-header-that-is-not-utf8.md): A header whose name is not UTF-8 made a keyed sink panic
+- [found-611](bug-found-611-repeated-change-of-key.md): A change of key that Debezium repeated after a restart of the source could be refused, and its row lost
+- [found-612](bug-found-612-change-of-key-after-a-dropped-column.md): A change of key was refused if its large column had been dropped upstream
+- [found-613](bug-found-613-no-right-to-the-statistics.md): A PostgreSQL source failed if its user might not read the statistics
+- [found-614](bug-found-614-deferrable-keys-that-are-exchanged.md): A source loses a row from Debezium if a key that is `DEFERRABLE` is held by two rows for a moment (open)
+- [found-620](bug-found-620-false-lengths-and-offsets-of-records.md): A record with a false length or offset stopped a Kafka source, or hid the next record
+- [found-621](bug-found-621-lz4-that-could-not-be-measured.md): A batch of LZ4 that our decoder rejected passed the limit on its size
+- [found-622](bug-found-622-large-defaults-computed-before-they-were-charged.md): Very large defaults of a batch or a `COPY` overran the memory before they were charged
+- [found-623](bug-found-623-slow-default-froze-a-gateway.md): Small batches for a table with a slow default froze a gateway
+- [found-624](bug-found-624-slow-default-keeps-others-waiting.md): One token's batch for a table with a slow default or constraint kept others' large batches waiting
+- [found-625](bug-found-625-slow-batches-keep-stopping-each-other.md): Two tokens' batches with slow defaults keep stopping each other (open)
+- [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md): A `COPY` with a very slow default keeps others' large batches waiting for a minute or more (open)
+- [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md): Hundreds of large regular expressions overrun a small budget (open)
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
+- [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
+- [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
+- [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
+- [found-661](bug-found-661-load-again-advised-to-begin-once-more.md): A load with `--again` that stopped gave advice that repeated its rows
 - [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waits after its stream has ended says that it is running (open)
 - [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions make an alteration fail as a conflict (open)
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)

@@ -83,3 +83,13 @@ Someone who had not written the fixes of found-480, found-353 and found-640 chec
 | `the_input_buffer_is_smaller_under_a_small_budget` fills the buffer with twelve unfinished messages instead of twelve `COPY` statements. | No, the system changed. Those statements are now refused sooner, by the room for uncommitted rows. | Yes, for the buffer. The budget, the twelve exact readings of 15 MiB each, and the refusal are the same. It no longer shows that the lines of a `COPY` count in that buffer, but a new test in `limits.rs` shows that they count in the smaller room. |
 | That test then moved from a budget of 256 MiB to 512 MiB, and its wait became bounded. The checker made this edit, and nobody else has checked it. | No, the system changed. Since [found-473](bug-found-473-unfinished-requests.md) only eight such messages fit in 256 MiB, and the test waited for ever. | The buffer has 256 MiB under both budgets, and the readings and the refusal are the same. **It no longer tests the buffer's least size**, which other limits now keep from being reached. |
 | The scripts of found-353 and found-480 were deleted. | No, their bugs are fixed. | They were expected to fail, so they guarded nothing. Run unchanged, they now peak at 241 and 73 MiB. The second is that low because its transactions are refused. |
+## The reproductions of found-330 and found-331
+Found-331 was fixed in part, so its script in `testing/known_issues/connectors` was changed to show what is left. Someone who had not written
+the edit ran the old and the new script against the builds before and after the fix. The old script was not wrong, but it now passes.
+| script | before the fix | after it |
+| The old script exchanges two roles' names twice. | It shows the bug. | It passes. |
+| The new one names a table that hid another. | It shows the bug. | It shows the bug. |
+The new script is as strict. Its verdict is the same, and it waits 20 s instead of 10 s for the right value, which can only make the bug harder to show.
+The case of the old script is now in a test that must pass.
+The script of found-330 was changed in the same way, and was restored when [that fix was undone](bug-found-330-null-with-no-earlier-value.md).
+The two tests of what that fix refused were removed with it. The script of found-611 became a test that must pass.

@@ -34,6 +34,7 @@ On that commit it also passed once on one process and once on two shards, with r
 - A batch of deletes for a table without a key [may read the whole table](bug-http-11-delete-misses-an-equal-row.md).
 - A PostgreSQL source [reads the catalog before each commit](bug-connectors-04-publication-changed-back.md), and takes a new snapshot after some harmless statements.
 - A process that used to run on over its budget now [refuses rows and suspends views](bug-memory-18-state-that-cannot-spill.md).
+- When the errors of all views fill their share of memory, [a view that gains as few as two hundred more can be suspended](bug-found-580-errors-of-hundreds-of-views.md), and not only those with the most.
 - `serve` syncs its log twice for each tick.
 - A subscription to `*` [ends with `history_gone` whenever a view is created](bug-found-58-resume-all-after-a-new-view.md).
 - A live query is [stopped if one step of its backfill takes about half a minute](bug-upgrade-04-slow-live-query-blocks-the-takeover.md), as it may when scores of them start on one worker thread.
@@ -48,10 +49,14 @@ On that commit it also passed once on one process and once on two shards, with r
 - After a `PURGE`, [both replicas of each shard](bug-found-360-slow-worker-holds-up-a-rebuild.md) compute the views.
 - A restart or a resize [waits while one replica keeps finishing new views late](bug-found-349-caught-up-amid-new-views.md).
 - On several shards, roles' ad-hoc queries [wait for up to 135 s](bug-found-250-slow-ad-hoc-queries-in-turn.md) once they have prevented checkpoints for a minute.
-- A Kafka source [fetches less at a time](bug-connectors-20-a-batch-that-expands-too-far.md) under a small budget, and the program wraps four internal functions of librdkafka, whose version is therefore pinned.
+- A Kafka source [fetches less at a time](bug-connectors-20-a-batch-that-expands-too-far.md) under a small budget, and the program wraps eight internal functions of librdkafka, whose version is therefore pinned. It [refuses a whole batch](bug-found-620-false-lengths-and-offsets-of-records.md) if one of its records has a false length or offset.
+- A Kafka source [starts again from its committed offsets](bug-found-571-default-whose-size-varies.md) if defaults that it has to compute again have more than doubled in size.
 - With less than 2 GiB, [ticks are smaller](bug-found-353-heavy-input-of-wide-rows.md). Sequencers with 256 MiB admit about half a million live rows a second for each shard.
 - [A long statement gets 429](bug-found-348-planning-copies-a-long-constant.md) while its gateway is over its budget, and so does [a very large answer](bug-found-393-many-queries-of-long-rows.md) at a gateway whose disk is full.
 - `deltaflow load` sends a batch that is too large in [80 or more round trips](bug-found-394-very-wide-parquet-rows.md).
+- If it cannot read a Parquet file's first batch at once, it [first asks the engine up to 256 questions for each batch](bug-found-660-file-with-an-unreadable-column.md). A file of two million rows that took 6 seconds then took over 90.
 - A PostgreSQL source with a `regclass` column [takes a snapshot](bug-found-331-name-that-another-object-has.md) when a sequence is altered or a plain index is rebuilt, anywhere in its database.
+  One with `regrole` or `aclitem` takes a snapshot when any role is altered. It may take one when PostgreSQL's statistics are reset, as may one with `regproc`.
 - A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
 - The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md). Those limits stay, because without them processes overran their memory.
+- A limited token's batch whose defaults and constraints take over 10 s [gets 429](bug-found-624-slow-default-keeps-others-waiting.md) while another's waits for its room, however often it is resent. Two such batches can keep stopping each other ([found-625](bug-found-625-slow-batches-keep-stopping-each-other.md)).
