@@ -29,6 +29,10 @@ const MAX_THROTTLED_WAIT: Duration = Duration::from_secs(60);
 
 thread_local! {
     static MERGE_THREAD: Arc<MergeThread> = Arc::default();
+    /// Whether this thread does each merge itself, at once. A test that counts work sets this, so that it does not depend
+    /// on the speed of the merge thread.
+    #[cfg(test)]
+    pub(crate) static MERGES_AT_ONCE: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
 /// Work on runs that any thread may carry on, a piece at a time.
@@ -67,6 +71,10 @@ type QueuedMerge = (Weak<dyn BackgroundJob>, Instant);
 /// Queues `merge` for the calling worker's merge thread. Dropping the merge cancels it. If no thread can be started,
 /// the merge is done at once on the calling thread.
 pub(super) fn hand_over(merge: &Arc<impl BackgroundJob + 'static>) {
+    #[cfg(test)]
+    if MERGES_AT_ONCE.get() {
+        return merge.complete();
+    }
     let merge_thread = MERGE_THREAD.with(Arc::clone);
     let mut merges = merge_thread.merges.lock();
     if merges.is_none() {

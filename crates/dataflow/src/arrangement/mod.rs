@@ -52,6 +52,8 @@ pub(crate) use self::mark::RowMark;
 pub(crate) use self::memory::BufferCharge;
 pub use self::memory::MemoryBudget;
 use self::merge_thread::BackgroundJob;
+#[cfg(test)]
+pub(crate) use self::merge_thread::MERGES_AT_ONCE;
 pub(crate) use self::merge_thread::merge_thread_busy;
 pub use self::page::Page;
 pub use self::page_block::{BlockContents, PageBlock, PageHeaders};

@@ -5,6 +5,7 @@ use deltaflow_model::Value;
 
 use super::*;
 use crate::MemoryBudget;
+use crate::arrangement::MERGES_AT_ONCE;
 use crate::operators::WorkingMemory;
 
 /// Prunes for a top 2 a batch in which group 0 gains the values from 100 and loses those from 200, and group 1
@@ -68,6 +69,8 @@ fn joined(pieces: Vec<Chunk>) -> Chunk {
 #[test]
 fn a_time_that_comes_in_many_parts_reads_the_ties_once() {
     const TIES: i64 = 100_000;
+    // Pieces are smaller while runs wait to be merged.
+    MERGES_AT_ONCE.set(true);
     let mut operator = TiedTopOperator::new(operator(Ranking::Rank, 1, 64 << 20));
     let ties = |diff| (0..TIES).map(move |id| ([0, 1, id * 7919 % TIES], diff));
     let times = [
