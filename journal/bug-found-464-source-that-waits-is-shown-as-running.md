@@ -15,4 +15,4 @@ source's limit on silence covers only the connection that carries the stream.
 **Review.** The test was repeated under load. It locks the catalog only once the source is running, and so once its lag is being measured. Seven sources that were answered were `running` at every look.
 
 **Review.** In a later attack, a source whose checking process was paused was `starting` after 16 s, whether idle or under writes. With only the stream's process paused, it was `running` until its limit on silence, 92 s later. Every source caught up afterwards.
-**The fix is incomplete**: a source stays `running` if its stream ends just after the pause begins, which is [found-670](bug-found-670-source-that-waits-after-an-alteration.md).
+The fix was incomplete: a source stayed `running` if its stream ended just after the pause began. The fix of [found-670](bug-found-670-source-that-waits-after-an-alteration.md) has replaced it.

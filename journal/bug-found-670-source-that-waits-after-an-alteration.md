@@ -1,11 +1,21 @@
-# A source that waits after its stream has ended says that it is running
-
-**This bug is open.** No fix has been tried.
+# A source that waited after its stream had ended said that it was running
 
 **How it showed.** The PostgreSQL process that answers a source's checks was stopped by a signal, and at once a column was added upstream and a row inserted.
 For the 110 s that it was watched, the source was `running` with a `lag_bytes` of 0, and lacked the row. It caught up once the process went on.
 
-**Cause.** The fix of [found-464](bug-found-464-source-that-waits-is-shown-as-running.md) watches only the measurement of the lag, which ends with the stream.
-An alteration ends the stream, and nothing watches the queries that follow in `crates/connectors/src/postgres/source/mod.rs`.
+**Cause.** The fix of [found-464](bug-found-464-source-that-waits-is-shown-as-running.md) watched only the measurement of the lag, which ends with the stream.
+An alteration ends the stream, and nothing watched the queries that follow. Nor did anything watch a snapshot, the wait for a slot to be released, or a sink that claims its tables again after a view has been replaced.
 
-**Test.** `testing/known_issues/connectors/found-670-source-that-waits-after-an-alteration-is-shown-as-running.py`.
+**Fix.** The connection itself watches each read and write of its socket, so no query can be left out. While one has waited for 15 s, a connector that was `running` or `snapshotting` is shown as `starting`.
+The wait for a slot is watched as a whole, since each of its queries is answered at once. Only the status changes, and the connector goes on waiting.
+
+A stream that is silent still leaves its source `running` until the limit of 90 s, because a healthy server may say nothing for 30 s while it decodes a long transaction. The lag is measured meanwhile.
+
+**Tests.** These are in `testing/program/cluster/postgres`:
+
+- `a_source_whose_query_after_the_end_of_its_stream_gets_no_answer_is_not_shown_as_running`
+- `a_source_that_waits_for_its_slot_to_be_released_is_not_shown_as_running`
+- `a_source_whose_snapshot_gets_no_answer_is_not_shown_as_snapshotting`
+- `a_sink_that_gets_no_answer_as_it_takes_up_a_replaced_view_is_not_shown_as_running`
+
+**Cost.** A source counts as stalled while its snapshot has waited more than 15 s for a long transaction upstream. It was `snapshotting` then, which does not count.

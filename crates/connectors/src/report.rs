@@ -1,5 +1,7 @@
 //! The progress report that a running connector publishes with each renewal of its lease.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use deltaflow_model::{CommitTime, Error};
@@ -49,7 +51,17 @@ pub(crate) enum SourceLag {
 }
 
 /// Holds a running connector's latest report, for the next renewal of the lease to publish.
-pub(crate) struct StatusReporter(Mutex<ConnectorReport>);
+pub(crate) struct StatusReporter {
+    report: Mutex<ConnectorReport>,
+    stalls: StallMonitor,
+}
+
+/// Counts a connector's waits for PostgreSQL that have lasted [`STALLED_AFTER`] and are not yet over.
+#[derive(Clone, Default)]
+pub(crate) struct StallMonitor(Arc<AtomicUsize>);
+
+/// One of the waits that a [`StallMonitor`] counts, until it is dropped.
+struct CountedStall<'a>(&'a AtomicUsize);
 
 impl ConnectorReport {
     /// The report that a new holder starts from. An error stays in it until some instance makes progress.
@@ -60,11 +72,20 @@ impl ConnectorReport {
 
 impl StatusReporter {
     pub(crate) fn new(report: ConnectorReport) -> Self {
-        Self(Mutex::new(report))
+        Self { report: Mutex::new(report), stalls: StallMonitor::default() }
     }
 
+    /// The latest report, except that a connector whose server keeps it waiting is not said to be making progress.
     pub(crate) fn read(&self) -> ConnectorReport {
-        self.0.lock().clone()
+        let mut report = self.report.lock().clone();
+        if matches!(report.state, ConnectorState::Running | ConnectorState::Snapshotting) && self.stalls.is_stalled() {
+            report.state = ConnectorState::Starting;
+        }
+        report
+    }
+
+    pub(crate) fn stalls(&self) -> &StallMonitor {
+        &self.stalls
     }
 
     /// Reports that a source is running, and has this much yet to commit.
@@ -74,7 +95,7 @@ impl StatusReporter {
 
     /// Reports how many rows a source's table of refused records has.
     pub(crate) fn refused_rows(&self, rows: u64) {
-        self.0.lock().refused_rows = Some(rows);
+        self.report.lock().refused_rows = Some(rows);
     }
 
     /// Reports that a sink is running, and has delivered all changes up to `time`.
@@ -85,10 +106,10 @@ impl StatusReporter {
     /// Reports that the connector has reached the external system but has a long recovery ahead. It stops counting as
     /// failing, so that no other node takes the lease meanwhile.
     pub(crate) fn recovering(&self) {
-        self.0.lock().state = ConnectorState::Starting;
+        self.report.lock().state = ConnectorState::Starting;
     }
 
-    /// Awaits a `request`, and stops reporting the connector as running if it takes [`STALLED_AFTER`].
+    /// Awaits a `request`, and reports the connector as [recovering](Self::recovering) if it takes [`STALLED_AFTER`].
     pub(crate) async fn reporting_stall<T>(&self, request: impl Future<Output = T>) -> T {
         let mut request = std::pin::pin!(request);
         if let Ok(outcome) = tokio::time::timeout(STALLED_AFTER, &mut request).await {
@@ -105,14 +126,37 @@ impl StatusReporter {
 
     /// Reports a failure, and returns whether it is the first since the connector last made progress.
     pub(crate) fn fail(&self, Error { message, .. }: &Error) -> bool {
-        let mut report = self.0.lock();
+        let mut report = self.report.lock();
         report.state = ConnectorState::Failing;
         report.error.replace(message[..message.floor_char_boundary(MAX_ERROR_BYTES)].into()).is_none()
     }
 
     /// Replaces the report, except for the count of refused rows, which no progress makes untrue.
     fn progress(&self, next: ConnectorReport) {
-        let mut report = self.0.lock();
+        let mut report = self.report.lock();
         *report = ConnectorReport { refused_rows: report.refused_rows, ..next };
+    }
+}
+
+impl StallMonitor {
+    /// Awaits an `answer` from the server, and counts the wait from when it has lasted [`STALLED_AFTER`].
+    pub(crate) async fn watch<T>(&self, answer: impl Future<Output = T>) -> T {
+        let mut answer = std::pin::pin!(answer);
+        if let Ok(outcome) = tokio::time::timeout(STALLED_AFTER, &mut answer).await {
+            return outcome;
+        }
+        self.0.fetch_add(1, Ordering::Relaxed);
+        let _stall = CountedStall(&self.0);
+        answer.await
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.0.load(Ordering::Relaxed) > 0
+    }
+}
+
+impl Drop for CountedStall<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
     }
 }

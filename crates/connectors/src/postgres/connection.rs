@@ -3,12 +3,16 @@
 //! `tokio-postgres` has no replication mode, and buffers a message of any size, so this is built on its message layer.
 //!
 //! Invariant: no message takes more than [`MAX_MESSAGE_BYTES`] of memory, whatever the server sends.
+//!
+//! Invariant: every read and write of the socket is watched, so a connector's status shows any that takes long.
 
 use std::fmt::Display;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use deltaflow_model::{Code, Error, Result, Table};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::report::StallMonitor;
 
 /// The longest message that is kept whole. An update may hold the largest row that a table can have twice.
 const MAX_MESSAGE_BYTES: usize = 2 * Table::HIGHEST_MAX_ROW_BYTES + (1 << 20);
@@ -28,6 +32,7 @@ pub(super) struct PostgresConnection {
     input: BytesMut,
     /// How many bytes of a message that was too long are yet to be discarded.
     skip_bytes: usize,
+    stalls: StallMonitor,
 }
 
 /// One message from the server.
@@ -48,8 +53,13 @@ pub(super) struct QueryReply {
 }
 
 impl PostgresConnection {
-    pub(super) fn over(socket: Box<dyn ServerSocket>) -> Self {
-        Self { socket, input: BytesMut::new(), skip_bytes: 0 }
+    pub(super) fn over(socket: Box<dyn ServerSocket>, stalls: StallMonitor) -> Self {
+        Self { socket, input: BytesMut::new(), skip_bytes: 0, stalls }
+    }
+
+    /// The monitor of this connection's waits, for a wait that consists of many queries.
+    pub(super) fn stalls(&self) -> StallMonitor {
+        self.stalls.clone()
     }
 
     /// Runs one or more statements.
@@ -115,8 +125,8 @@ impl PostgresConnection {
     }
 
     pub(super) async fn send_raw(&mut self, bytes: &[u8]) -> Result<()> {
-        self.socket.write_all(bytes).await.map_err(broken)?;
-        self.socket.flush().await.map_err(broken)
+        self.stalls.watch(self.socket.write_all(bytes)).await.map_err(broken)?;
+        self.stalls.watch(self.socket.flush()).await.map_err(broken)
     }
 
     /// Returns the next message that is not a notice or a report of a setting, and fails at an error from the server.
@@ -129,7 +139,7 @@ impl PostgresConnection {
                 Some(message) => return Ok(message),
                 None => {
                     self.input.reserve(READ_BYTES);
-                    if self.socket.read_buf(&mut self.input).await.map_err(broken)? == 0 {
+                    if self.stalls.watch(self.socket.read_buf(&mut self.input)).await.map_err(broken)? == 0 {
                         return Err(broken("the server closed it"));
                     }
                 }

@@ -23,6 +23,7 @@ use tokio_rustls::TlsConnector;
 
 use super::connection::{MessageCursor, PostgresConnection, ServerSocket, broken, malformed};
 use super::offload;
+use crate::report::StallMonitor;
 use crate::secrets::reveal;
 
 /// How long connecting and logging in may take together.
@@ -54,11 +55,12 @@ pub(super) async fn connect(
     connector: &Connector,
     mode: ConnectionMode,
     application: &str,
+    stalls: &StallMonitor,
 ) -> Result<PostgresConnection> {
     let endpoint = &connector.endpoint;
     let password = endpoint.password.as_ref().map(|secret| reveal(secret, endpoint)).transpose()?;
     let attempt = async {
-        let mut connection = PostgresConnection::over(open_socket(endpoint).await?);
+        let mut connection = PostgresConnection::over(open_socket(endpoint).await?, stalls.clone());
         let user = endpoint.username.as_deref().unwrap_or_default();
         let mut parameters = vec![
             ("user", user),

@@ -1,5 +1,6 @@
 //! What a source does when its tables change, on either side, in a way that the stream says nothing about.
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tokio::task::block_in_place;
 
@@ -200,6 +201,49 @@ async fn a_source_whose_check_gets_no_answer_is_not_shown_as_running() {
     locker.batch_execute("BEGIN; LOCK pg_enum").await.unwrap();
     sql.shows("erp", |line| line["status"] == "starting").await;
     locker.batch_execute("INSERT INTO t VALUES (2, 2); COMMIT").await.unwrap();
+    sql.shows("erp", |line| line["status"] == "running").await;
+    database.is_replicated(sql, "t", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_source_whose_query_after_the_end_of_its_stream_gets_no_answer_is_not_shown_as_running() {
+    let schema = format!("{PLAIN}; CREATE INDEX by_n ON t (n); CREATE TABLE u (id int PRIMARY KEY)");
+    let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
+    // The stream and its checks need no lock on the index, but the first query for a new snapshot does.
+    let locker = database.connect_as("erp").await;
+    locker.batch_execute("BEGIN; REINDEX INDEX by_n").await.unwrap();
+    database.run("ALTER PUBLICATION erp ADD TABLE u; INSERT INTO u VALUES (1)").await;
+    let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ 'LIMIT 0$'";
+    database.comes_to(waiting, &json!([["1"]])).await;
+    sql.shows("erp", |line| line["status"] == "starting").await;
+    locker.batch_execute("COMMIT").await.unwrap();
+    sql.shows("erp", |line| line["status"] == "running").await;
+    database.is_replicated(sql, "u", "id").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_source_that_waits_for_its_slot_to_be_released_is_not_shown_as_running() {
+    let (database, Engine { sql, .. }) = &replicating(PLAIN, "TABLE t").await;
+    let senders = database.rows("SELECT active_pid FROM pg_replication_slots").await;
+    let sender = Pid::from_raw(senders[0][0].as_str().unwrap().parse().unwrap()).unwrap();
+    kill_process(sender, Signal::STOP).unwrap();
+    database.run("ALTER TABLE t ADD bay int; INSERT INTO t VALUES (2, 2, 2)").await;
+    sql.shows("erp", |line| line["status"] == "starting").await;
+    kill_process(sender, Signal::CONT).unwrap();
+    sql.shows("erp", |line| line["status"] == "running").await;
+    database.is_replicated(sql, "t", "id bay").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_source_whose_snapshot_gets_no_answer_is_not_shown_as_snapshotting() {
+    let (database, Engine { sql, .. }) = &replicating(PLAIN, "TABLE t").await;
+    // A new slot waits for every transaction that is writing.
+    let writer = database.connect_as("erp").await;
+    writer.batch_execute("BEGIN; INSERT INTO t VALUES (2, 2)").await.unwrap();
+    sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    sql.shows("erp", |line| line["status"] == "snapshotting").await;
+    sql.shows("erp", |line| line["status"] == "starting").await;
+    writer.batch_execute("COMMIT").await.unwrap();
     sql.shows("erp", |line| line["status"] == "running").await;
     database.is_replicated(sql, "t", "id n").await;
 }

@@ -251,3 +251,27 @@ async fn a_sink_whose_server_does_not_answer_is_not_shown_as_running() {
     sql.shows("boards", |line| line["status"] == "running").await;
     all_are_delivered(&database, sql).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_that_gets_no_answer_as_it_takes_up_a_replaced_view_is_not_shown_as_running() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    sql.run(&format!("{SCHEMA}; {}", create_sink(&database))).await;
+    all_are_delivered(&database, sql).await;
+    // Only an instance that is claiming its tables inserts into the table of progress.
+    let hang = "
+        CREATE TABLE live.brake AS SELECT 1 AS applied;
+        CREATE FUNCTION live.hang() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN WHILE EXISTS (TABLE live.brake) LOOP PERFORM pg_sleep(0.1); END LOOP; RETURN NULL; END';
+        CREATE TRIGGER hang BEFORE INSERT ON live.deltaflow_sink_progress EXECUTE FUNCTION live.hang()";
+    database.run(hang).await;
+    sql.shows("boards", |line| line["status"] == "running").await;
+    sql.run("CREATE OR REPLACE MATERIALIZED VIEW notes AS SELECT hub, note, price, extra, at FROM scans WHERE id < 20")
+        .await;
+    database.comes_to("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'", &json!([["1"]])).await;
+    sql.shows("boards", |line| line["status"] == "starting").await;
+    database.run("DELETE FROM live.brake").await;
+    sql.shows("boards", |line| line["status"] == "running").await;
+    all_are_delivered(&database, sql).await;
+}

@@ -61,7 +61,7 @@ pub(crate) async fn run(
             // The name tells the connections that write these tables from all others.
             let tables = format!("{:?}", (&outflow.schema, &outflow.views));
             let application = format!("deltaflow sink {:016x}", xxh3_64(tables.as_bytes()));
-            let mut connection = connect(connector, ConnectionMode::Ordinary, &application).await?;
+            let mut connection = connect(connector, ConnectionMode::Ordinary, &application, reporter.stalls()).await?;
             let is_new = reporter.read().delivered.is_none();
             let (progress, tables, delivered) =
                 ProgressTable::acquire(&mut connection, &outflow.schema, &views, is_new).await?;

@@ -85,7 +85,8 @@ pub(crate) async fn run(
     reporter: &StatusReporter,
 ) -> Result<Infallible> {
     let max_stamp_bytes = (context.replicas.row_store().budget_bytes() / MEMORY_FRACTION).min(MAX_STAMP_BYTES);
-    let mut control = connect(connector, ConnectionMode::Ordinary, &application_name(connector)).await?;
+    let mut control =
+        connect(connector, ConnectionMode::Ordinary, &application_name(connector), reporter.stalls()).await?;
     let encoding = DatabaseEncoding::read(&mut control).await?;
     let source =
         PostgresSource { context, connector, reporter, encoding, max_stamp_bytes, reloaded_rows: Arc::default() };
@@ -122,7 +123,7 @@ pub(crate) async fn run(
 
 impl PostgresSource<'_> {
     async fn connect(&self, mode: ConnectionMode) -> Result<PostgresConnection> {
-        connect(self.connector, mode, &application_name(self.connector)).await
+        connect(self.connector, mode, &application_name(self.connector), self.reporter.stalls()).await
     }
 
     /// The source's definition at `position`. It fails if the source has been dropped or altered since this instance

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use crate::postgres::connection::{PostgresConnection, malformed};
 use crate::postgres::literal;
 use crate::postgres::startup::{ConnectionMode, connect};
+use crate::report::StallMonitor;
 
 /// How much of a source's name goes in a slot's name, which may have 63 bytes.
 const MAX_NAME_BYTES: usize = 30;
@@ -101,10 +102,15 @@ pub(super) async fn take_over(control: &mut PostgresConnection, slot: &str) -> R
         "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = {}",
         literal(slot)
     );
-    while control.query_value(&query).await?.is_some() {
-        sleep(RELEASE_PAUSE).await;
-    }
-    Ok(())
+    // A process that is paused does not end, although each query is answered at once.
+    let stalls = control.stalls();
+    let released = async {
+        while control.query_value(&query).await?.is_some() {
+            sleep(RELEASE_PAUSE).await;
+        }
+        Ok(())
+    };
+    stalls.watch(released).await
 }
 
 /// Fails unless a slot with this `status` can give every transaction after `lsn`. `wal_end` is where the server's WAL
@@ -178,7 +184,8 @@ pub(crate) async fn release_slot(connector: Arc<Connector>) {
     }
     for attempt in 1..=DROP_ATTEMPTS {
         let dropped = async {
-            let mut control = connect(&connector, ConnectionMode::Ordinary, "deltaflow").await?;
+            let mut control =
+                connect(&connector, ConnectionMode::Ordinary, "deltaflow", &StallMonitor::default()).await?;
             drop_before(&mut control, &inflow.state, u64::MAX).await
         };
         match dropped.await {

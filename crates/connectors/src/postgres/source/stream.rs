@@ -346,8 +346,7 @@ impl PostgresSource<'_> {
         let began = Instant::now();
         let first = progress.borrow().lsn;
         loop {
-            // The commits share this connection, so this also waits if one of their checks gets no answer.
-            let wal_end = self.reporter.reporting_stall(async { slot::wal_end(*control.lock().await).await }).await?;
+            let wal_end = slot::wal_end(*control.lock().await).await?;
             let lsn = progress.borrow().lsn;
             if self.reporter.read().error.is_none() || lsn > first || lsn >= wal_end {
                 self.reporter.behind(SourceLag::Bytes(wal_end.0.saturating_sub(lsn.0)));
