@@ -1,12 +1,15 @@
 //! What a source does when its tables change, on either side, in a way that the stream says nothing about.
 
+use std::time::Duration;
+
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
-use super::Database;
 use super::sources::slot;
-use crate::engine::{Engine, Sql};
+use super::{Database, HELD_UP_SENDERS};
+use crate::engine::{Engine, Sql, until};
 
 const PLAIN: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (11, 11)";
 const PARTITIONED: &str = "
@@ -221,12 +224,29 @@ async fn a_source_whose_query_after_the_end_of_its_stream_gets_no_answer_is_not_
     database.is_replicated(sql, "u", "id").await;
 }
 
+/// Stops the slot's WAL sender, and lets it go on unless it was waiting for WAL. At any other moment it might hold a
+/// lock that the rest of the server needs.
+async fn stop_idle_sender(database: &Database) -> Option<Pid> {
+    let client = database.connect_as("erp").await;
+    let pid =
+        client.query_one("SELECT active_pid FROM pg_replication_slots", &[]).await.ok()?.get::<_, Option<i32>>(0)?;
+    let sender = Pid::from_raw(pid).unwrap();
+    kill_process(sender, Signal::STOP).unwrap();
+    let is_stopped = || std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
+    until("the signal has taken effect", async || is_stopped().then_some(())).await;
+    // This query too may need such a lock.
+    let idle = format!("SELECT FROM pg_stat_activity WHERE pid = {pid} AND wait_event ILIKE 'WalSenderWaitForWal'");
+    if let Ok(Ok(1)) = timeout(Duration::from_secs(5), client.execute(&idle, &[])).await {
+        return Some(sender);
+    }
+    kill_process(sender, Signal::CONT).unwrap();
+    None
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_source_that_waits_for_its_slot_to_be_released_is_not_shown_as_running() {
     let (database, Engine { sql, .. }) = &replicating(PLAIN, "TABLE t").await;
-    let senders = database.rows("SELECT active_pid FROM pg_replication_slots").await;
-    let sender = Pid::from_raw(senders[0][0].as_str().unwrap().parse().unwrap()).unwrap();
-    kill_process(sender, Signal::STOP).unwrap();
+    let sender = until("the WAL sender is stopped while idle", async || stop_idle_sender(database).await).await;
     database.run("ALTER TABLE t ADD bay int; INSERT INTO t VALUES (2, 2, 2)").await;
     sql.shows("erp", |line| line["status"] == "starting").await;
     kill_process(sender, Signal::CONT).unwrap();
@@ -241,7 +261,14 @@ async fn a_source_whose_snapshot_gets_no_answer_is_not_shown_as_snapshotting() {
     let writer = database.connect_as("erp").await;
     writer.batch_execute("BEGIN; INSERT INTO t VALUES (2, 2)").await.unwrap();
     sql.run("ALTER SOURCE erp RESNAPSHOT").await;
-    sql.shows("erp", |line| line["status"] == "snapshotting").await;
+    // If the machine is so busy that the first 15 s are missed, the snapshot is made to begin again.
+    let restart =
+        format!("SELECT pg_terminate_backend(pid) FROM {HELD_UP_SENDERS} AND backend_start < now() - '20 s'::interval");
+    until("the source is snapshotting", async || {
+        database.run(&restart).await;
+        (sql.shows("erp", |_| true).await["status"] == "snapshotting").then_some(())
+    })
+    .await;
     sql.shows("erp", |line| line["status"] == "starting").await;
     writer.batch_execute("COMMIT").await.unwrap();
     sql.shows("erp", |line| line["status"] == "running").await;
@@ -414,7 +441,7 @@ async fn a_row_that_is_spoilt_again_before_its_snapshot_still_arrives_once_it_fi
     let spoiler = database.connect_as("erp").await;
     spoiler.batch_execute("BEGIN; UPDATE t SET n = 'infinity'").await.unwrap();
     sql.run("ALTER SOURCE erp RESUME").await;
-    sql.shows("erp", |line| line["status"] == "snapshotting").await;
+    database.holds_up_snapshot().await;
     spoiler.batch_execute("COMMIT").await.unwrap();
     sql.shows("erp", |line| line["status"] == "running").await;
     database.run("UPDATE t SET n = '2027-01-02'").await;

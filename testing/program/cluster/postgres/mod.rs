@@ -6,7 +6,7 @@ mod sinks;
 mod sources;
 
 use deltaflow_tests::postgres::Postgres;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::task::block_in_place;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -15,6 +15,8 @@ use crate::rig::Ports;
 
 /// The test's own connections print values as the engine does, whatever the database's defaults are.
 const STYLES: &str = "options='-c DateStyle=ISO -c IntervalStyle=postgres'";
+/// The WAL senders that cannot create their slot until a transaction ends.
+const HELD_UP_SENDERS: &str = "pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'transactionid'";
 
 /// A server with the database `erp`, which the user `erp` owns and may replicate.
 struct Database {
@@ -66,6 +68,11 @@ impl Database {
         let client = self.connect_as("erp").await;
         let agrees = async || (text_rows(&client, query).await.ok()? == *expected).then_some(());
         until(&format!("PostgreSQL gives {expected} for {query}"), agrees).await;
+    }
+
+    /// Waits until the creation of a slot waits for a transaction. The source is `snapshotting` only for 15 s of that.
+    async fn holds_up_snapshot(&self) {
+        self.comes_to(&format!("SELECT count(*) > 0 FROM {HELD_UP_SENDERS}"), &json!([["t"]])).await;
     }
 
     /// Waits until the engine has the rows that `table` has here. `columns` are separated by spaces.

@@ -173,7 +173,7 @@ async fn what_the_stream_cannot_give_comes_from_a_snapshot_at_one_time() {
     let writer = database.connect_as("erp").await;
     writer.batch_execute("BEGIN; UPDATE debits SET amount = 0; UPDATE credits SET amount = 0").await.unwrap();
     engine.sql.run("ALTER SOURCE erp RESNAPSHOT").await;
-    engine.sql.shows("erp", |line| line["status"] == "snapshotting").await;
+    database.holds_up_snapshot().await;
     engine.crash_and_restart().await;
     assert_eq!(engine.sql.rows("TABLE totals").await, json!([[11, 11]]));
     writer.batch_execute("COMMIT").await.unwrap();
