@@ -18,4 +18,11 @@ A stream that is silent still leaves its source `running` until the limit of 90 
 - `a_source_whose_snapshot_gets_no_answer_is_not_shown_as_snapshotting`
 - `a_sink_that_gets_no_answer_as_it_takes_up_a_replaced_view_is_not_shown_as_running`
 
-**Cost.** A source counts as stalled while its snapshot has waited more than 15 s for a long transaction upstream. It was `snapshotting` then, which does not count.
+**Cost.** A source counts as stalled while its snapshot has waited more than 15 s for a long transaction upstream, or for the next rows that pass a publication's filter. It was `snapshotting` then, which does not count.
+
+**Review.** The first case now gave `starting` after 16 s, and `running` once the process went on. Idle sources with a `wal_sender_timeout` of 0, 60 s and 300 s, and an idle sink, were `running` at every look for two minutes.
+A snapshot of nine million rows was never `starting` once it had begun, but it took only 9 s. No stall stayed counted after a waiting source was paused and resumed, or had its connection ended, and `/readyz` gave 200 during a stall.
+A healthy snapshot whose filter let few rows through was `starting` twice, so that has been added to the cost.
+
+Three tests had to see `snapshotting` within 15 s. Two older ones now wait until PostgreSQL shows that the new slot is waiting. The new one makes the snapshot begin again if it has missed that time, and passed when it was frozen for 18 s.
+The test that stops a WAL sender now makes sure that it was idle, and so holds no lock. Both new tests that were changed still fail without the fix.
