@@ -304,7 +304,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
 - [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
 - [found-661](bug-found-661-load-again-advised-to-begin-once-more.md): A load with `--again` that stopped gave advice that repeated its rows
-- [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waits after its stream has ended says that it is running (open)
+- [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waited after its stream had ended said that it was running
 - [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions make an alteration fail as a conflict (open)
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
