@@ -85,3 +85,9 @@ The new script is as strict. Its verdict is the same, and it waits 20 s instead 
 The case of the old script is now in a test that must pass.
 The script of found-330 was changed in the same way, and was restored when [that fix was undone](bug-found-330-null-with-no-earlier-value.md).
 The two tests of what that fix refused were removed with it. The script of found-611 became a test that must pass.
+
+## The tests of a snapshot that is held up
+
+Since the fix of [found-670](bug-found-670-source-that-waits-after-an-alteration.md), a snapshot that waits for a transaction upstream is `snapshotting` for only 15 s.
+Two tests awaited that status before their next step, and could have missed it on a busy machine. They now wait until PostgreSQL shows that the creation of the slot is blocked.
+Someone who had not written the edit read it, and found it as strict. That moment is the one that the tests meant, their later assertions are unchanged, and a third test still requires the status.
