@@ -276,7 +276,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
 - [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload keeps out others' large batches under a small budget
 - [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole
-- [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that is moved past the year 262,142 stops there
+- [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that was moved past the year 262,142 stopped there
 - [found-530](bug-found-530-lookup-overtaken-by-a-retention.md): A lookup that was overtaken by a shorter retention had expired rows
 - [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md): A new replica had caught up while a view stood at a checkpoint of the last tick
 - [found-560](bug-found-560-json-copied-its-arguments.md): Building JSON from one long value, many times over, ended the process

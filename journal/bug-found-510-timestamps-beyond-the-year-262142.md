@@ -1,16 +1,27 @@
-# A timestamp that is moved past the year 262,142 stops there
-
-**This bug is open.**
+# A timestamp that was moved past the year 262,142 stopped there
 
 **How it showed.** A recursion added 100 years to the year 199,000, 700 times. PostgreSQL gave the year 269,000, and DeltaFlow gave the last day of 262,142, with no error. After 600 steps the two still agreed.
 
 **Cause.** Adding a constant of up to 40,000 days to a date or a timestamp is [taken to be unable to fail](scalars.md), since input ends with the year 199,999. So its result is not checked.
-A recursion, or hundreds of updates of one row, can use up the margin of 62,000 years. The calendar then gives its last day.
+A recursion, hundreds of updates of one row, or a chain of hundreds of additions could use up the margin of 62,000 years. The calendar then gave its last day.
 
-**What was tried.** Every such addition was made to check its result, by having `are_ordinary_days` in `crates/scalar/src/calendar.rs` accept nothing. The query then failed as out of range, and the stories still passed.
-But the plans of a band join and of `TUMBLE` each gained an operator that tracks errors, and that of a `HOP` gained six. A view that had held the year 200,000 began to fail.
-That changes the plans of the most common views, for the sake of a date that takes over 560 steps to reach, so it was undone. A check of only what a recursion yields and what a table stores would cost less, and has not been built.
+**What was tried first.** Every such addition was made to check its result. The plans of a band join and of `TUMBLE` then each gained an operator that tracks errors, and that of a `HOP` gained six, so it was undone.
 
-**Test.** `testing/known_issues/found/found-510-timestamps-beyond-the-year-262142.py`.
+**Fix.** A result is checked only where it could get that far, in either direction (`crates/scalar/src/drift.rs`). It is then an error if it lies outside the dates that input may have.
 
-**Cost.** None, since nothing was changed.
+| how a value gets far | what is checked |
+| --- | --- |
+| A recursion | The first step that moves a value of the row before, also inside an array. The planner adds this check, so it reaches views that exist. |
+| Being stored again and again | Every date and timestamp that `INSERT`, `UPDATE` or `CREATE TABLE AS` stores, also in an array. An `UPDATE` may leave such a value as it was. |
+| A chain of additions | The binder adds up how far each step can move a value, through the query and the views beneath it, even those that the role cannot see. A step that could end 20,000 years outside the range is checked. |
+
+The check is the addition of the interval `50000 days -1200000 hours`, which has no length and is too large to go unchecked. `EXPLAIN` shows it so. A new function would have changed the format of plans.
+A default reads no row, so it is a chain like any other. A record cannot be taken apart, and text and JSON are checked when they are parsed. An archive's table cannot have a lateness, so archives cannot be chained.
+
+**A sibling, found-601.** `date_bin` with a stride of 100,000,000 days went to the calendar's first day in one step. A stride of over 40,000 days now has its result checked.
+
+**Test.** `testing/program/api/far_dates.rs`. No recorded plan has changed.
+
+**Cost.** The state version is 15, since the plans of recursions over dates have changed. A write or a recursion that passes the year 199,999 now fails, where it used to be right for another 62,000 years, and PostgreSQL goes on to 294,276.
+A query that adds to a date walks the queries of the views beneath it when it is bound. It gains checks only after about 180 additions of a century, 60 of a value that is not constant, or 20 truncations to a millennium.
+A view of 0.1.0 that has such a chain is not checked until it is replaced.

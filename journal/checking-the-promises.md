@@ -233,7 +233,7 @@ The oracle then ran the 800 seeds 400000..400800 on c6e07695, the last 150 of th
 On bef85dce it ran the 600 seeds 410000..410400 and 411000..411200. One was too slow for PostgreSQL, 598 passed, and **one failed**: 410101 has a very large query that was refused as too complex.
 
 About 12,000 other queries and reads of views were compared with PostgreSQL at the extremes of their types. They covered offsets, limits, series, aggregates, index bounds, shared thresholds, temporal filters and time windows.
-They found one wrong answer, which is open: [found-510](bug-found-510-timestamps-beyond-the-year-262142.md). In three other cases PostgreSQL 15 itself overflows, and one float was printed with a digit fewer.
+They found one wrong answer, which has since been fixed: [found-510](bug-found-510-timestamps-beyond-the-year-262142.md). In three other cases PostgreSQL 15 itself overflows, and one float was printed with a digit fewer.
 
 ### The mutants
 

@@ -63,6 +63,9 @@ pub struct Catalog {
     /// The views that the role owns. This is set only by [`Self::seen_by`].
     #[serde(skip)]
     pub(crate) owned_views: Arc<BTreeSet<ViewId>>,
+    /// The `items` of the whole catalog. This is set only by [`Self::seen_by`], for [`Self::all_views_under`].
+    #[serde(skip)]
+    pub(crate) all_items: Arc<BTreeMap<u64, Item>>,
 }
 
 /// One start of all the shards of a pool of workers from the log's table files. The first build starts from the
@@ -184,6 +187,7 @@ impl Catalog {
             next_id: self.next_id,
             owned_views: Arc::new(owned.map(|(_, &id)| ViewId(id)).collect()),
             items: Arc::new(ids.values().map(|id| (*id, self.items[id].clone())).collect()),
+            all_items: self.items.clone(),
             suspensions: Arc::new(ids.values().filter_map(suspension).collect()),
             ids: Arc::new(ids),
             namespace: self.namespace.clone(),

@@ -1,11 +1,12 @@
 //! Expands the materialized views in a query, to find what the query ultimately reads.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::ViewId;
 
-use crate::Catalog;
+use crate::{Catalog, View};
 
 impl Catalog {
     /// An equivalent of `relation` that reads only tables, with each materialized view replaced by its query.
@@ -20,16 +21,13 @@ impl Catalog {
     /// The queries of the materialized views that `relation` reads, directly or not. Each view comes after the views
     /// that it reads, since its id is higher.
     pub fn views_under(&self, relation: &Relation) -> BTreeMap<ViewId, &Relation> {
-        let mut queries = BTreeMap::new();
-        let mut unvisited = Vec::from_iter(relation.views());
-        while let Some(id) = unvisited.pop() {
-            if let Some(view) = self.view(id)
-                && queries.insert(id, &view.relation).is_none()
-            {
-                unvisited.extend(view.relation.views());
-            }
-        }
-        queries
+        views_under(relation, |id| self.view(id))
+    }
+
+    /// Like [`Self::views_under`], but with the views that are hidden from the role that [sees](Self::seen_by) this
+    /// catalog too. Nothing of those may be shown to the role.
+    pub fn all_views_under(&self, relation: &Relation) -> BTreeMap<ViewId, &Relation> {
+        views_under(relation, |id| self.view(id).or_else(|| self.all_items.get(&id.0)?.as_view()))
     }
 
     /// The names of the tables that `relation` reads, directly or through views.
@@ -39,6 +37,22 @@ impl Catalog {
         };
         self.without_views(relation).parts().into_iter().filter_map(name).collect()
     }
+}
+
+fn views_under<'a>(
+    relation: &Relation,
+    find: impl Fn(ViewId) -> Option<&'a Arc<View>>,
+) -> BTreeMap<ViewId, &'a Relation> {
+    let mut queries = BTreeMap::new();
+    let mut unvisited = Vec::from_iter(relation.views());
+    while let Some(id) = unvisited.pop() {
+        if let Some(view) = find(id)
+            && queries.insert(id, &view.relation).is_none()
+        {
+            unvisited.extend(view.relation.views());
+        }
+    }
+    queries
 }
 
 fn substitute(relation: &Relation, views: &HashMap<ViewId, Relation>) -> Relation {

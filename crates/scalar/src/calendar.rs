@@ -2,7 +2,7 @@
 //!
 //! Input is accepted only within [`DATES`], which ends well short of what 64 bits can hold. Adding an interval of
 //! [ordinary](is_ordinary) size therefore cannot fail, so a filter such as `at + '1 hour' > now()` needs no operator
-//! that tracks errors.
+//! that tracks errors. [`crate::drift`] keeps many such additions from using up the margin.
 
 use std::ops::Range;
 
@@ -20,6 +20,8 @@ pub(crate) const DAY: i64 = 24 * HOUR;
 /// The accepted dates, in days since 1970: from 4714 BC, as in PostgreSQL, to the year 200,000.
 pub(crate) const DATES: Range<i64> = -2_440_588..72_328_972;
 pub(crate) const TIMESTAMPS: Range<i64> = DATES.start * DAY..DATES.end * DAY;
+/// The longest [ordinary](is_ordinary) number of days, which is a little over a century.
+pub(crate) const MAX_ORDINARY_DAYS: i64 = 40_000;
 
 /// A unit of time, or a field of a timestamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -137,9 +139,9 @@ pub(crate) fn is_ordinary(interval: Interval) -> bool {
     [31 * i64::from(interval.months), interval.days.into(), interval.micros / DAY].into_iter().all(are_ordinary_days)
 }
 
-/// Whether a number of days is short in the sense of [`is_ordinary`]. The limit is a little over a century.
+/// Whether a number of days is short in the sense of [`is_ordinary`].
 pub(crate) fn are_ordinary_days(days: i64) -> bool {
-    days.unsigned_abs() <= 40_000
+    (-MAX_ORDINARY_DAYS..=MAX_ORDINARY_DAYS).contains(&days)
 }
 
 /// Computes `timestamp + sign * interval`. If the new month is too short for the day, its last day is used.

@@ -45,7 +45,9 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),
         Math(function) => is_total_math(function, arguments, ty),
         Text(function) => is_total_text(function, arguments),
-        Time(TimeFunction::DateBin) => arguments[0].as_interval().is_some_and(|stride| eval::stride(stride).is_ok()),
+        Time(TimeFunction::DateBin) => arguments[0]
+            .as_interval()
+            .is_some_and(|stride| calendar::is_ordinary(stride) && eval::stride(stride).is_ok()),
         Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)) => {
             arguments[1].as_text().is_some_and(|zone| Zone::named(zone).is_ok())
         }

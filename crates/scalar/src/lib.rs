@@ -10,6 +10,7 @@ pub mod binary;
 mod calendar;
 mod cost;
 mod display;
+pub mod drift;
 mod errors;
 mod eval;
 mod expr;

@@ -11,6 +11,7 @@ use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;
 
+use crate::algebra::limit_drift;
 use crate::bind::{Binder, Query, QueryParameters, Writing};
 use crate::errors::{refuse_any, unsupported};
 use crate::parse::{AccessSyntax, Subject, Syntax};
@@ -93,6 +94,7 @@ impl Parsed {
             let mut binder = Binder::new(catalog, QueryParameters::Arguments(placeholders));
             binder.settings = Some(settings);
             let Query { relation, fields, order, .. } = binder.query(query)?;
+            let relation = limit_drift(catalog, &relation);
             check_cost(catalog, &relation, None)?;
             let source = SelectSource::Query { relation, order };
             Ok(Some(Statement::Select { fields, source, locks: binder.locks, assignments: binder.assignments }))
@@ -174,7 +176,7 @@ impl Syntax {
                 binder.now = now.clone();
                 binder.statement_time = timestamp(time);
                 if let Some(Writing { table, verb, relation, order, returning }) = binder.writing(statement)? {
-                    let source = SelectSource::of_write(&relation, order, &now)?;
+                    let source = SelectSource::of_write(&relation, order, catalog, &now)?;
                     return Ok(Statement::Write(WriteStatement {
                         table,
                         verb,
@@ -235,7 +237,7 @@ impl Syntax {
                 Ok(Statement::Subscribe { to, after: *after, copy: *copy })
             }
             Syntax::ExplainQuery { query, verbose, analyze } => Ok(Statement::Explain {
-                relation: binder.query(query)?.relation,
+                relation: limit_drift(catalog, &binder.query(query)?.relation),
                 is_query: true,
                 verbose: *verbose,
                 analyze: *analyze,

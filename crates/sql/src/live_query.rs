@@ -19,7 +19,7 @@ use deltaflow_plan::check_cost;
 use deltaflow_scalar::Expr;
 use sqlparser::ast;
 
-use crate::algebra::{LogicalRows, check_size, decorrelate, meaning_of};
+use crate::algebra::{LogicalRows, check_size, decorrelate, limit_drift, meaning_of};
 use crate::bind::{Binder, QueryParameters};
 use crate::errors::{refuse_any, syntax};
 use crate::parse::Syntax;
@@ -107,6 +107,7 @@ fn bind(
     let rows = decorrelate::for_each_value(LogicalRows { relation: wanted, variables }, &correlated);
     let relation = Relation::from(Operator::Union { inputs: vec![rows.extend(kind(LiveQuery::ROW)), markers] });
     check_size(&relation)?;
+    let relation = limit_drift(catalog, &relation);
     check_cost(catalog, &relation, None)?;
 
     let view = View {

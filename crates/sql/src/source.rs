@@ -7,6 +7,7 @@ use deltaflow_scalar::{Expr, Map};
 use itertools::Itertools;
 
 use crate::SelectSource;
+use crate::algebra::limit_drift;
 use crate::bind::Query;
 
 impl SelectSource {
@@ -18,19 +19,21 @@ impl SelectSource {
         {
             return Ok(Self::View(*id));
         }
-        Ok(match evaluate(&query.relation, now)? {
+        let relation = limit_drift(catalog, &query.relation);
+        Ok(match evaluate(&relation, now)? {
             Some(rows) if query.order.is_empty() => Self::Rows(rows),
             Some(rows) => Self::Rows(rows.sort(&query.order).project(0..query.fields.len())),
-            None => Self::Query { relation: query.relation.clone(), order: query.order.clone() },
+            None => Self::Query { relation, order: query.order.clone() },
         })
     }
 
     /// The source of a write, whose rows keep the columns that only `order` needs.
-    pub(crate) fn of_write(relation: &Relation, order: Vec<SortKey>, now: &Expr) -> Result<Self> {
-        Ok(match evaluate(relation, now)? {
+    pub(crate) fn of_write(relation: &Relation, order: Vec<SortKey>, catalog: &Catalog, now: &Expr) -> Result<Self> {
+        let relation = limit_drift(catalog, relation);
+        Ok(match evaluate(&relation, now)? {
             Some(rows) if order.is_empty() => Self::Rows(rows),
             Some(rows) => Self::Rows(rows.sort(&order)),
-            None => Self::Query { relation: relation.clone(), order },
+            None => Self::Query { relation, order },
         })
     }
 }

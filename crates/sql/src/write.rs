@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Code, Diff, Error, Field, Result, Table};
+use deltaflow_scalar::drift::check_stored;
 use itertools::Itertools;
 
 use crate::SelectSource;
@@ -62,12 +63,18 @@ impl Verb {
 }
 
 impl WriteStatement {
-    /// Computes the statement's changes from `answer`, the rows of its source. Fails if they conflict on a key.
+    /// Computes the statement's changes from `answer`, the rows of its source. Fails if they conflict on a key,
+    /// or would store a date that is out of range.
     pub fn effect(&self, answer: &Chunk) -> Result<WriteEffect> {
         let width = self.table.fields.len();
         let rest = width + self.returning.as_ref().map_or(0, Vec::len);
         let rows = answer.project(0..width);
         let old = || answer.project(rest..rest + width);
+        match self.verb {
+            Verb::Insert | Verb::Merge { .. } => check_stored(&self.table, &rows, None)?,
+            Verb::Update { .. } => check_stored(&self.table, &rows, Some(&old()))?,
+            Verb::Delete => {}
+        }
         let changes = match self.verb {
             Verb::Merge { .. } if self.repeated_key(&rows).is_some() => {
                 let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";

@@ -5,6 +5,7 @@ mod backups;
 mod client;
 mod commands;
 mod documents;
+mod far_dates;
 mod function_reference;
 mod ingest;
 mod intruders;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use deltaflow_catalog::{Edit, Item};
 use deltaflow_ir::Operator;
 use deltaflow_model::{Code, Error, Result};
+use deltaflow_scalar::drift;
 use deltaflow_sql::{Invocation, SelectSource, Statement};
 
 use super::call::{BoundCall, StatementCall};
@@ -49,6 +50,9 @@ impl SqlSession {
             self.transaction.head().check_archived(&table, time)?;
         }
         let rows = rows.project(0..width);
+        if !is_copy {
+            drift::check_stored(&table, &rows, None)?;
+        }
         let count: i64 = rows.diffs().iter().sum();
         if is_copy && !table.key.is_empty() && rows.group(table.key.iter().copied()).0.len() as i64 != count {
             let message = format!("could not add the primary key, since rows of \"{}\" share a key", table.name);

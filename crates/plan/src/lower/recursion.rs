@@ -2,6 +2,7 @@
 
 use deltaflow_ir::{Node, Recursion, Relation, Route, RoutedInput};
 use deltaflow_model::Type;
+use deltaflow_scalar::drift::MAX_DRIFT_DAYS;
 use deltaflow_scalar::{Expr, Map};
 
 use super::context::Lowering;
@@ -13,6 +14,11 @@ use crate::exprs::{conjuncts, inline};
 impl Lowering<'_> {
     /// Lowers a recursion whose `step` reads a row followed by an edge.
     pub(super) fn recursion(&mut self, seed: &Relation, edges: &Relation, mut step: Map, all: bool) -> Stream {
+        // A step reads its own results, so the dates in them may have drifted as far as any can.
+        for next in &mut step.project {
+            next.limit_drift(MAX_DRIFT_DAYS);
+        }
+
         // `UNION` compares canonical values, such as 1 for both 1.0 and 1.00. The values themselves follow those.
         let own = seed.columns();
         let is_payload = |column: &usize| !all && own[*column].clone().canonical() != own[*column];

@@ -23,12 +23,17 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         (RoundTime(decimals), _) => call.map(|at| round_time(at, call.ty, decimals)),
         (MakeTime, _) => call.map3(make_time),
         (Extract(unit), _) => extract(unit, call),
-        (DateBin, _) => match call.arguments[0].as_interval().map(stride) {
-            Some(Ok(stride)) => {
-                Call { columns: &call.columns[1..], ..*call }.map2(|at, origin| bin(stride, at, origin))
+        (DateBin, _) => {
+            match call.arguments[0].as_interval().filter(|&interval| calendar::is_ordinary(interval)).map(stride) {
+                Some(Ok(stride)) => {
+                    Call { columns: &call.columns[1..], ..*call }.map2(|at, origin| bin(stride, at, origin))
+                }
+                _ => call.map3(|interval, at, origin| match bin(stride(interval)?, at, origin) {
+                    start if calendar::is_ordinary(interval) => Ok(start),
+                    start => check_range(start, call.ty),
+                }),
             }
-            _ => call.map3(|interval, at, origin| stride(interval).map(|stride| bin(stride, at, origin))),
-        },
+        }
         (Shift, _) => call.map2(i64::saturating_add),
         (Age, _) => call.map2(calendar::age),
         (ToChar, TypeFamily::Interval) => call

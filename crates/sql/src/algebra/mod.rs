@@ -9,6 +9,7 @@
 
 mod cardinality;
 pub(crate) mod decorrelate;
+mod drift;
 pub(crate) mod equality;
 mod meaning;
 mod rows;
@@ -17,6 +18,7 @@ pub(crate) mod time_windows;
 pub(crate) mod window;
 
 pub(crate) use cardinality::{at_most_one_row, exactly_one_row};
+pub(crate) use drift::limit_drift;
 pub(crate) use meaning::meaning_of;
 pub(crate) use rows::{
     LogicalRows, Variable, can_fail, free_variables, parts_reading_clock, position_or_push, project,

@@ -1,6 +1,7 @@
 //! Values whose type comes from where they are used: quoted literals, `NULL` and parameters.
 
 use deltaflow_model::{Code, EnumType, Error, Result, Type};
+use deltaflow_scalar::drift::has_dates;
 use deltaflow_scalar::{Coercion, Expr, Function, Signature, common_type, meter, work};
 use sqlparser::ast;
 
@@ -111,7 +112,12 @@ impl Binder<'_> {
         if name == "in" && self.parameter_variables > 0 && types.iter().flatten().any(is_special) {
             return self.call_with_placeholders(&signature, arguments);
         }
-        signature.call(arguments)
+        let mut call = signature.call(arguments)?;
+        // A constant may be computed before the whole query has been bound, so its chain of additions is limited here.
+        if has_dates(call.ty()) {
+            call.limit_drift(0);
+        }
+        Ok(call)
     }
 
     /// Builds a call in which the parameters of a live query count as constants, although they are variables. `IN`

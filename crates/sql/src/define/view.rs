@@ -10,6 +10,7 @@ use sqlparser::ast;
 
 use super::create;
 use super::replace::replace;
+use crate::algebra::limit_drift;
 use crate::bind::{Binder, Query, QueryParameters};
 use crate::errors::{refuse_any, syntax};
 use crate::parse::ViewSyntax;
@@ -55,6 +56,7 @@ pub(super) fn bind_query(
 pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> Result<View> {
     let ViewSyntax { statement, text, is_final } = written;
     let (Query { relation, mut fields, order, .. }, relations) = bind_query(catalog, written)?;
+    let relation = limit_drift(catalog, &relation);
     let dependencies: BTreeSet<String> = relations.values().cloned().collect();
     if statement.columns.len() > fields.len() {
         return Err(syntax("CREATE VIEW specifies more column names than columns"));
