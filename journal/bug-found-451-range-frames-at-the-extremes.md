@@ -6,11 +6,16 @@
 Comparing the extreme values and offsets of ten types with PostgreSQL showed two more differences. An infinite offset from the opposite infinity gave a bound of NaN, and an offset from a `time` counted its days and months, which PostgreSQL ignores.
 
 **Fix.** Those two bounds of a `bigint` are computed as `numeric`, and the other two cases follow PostgreSQL (`range_bound` in `crates/sql/src/bind/frame.rs`). All 2,312 frames of the comparison now agree.
+A view that 0.1.0 created holds its old bounds, so the planner recognises those three forms in a stored relation and corrects them (`crates/plan/src/old_frames.rs`). It binds no text again, so the view reads nothing new, and all nodes agree.
 
-**Test.** The last three queries of `testing/engine/stories/window_functions.story`.
+**Test.** The last three queries of `testing/engine/stories/window_functions.story`, and `the_range_frames_of_the_first_release_are_corrected` in `testing/program/api/releases.rs`, which restores a backup of that release.
 
-**Cost.** A frame over a `bigint` that lies wholly before or after its row keeps two `numeric` values for each row. A view that exists keeps its old bounds until it is replaced.
+**Cost.** A frame over a `bigint` that lies wholly before or after its row keeps two `numeric` values for each row. A view that is corrected is planned without its recorded sharing and statistics, until it is replanned.
+If its rows change, an upgrade with two pools stops it, as it does [any view whose answer changes](../docs/operations/upgrading.md#limits). An offset such as `1 day -1 hour` from a `time` now makes an old view fail, as it does in PostgreSQL.
 
 **Review.** A second reader compared about 12,000 random frames over twelve types with PostgreSQL, in both directions, with nulls and `EXCLUDE`. So were 376 views, under inserts and deletes.
 No answer differed, and no query failed that had worked before. About 2% fail as out of range, as they did, since a bound passes the year 199,999.
 Of 68 views with such frames that 0.1.0 had created, all opened with the answers that they had. 26 of those were wrong, and all were right once replaced.
+
+The correction of old views came later. Release 0.1.0 created 186 random plain and materialized views with frames at the extremes, also in correlated subqueries, and 107 of them differed from PostgreSQL.
+None did once this release had opened the folder, or after further inserts and deletes. Other fixes of the binder do not reach old views, which is [found-600](bug-found-600-views-of-the-first-release-keep-their-meaning.md).

@@ -24,4 +24,4 @@ A default reads no row, so it is a chain like any other. A record cannot be take
 
 **Cost.** The state version is 15, since the plans of recursions over dates have changed. A write or a recursion that passes the year 199,999 now fails, where it used to be right for another 62,000 years, and PostgreSQL goes on to 294,276.
 A query that adds to a date walks the queries of the views beneath it when it is bound. It gains checks only after about 180 additions of a century, 60 of a value that is not constant, or 20 truncations to a millennium.
-A view of 0.1.0 that has such a chain is not checked until it is replaced.
+A view of 0.1.0 that has such a chain is not checked until it is replaced ([found-600](bug-found-600-views-of-the-first-release-keep-their-meaning.md)).

@@ -25,6 +25,7 @@ mod live_query;
 mod lookup;
 mod lower;
 mod notices;
+mod old_frames;
 mod parameterized;
 mod planner;
 mod prepare;

@@ -61,6 +61,27 @@ async fn the_data_and_the_backups_of_every_release_can_be_opened() {
     }
 }
 
+/// The backup was made by release 0.1.0, from `range_frames.sql`. That release gave each of its views a wrong answer.
+#[tokio::test]
+async fn the_range_frames_of_the_first_release_are_corrected() {
+    let folder = TempDir::new().unwrap();
+    let archive = Path::new(FIXTURES).join("views/range_frames.tar.gz");
+    run(Command::new("tar").arg("-xzmf").arg(archive).current_dir(&folder)).await;
+    let restore = format!("--restore={}", folder.path().join("backup").display());
+    let (_server, client) = serve(&folder.path().join("restored"), &[&restore]).await;
+    let views = definitions(&client).await;
+    assert_eq!(views.len(), 5);
+    for change in ["SELECT 1", "INSERT INTO t SELECT k + 10, n, x, at FROM t WHERE k <> 2"] {
+        client.sql(change).await.expect(200);
+        for (name, definition) in &views {
+            let bound_today = client.rows(&listing(&format!("({})", definition.trim_end_matches(';')))).await;
+            assert_eq!(client.rows(&listing(name)).await, bound_today, "{name}");
+        }
+    }
+    assert_eq!(client.rows(&listing("plain")).await, client.rows(&listing("later")).await);
+    client.sql("TABLE negative").await.fails(400, "invalid_argument");
+}
+
 /// Opens the data folder. If its `state_is_foreign`, the checkpoints are first given a format that no release has.
 async fn open_data(archive: &Path, state_is_foreign: bool) {
     let (folder, answers) = unpack(archive).await;
