@@ -287,6 +287,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overrun the budget (open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
 - [found-600](bug-found-600-views-of-the-first-release-keep-their-meaning.md): A view of 0.1.0 keeps the meaning that that release gave to its query (open)
+- [found-601](bug-found-601-date-bin-with-a-vast-stride.md): `date_bin` with a vast stride gave the calendar's first day
+- [found-602](bug-found-602-a-check-was-taken-for-a-misprint.md): A check of a date's range was taken for a misprinted query
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -12,13 +12,13 @@ A recursion, hundreds of updates of one row, or a chain of hundreds of additions
 | how a value gets far | what is checked |
 | --- | --- |
 | A recursion | The first step that moves a value of the row before, also inside an array. The planner adds this check, so it reaches views that exist. |
-| Being stored again and again | Every date and timestamp that `INSERT`, `UPDATE` or `CREATE TABLE AS` stores, also in an array. An `UPDATE` may leave such a value as it was. |
+| Being stored again and again | Every date and timestamp that `INSERT`, `UPDATE` or `CREATE TABLE AS` stores, also in an array. An `UPDATE` may leave such a value as it was, but `ON CONFLICT DO UPDATE` may not. |
 | A chain of additions | The binder adds up how far each step can move a value, through the query and the views beneath it, even those that the role cannot see. A step that could end 20,000 years outside the range is checked. |
 
 The check is the addition of the interval `50000 days -1200000 hours`, which has no length and is too large to go unchecked. `EXPLAIN` shows it so. A new function would have changed the format of plans.
 A default reads no row, so it is a chain like any other. A record cannot be taken apart, and text and JSON are checked when they are parsed. An archive's table cannot have a lateness, so archives cannot be chained.
 
-**A sibling, found-601.** `date_bin` with a stride of 100,000,000 days went to the calendar's first day in one step. A stride of over 40,000 days now has its result checked.
+**A sibling.** `date_bin` could reach the calendar's first day in one step, which is [found-601](bug-found-601-date-bin-with-a-vast-stride.md).
 
 **Test.** `testing/program/api/far_dates.rs`. No recorded plan has changed.
 

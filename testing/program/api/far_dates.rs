@@ -104,3 +104,15 @@ async fn a_bin_cannot_start_before_the_range_of_dates() {
     let start = engine.rows("SELECT date_bin('100000000 days', at, '1999-01-01')::text FROM t").await;
     assert_eq!(start, json!([["1999-01-01 00:00:00"]]));
 }
+
+#[tokio::test]
+async fn a_view_that_was_given_a_check_follows_the_replacement_of_a_view_beneath_it() {
+    let engine = Engine::with("CREATE TABLE t (at timestamp); INSERT INTO t VALUES ('2000-01-01')").await;
+    let lower = |steps| format!("SELECT at {} AS at FROM t", " + interval '100 years'".repeat(steps));
+    let upper = format!("SELECT at {} AS at, 'it''s' AS note FROM lower", " + interval '100 years'".repeat(100));
+    let script = format!("CREATE MATERIALIZED VIEW lower AS {}; CREATE MATERIALIZED VIEW upper AS {upper}", lower(100));
+    engine.sql(&script).await.expect(200);
+
+    engine.sql(&format!("CREATE OR REPLACE MATERIALIZED VIEW lower AS {}", lower(101))).await.expect(200);
+    assert_eq!(engine.rows("SELECT at::text, note FROM upper").await, json!([["22100-01-01 00:00:00", "it's"]]));
+}

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit, Item, NameEdit, View};
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, EnumType, Error, Result, Value};
+use deltaflow_model::{Code, EnumType, Error, Result, Type, Value};
 use deltaflow_scalar::{Expr, Function};
 use sqlparser::ast::{Ident, ViewColumnDef};
 
@@ -130,7 +130,8 @@ fn misprinted() -> Error {
     invalid("its stored text is not the query that it was created with, so replace it with that query first")
 }
 
-/// The constants of `relation` that are stored as bytes.
+/// The constants of `relation` that are stored as bytes. Intervals in expressions are left out, since they hold no
+/// quotes, and [a check of a date's range](deltaflow_scalar::drift) adds one that the text lacks.
 fn strings_in(relation: &Relation) -> BTreeSet<&Value> {
     let mut constants = BTreeSet::new();
     for part in relation.parts() {
@@ -139,7 +140,11 @@ fn strings_in(relation: &Relation) -> BTreeSet<&Value> {
         }
         for expr in part.operator().exprs() {
             expr.visit(&mut |part| {
-                constants.extend(if let Expr::Literal(value, _) = part { Some(value) } else { None })
+                if let Expr::Literal(value, ty) = part
+                    && *ty != Type::Interval
+                {
+                    constants.insert(value);
+                }
             });
         }
     }
