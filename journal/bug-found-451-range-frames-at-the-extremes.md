@@ -19,3 +19,6 @@ Of 68 views with such frames that 0.1.0 had created, all opened with the answers
 
 The correction of old views came later. Release 0.1.0 created 186 random plain and materialized views with frames at the extremes, also in correlated subqueries, and 107 of them differed from PostgreSQL.
 None did once this release had opened the folder, or after further inserts and deletes. Other fixes of the binder do not reach old views, which is [found-600](bug-found-600-views-of-the-first-release-keep-their-meaning.md).
+
+A second reader then made 64 views with 0.1.0, and again with the build before the correction. They had sound frames over six types, with `EXCLUDE`, `FILTER` and joins, or recursions over dates.
+All equalled PostgreSQL after the upgrade, after further writes and after a restart. So did 28 of them in a cluster of two shards that was upgraded, rolled back, upgraded again and finalized.

@@ -25,3 +25,8 @@ A default reads no row, so it is a chain like any other. A record cannot be take
 **Cost.** The state version is 15, since the plans of recursions over dates have changed. A write or a recursion that passes the year 199,999 now fails, where it used to be right for another 62,000 years, and PostgreSQL goes on to 294,276.
 A query that adds to a date walks the queries of the views beneath it when it is bound. It gains checks only after about 180 additions of a century, 60 of a value that is not constant, or 20 truncations to a millennium.
 A view of 0.1.0 that has such a chain is not checked until it is replaced ([found-600](bug-found-600-views-of-the-first-release-keep-their-meaning.md)).
+
+**Review.** A second reader ran about 130 scripts of queries, recursions, views and writes with dates against the build before the fix, and most of them against PostgreSQL too. They had nulls, dates BC, wide arrays and each order of operands.
+One thing had broken, which is [found-602](bug-found-602-a-check-was-taken-for-a-misprint.md). Otherwise only dates out of range differed. `ON CONFLICT DO UPDATE` of a row in which 0.1.0 stored such a date now fails, and `UPDATE` can mend that row.
+No other way to move a date unchecked was found. Long chains and a stack of 300 views took as much processor time as before. A PostgreSQL source left out a row of the year 250,000, as before, and a Kafka source was not tried.
+Of the oracle's seeds 520000..520150, 149 passed and one was too slow for PostgreSQL. The tests of `cluster upgrade` passed.

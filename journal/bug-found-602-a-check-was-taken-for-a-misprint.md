@@ -11,3 +11,5 @@ The check of a long chain of additions adds an interval to the stored relation, 
 **Test.** `a_view_that_was_given_a_check_follows_the_replacement_of_a_view_beneath_it`, in `testing/program/api/far_dates.rs`.
 
 **Cost.** None.
+
+**Rerun.** The case that showed the bug now passes, and a view that 0.1.0 really misprinted is still refused. Nobody but its author has tried to break this fix.
