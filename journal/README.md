@@ -276,7 +276,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
 - [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload kept out others' large batches under a small budget
 - [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole
-- [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that is moved past the year 262,142 stops there
+- [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that was moved past the year 262,142 stopped there
 - [found-530](bug-found-530-lookup-overtaken-by-a-retention.md): A lookup that was overtaken by a shorter retention had expired rows
 - [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md): A new replica had caught up while a view stood at a checkpoint of the last tick
 - [found-560](bug-found-560-json-copied-its-arguments.md): Building JSON from one long value, many times over, ended the process
@@ -288,6 +288,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
 - [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB
 - [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions can overrun a budget of 256 MiB slightly
+- [found-600](bug-found-600-views-of-the-first-release-keep-their-meaning.md): A view of 0.1.0 keeps the meaning that that release gave to its query (open)
+- [found-601](bug-found-601-date-bin-with-a-vast-stride.md): `date_bin` with a vast stride gave the calendar's first day
+- [found-602](bug-found-602-a-check-was-taken-for-a-misprint.md): A check of a date's range was taken for a misprinted query
 - [found-610](bug-found-610-header-that-is-not-utf8.md): A header whose name is not UTF-8 made a keyed sink panic
 - [found-611](bug-found-611-repeated-change-of-key.md): A change of key that Debezium repeated after a restart of the source could be refused, and its row lost
 - [found-612](bug-found-612-change-of-key-after-a-dropped-column.md): A change of key was refused if its large column had been dropped upstream
@@ -306,7 +309,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
 - [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
 - [found-661](bug-found-661-load-again-advised-to-begin-once-more.md): A load with `--again` that stopped gave advice that repeated its rows
-- [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waits after its stream has ended says that it is running (open)
+- [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waited after its stream had ended said that it was running
 - [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions make an alteration fail as a conflict (open)
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
