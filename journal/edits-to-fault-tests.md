@@ -83,8 +83,8 @@ Someone who had not written the fixes of found-480, found-353 and found-640 chec
 | edit | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
 | `the_input_buffer_is_smaller_under_a_small_budget` fills the buffer with twelve unfinished messages instead of twelve `COPY` statements. | No, the system changed. Those statements are now refused sooner, by the room for uncommitted rows. | Yes, for the buffer. The budget, the twelve exact readings of 15 MiB each, and the refusal are the same. It no longer shows that the lines of a `COPY` count in that buffer, but a new test in `limits.rs` shows that they count in the smaller room. |
-| That test then moved from a budget of 256 MiB to 512 MiB, and its wait became bounded. The checker made this edit, and nobody else has checked it. | No, the system changed. Since [found-473](bug-found-473-unfinished-requests.md) only eight such messages fit in 256 MiB, and the test waited for ever. | The buffer has 256 MiB under both budgets, and the readings and the refusal are the same. **It no longer tests the buffer's least size**, which other limits now keep from being reached. |
-| `a_time_that_comes_in_many_parts_reads_the_ties_once` does its merges on its own thread. The checker made this edit too. | Yes. It counts pieces, which are smaller while the merge thread lags, and it failed 8 runs of 60 on two crowded cores. | Yes. The input and the limit are the same. It passed 120 runs of 120 on those cores. |
+| That test then moved from a budget of 256 MiB to 512 MiB, and its wait became bounded. The checker made this edit, and a third person read it and agrees. | No, the system changed. Since [found-473](bug-found-473-unfinished-requests.md) only eight such messages fit in 256 MiB, and the test waited for ever. | The buffer has 256 MiB under both budgets, and the readings and the refusal are the same. **It no longer tests the buffer's least size**, which other limits now keep from being reached. |
+| `a_time_that_comes_in_many_parts_reads_the_ties_once` does its merges on its own thread. The checker made this edit too, and the same person read it and agrees. | Yes. It counts pieces, which are smaller while the merge thread lags, and it failed 8 runs of 60 on two crowded cores. | Yes. The input and the limit are the same. It passed 120 runs of 120 on those cores. |
 | The scripts of found-353 and found-480 were deleted. | No, their bugs are fixed. | They were expected to fail, so they guarded nothing. Run unchanged, they now peak at 241 and 73 MiB. The second is that low because its transactions are refused. |
 
 ## The reproductions of found-330 and found-331
