@@ -1,11 +1,24 @@
-# Unrelated definitions make an alteration fail as a conflict
-
-**This bug is open.** No fix has been tried.
+# Unrelated definitions made an alteration fail as a conflict
 
 **How it showed.** With seed 904 of the history checker, `ADD CONSTRAINT` got 409 `serialization_failure` four times in 25 s, on a small table to which nobody else wrote. The error said that others kept writing to it.
-It needs no fault. On one server, a `CREATE TABLE` every half second made a `CHECK` on 900,000 rows fail three times out of three. Release 0.1.0 fails in the same way. Nothing is lost, and an `UPDATE` of that table succeeded.
+It needed no fault. On one server, a `CREATE TABLE` every half second made a `CHECK` on 900,000 rows fail three times out of three. Release 0.1.0 fails in the same way. Nothing was lost.
 
-**Cause.** A transaction that both reads a table and defines something starts again if the catalog's version has changed at all since its read (`is_outdated` in `crates/gateway/src/session/transaction.rs`).
-It is given up after five attempts. Its leases hold off rows, but not definitions.
+**Cause.** A transaction that both reads a table and defines something started again if the catalog's version had changed at all since its read. It did so too if it lost the race for the next version, which it could not tell from a conflict of rows.
+It was given up after five attempts. Its leases hold off rows, but not definitions.
 
-**Test.** `testing/known_issues/found/found-671-unrelated-definitions-fail-an-alteration.py`.
+**Fix.** It has three parts, and changes no message and no stored format.
+
+- The transaction keeps its reads unless a change concerns them (`crates/gateway/src/session/read_basis.rs`). It compares the tables and views that it read or wrote, all that lie beneath those, and the names in its search path that could take their place.
+  For these it also compares suspensions, owners, the caller's grants, purges and archives. Its own definitions must come out the same when they are bound again, apart from their ids.
+- The writer tells a lost race from a conflict. After a lost race, the transaction checks the above again and sends the same rows with the same guard and lease. The log still applies them only at the version that was checked, and only if nobody has written to the guarded tables since the first read.
+- Many rows take longer to send than a `CREATE TABLE`, so they could lose every race. Once a transaction with definitions and rows has lost one, the other definitions at its gateway wait for it, for at most 5 s at each attempt.
+
+**What remains.** A transaction still runs again after any change to an enum type, and after any change at all if a statement that it depends on reads the system catalog. Five such changes in a row still give `40001`.
+Definitions that go through other gateways do not wait. A transaction that loses 100 races in a row to them is refused as overloaded, as `CREATE TABLE AS` always was. Only the sequencer could make them wait, which would change the commit protocol.
+
+**Test.** In `testing/engine/tests/writes/definition_races.rs`, `a_transaction_with_definitions_keeps_its_reads_when_others_define_something_else` and `a_constraint_is_added_while_others_keep_creating_tables` fail without the fix.
+The two tests between them check that related definitions and new rows are still noticed.
+`testing/known_issues/found/found-671-unrelated-definitions-fail-an-alteration.py` shows what remains with enum types.
+Seed 904 was run once more with the fix, in a release build, and had no violation.
+
+**Cost.** A definition may wait for another's rows to be committed. A large transaction sends its rows again after each lost race, up to 100 times where it used to give up after five.

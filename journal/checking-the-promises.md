@@ -148,6 +148,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 54381183 | extended | `--shape cluster --seed 902 --seconds 150 --faults all --rate 10000 --memory 256MiB --ddl-every 2` | 25 | No violation. |
 | 54381183 | extended | `--shape shards --seed 903 --seconds 300 --faults rolling-restart --rate 8000 --memory 256MiB --ddl-every 2` | 4 | No violation, but the last restart took 181 s: found-673. |
 | 54381183 | extended | `--shape shards --seed 904 --seconds 150 --faults all --rate 4000` | 28 | **`status` 1**: found-671. Every other check held. |
+| 54381183, with the fix of found-671 | extended | `--shape shards --seed 904 --seconds 150 --faults all --rate 4000` | 29 | No violation. |
 | 54381183 | extended | `--shape cluster --seed 905 --seconds 150 --faults all --rate 4000` | 27 | No violation. |
 | 54381183 | extended | `--shape serve --seed 906 --seconds 150 --faults all --rate 4000` | 7 | No violation. |
 | 54381183 | extended | `--shape root-shards --seed 907 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 24 | No violation. |

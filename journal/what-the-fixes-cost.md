@@ -50,4 +50,5 @@ On that commit it also passed once on one process and once on two shards, with r
 - `deltaflow load` sends a batch that is too large in [80 or more round trips](bug-found-394-very-wide-parquet-rows.md).
 - A PostgreSQL source with a `regclass` column [takes a snapshot](bug-found-331-name-that-another-object-has.md) when a sequence is altered or a plain index is rebuilt, anywhere in its database.
 - A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
+- A definition may [wait for up to 5 s at a time](bug-found-671-unrelated-definitions-fail-an-alteration.md) while another transaction at its gateway commits definitions and rows.
 - The limits that follow `--memory` brought two bugs that are still open: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md). Those limits stay, because without them processes overran their memory.

@@ -55,6 +55,9 @@ pub struct Parts {
     pub(crate) live_queries: LiveQueries,
     /// Held by the one `VERIFY` that may run at a time.
     pub(crate) verifying: tokio::sync::Mutex<()>,
+    /// Held by a transaction with definitions and rows that has lost a race for the catalog's version, so that this
+    /// gateway's other definitions let it go first. Correctness does not depend on it.
+    pub(crate) definition_turn: tokio::sync::Mutex<()>,
     pub(crate) sessions: SessionRegistry,
     pub(crate) audit: Arc<AuditLog>,
     pub(crate) monitor: ClusterMonitor,
@@ -149,6 +152,7 @@ impl Gateway {
             intake: IntakeStats::default(),
             live_queries: LiveQueries::default(),
             verifying: tokio::sync::Mutex::default(),
+            definition_turn: tokio::sync::Mutex::default(),
             sessions: SessionRegistry::new(number),
             audit: AuditLog::new(&name, &data.join("audit")),
             monitor: ClusterMonitor::default(),

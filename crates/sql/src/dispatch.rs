@@ -45,18 +45,18 @@ impl Parsed {
     }
 
     /// Like [`Self::bind_in`], for a statement of a transaction. It also returns the full names of the tables and views
-    /// that the statement's queries mention.
+    /// that the statement's queries mention, and whether they read the system catalog.
     pub fn bind_invoked(
         &self,
         settings: &Settings,
         catalog: &Catalog,
         parameters: &[(Value, Type)],
         invocation: Invocation,
-    ) -> Result<(Statement, BTreeSet<String>)> {
+    ) -> Result<(Statement, BTreeSet<String>, bool)> {
         let catalog = &catalog.searching(settings.search_path());
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
-            let (mut statement, mentions) = syntax.bind(settings, catalog, parameters, invocation)?;
+            let (mut statement, mentions, reads_catalog) = syntax.bind(settings, catalog, parameters, invocation)?;
             let fixes_now = invocation.fixes_now || matches!(statement, Statement::Write(_));
             match &mut statement {
                 Statement::Select { source: SelectSource::Query { relation, .. }, .. }
@@ -72,7 +72,7 @@ impl Parsed {
                 }
                 _ => {}
             }
-            Ok((statement, mentions))
+            Ok((statement, mentions, reads_catalog))
         })
     }
 
@@ -145,7 +145,7 @@ impl Syntax {
         catalog: &Catalog,
         parameters: &[(Value, Type)],
         invocation: Invocation,
-    ) -> Result<(Statement, BTreeSet<String>)> {
+    ) -> Result<(Statement, BTreeSet<String>, bool)> {
         let mut binder = Binder::new(catalog, QueryParameters::Given(parameters));
         binder.settings = Some(settings);
         binder.seed.set(invocation.seed);
@@ -153,7 +153,7 @@ impl Syntax {
         if !binder.assignments.is_empty() {
             return Err(unsupported("set_config anywhere but as a whole column of a query"));
         }
-        Ok((statement, binder.mentions.into_values().collect()))
+        Ok((statement, binder.mentions.into_values().collect(), binder.reads_catalog))
     }
 
     fn bind_with(

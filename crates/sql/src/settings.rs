@@ -173,7 +173,7 @@ impl Settings {
 
     /// The schemas in which to look for a name that has none, unless the setting is the default. A name is folded to
     /// lower case unless it is in double quotes.
-    pub(crate) fn search_path(&self) -> Option<Vec<String>> {
+    pub fn search_path(&self) -> Option<Vec<String>> {
         let user = self.role.as_deref().unwrap_or(crate::names::DATABASE);
         let schemas = crate::define::listed_names(self.changed.get(SEARCH_PATH)?).into_iter();
         Some(schemas.map(|schema| if schema == "$user" { user.into() } else { schema }).collect())

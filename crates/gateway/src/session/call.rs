@@ -34,7 +34,16 @@ pub(super) struct BoundCall {
     pub statement: Statement,
     /// The tables and views that the statement's queries mention.
     pub mentions: BTreeSet<String>,
+    pub lookups: CatalogLookups,
     pub invocation: Invocation,
+}
+
+/// How a statement depends on the catalog, apart from the definitions of what it mentions.
+pub(super) struct CatalogLookups {
+    /// The schemas in which its names were looked for, unless that is only the default one.
+    pub search_path: Vec<String>,
+    /// Whether it reads the system catalog.
+    pub reads_catalog: bool,
 }
 
 impl StatementCall {

@@ -3,6 +3,7 @@
 //! Each is one step of its transaction, which reads as an `INSERT ... SELECT` does and runs again as a whole. So it is
 //! atomic, its rows are checked as any others are, and it is limited in size as any transaction is.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Edit, Item};
@@ -10,7 +11,7 @@ use deltaflow_ir::Operator;
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_sql::{Invocation, SelectSource, Statement};
 
-use super::call::{BoundCall, StatementCall};
+use super::call::{BoundCall, CatalogLookups, StatementCall};
 use super::changes::RowOrigin;
 use super::state::{SqlSession, StatementOutcome};
 
@@ -26,18 +27,23 @@ impl SqlSession {
         let (table, is_copy) = match edits.first() {
             Some(Edit::Create(Item::Table(table))) => (table.clone(), false),
             Some(Edit::Recreate(table)) => (table.clone(), true),
-            // `IF [NOT] EXISTS` has found nothing to do.
-            _ => return Ok(StatementOutcome::Done(tag.into())),
+            // `IF [NOT] EXISTS` has found nothing to do, which a change to the catalog may make untrue.
+            _ => {
+                let lookups = CatalogLookups { search_path: Vec::new(), reads_catalog: true };
+                self.transaction.note_basis(BTreeSet::new(), &lookups);
+                return Ok(StatementOutcome::Done(tag.into()));
+            }
         };
         let query = call.parsed.initial_rows()?.expect("the statement fills a table");
         let query = StatementCall { parsed: Arc::new(query), ..call.clone() };
-        let BoundCall { statement, mentions, .. } =
+        let BoundCall { statement, mentions, lookups, .. } =
             self.transaction.bind_invoked(&query, Invocation { fixes_now: true, ..invocation }).await?;
         let Statement::Select { mut source, locks, .. } = statement else {
             return Err(Error::new(Code::NotSupported, "filling a table from anything but a query is not supported"));
         };
         // The definition is bound again whenever the catalog changes, and must go on meaning this table.
         mentions.iter().chain([&table.name]).for_each(|name| self.transaction.rely_on_definition(name));
+        self.transaction.note_basis(mentions.iter().chain([&table.name]).cloned().collect(), &lookups);
         self.note_read(&source, &mentions, locks, true);
         if let SelectSource::View(id) = source {
             let relation = Operator::View { id, types: self.view(id).relation.types().to_vec() }.into();

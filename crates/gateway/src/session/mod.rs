@@ -15,6 +15,7 @@ mod overlay;
 mod parse;
 mod prepared;
 mod purge;
+mod read_basis;
 mod read_set;
 mod rows;
 mod savepoints;

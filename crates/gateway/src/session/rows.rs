@@ -57,9 +57,10 @@ impl SqlSession {
     pub(super) async fn touch_rows(
         &mut self,
         call: &StatementCall,
-        BoundCall { statement, mentions, invocation }: BoundCall,
+        BoundCall { statement, mentions, lookups, invocation }: BoundCall,
         is_told: bool,
     ) -> Result<StatementOutcome> {
+        let target = if let Statement::Write(write) = &statement { Some(write.table.name.clone()) } else { None };
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks, assignments } => {
                 let matters = self.note_read(&source, &mentions, locks, false);
@@ -97,6 +98,7 @@ impl SqlSession {
             _ => unreachable!("the statement touches no rows"),
         };
         if matters {
+            self.transaction.note_basis(mentions.into_iter().chain(target).collect(), &lookups);
             let told = if is_told { Some(outcome.digest().await?) } else { None };
             self.transaction.note(Step::Read { call: call.clone(), invocation, told })?;
         }

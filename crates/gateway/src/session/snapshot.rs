@@ -121,7 +121,7 @@ impl SqlSession {
 }
 
 /// The tables and views with these `names`, and all that those views read.
-fn items_behind(catalog: &Catalog, names: &BTreeSet<String>) -> Vec<Item> {
+pub(super) fn items_behind(catalog: &Catalog, names: &BTreeSet<String>) -> Vec<Item> {
     let mut seen = BTreeSet::new();
     let mut items = Vec::new();
     let mut unvisited = Vec::from_iter(names);

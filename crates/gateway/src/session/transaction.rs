@@ -7,19 +7,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege, full_name, split_name};
 use deltaflow_ir::Statistics;
-use deltaflow_log::{Position, TableLease, Write};
+use deltaflow_log::{NotApplied, Position, TableLease, Write};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
 use deltaflow_sql::{Invocation, Settings, Statement};
 
-use super::call::{BoundCall, StatementCall};
+use super::call::{BoundCall, CatalogLookups, StatementCall};
 use super::changes::{RowOrigin, TransactionChanges};
 use super::digest::OutcomeDigest;
+use super::read_basis::{ReadBasis, define_the_same};
 use super::read_set::ReadSet;
 use super::shadow_view::ShadowViews;
+use super::snapshot::items_behind;
 use crate::Gateway;
 use crate::access::{Principal, Rights};
 use crate::offload::offload;
@@ -27,6 +29,9 @@ use crate::offload::offload;
 /// How often a commit is retried because another catalog change came first. So many in a row mean that the catalog is
 /// overloaded.
 const MAX_RACES: usize = 100;
+/// The longest that definitions wait for a transaction that has lost such a race. It is enough to send the largest
+/// transaction to a healthy log, and short enough that one which is throttled does not keep a view from being dropped.
+const MAX_TURN_WAIT: Duration = Duration::from_secs(5);
 /// The most steps in a transaction that keep their statement's syntax tree, which is all steps but plain inserts.
 const MAX_CALLS: usize = 100_000;
 
@@ -44,6 +49,7 @@ pub(super) struct Transaction {
     /// The privileges that the changes required, each with its table. They are checked again at the commit.
     privileges: BTreeSet<(Privilege, String)>,
     pub read_set: ReadSet,
+    read_basis: ReadBasis,
     pub steps: Vec<Step>,
     /// The number of steps that count towards [`MAX_CALLS`].
     calls: usize,
@@ -98,6 +104,7 @@ impl Transaction {
             changes,
             privileges: BTreeSet::new(),
             read_set: ReadSet::default(),
+            read_basis: ReadBasis::default(),
             steps: Vec::new(),
             calls: 0,
             has_read: false,
@@ -167,10 +174,16 @@ impl Transaction {
         let call = StatementCall { settings: self.with_role(call.settings.clone(), &rights), ..call.clone() };
         self.gateway
             .interpret(&self.caller, move || {
-                let (statement, mentions) =
+                let (statement, mentions, reads_catalog) =
                     call.parsed.bind_invoked(&call.settings, &catalog, &call.parameters, invocation)?;
                 let statement = rights.authorize(statement, call.settings.role.as_deref(), &catalog, &whole)?;
-                Ok(BoundCall { statement, mentions, invocation })
+                let search_path = call.settings.search_path().unwrap_or_default();
+                Ok(BoundCall {
+                    statement,
+                    mentions,
+                    lookups: CatalogLookups { search_path, reads_catalog },
+                    invocation,
+                })
             })
             .await
     }
@@ -222,10 +235,13 @@ impl Transaction {
             return Ok(true);
         }
         self.catalog = Catalog::clone(&self.head.catalog);
-        self.edits = Vec::new();
+        let earlier = std::mem::take(&mut self.edits);
         for definition in self.definitions.clone() {
             let edits = self.bind_definition(&definition).await?;
             self.edit(edits)?;
+        }
+        if !define_the_same(&earlier, &self.edits) {
+            self.read_basis.require_same_version();
         }
         self.changes.follow(&self.catalog).map(|()| true)
     }
@@ -278,13 +294,24 @@ impl Transaction {
     pub(super) fn rely_on_definition(&mut self, name: &str) {
         let committed = &self.head.catalog;
         self.read_set.rely_on(name, committed);
-        // The transaction may have renamed it.
-        let committed_name = match self.catalog.get(name) {
-            Some(Item::Table(table)) => committed.table(table.id).map(|table| &table.name),
-            Some(Item::View(view)) => committed.view(view.id).map(|view| &view.name),
-            None => None,
-        };
+        let committed_name = self.catalog.get(name).and_then(|item| committed_name(item, committed));
         committed_name.into_iter().for_each(|name| self.read_set.rely_on(name, committed));
+    }
+
+    /// Notes what a statement that has read rows depends on in the catalog, given the `names` that it reads or writes.
+    pub(super) fn note_basis(&mut self, mut names: BTreeSet<String>, lookups: &CatalogLookups) {
+        let committed = &self.head.catalog;
+        let items = items_behind(&self.catalog, &names);
+        // A table that is created earlier in the search path would take the place of one that was mentioned.
+        let in_schema = |schema| names.iter().map(move |name| full_name(schema, split_name(name).1));
+        let rivals = Vec::from_iter(lookups.search_path.iter().map(String::as_str).flat_map(in_schema));
+        names.extend(rivals);
+        names.extend(items.iter().map(|item| item.name().to_owned()));
+        names.extend(items.iter().filter_map(|item| committed_name(item, committed)).cloned());
+        self.read_basis.note(committed, names, role_of(&self.caller));
+        if lookups.reads_catalog {
+            self.read_basis.require_same_version();
+        }
     }
 
     /// Records that the transaction's changes require these privileges on `table`.
@@ -308,7 +335,18 @@ impl Transaction {
         if self.snapshot.is_some() && self.is_empty() && !self.read_set.has_targets() {
             return Ok(true);
         }
+        let gateway = self.gateway.clone();
+        let mut wants_turn = false;
+        let mut turn = None;
         for _ in 0..MAX_RACES {
+            if !self.definitions.is_empty() && turn.is_none() {
+                // A transaction with a lease does not wait, since the one that has the turn may be waiting for it.
+                turn = match table_lease {
+                    Some(_) => gateway.definition_turn.try_lock().ok(),
+                    None => tokio::time::timeout(MAX_TURN_WAIT, gateway.definition_turn.lock()).await.ok(),
+                }
+                .filter(|_| wants_turn);
+            }
             if !self.definitions.is_empty() && !self.refresh().await? || self.is_outdated() {
                 return Ok(false);
             }
@@ -335,21 +373,21 @@ impl Transaction {
             let is_guarded = reading.as_ref().is_some_and(|reading| !reading.tables.is_empty());
             let writer = &self.gateway.writer;
             let after = if writes.is_empty() && !is_guarded {
-                writer.change_catalog(change).await?
+                writer.change_catalog(change).await?.ok_or(NotApplied::LostRace)
             } else {
+                // Rows take long to send, so quicker definitions could come first every time.
+                wants_turn = true;
                 let arrivals = self.changes.arrivals();
-                writer
-                    .transact_with_change(change, &self.catalog, writes, arrivals, reading, table_lease.take())
-                    .await?
+                writer.transact_with_change(change, &self.catalog, writes, arrivals, reading, &mut table_lease).await?
             };
             match after {
-                Some(after) => {
+                Ok(after) => {
                     self.head = after;
                     return Ok(true);
                 }
-                None if is_guarded => return Ok(false),
+                Err(NotApplied::Conflict) if is_guarded => return Ok(false),
                 // Another change to the catalog came first, so the definitions are bound again.
-                None => {}
+                Err(_) => {}
             }
         }
         Err(Error::new(Code::Overloaded, "others keep changing the tables and views").with_hint("Send it again."))
@@ -411,9 +449,16 @@ impl Transaction {
     }
 
     /// Whether the catalog has changed since a read that the transaction depends on, so that its names may mean other
-    /// tables now.
+    /// tables now. A transaction with definitions commits only at the version that is checked here, and no lease keeps
+    /// that version from moving on, so it keeps the reads that the changes do not concern.
     fn is_outdated(&self) -> bool {
-        !self.read_set.is_of(&self.catalog) && self.read_set.reading().is_some()
+        let committed = &self.head.catalog;
+        let is_unconcerned = || {
+            !self.edits.is_empty()
+                && self.read_set.holds_in(committed)
+                && self.read_basis.holds_in(committed, role_of(&self.caller))
+        };
+        !self.read_set.is_of(&self.catalog) && self.read_set.reading().is_some() && !is_unconcerned()
     }
 
     /// The definitions' edits, with the plans of the views that they create.
@@ -456,4 +501,16 @@ impl Transaction {
         let plans = offload(move || contain(choose)).await;
         plans.map_err(|reason| Error::new(Code::TooComplex, format!("the view could not be planned: {reason}")))
     }
+}
+
+/// The name that `item` has in the `committed` catalog, which differs if the transaction has renamed it.
+fn committed_name<'a>(item: &Item, committed: &'a Catalog) -> Option<&'a String> {
+    match item {
+        Item::Table(table) => committed.table(table.id).map(|table| &table.name),
+        Item::View(view) => committed.view(view.id).map(|view| &view.name),
+    }
+}
+
+fn role_of(caller: &Principal) -> Option<&str> {
+    caller.limited().map(|token| token.role.as_str())
 }

@@ -136,8 +136,10 @@ pub(crate) enum Outcome {
     /// The request was applied, now or as an earlier duplicate. `position` follows the tick that gave the answer.
     /// `first` is what became of a duplicate's rows, if the log has recorded that.
     Applied { stamp: Stamp, duplicate: bool, first: Option<BatchAnswer>, position: Position },
-    /// The request was not applied, because the catalog, a connector record or a guarded table has changed.
+    /// The request was not applied, because the catalog or a connector record has changed.
     Outdated,
+    /// The request was not applied, because what its guard stands for has changed.
+    Conflict,
 }
 
 /// A request that has not been answered yet.
@@ -373,7 +375,8 @@ impl Batcher {
                 Some(PassedOver::SequenceConflict) => self.answer(ticket, Err(sequence_conflict())),
                 Some(PassedOver::AlreadyApplied) => self.answer(ticket, Err(already_applied())),
                 Some(PassedOver::NoRoom) => self.answer(ticket, Err(no_room_for_receipt())),
-                Some(PassedOver::Overtaken | PassedOver::Outdated) => self.answer(ticket, Ok(Outcome::Outdated)),
+                Some(PassedOver::Overtaken) => self.answer(ticket, Ok(Outcome::Outdated)),
+                Some(PassedOver::Outdated) => self.answer(ticket, Ok(Outcome::Conflict)),
                 Some(PassedOver::JudgeAgain) => self.retry(lane, ticket, now),
             }
         }

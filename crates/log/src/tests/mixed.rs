@@ -40,7 +40,7 @@ impl Server {
         &self,
         at: CommitTime,
         reading: Option<Reading>,
-        lease: Option<TableLease>,
+        mut lease: Option<TableLease>,
     ) -> Result<bool> {
         let mut catalog = self.writer.head().await?.catalog;
         let table = Table { id: COPIES, name: "copies".into(), ..scans() };
@@ -48,7 +48,7 @@ impl Server {
         let change = CatalogChange { version: catalog.version(), edits };
         Arc::make_mut(&mut catalog).apply(&change)?;
         let writes = vec![(COPIES, Op::Upsert, rows([(7, at)]))];
-        Ok(self.writer.transact_with_change(change, &catalog, writes, None, reading, lease).await?.is_some())
+        Ok(self.writer.transact_with_change(change, &catalog, writes, None, reading, &mut lease).await?.is_ok())
     }
 
     /// Whether the table `copies` exists, and whether its row does.

@@ -34,6 +34,15 @@ pub struct TableLease {
     expires: CommitTime,
 }
 
+/// Why a change to the catalog and its rows were not applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NotApplied {
+    /// Another change to the catalog came first. The transaction keeps its lease.
+    LostRace,
+    /// A table that was read has been written to.
+    Conflict,
+}
+
 impl Writer {
     /// Like [`transact`](Self::transact), but returns `None` and applies nothing if a table has been written to since
     /// it was read, or if one of the definitions that the transaction is `bound_to` is no longer in force. With a
@@ -73,9 +82,8 @@ impl Writer {
     }
 
     /// Applies `change` and then `writes`, or neither, and returns the position after both. `changed` is the catalog
-    /// that the change leads to. `None` means that the catalog's version has moved on, or a table of the `reading` has
-    /// been written to. If `writes` copy the rows of a table that `change` creates anew, `arrivals` are the writes without
-    /// those copies. Only they can be late or early.
+    /// that the change leads to. If `writes` copy the rows of a table that `change` creates anew, `arrivals` are the
+    /// writes without those copies. Only they can be late or early.
     ///
     /// The rows' stamp is one millisecond after the change, and no writer's head is ever between the two. See
     /// `journal/definitions-and-rows-commit-together.md`.
@@ -86,8 +94,8 @@ impl Writer {
         writes: Vec<Write>,
         arrivals: Option<Vec<Write>>,
         reading: Option<Reading>,
-        mut lease: Option<TableLease>,
-    ) -> Result<Option<Position>> {
+        lease: &mut Option<TableLease>,
+    ) -> Result<Result<Position, NotApplied>> {
         let judged = arrivals.as_ref().unwrap_or(&writes).clone();
         let tables = judged.iter().map(|&(id, ..)| table(changed, id).cloned()).collect::<Result<Vec<_>>>()?;
         let mut guard = Guard { ends: lease.as_ref().and_then(|lease| lease.claim), ..Guard::default() };
@@ -96,9 +104,14 @@ impl Writer {
             guard.since = reading.time;
         }
         let request = Request::Mixed { change: self.storable(change), writes, arrivals, guard };
-        let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
-        lease.iter_mut().for_each(|lease| lease.claim = None);
-        check_in_time(&tables, &judged, stamp.judged_at, &position).map(|()| Some(position))
+        match self.ask(request).await? {
+            Outcome::Applied { stamp, position, .. } => {
+                lease.iter_mut().for_each(|lease| lease.claim = None);
+                check_in_time(&tables, &judged, stamp.judged_at, &position).map(|()| Ok(position))
+            }
+            Outcome::Outdated => Ok(Err(NotApplied::LostRace)),
+            Outcome::Conflict => Ok(Err(NotApplied::Conflict)),
+        }
     }
 
     /// Takes a lease on `tables` for at most `length`, after any earlier leases on them have ended. When this returns,
@@ -107,7 +120,7 @@ impl Writer {
         let id = unique_id();
         let expires = match self.ask(Request::Claim(Claim { id, tables, length })).await? {
             Outcome::Applied { stamp, .. } => stamp.time.saturating_add(length),
-            Outcome::Outdated => CommitTime::default(),
+            Outcome::Outdated | Outcome::Conflict => CommitTime::default(),
         };
         Ok(TableLease { writer: self.clone(), claim: Some(id), expires })
     }

@@ -170,7 +170,7 @@ impl Binder<'_> {
         self.about_the_system(&folded).filter(|_| is_keyword).unwrap_or_else(|| self.column(&folded))
     }
 
-    fn about_the_system(&self, name: &str) -> Option<Result<Expr>> {
+    fn about_the_system(&mut self, name: &str) -> Option<Result<Expr>> {
         let text = |text: &str| Ok(Expr::Literal(text.into(), Type::Text));
         Some(match name {
             "now" | "current_timestamp" | "transaction_timestamp" => Ok(self.now.clone()),
@@ -180,7 +180,10 @@ impl Binder<'_> {
             "version" => text(VERSION),
             "pg_backend_pid" => self.process_id(),
             "localtime" => self.now.clone().cast(Type::Time, Coercion::Explicit),
-            "current_schema" => self.catalog.searched_schemas().next().map_or(Ok(Expr::null(Type::Text)), text),
+            "current_schema" => {
+                self.reads_catalog = true;
+                self.catalog.searched_schemas().next().map_or(Ok(Expr::null(Type::Text)), text)
+            }
             "current_database" | "current_catalog" => text(names::DATABASE),
             "current_user" | "current_role" | "session_user" | "user" => {
                 text(self.settings.and_then(|settings| settings.role.as_deref()).unwrap_or(names::DATABASE))

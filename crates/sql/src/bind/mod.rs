@@ -72,6 +72,8 @@ pub(crate) struct Binder<'a> {
     pub seed: Cell<u128>,
     /// The full name of each table and view that has been mentioned, by the parts of the name that was written.
     pub mentions: BTreeMap<Vec<String>, String>,
+    /// Whether the statement's result depends on the system catalog, as a cast to `regclass` does.
+    pub reads_catalog: bool,
     /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
     pub locks: bool,
     /// The session's settings. They are `None` for a view, which outlives the session and so may read neither them nor
@@ -173,6 +175,7 @@ impl<'a> Binder<'a> {
             statement_time: Expr::Now,
             seed: Cell::default(),
             mentions: BTreeMap::new(),
+            reads_catalog: false,
             locks: false,
             settings: None,
             assignments: Vec::new(),

@@ -54,6 +54,7 @@ impl Registry {
 impl<'a> Binder<'a> {
     pub(super) fn system_relation(&mut self, relation: &'static SystemRelation) -> Result<Query> {
         let settings = self.session()?;
+        self.reads_catalog = true;
         if let Some(query) = self.system.get(&*relation.name) {
             return Ok(query.clone());
         }
@@ -189,6 +190,7 @@ impl<'a> Binder<'a> {
     /// that the catalog has it in.
     fn oid_of(&mut self, registry: Registry, name: BoundOperand, must_exist: bool) -> Result<Expr> {
         self.session()?;
+        self.reads_catalog = true;
         let name = self.coerce(name, Type::Text, Coercion::Implicit)?.fold();
         let Some(text) = name.as_text() else {
             return self.system_function(registry.function("in"), vec![name.into()]);

@@ -161,3 +161,65 @@ fn a_constraint_is_added_to_a_table_that_is_being_written() {
     let open = "BEGIN; ALTER TABLE stock ALTER n SET NOT NULL";
     assert_eq!(race.commit(open, "INSERT INTO stock VALUES (3, NULL)"), Err("23502".into()));
 }
+
+#[test]
+fn a_transaction_with_definitions_keeps_its_reads_when_others_define_something_else() {
+    let mut race = Race::new();
+    for (definition, unrelated) in [
+        ("ALTER TABLE stock ADD CHECK (n >= 0)", "CREATE TABLE other (n int)"),
+        ("CREATE TABLE copied AS TABLE stock", "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM stock"),
+        ("CREATE VIEW ids AS SELECT id FROM stock", "ALTER TABLE other RENAME TO another; CREATE SCHEMA dev"),
+        ("CREATE TABLE empty (n int)", "DROP TABLE another; CREATE TABLE dev.stock (n int)"),
+    ] {
+        // The read of `orders` is not checked at the commit, but a second run would give the client another answer.
+        let open = format!("BEGIN; UPDATE stock SET n = (SELECT count(*) FROM orders) RETURNING n; {definition}");
+        assert_eq!(race.commit(&open, &format!("INSERT INTO orders VALUES (1); {unrelated}")), Ok(()), "{definition}");
+    }
+    race.holds("stock", &["1,3"]);
+    race.holds("copied", &["1,1"]);
+}
+
+#[test]
+fn a_transaction_with_definitions_reads_again_when_others_redefine_what_it_read() {
+    let view = "CREATE VIEW inner_view AS SELECT 1 AS n FROM orders; CREATE VIEW outer_view AS TABLE inner_view";
+    let swap = "ALTER TABLE orders RENAME TO old; ALTER TABLE spare RENAME TO orders";
+    for (value, rival) in [
+        ("SELECT count(*) FROM orders", swap),
+        ("SELECT count(*) FROM orders", "TRUNCATE orders"),
+        ("SELECT count(*) FROM orders", "PURGE FROM orders WHERE n = 1"),
+        ("SELECT count(*) FROM orders", "CREATE TABLE dev.orders (n int)"),
+        ("SELECT count(*) FROM outer_view", "PURGE FROM orders WHERE n = 1"),
+        ("SELECT sum(n) FROM outer_view", "CREATE OR REPLACE VIEW inner_view AS SELECT 2 AS n FROM orders"),
+        ("SELECT count(*) FROM own_view", swap),
+        ("SELECT count(*) FROM pg_class", "CREATE TABLE other (n int)"),
+        ("SELECT count(to_regclass('other'))", "CREATE TABLE other (n int)"),
+    ] {
+        let mut race = Race::new();
+        let schema = format!("CREATE SCHEMA dev; CREATE TABLE spare (n int); INSERT INTO orders VALUES (1); {view}");
+        ask(&mut race.second, &schema).unwrap();
+        ask(&mut race.first, "SET search_path = dev, public").unwrap();
+        let open = format!("BEGIN; CREATE VIEW own_view AS TABLE orders; UPDATE stock SET n = ({value}) RETURNING n");
+        assert_eq!(race.commit(&open, rival), Err(CONFLICT.into()), "{value} and {rival}");
+        race.holds("stock", &["1,10"]);
+    }
+}
+
+#[test]
+fn a_constraint_is_checked_against_rows_that_came_with_an_unrelated_definition() {
+    let mut race = Race::new();
+    let rival = "CREATE TABLE other (n int); INSERT INTO stock VALUES (2, -1)";
+    assert_eq!(race.commit("BEGIN; ALTER TABLE stock ADD CHECK (n >= 0)", rival), Err("23514".into()));
+    race.holds("stock", &["1,10", "2,-1"]);
+}
+
+#[test]
+fn a_constraint_is_added_while_others_keep_creating_tables() {
+    let mut race = Race::new();
+    race.post("INSERT INTO orders SELECT generate_series(1, 200000)").unwrap();
+    let errors = race.beside(
+        |number| format!("CREATE TABLE other{number} (n int)"),
+        || drop(race.post("ALTER TABLE orders ADD CHECK (md5(n::text) <> '0')").unwrap()),
+    );
+    assert_eq!(errors, Vec::<String>::new());
+    assert_eq!(ask(&mut race.second, "SELECT count(*) FROM orders"), Ok(vec!["200000".into(), "~1".into()]));
+}

@@ -1,0 +1,93 @@
+//! Decides whether the reads of a transaction that defines something outlast others' changes to the catalog.
+//!
+//! Invariant: the reads are kept only if each statement would be bound in the same way again, and if no change to the
+//! catalog has removed rows that it read. Rows that were written meanwhile are left to the log's guard. In doubt, the
+//! statements run again. See `journal/bug-found-671-unrelated-definitions-fail-an-alteration.md`.
+
+use std::collections::BTreeSet;
+use std::mem::discriminant;
+use std::sync::Arc;
+
+use deltaflow_catalog::{Catalog, Connector, Edit, Item};
+use deltaflow_model::Table;
+
+/// The parts of the committed catalog that a transaction's reads depend on.
+#[derive(Default)]
+pub(super) struct ReadBasis {
+    /// The committed catalog at the first read.
+    catalog: Option<Arc<Catalog>>,
+    /// The names of all that was read, directly or through views, and the names that could take their place.
+    names: BTreeSet<String>,
+    /// Whether any change to the catalog outdates the reads.
+    needs_same_version: bool,
+}
+
+impl ReadBasis {
+    /// Notes a statement of `role` that depends on what these `names` mean in the `committed` catalog.
+    pub(super) fn note(&mut self, committed: &Arc<Catalog>, names: BTreeSet<String>, role: Option<&str>) {
+        let first = self.catalog.get_or_insert_with(|| committed.clone());
+        self.needs_same_version |= !agree_on(&names, role, first, committed);
+        self.names.extend(names);
+    }
+
+    /// Notes that the reads so far, if there are any, may depend on anything in the catalog.
+    pub(super) fn require_same_version(&mut self) {
+        self.needs_same_version |= self.catalog.is_some();
+    }
+
+    /// Whether the reads of `role` hold in the `committed` catalog, although its version is a later one.
+    pub(super) fn holds_in(&self, committed: &Catalog, role: Option<&str>) -> bool {
+        !self.needs_same_version
+            && self.catalog.as_ref().is_some_and(|first| agree_on(&self.names, role, first, committed))
+    }
+}
+
+/// Whether a statement of `role` that depends on these `names` means the same in both catalogs.
+fn agree_on(names: &BTreeSet<String>, role: Option<&str>, earlier: &Catalog, later: &Catalog) -> bool {
+    if earlier.version() == later.version() {
+        return true;
+    }
+    let [role_before, role_after] = [earlier, later].map(|catalog| catalog.access().roles().get(role?));
+    let is_unchanged = |name: &String| {
+        let view = earlier.get(name).and_then(Item::as_view);
+        earlier.get(name) == later.get(name)
+            && view.is_none_or(|view| earlier.suspension(view.id) == later.suspension(view.id))
+            // A view that a role owns comes last in the search path.
+            && earlier.access().is_owned(name) == later.access().is_owned(name)
+            && role_before.map(|role| role.grants.get(name)) == role_after.map(|role| role.grants.get(name))
+    };
+    // A cast may name any enum type.
+    let [types_before, types_after] =
+        [earlier, later].map(|catalog| catalog.namespace().types.values().map(|&ty| std::ptr::from_ref(ty)));
+    names.iter().all(is_unchanged)
+        && role_before.map(|role| role.limits) == role_after.map(|role| role.limits)
+        && types_before.eq(types_after)
+        && !later.purges_since(earlier).any(|purge| names.contains(&purge.table.name))
+        && archives_of(names, earlier).eq(archives_of(names, later))
+}
+
+/// The sinks that archive any of these tables. They decide whether a table's rows may be copied.
+fn archives_of<'a>(names: &'a BTreeSet<String>, catalog: &'a Catalog) -> impl Iterator<Item = &'a Arc<Connector>> {
+    let archives = catalog.archives();
+    archives.filter(|(_, it)| it.windows.tables.iter().any(|table| names.contains(table))).map(|(sink, _)| sink)
+}
+
+/// Whether a transaction's definitions, which were bound again, show its later statements the same tables and views as
+/// before. What they create has other ids, since others have taken the former ones.
+pub(super) fn define_the_same(earlier: &[Edit], later: &[Edit]) -> bool {
+    let is_same = |edits: (&Edit, &Edit)| match edits {
+        (Edit::Create(Item::Table(earlier)), Edit::Create(Item::Table(later)))
+        | (Edit::Recreate(earlier), Edit::Recreate(later))
+        | (Edit::Widen(earlier), Edit::Widen(later))
+        | (Edit::SetRules(earlier), Edit::SetRules(later))
+        | (Edit::Revise(earlier), Edit::Revise(later)) => **later == Table { id: later.id, ..Table::clone(earlier) },
+        (Edit::Create(Item::View(earlier)), Edit::Create(Item::View(later)))
+        | (Edit::Replace(earlier), Edit::Replace(later)) => {
+            (&earlier.name, &earlier.sql, &earlier.fields, &earlier.resolution)
+                == (&later.name, &later.sql, &later.fields, &later.resolution)
+        }
+        (earlier @ (Edit::Create(_) | Edit::Drop(_) | Edit::Names(_)), later) => earlier == later,
+        (earlier, later) => discriminant(earlier) == discriminant(later),
+    };
+    earlier.len() == later.len() && earlier.iter().zip(later).all(is_same)
+}
