@@ -22,3 +22,13 @@ The two tests between them check that related definitions and new rows are still
 Seed 904 was run once more with the fix, in a release build, and had no violation.
 
 **Cost.** A definition may wait for another's rows to be committed. A large transaction sends its rows again after each lost race, up to 100 times where it used to give up after five.
+
+**Review.** About 115 interleavings of two connections were run with and without the fix. Between a read and its commit, the rival renamed, swapped, purged, truncated and widened tables, and changed and restored retention, lateness, constraints, views, suspensions and grants. It also changed schemas and search paths.
+Two outcomes differed. First, a purge was matched by its table's name, so it went unnoticed if the table was renamed for it and then renamed back. A copy of a table that the log does not guard then kept the purged row.
+Purges are now matched by id, and `a_transaction_with_definitions_notices_a_purge_under_another_name` fails without that.
+Second, an `UPDATE` of a row that expires before the commit is now committed even if an unrelated definition comes between. Without such a definition it always was, since expiry does not count as a write.
+
+Constraints, keys and copies then ran for 85 s against writers and unrelated definitions at two gateways, while the sequencers were paused in turn. No row or update was lost or doubled, and no constraint was broken.
+None of those 730 definitions got `40001`, where 158 of 341 did in a shorter run without the fix. A plain `UPDATE` got it in 2 of 90 cases, and in 1 of 39 without the fix.
+A limited token slows an administrator's definitions, but did not starve them. Beside 10 of its connections that committed views with rows, they took 0.14 s at the median instead of 0.02 s. Beside 24, with up to 600,000 rows each, they took up to 5.7 s.
+A source's `RESNAPSHOT` was noticed, and a second concurrent run, with purges matched by id, held too. A resend whose first copy was applied and a turn that is held under backpressure were not run.

@@ -59,10 +59,12 @@ fn agree_on(names: &BTreeSet<String>, role: Option<&str>, earlier: &Catalog, lat
     // A cast may name any enum type.
     let [types_before, types_after] =
         [earlier, later].map(|catalog| catalog.namespace().types.values().map(|&ty| std::ptr::from_ref(ty)));
+    // A table may have had another name while it was purged.
+    let was_read = |id| earlier.table(id).is_some_and(|table| names.contains(&table.name));
     names.iter().all(is_unchanged)
         && role_before.map(|role| role.limits) == role_after.map(|role| role.limits)
         && types_before.eq(types_after)
-        && !later.purges_since(earlier).any(|purge| names.contains(&purge.table.name))
+        && !later.purges_since(earlier).any(|purge| was_read(purge.table.id))
         && archives_of(names, earlier).eq(archives_of(names, later))
 }
 

@@ -205,6 +205,19 @@ fn a_transaction_with_definitions_reads_again_when_others_redefine_what_it_read(
 }
 
 #[test]
+fn a_transaction_with_definitions_notices_a_purge_under_another_name() {
+    let mut race = Race::new();
+    ask(&mut race.second, "INSERT INTO orders VALUES (1)").unwrap();
+    ask(&mut race.first, "BEGIN; CREATE TABLE copied AS TABLE orders; UPDATE stock SET n = 0").unwrap();
+    for rival in ["ALTER TABLE orders RENAME TO old", "PURGE FROM old WHERE n = 1", "ALTER TABLE old RENAME TO orders"]
+    {
+        ask(&mut race.second, rival).unwrap();
+    }
+    assert_eq!(ask(&mut race.first, "COMMIT"), Err(CONFLICT.into()));
+    race.holds("stock", &["1,10"]);
+}
+
+#[test]
 fn a_constraint_is_checked_against_rows_that_came_with_an_unrelated_definition() {
     let mut race = Race::new();
     let rival = "CREATE TABLE other (n int); INSERT INTO stock VALUES (2, -1)";
