@@ -270,8 +270,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget
 - [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
 - [found-473](bug-found-473-unfinished-requests.md): Unfinished requests were not counted
-- [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overran a budget of 256 MiB
 - [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column could not be loaded (partly open)
+- [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overran a budget of 256 MiB
 - [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
 - [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload kept out others' large batches under a small budget
@@ -286,8 +286,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-571](bug-found-571-default-whose-size-varies.md): A backlog overran the memory if the size of a default varied
 - [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overran the budget (partly open)
 - [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
-- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB
-- [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions can overrun a budget of 256 MiB slightly
 - [found-600](bug-found-600-views-of-the-first-release-keep-their-meaning.md): A view of 0.1.0 keeps the meaning that that release gave to its query (open)
 - [found-601](bug-found-601-date-bin-with-a-vast-stride.md): `date_bin` with a vast stride gave the calendar's first day
 - [found-602](bug-found-602-a-check-was-taken-for-a-misprint.md): A check of a date's range was taken for a misprinted query
@@ -305,12 +303,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md): A `COPY` with a very slow default keeps others' large batches waiting for a minute or more (open)
 - [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md): Hundreds of large regular expressions overrun a small budget (open)
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
+- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB
+- [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions can overrun a budget of 256 MiB slightly
 - [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
 - [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
 - [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
 - [found-661](bug-found-661-load-again-advised-to-begin-once-more.md): A load with `--again` that stopped gave advice that repeated its rows
 - [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waited after its stream had ended said that it was running
-- [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions make an alteration fail as a conflict (open)
+- [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions made an alteration fail as a conflict (partly open)
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
