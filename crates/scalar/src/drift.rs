@@ -1,7 +1,7 @@
 //! Keeps dates and timestamps within the years that the calendar can count, however often they are moved.
 //!
-//! An [ordinary](calendar::is_ordinary) addition does not check its result, which may therefore lie outside the
-//! [accepted dates](DATES). How far outside a value can lie is called its *drift*. The calendar ends 62,000 years after
+//! An ordinary addition (`calendar::is_ordinary`) does not check its result, which may therefore lie outside the
+//! accepted dates. How far outside a value can lie is called its *drift*. The calendar ends 62,000 years after
 //! those dates, so an addition that might exceed [`MAX_DRIFT_DAYS`] is given a check. So is one in a recursion, and a
 //! write checks what it stores. See `journal/bug-found-510-timestamps-beyond-the-year-262142.md`.
 
