@@ -1,16 +1,24 @@
-# Hundreds of large regular expressions overrun a small budget
-
-**This bug is open.**
+# Hundreds of large regular expressions overran a small budget
 
 **How it showed.** Under `--memory 256MiB`, 600 rows were sent to a table whose default matches a large regular expression that differs for each row.
 The process took about 400 MiB, and another token's large batch was held back for 9 s. The answers were not affected. Release 0.1.0 refuses that pattern as too complex.
 A view that matches each row against a pattern in that row took a process with two workers to 581 MiB, also from 600 rows.
 
-**Cause.** Each thread keeps up to 256 compiled expressions, whatever their size, and they are charged to no budget (`crates/scalar/src/eval/pattern.rs`).
-That was found by reading the code, and not with a profile.
+**Cause.** Each thread kept up to 256 compiled expressions, whatever their size, and with each the scratch space that its searches had grown (`crates/scalar/src/eval/pattern.rs`).
 
-**Why it is open.** No fix was built. Keeping fewer would also change the work that views are charged for compiling.
+**Fix.** A thread keeps 16 MiB of compiled expressions, and evicts the least recently used. It counts their scratch space separately, and frees
+all of that beyond 4 MiB, which needs no compiling and is charged no work. The `regex` crate reports neither size, so we now call
+`regex-automata`, which it wraps, with the same settings.
 
-**Test.** `testing/known_issues/found/found-627-default-with-a-new-pattern-for-each-row.py`.
+Compiling is charged as work, so an eviction can change what a row is charged. It is never charged more than on a thread that has just
+started, unless its own patterns take over 16 MiB, which is about all that its work allows. A `PURGE` must decide alike on every
+replica, so nothing is evicted for its size while that filters rows, and it is charged exactly as before.
 
-**Cost.** None, since nothing was changed.
+**Test.** `large_patterns_that_differ_for_each_row_stay_within_bounds_and_do_not_evict_a_constant_one` and `the_scratch_space_of_small_patterns_stays_within_bounds`, beside the code.
+The table with the default now takes 64 MiB. A view with two such patterns for each row took 470 MiB, and now takes 72.
+
+**Cost.** If the constant patterns of one thread's views take over 16 MiB, as about ten of the largest do, they are compiled repeatedly.
+The 20 MiB that a thread may keep are not reserved from `--memory`, and the scratch space is an estimate.
+
+**Other caches.** We searched the code for other caches that are bounded by count. Time zones are bounded by their database, and bound
+live queries are limited in size too. The log's writer keeps up to 64 former catalogs whatever their size, which we did not measure.

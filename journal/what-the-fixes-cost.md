@@ -58,3 +58,4 @@ On that commit it also passed once on one process and once on two shards, with r
 - A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
 - The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md). Those limits stay, because without them processes overran their memory.
 - A limited token's batch whose defaults and constraints take over 10 s [gets 429](bug-found-624-slow-default-keeps-others-waiting.md) while another's waits for its room, however often it is resent. Two such batches can keep stopping each other ([found-625](bug-found-625-slow-batches-keep-stopping-each-other.md)).
+- Regular expressions are [compiled repeatedly](bug-found-627-compiled-patterns-are-outside-the-budget.md) if those that one thread uses take over 16 MiB.

@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Column, Op, Table, ValueRef};
-use deltaflow_scalar::{Expr, Function, Map, PreparedMap, TextFunction, forget_patterns, meter, work};
+use deltaflow_scalar::{Expr, Function, Map, PreparedMap, TextFunction, meter, with_fresh_patterns, work};
 use serde::{Deserialize, Serialize};
 
 /// The most that the values computed for a piece of several rows may take.
@@ -134,8 +134,8 @@ impl Purge {
 fn try_filter(filter: &PreparedMap, rows: &Chunk, room_bytes: usize) -> Option<Vec<bool>> {
     // Each row carries its position through the filter as its diff.
     let numbered = rows.with_diffs(rows.positions().map(i64::from).collect());
-    forget_patterns();
-    let passed = work::of_functions_within(WORK_UNITS, || meter::within(room_bytes, || filter.apply(&numbered).rows))??;
+    let apply = || meter::within(room_bytes, || filter.apply(&numbered).rows);
+    let passed = with_fresh_patterns(|| work::of_functions_within(WORK_UNITS, apply))??;
     let mut matches = vec![false; rows.len()];
     for &position in passed.diffs() {
         matches[position as usize] = true;

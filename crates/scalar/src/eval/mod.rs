@@ -28,7 +28,7 @@ pub(crate) use compare::comparable;
 use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef};
 pub(crate) use failures::Failures;
 pub(crate) use list::write_key;
-pub use pattern::forget_patterns;
+pub use pattern::with_fresh_patterns;
 pub(crate) use pattern::{check_like, check_regex, is_valid_pattern};
 pub(crate) use repeated::Repeated;
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth, starts_char};

@@ -1,12 +1,16 @@
 //! `LIKE` and regular expressions. Regular expressions have no back-references, so no match takes exponential time.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::ops::{Deref, Range};
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use deltaflow_model::{Code, Error, Result, Value};
 use itertools::Itertools;
-use regex::{Captures, Regex, RegexBuilder};
+use regex_automata::Input;
+use regex_automata::meta::{Cache, Regex};
+use regex_automata::util::captures::Captures;
+use regex_automata::util::syntax;
 use regex_syntax::hir::{Hir, HirKind};
 
 use super::Evaluated;
@@ -31,27 +35,32 @@ pub(super) fn matches(any_case: bool, call: &Call<'_>) -> Evaluated {
 /// Returns the text that the first capture group matches, or the whole match if the pattern has no group.
 pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str>> {
     with_regex(pattern, false, text, |regex| {
-        Some(regex.captures(text)?.get(usize::from(regex.captures_len() > 1))?.as_str())
+        let groups = regex.captures_at(text, 0)?;
+        Some(&text[groups.get_group(usize::from(groups.group_len() > 1))?])
     })
 }
 
 /// Calls `visit` with each match from the character at `start` on, and its number from 1, until that returns false.
-fn each_match<'a>(
-    text: &'a str,
+fn each_match(
+    text: &str,
     pattern: &str,
     start: i64,
-    mut visit: impl FnMut(Captures<'a>, i64) -> Result<bool>,
+    mut visit: impl FnMut(Captures, i64) -> Result<bool>,
 ) -> Result<()> {
     let skipped = at_least(1, "start", start)? - 1;
     let mut from = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth(skipped);
     with_regex(pattern, false, text, |regex| {
         for number in 1.. {
             let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) else { break };
-            let whole = groups.get_match().range();
+            let whole = whole_match(&groups);
             from = visit(groups, number)?.then(|| regex.resumption(text, &whole)).flatten();
         }
         Ok(())
     })?
+}
+
+fn whole_match(groups: &Captures) -> Range<usize> {
+    groups.get_match().expect("only matches are returned").range()
 }
 
 fn at_least(least: i64, name: &str, value: i64) -> Result<usize> {
@@ -59,7 +68,7 @@ fn at_least(least: i64, name: &str, value: i64) -> Result<usize> {
     (value >= least).then_some(value as usize).ok_or_else(invalid)
 }
 
-fn nth_match<'a>(text: &'a str, pattern: &str, start: i64, nth: i64) -> Result<Option<Captures<'a>>> {
+fn nth_match(text: &str, pattern: &str, start: i64, nth: i64) -> Result<Option<Captures>> {
     at_least(1, "n", nth)?;
     let mut found = None;
     each_match(text, pattern, start, |groups, number| {
@@ -72,7 +81,8 @@ fn nth_match<'a>(text: &'a str, pattern: &str, start: i64, nth: i64) -> Result<O
 /// Returns an array of what each capture group matches in the `nth` match, or of the whole match if there is no group.
 pub(super) fn groups(text: &str, pattern: &str, nth: i64) -> Result<Option<Value>> {
     let Some(groups) = nth_match(text, pattern, 1, nth)? else { return Ok(None) };
-    let parts: Vec<_> = groups.iter().skip(usize::from(groups.len() > 1)).map(|group| Some(group?.as_str())).collect();
+    let parts: Vec<_> =
+        groups.iter().skip(usize::from(groups.group_len() > 1)).map(|group| Some(&text[group?])).collect();
     check_growth(parts.iter().flatten().map(|part| part.len()).sum::<usize>().saturating_sub(text.len()))?;
     array_of(parts).map(Some)
 }
@@ -80,8 +90,9 @@ pub(super) fn groups(text: &str, pattern: &str, nth: i64) -> Result<Option<Value
 /// Returns the bytes of one group of the `nth` match. Group 0 is the whole match, as is group 1 if there is no other.
 pub(super) fn find(text: &str, pattern: &str, start: i64, nth: i64, group: i64) -> Result<Option<Range<usize>>> {
     let group = at_least(0, "subexpr", group)?;
-    let range =
-        |groups: Captures<'_>| Some(groups.get(if groups.len() == 1 && group == 1 { 0 } else { group })?.range());
+    let range = |groups: Captures| {
+        Some(groups.get_group(if groups.group_len() == 1 && group == 1 { 0 } else { group })?.range())
+    };
     Ok(nth_match(text, pattern, start, nth)?.and_then(range))
 }
 
@@ -99,7 +110,7 @@ pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
     let mut parts = Vec::new();
     let mut from = 0;
     each_match(text, pattern, 1, |groups, _| {
-        let Range { start, end } = groups.get_match().range();
+        let Range { start, end } = whole_match(&groups);
         if start < text.len() && end > from {
             parts.push(Some(&text[std::mem::replace(&mut from, end)..start]));
         }
@@ -118,20 +129,19 @@ pub(super) fn replace(text: &str, pattern: &str, replacement: &str, start: i64, 
         if number < nth {
             return Ok(true);
         }
-        let whole = groups.get_match();
-        replaced.push_str(&text[copied..whole.start()]);
+        let whole = whole_match(&groups);
+        replaced.push_str(&text[copied..whole.start]);
         work::spend(replacement.len());
         let mut chars = replacement.chars().peekable();
         while let Some(c) = chars.next() {
             match chars.next_if(|&next| c == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
                 None | Some('\\') => replaced.push(c),
-                Some(group) => {
-                    replaced.extend(groups.get(group.to_digit(10).unwrap_or(0) as usize).map(|group| group.as_str()))
-                }
+                Some(group) => replaced
+                    .extend(groups.get_group(group.to_digit(10).unwrap_or(0) as usize).map(|group| &text[group])),
             }
             check_growth(replaced.len().saturating_sub(text.len()))?;
         }
-        copied = whole.end();
+        copied = whole.end;
         Ok(nth == 0)
     })?;
     Ok(replaced + &text[copied..])
@@ -288,22 +298,53 @@ struct Compiled {
     units_per_byte: usize,
     /// How far past the end of a match a search may read to rule out a longer one, if that is limited.
     overshoot_bytes: Option<usize>,
-}
-
-impl Deref for Compiled {
-    type Target = Regex;
-
-    fn deref(&self) -> &Regex {
-        &self.regex
-    }
+    /// The memory of `regex` and its pattern.
+    bytes: usize,
+    /// What searches have left for the next, and the most memory that it has taken. It changes only their speed.
+    scratch: RefCell<Option<(Cache, usize)>>,
+    /// The value of [`PatternCache::uses`] when this was last used.
+    last_use: u64,
 }
 
 impl Compiled {
-    fn new(regex: Regex) -> Self {
-        let hir = regex_syntax::parse(regex.as_str()).expect("it has just been compiled");
+    fn new(regex: Regex, spelled: &str, pattern: &str) -> Self {
+        let hir = regex_syntax::parse(spelled).expect("it has just been compiled");
         // At worst each byte is tried at each position of the pattern, which also copies what the groups have captured.
         let units_per_byte = 2 * (1 + positions(&hir)) * regex.captures_len().div_ceil(8);
-        Self { units_per_byte, overshoot_bytes: overshoot_bytes(&hir), regex }
+        let bytes = regex.memory_usage() + pattern.len();
+        let scratch = RefCell::default();
+        Self { units_per_byte, overshoot_bytes: overshoot_bytes(&hir), regex, bytes, scratch, last_use: 0 }
+    }
+
+    fn is_match(&self, text: &str) -> bool {
+        let input = Input::new(text).earliest(true);
+        self.with_scratch(|cache| (self.regex.search_half_with(cache, &input).is_some(), 0))
+    }
+
+    fn captures_at(&self, text: &str, from: usize) -> Option<Captures> {
+        let mut groups = self.regex.create_captures();
+        self.with_scratch(|cache| {
+            self.regex.search_captures_with(cache, &Input::new(text).range(from..), &mut groups);
+            // Finding the groups may take a stack frame of 16 bytes for each byte of the match at each position.
+            let stack_bytes = groups.get_match().map_or(0, |whole| whole.len().saturating_mul(8 * self.units_per_byte));
+            (groups.is_match().then_some(groups), stack_bytes)
+        })
+    }
+
+    /// Runs `search`, which also returns how much of the scratch space the library may have left unreported.
+    fn with_scratch<T>(&self, search: impl FnOnce(&mut Cache) -> (T, usize)) -> T {
+        let mut scratch = self.scratch.borrow_mut();
+        let (cache, counted_bytes) = scratch.get_or_insert_with(|| (self.regex.create_cache(), 0));
+        let (found, unreported_bytes) = search(cache);
+        // The library reports the lengths of its vectors, whose capacities may be twice that.
+        let bytes = unreported_bytes.saturating_add(2 * cache.memory_usage());
+        if bytes > MAX_SCRATCH_BYTES {
+            SCRATCH_BYTES.set(SCRATCH_BYTES.get() - *counted_bytes);
+            *scratch = None;
+        } else if bytes > *counted_bytes {
+            SCRATCH_BYTES.set(SCRATCH_BYTES.get() + bytes - std::mem::replace(counted_bytes, bytes));
+        }
+        found
     }
 
     /// The position at which the search continues after a match. Unlike the `regex` crate, PostgreSQL finds an empty
@@ -344,36 +385,83 @@ fn overshoot_bytes(hir: &Hir) -> Option<usize> {
     })
 }
 
-thread_local!(static COMPILED: RefCell<[HashMap<String, Compiled>; 2]> = RefCell::default());
+/// The most memory that one thread's compiled expressions take. It is about what the [work] of one row can compile, so
+/// a row does not evict the expressions that it needs itself.
+const MAX_COMPILED_BYTES: usize = 16 << 20;
+/// The most scratch space that one thread keeps. A search with an ordinary pattern leaves about 10 kB.
+const MAX_SCRATCH_BYTES: usize = 4 << 20;
 
-/// Makes this thread compile each regular expression again, so that the [work] that it is charged from now on does not
-/// depend on what it has evaluated before.
-pub fn forget_patterns() {
-    COMPILED.take();
+/// The expressions that a thread has used lately.
+#[derive(Default)]
+struct PatternCache {
+    /// Those that match in one case, and those that match in any.
+    by_pattern: [HashMap<String, Compiled>; 2],
+    uses: u64,
+    /// Whether [`MAX_COMPILED_BYTES`] is lifted.
+    is_unbounded: bool,
+}
+
+thread_local! {
+    static KEPT: RefCell<PatternCache> = RefCell::default();
+    /// The scratch space that has been counted since all of it was last freed.
+    static SCRATCH_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+impl PatternCache {
+    fn all(&self) -> impl Iterator<Item = &Compiled> {
+        self.by_pattern.iter().flat_map(HashMap::values)
+    }
+
+    /// Evicts the least recently used expressions until `bytes` more fit, or none is left.
+    fn make_room(&mut self, bytes: usize) {
+        while !self.is_unbounded
+            && bytes + self.all().map(|compiled| compiled.bytes).sum::<usize>() > MAX_COMPILED_BYTES
+            && let Some(oldest) = self.all().map(|compiled| compiled.last_use).min()
+        {
+            self.by_pattern.iter_mut().for_each(|kept| kept.retain(|_, compiled| compiled.last_use != oldest));
+        }
+    }
+}
+
+/// Runs `evaluate` so that the [work] that it is charged depends neither on what this thread has evaluated before, nor
+/// on how large expressions come out on this machine. Only its budget of work bounds what it compiles.
+pub fn with_fresh_patterns<T>(evaluate: impl FnOnce() -> T) -> T {
+    KEPT.set(PatternCache { is_unbounded: true, ..PatternCache::default() });
+    let outcome = catch_unwind(AssertUnwindSafe(evaluate));
+    KEPT.take();
+    outcome.unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 /// Gives `apply` a regular expression with which to search `text`. Compiling takes far longer than matching, so each
 /// thread keeps the expressions that it has used lately.
 fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&Compiled) -> T) -> Result<T> {
-    const KEPT: usize = 256;
-    let search = |compiled: &Compiled| {
-        work::spend(pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));
-        apply(compiled)
-    };
-    COMPILED.with_borrow_mut(|kept| {
-        let kept = &mut kept[usize::from(any_case)];
-        if let Some(compiled) = kept.get(pattern) {
+    const MAX_PATTERNS: usize = 256;
+    KEPT.with_borrow_mut(|kept| {
+        if SCRATCH_BYTES.get() > MAX_SCRATCH_BYTES {
+            kept.all().for_each(|compiled| drop(compiled.scratch.take()));
+            SCRATCH_BYTES.set(0);
+        }
+        kept.uses += 1;
+        let uses = kept.uses;
+        let search = |compiled: &mut Compiled| {
+            compiled.last_use = uses;
+            work::spend(pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));
+            apply(compiled)
+        };
+        let case = usize::from(any_case);
+        if let Some(compiled) = kept.by_pattern[case].get_mut(pattern) {
             return Ok(search(compiled));
         }
         let compiled = compile(pattern, any_case)?;
-        if kept.len() == KEPT {
-            kept.clear();
+        if kept.by_pattern[case].len() == MAX_PATTERNS {
+            kept.by_pattern[case].clear();
         }
-        Ok(search(kept.entry(pattern.to_owned()).or_insert(compiled)))
+        kept.make_room(compiled.bytes);
+        Ok(search(kept.by_pattern[case].entry(pattern.to_owned()).or_insert(compiled)))
     })
 }
 
-/// The library does not say how large an expression came out, so we try rising limits, and charge the [work] of each.
+/// The library does not say beforehand how large an expression will be, so we try rising limits, and charge the [work] of each.
 fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     const LIMITS_BYTES: [usize; 3] = [8 << 10, 128 << 10, 1 << 20];
     const CACHE_BYTES: usize = 256 << 10;
@@ -390,22 +478,21 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     for bytes in LIMITS_BYTES {
         work::spend(reading + 8 * bytes);
         let spelled = match options.contains('q') {
-            true => translate(&regex::escape(rest), false, false, any_case)?,
+            true => translate(&regex_syntax::escape(rest), false, false, any_case)?,
             false => translate(rest, stops_at_lines, last_of("tx") == Some('x'), any_case)?,
         };
-        let outcome = RegexBuilder::new(&spelled)
+        let syntax = syntax::Config::new()
             .case_insensitive(any_case)
             .dot_matches_new_line(!stops_at_lines)
-            .multi_line(matches!(last_of("mnpsw"), Some('m' | 'n' | 'w')))
-            .size_limit(bytes)
-            .dfa_size_limit(CACHE_BYTES)
-            .build();
-        match outcome {
-            Ok(regex) => return Ok(Compiled::new(regex)),
-            Err(regex::Error::CompiledTooBig(_)) => {}
+            .multi_line(matches!(last_of("mnpsw"), Some('m' | 'n' | 'w')));
+        let limits = Regex::config().nfa_size_limit(Some(bytes)).hybrid_cache_capacity(CACHE_BYTES);
+        match Regex::builder().syntax(syntax).configure(limits).build(&spelled) {
+            Ok(regex) => return Ok(Compiled::new(regex, &spelled, pattern)),
+            Err(error) if error.size_limit().is_some() => {}
             Err(error) => {
                 let message = format!("invalid regular expression: {}", errors::quoted(pattern));
-                return Err(errors::invalid_argument(message).with_detail(error.to_string()));
+                let detail = error.syntax_error().map_or_else(|| error.to_string(), ToString::to_string);
+                return Err(errors::invalid_argument(message).with_detail(detail));
             }
         }
     }
@@ -485,4 +572,34 @@ fn translate(pattern: &str, stops_at_lines: bool, ignores_spaces: bool, any_case
 fn too_costly(feature: &str) -> Error {
     Error::new(Code::NotSupported, format!("{feature} in a regular expression is not supported"))
         .with_detail("With it, a match could take exponential time.")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_patterns_that_differ_for_each_row_stay_within_bounds_and_do_not_evict_a_constant_one() {
+        let text = "0123-abcd-".repeat(30);
+        check_regex("[a-d]+", false).unwrap();
+        for row in 0..100 {
+            assert_eq!(count(&text, &format!(r"(\w|-){{200}}.{{200}}z{row}"), 1).unwrap(), 0);
+            let too_little_to_compile = 50_000;
+            assert_eq!(work::within(too_little_to_compile, || count(&text, "[a-d]+", 1).unwrap()), Some(30));
+        }
+        let bytes: usize = KEPT.with_borrow(|kept| kept.all().map(|compiled| compiled.regex.memory_usage()).sum());
+        assert!(bytes <= MAX_COMPILED_BYTES, "{bytes}");
+    }
+
+    #[test]
+    fn the_scratch_space_of_small_patterns_stays_within_bounds() {
+        // Nearly every digit of this text takes the automaton to a new state.
+        let text: String = (0..100u64).map(|n| format!("{:b}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48)).collect();
+        for row in 0..200 {
+            assert_eq!(count(&text, &format!("[01]*1[01]{{12}}[2-9]{{1,{}}}", 1 + row), 1).unwrap(), 0);
+        }
+        let scratch = |compiled: &Compiled| Some(compiled.scratch.borrow().as_ref()?.0.memory_usage());
+        let bytes: usize = KEPT.with_borrow(|kept| kept.all().filter_map(scratch).sum());
+        assert!(bytes <= MAX_SCRATCH_BYTES, "{bytes}");
+    }
 }
