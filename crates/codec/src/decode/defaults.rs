@@ -5,15 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use deltaflow_model::{Chunk, CommitTime, Result, Table, Type, ValueRef};
 use deltaflow_scalar::{Expr, Map, Mapped, PreparedMap, meter, preemption, rules};
 
-/// How many rows get a default at once. The caller's quota is charged for each value only afterwards, so a slice is halved
-/// if computing it takes more than twice the least that a quota allows.
+/// The most rows that get a default at once. The caller's quota is charged for each value only afterwards, so a slice is
+/// halved if computing it takes more than twice the least that a quota allows.
 const SLICE_ROWS: u32 = 256;
 const SLICE_BYTES: usize = 16 << 20;
+/// An input is preempted only between slices, so they begin at one row and grow only while they take less than this,
+/// which is little beside the seconds that others wait anyway. A value depends on its row's position, not on its slice.
+const QUICK_SLICE: Duration = Duration::from_millis(50);
 
 /// Computes the defaults of one input, all at the same time and from the same seed.
 pub(super) struct Defaults {
@@ -44,17 +47,21 @@ impl Defaults {
             Map { filter: Vec::new(), project: vec![default.expect("the column has a default").fold()] }.prepare()
         });
         let mut first = rows.start;
-        let mut slice_rows = SLICE_ROWS;
+        let mut max_rows = SLICE_ROWS;
+        let mut slice_rows = 1;
         while first < rows.end {
             preemption::point();
             let count = slice_rows.min(rows.end - first);
             let positions = Vec::from_iter((first..first + count).map(i64::from));
             let apply = || map.apply(&Chunk::new(vec![positions.into()], vec![1; count as usize]));
+            let started = Instant::now();
             let mapped = if count == 1 { Some(apply()) } else { meter::within(SLICE_BYTES, apply) };
             let Some(Mapped { rows: computed, failures }) = mapped else {
-                slice_rows = count / 2;
+                max_rows = count / 2;
+                slice_rows = max_rows;
                 continue;
             };
+            slice_rows = if started.elapsed() < QUICK_SLICE { max_rows.min(4 * count) } else { count.div_ceil(2) };
             first += count;
             let mut values = computed.column(0).iter();
             let mut failures = failures.into_iter().peekable();

@@ -317,3 +317,25 @@ fn an_object_with_too_many_members_is_malformed() {
     let lines = read(BatchFormat::Ndjson, body, &table(&[]), Op::Upsert).unwrap();
     assert!(lines[0] == "[2]" && lines[1].contains("more than 10000 members"), "{lines:?}");
 }
+
+#[test]
+fn defaults_can_be_preempted_after_one_row_and_every_row_gets_its_own() {
+    use deltaflow_scalar::{preemption, rules};
+    let mut table = table(&[("tag", Type::Uuid)]);
+    table.defaults.insert(1, rules::ENTROPY.random_uuid(0).stored("gen_random_uuid()".into()).unwrap());
+    let mut defaults = Defaults::new(None);
+    let mut compute = |rows, values: &mut Vec<String>| {
+        let keep = |value: Result<deltaflow_model::ValueRef<'_>>| value.map(|value| values.push(format!("{value:?}")));
+        defaults.for_each(&table, 1, rows, keep).unwrap()
+    };
+    let mut before_stopping = Vec::new();
+    let has_begun = std::cell::Cell::new(false);
+    assert_eq!(preemption::unless(move || has_begun.replace(true), || compute(0..1000, &mut before_stopping)), None);
+    assert_eq!(before_stopping.len(), 1);
+
+    let mut together = Vec::new();
+    compute(0..1000, &mut together);
+    let mut one_by_one = Vec::new();
+    (0..1000).for_each(|row| compute(row..row + 1, &mut one_by_one));
+    assert_eq!(together, one_by_one);
+}
