@@ -20,3 +20,9 @@ The case above then sent every row, under budgets of 32, 64 and 256 MiB, each of
 **Cost.** A group is written again whenever some of its updates have spilled. The ledger takes a few dozen bytes more for each group.
 
 **What remains.** Loading does not notice a checkpoint that was written with this bug. No release wrote one.
+
+**Review.** `a_history_is_loaded_as_it_was_whatever_happens_to_it_between_saves_and_restarts` interleaves small, large, empty and error updates with spills, trims, rebases, pins, saves and restarts.
+It passed with 300 seeds, and keeps four of them. It fails if either half of the fix is taken out.
+Real processes were also killed 46 times under budgets of 32 to 256 MiB, while resumed subscriptions, `as_of` reads and a PostgreSQL sink were compared with a model. That ran on `serve`, on one shard and on two,
+and included restarts from partial checkpoints, wiped workers and killed gateways. No answer was wrong. On `serve`, the build before the fix gave thousands of wrong answers under the same load.
+We read the other things that a checkpoint or a feed recognizes by address: bases, runs, pages, indexes, stripes of directories, chunks of the outbox and cached encodings. We found none with the same mistake.

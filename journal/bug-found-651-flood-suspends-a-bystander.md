@@ -12,3 +12,6 @@ The process peaked at 210 MiB. So a token that could only insert into one table 
 **Cost.** A flood may hold 2 MiB more of errors under a budget of up to 512 MiB, and a 256th of a larger one.
 
 **What remains.** A view that gains more than its share during another's flood is still suspended, as the contract says.
+
+**Review.** Under `--memory 512MiB`, two views were flooded until both were suspended, while four views of another table gained 2,600 errors each. Those four ran on, and were right once the bad rows were deleted.
+The process peaked at 244 MiB. A share is reckoned when a view gains errors, so views that begin to gain them one after another can together take a few times the cost above. That was read and not run.

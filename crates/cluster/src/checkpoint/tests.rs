@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Page, PageBlock, Run, Shape, TraceId};
+use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Page, PageBlock, RowStore, Run, Shape, TraceId};
 use deltaflow_ir::{Graph, Node};
 use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use super::manifest::{CheckpointManifest, MANIFEST};
 use super::*;
-use crate::feed::tests::{count, counters, gain_many_rows, spill_through};
+use crate::feed::tests::{RandomView, count, counters, gain_many_rows, spill_through};
 use crate::feed::{Feed, ViewFeed};
 
 const REPLICA: Incarnation = Incarnation { nonce: 1, processes: 1, threads: 1 };
@@ -164,6 +164,32 @@ async fn a_history_is_loaded_as_it_was_although_some_of_its_updates_have_spilled
         wrong.extend((!is_same).then_some(last_spilled));
     }
     assert_eq!(wrong, [0; 0]);
+}
+
+#[tokio::test]
+async fn a_history_is_loaded_as_it_was_whatever_happens_to_it_between_saves_and_restarts() {
+    // Few seeds besides the last notice if a piece is reused for a group that begins at another time.
+    for seed in [0, 1, 2, 67] {
+        let mut bench = Bench::new();
+        let budget_bytes = [1 << 20, 1 << 30][seed as usize % 2];
+        let memory = MemoryBudget::new(budget_bytes, bench.directory.path().into());
+        let mut random = RandomView::new(seed, &RowStore::new(&memory));
+        let start = random.view.readable_from().unwrap();
+        for round in 0..25 {
+            (0..=random.below(16)).for_each(|_| random.step());
+            bench.view = random.view.clone();
+            let id = bench.save().unwrap();
+            let loading = PartLoader::begin(&bench.folder, id, None).await.unwrap();
+            let (part, ledger) = loading.finish(memory.clone()).await.unwrap();
+            let history = part.head.unwrap().views.remove(0).1;
+            random.assert_matches(&history, &format!("seed {seed}, round {round}"));
+            if random.below(4) == 0 {
+                random.restore(history);
+                bench.ledger = ledger;
+            }
+        }
+        assert!(random.view.readable_from().unwrap() > start, "seed {seed} trims nothing");
+    }
 }
 
 /// Builds the pages of a table of many serial numbers, each beside a random number.

@@ -4,8 +4,8 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use deltaflow_dataflow::ChangeSet;
-use deltaflow_model::{Chunk, Layout, Value};
+use deltaflow_dataflow::{ChangeSet, RowSet};
+use deltaflow_model::{Chunk, Diff, Layout, Value};
 use futures::FutureExt;
 
 use super::*;
@@ -40,6 +40,87 @@ pub(crate) fn gain_many_rows(view: &ViewFeed) {
 
 pub(crate) fn spill_through(view: &ViewFeed, time: CommitTime) {
     view.spill_through(time);
+}
+
+/// A view that goes through a seeded sequence of all that can happen to a history, beside a record of its changes.
+pub(crate) struct RandomView {
+    pub(crate) view: Arc<ViewFeed>,
+    /// The checksum of the rows, and the errors, of every change so far.
+    changes: BTreeMap<CommitTime, (u64, Vec<(Diff, Error)>)>,
+    pin: Option<HistoryPin>,
+    seed: u64,
+}
+
+impl RandomView {
+    pub(crate) fn new(seed: u64, store: &RowStore) -> Self {
+        let view = Arc::new(ViewFeed::new(ViewId(0), store.clone()));
+        let content = rows(&[(START, 1)]);
+        let changes = [(CommitTime(START), (content.rows.checksum(), Vec::new()))].into();
+        view.begin(CommitTime(START), content);
+        Self { view, changes, pin: None, seed }
+    }
+
+    pub(crate) fn below(&mut self, bound: u64) -> u64 {
+        self.seed = xxhash_rust::xxh3::xxh3_64(&self.seed.to_le_bytes());
+        self.seed % bound
+    }
+
+    /// Advances by one tick, and then may spill, rebase, trim or pin.
+    pub(crate) fn step(&mut self) {
+        let pause_ms = [50, 1000, 1000][self.below(3) as usize];
+        let time = CommitTime(self.view.complete().unwrap().0 + pause_ms);
+        let row_count = [0, 0, 1, 3, 300, 300, 300, 1000][self.below(8) as usize];
+        let error_count = [0, 0, 0, 0, 1, 60][self.below(6) as usize];
+        let chunk = rows(&Vec::from_iter((0..row_count).map(|_| (self.below(u64::MAX), 1)))).rows.to_chunk();
+        let is_large = row_count == 1000;
+        let rows = if is_large { RowSet::in_run(chunk, &self.view.store) } else { chunk.sort(&[]).into() };
+        let error = |number| (1, Error::new(Code::Unavailable, format!("this is error number {number} of {time}")));
+        let changes = ChangeSet { rows, errors: (0..error_count).map(error).collect() };
+        self.view.advance(time, &changes);
+        if row_count + error_count > 0 {
+            self.changes.insert(time, (changes.rows.checksum(), changes.errors));
+        }
+        let earlier = self.readable_time();
+        let spilled = earlier.max(self.readable_time());
+        match self.below(16) {
+            0..3 => self.view.spill_through(spilled),
+            3..7 => compact_now(&self.view),
+            7..10 => self.view.trim(&mut { usize::MAX / 2 }),
+            10 => self.pin = (self.below(3) == 0).then(|| HistoryPin::new(std::slice::from_ref(&self.view), earlier)),
+            _ => {}
+        }
+    }
+
+    /// Goes on from `history`, as a restarted replica would.
+    pub(crate) fn restore(&mut self, history: History) {
+        self.view = Arc::new(ViewFeed::new(ViewId(0), self.view.store.clone()));
+        self.view.apply(ViewDelta::Whole(history));
+    }
+
+    /// Checks that `history` covers the same times as the view, with the recorded changes and their sum as its base.
+    pub(crate) fn assert_matches(&self, history: &History, case: &str) {
+        let Outline { since, complete, .. } = history.outline;
+        assert_eq!((since, Some(complete)), (self.view.readable_from().unwrap(), self.view.complete()), "{case}");
+        let found = history.updates.iter().map(|update| (update.time(), update.changes()));
+        let found = found.map(|(time, changes)| (time, (changes.rows.checksum(), changes.errors)));
+        assert!(found.eq(self.changes.range(since.next()..).map(|(&time, it)| (time, it.clone()))), "{case}");
+        let add =
+            |(sum, count): (u64, usize), (_, it): (_, &(u64, Vec<_>))| (sum.wrapping_add(it.0), count + it.1.len());
+        let base = history.base.unpack();
+        let checksum = history
+            .base
+            .runs()
+            .iter()
+            .map(|run| run.checksum())
+            .fold(RowSet::from(base.rows).checksum(), u64::wrapping_add);
+        let expected = self.changes.range(..=history.base.time()).fold((0, 0), add);
+        assert_eq!((checksum, base.errors.len()), expected, "{case}");
+    }
+
+    fn readable_time(&mut self) -> CommitTime {
+        let since = self.view.readable_from().unwrap().0;
+        CommitTime(since + self.below(self.view.complete().unwrap().0 - since + 1))
+    }
 }
 
 pub(super) fn compact_now(view: &ViewFeed) {
