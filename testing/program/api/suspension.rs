@@ -224,6 +224,14 @@ async fn a_row_that_takes_too_long_suspends_its_view_and_a_long_row_that_is_quic
 }
 
 #[tokio::test]
+async fn compiling_its_constant_patterns_does_not_suspend_a_view() {
+    let engine = Engine::with("CREATE TABLE t (note text); INSERT INTO t VALUES ('x')").await;
+    let tests = Vec::from_iter((0..6).map(|n| format!(r"note ~ '(\w|-){{200}}.{{200}}z{n}' AS is_{n}")));
+    engine.sql(&format!("CREATE MATERIALIZED VIEW matched AS SELECT {} FROM t", tests.join(", "))).await.expect(200);
+    assert_eq!(engine.rows("TABLE matched").await, json!([[false, false, false, false, false, false]]));
+}
+
+#[tokio::test]
 async fn a_group_that_cannot_be_divided_and_does_not_fit_suspends_its_view_but_as_many_rows_in_parts_do_not() {
     let data = TempDir::new().unwrap();
     let mut command = Command::new("sh");

@@ -90,14 +90,18 @@ impl PieceSizer {
             let purpose = "the values that are computed for one row";
             let room_bytes = workspace.limit_bytes();
             let _reservation = workspace.reserve(room_bytes, purpose);
-            one_row(room_bytes, || compute(row)).unwrap_or_else(|| workspace.fail(purpose))
+            one_row(room_bytes, || compute(row.clone())).unwrap_or_else(|| workspace.fail(purpose))
         })
     }
 }
 
 /// Computes a piece that cannot be divided further, unless that takes more than `room_bytes`.
-fn one_row<T>(room_bytes: usize, compute: impl FnOnce() -> T) -> Option<T> {
-    work::of_functions_within(ROW_UNITS, || meter::within(room_bytes, compute)).unwrap_or_else(|| {
+///
+/// The first attempt may spend its work on compiling regular expressions that this thread has not seen, or has evicted.
+/// The second finds those compiled.
+fn one_row<T>(room_bytes: usize, compute: impl Fn() -> T) -> Option<T> {
+    let attempt = || work::of_functions_within(ROW_UNITS, || meter::within(room_bytes, &compute));
+    attempt().or_else(attempt).unwrap_or_else(|| {
         containment::fail(
             "one row takes too long in a pattern match, a search or arithmetic on very long numbers. \
              Shorten the values first, with left() or round(), or simplify the pattern",
