@@ -299,6 +299,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-625](bug-found-625-slow-batches-keep-stopping-each-other.md): Two tokens' batches with slow defaults keep stopping each other (open)
 - [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md): A `COPY` with a very slow default kept others' large batches waiting for a minute or more
 - [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md): Hundreds of large regular expressions overran a small budget
+- [found-628](bug-found-628-compiling-suspended-a-view.md): Compiling its constant patterns suspended a view
+- [found-629](bug-found-629-patterns-of-many-workers.md): The regular expressions of many workers overrun a small budget (open)
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
 - [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
 - [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third

@@ -14,3 +14,5 @@ In the case above, the other token's batch is now answered within 30 s.
 
 **Cost.** Each column's defaults take up to four more slices for each input. One row is still not interrupted, and a default that is
 slow only now and then can still meet a slice of 256 rows.
+
+**Review.** Of 5,000 rows each in CSV, NDJSON and a `COPY`, every row got its own values in two columns of random UUIDs, and each input had one `now()`. The wait behind a slow default was not measured again.
