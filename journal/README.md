@@ -213,12 +213,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-290](bug-found-290-ties-are-read-for-each-part.md): A rank read all its ties again for each part of a large change
 - [found-300](bug-found-300-incomplete-checkpoint-counted-as-saved.md): A checkpoint that lacked a part counted as saved
 - [found-301](bug-found-301-rebuild-excuses-a-live-query-for-ever.md): A rebuild excused a slow live query for ever
-- [found-302](bug-found-302-rolling-back-in-place-sticks.md): Rolling back in place to 0.1.0 sticks if a replica has several processes
+- [found-302](bug-found-302-rolling-back-in-place-sticks.md): Rolling back in place to 0.1.0 sticks if a replica has several processes (open)
 - [found-303](bug-found-303-waiting-worker-hides-lost-messages.md): A worker that waited for a checkpoint hid the loss of exchange messages
 - [found-310](bug-found-310-one-large-group-holds-up-a-worker.md): One very large group held up the other views of its worker
 - [found-311](bug-found-311-live-queries-blamed-for-each-other.md): Live queries that began together were stopped for waiting for each other
 - [found-312](bug-found-312-many-merges-of-wide-rows.md): Hundreds of views each held a merge of wide rows
-- [found-313](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md): A lagging view delays the restart of a large replica
+- [found-313](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md): A lagging view delays the restart of a large replica (open)
 - [found-320](bug-found-320-idle-connections.md): Idle connections were not counted
 - [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
 - [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
@@ -241,7 +241,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-348](bug-found-348-planning-copies-a-long-constant.md): Planning a statement that copied a long constant took gigabytes
 - [found-349](bug-found-349-caught-up-amid-new-views.md): A slower worker had caught up amid a stream of new views
 - [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
-- [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back
+- [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back (open)
 - [found-352](bug-found-352-batches-ignored-the-budget.md): The size of batches, and of all that were arriving, ignored `--memory`
 - [found-353](bug-found-353-heavy-input-of-wide-rows.md): Heavy input of wide rows overran a budget of 256 MiB
 - [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
@@ -267,7 +267,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-463](bug-found-463-large-default-that-calls-now.md): A backlog for a table whose large default calls `now()` overran the memory
 - [found-464](bug-found-464-source-that-waits-is-shown-as-running.md): A source whose server was paused said that it was running
 - [found-470](bug-found-470-text-batches-too-large.md): A CSV or NDJSON file could no longer be loaded under a small budget
-- [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget
+- [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget (open)
 - [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
 - [found-473](bug-found-473-unfinished-requests.md): Unfinished requests were not counted
 - [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column could not be loaded (partly open)
@@ -303,8 +303,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md): A `COPY` with a very slow default kept others' large batches waiting for a minute or more
 - [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md): Hundreds of large regular expressions overran a small budget
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
-- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB
-- [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions can overrun a budget of 256 MiB slightly
+- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB (partly open)
+- [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions can overrun a budget of 256 MiB slightly (open)
 - [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
 - [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
 - [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)

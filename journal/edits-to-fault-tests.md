@@ -67,7 +67,7 @@ Someone who had written none of them read the other edits to existing tests in t
 | edit | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
 | `a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused` gained two frames of LZ4 with an undeclared record after an empty block. | No. | Yes. It only added cases. |
-| The same test then lost the frame whose empty block is compressed, and gained one that is too large and one that is valid. | No. That fix refused valid rows, and was narrowed. | **Not for that frame**, which still stops a source. It is the known issue [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md), whose script must fail in every run. The other old cases remain, and the new ones require more. |
+| The same test then lost the frame whose empty block is compressed, and gained one that is too large and one that is valid. | No. That fix refused valid rows, and was narrowed. | **Not for that frame**, which still stopped a source. It became the known issue [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md), which has since been fixed. The other old cases remain, and the new ones require more. |
 | `producer.py` lost the cases of a frame that is sent in parts, and requires that a batch is not divided. | No. That fix could lose rows, and was undone. | **Not for large frames**, which are the known issue [found-471](bug-found-471-frames-too-large.md). |
 | `planning_stops_at_the_memory_budget_but_may_copy_and_free_more` gives each statement a new server. | Yes. After the first statement the manual allows 429 as well as 413. | Yes. The statements, the budget and the statuses are the same. |
 | The stalled body of `one_token_holds_at_most_half_of_the_room_for_bodies` drips on, and the wait for it is bounded. | Yes. A gateway rightly gives up a silent body, and the wait was endless. | Yes. The sizes and the statuses are the same. |

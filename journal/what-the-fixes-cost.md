@@ -6,7 +6,7 @@ Each bug's entry says what its own fix costs. This page has the sum for the main
 
 Release 0.1.0 and a later commit took turns at `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, three times each, on an idle machine with 32 cores. That was done three times.
 Commit 210e1011 has the fixes of lost rows, wrong views, security and connectors. Commit 426491e1 also has those of memory, of ill workers and of upgrades, but not the last ones
-that attacks on them led to. Commit c6e07695 has all but a few of those. All eighteen runs gave the right answers.
+that attacks on them led to. Commit c6e07695 has most of those, but none from found-530 on. All eighteen runs gave the right answers.
 
 | | p50, ms | p99, ms | worst, ms | cores | peak memory, GB |
 | --- | --- | --- | --- | --- | --- |
@@ -24,7 +24,7 @@ So the job takes 3 to 8% more CPU, and its p99 is at most 3 ms longer. We did no
 The referee ran three times on commit e45dea68, with twelve nodes on one idle machine, for 45 s at 400,000 scans a second, with `--faults kill,pause,cut`. Each run passed.
 The p99 was 289, 606 and 624 ms, and the slowest row took 434, 687 and 679 ms. On 0.1.0 the slowest row of that test took 629 ms, but the two were not run in turn.
 
-It ran three more times on dcd3ce08, which has all but the last four fixes, and passed each time. The p99 was 385, 117 and 139 ms, and the slowest row took 636, 161 and 348 ms.
+It ran three more times on dcd3ce08, which lacks the fixes from found-560 on and the later fixes of some older bugs, and passed each time. The p99 was 385, 117 and 139 ms, and the slowest row took 636, 161 and 348 ms.
 On that commit it also passed once on one process and once on two shards, with rows expiring, at 100,000 scans a second and without faults.
 
 ## Elsewhere
@@ -60,7 +60,7 @@ On that commit it also passed once on one process and once on two shards, with r
   One with `regrole` or `aclitem` takes a snapshot when any role is altered. It may take one when PostgreSQL's statistics are reset, as may one with `regproc`.
 - A write or a recursion [fails once a date passes the year 199,999](bug-found-510-timestamps-beyond-the-year-262142.md).
 - A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
-- The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md). Those limits stay, because without them processes overran their memory.
+- The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md), of which the second has been fixed. Those limits stay, because without them processes overran their memory.
 - A limited token's batch whose defaults and constraints take over 10 s [gets 429](bug-found-624-slow-default-keeps-others-waiting.md) while another's waits for its room, however often it is resent. Two such batches can keep stopping each other ([found-625](bug-found-625-slow-batches-keep-stopping-each-other.md)).
 - A definition may [wait for up to 5 s at a time](bug-found-671-unrelated-definitions-fail-an-alteration.md) while another transaction at its gateway commits definitions and rows.
 - Regular expressions are [compiled repeatedly](bug-found-627-compiled-patterns-are-outside-the-budget.md) if those that one thread uses take over 16 MiB.
