@@ -15,6 +15,8 @@ One of its clients never finished. The evidence points to a flaw in that client,
 These workloads do not send the long values or the hand-made LZ4 frames that those four fixes concern, so they check only that the fixes broke nothing else.
 On 54381183, with a release build, eight runs of the history checker reported no violation, and **one failed**: an alteration was refused as a conflict that it did not have ([found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md)).
 The logs of another showed [found-673](bug-found-673-repeated-purges-replay-ever-more.md). No run there found a lost row, a wrong answer or a crash.
+On b2911efe, with a release build that has all the fixes, eight runs of the history checker and three of the fault suite reported no violation, and none was repeated.
+Their workloads were not changed for the last fixes, so they mainly check that those broke nothing else.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -153,6 +155,14 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 54381183 | extended | `--shape serve --seed 906 --seconds 150 --faults all --rate 4000` | 7 | No violation. |
 | 54381183 | extended | `--shape root-shards --seed 907 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 24 | No violation. |
 | 54381183 | extended | `--shape wide --seed 908 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 29 | No violation. |
+| b2911efe | extended | `--shape shards --seed 904 --seconds 150 --faults all --rate 4000` | 32 | No violation. This repeats the case of found-671. |
+| b2911efe | extended | `--shape shards --seed 920 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 25 | No violation. |
+| b2911efe | extended | `--shape cluster --seed 921 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 29 | No violation. |
+| b2911efe | extended | `--shape serve --seed 922 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 11 | No violation. |
+| b2911efe | extended | `--seed 923 --seconds 150 --memory 256MiB --rate 30000` | 34 | No violation. No process took over 190 MiB. |
+| b2911efe | extended | `--shape shards --seed 924 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. Answers after an upgrade were judged. |
+| b2911efe | extended | `--shape shards --seed 925 --seconds 150 --faults all --rate 4000` | 31 | No violation. |
+| b2911efe | extended | `--shape cluster --seed 926 --seconds 150 --faults all --rate 4000` | 40 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -193,6 +203,9 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 869b8a12 | `--isolate --drives --seed 897 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --memory 256MiB --kafka` | 22 | No violation. |
 | 869b8a12 | `--isolate --drives --seed 898 --shape shards` | 42 | No violation. |
 | 869b8a12 | `--isolate --drives --seed 899` | 17 | No violation. |
+| b2911efe | `--isolate --drives --seed 927 --shape shards` | 28 | No violation. |
+| b2911efe | `--isolate --drives --seed 928 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --memory 256MiB --kafka` | 23 | No violation. |
+| b2911efe | `--secure --seed 929 --seconds 60 --faults hostile-tokens` | 4 | No violation. |
 
 ## The other checkers
 
@@ -366,3 +379,15 @@ Someone who wrote none of the fixes read every change to the manual and to the R
 | After restoring a backup from before a source's first snapshot, drop the old slot yourself. | No promise covered that slot. |
 
 The other changes promise more than before, or remove an admission.
+
+### From 54381183 to b2911efe
+
+Someone who wrote none of the fixes read the changes to the contract, the pages on writes and security, the known issues and the changelog. The wording of the eight promises is unchanged, and no admission stands in place of a fix.
+Each of the 18 known issues has a script, and each script has a known issue.
+
+| what the manual now says | verdict |
+| --- | --- |
+| While errors fill their room, a view that gains as little as 16 KiB of them can be suspended ([found-651](bug-found-651-flood-suspends-a-bystander.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. A view that gains no errors is safe, but one with about two hundred is not. It is a recorded cost, and is allowed, but only just. |
+| A transaction may take only 24 MiB of 256 MiB. Unfinished requests, uncommitted rows and slow defaults can get others or their sender 429. A definition may wait for 5 s at a time. | Promises 5 and 7 allow a refusal or a delay. They are recorded costs. Two slow batches that keep stopping each other are the known issue found-625. |
+| A stalled upload still keeps out large batches at a gateway whose disk is nearly full ([found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md)). | It is backpressure, which promise 5 allows. It is no longer a known issue. |
+| Promise 2 has one gap, and promise 7 has four. Sources have three. | None is offered as a fix. They are found-600, 672, 641, 640, 580, 330, 614 and 331. The contract had left out found-672 and those of sources, and now lists them. |

@@ -6,7 +6,7 @@ Each bug's entry says what its own fix costs. This page has the sum for the main
 
 Release 0.1.0 and a later commit took turns at `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, three times each, on an idle machine with 32 cores. That was done three times.
 Commit 210e1011 has the fixes of lost rows, wrong views, security and connectors. Commit 426491e1 also has those of memory, of ill workers and of upgrades, but not the last ones
-that attacks on them led to. Commit c6e07695 has most of those, but none from found-530 on. All eighteen runs gave the right answers.
+that attacks on them led to. Commit c6e07695 has most of those, but none after found-410. All eighteen runs gave the right answers.
 
 | | p50, ms | p99, ms | worst, ms | cores | peak memory, GB |
 | --- | --- | --- | --- | --- | --- |
