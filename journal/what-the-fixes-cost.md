@@ -4,7 +4,7 @@ Each bug's entry says what its own fix costs. This page has the sum for the main
 
 ## The main job
 
-Release 0.1.0 and a later commit took turns at `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, three times each, on an idle machine with 32 cores. That was done three times.
+Release 0.1.0 and a later commit took turns at `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, three times each, on an idle machine with 32 cores. That was done four times.
 Commit 210e1011 has the fixes of lost rows, wrong views, security and connectors. Commit 426491e1 also has those of memory, of ill workers and of upgrades, but not the last ones
 that attacks on them led to. Commit c6e07695 has most of those, but none after found-410. All eighteen runs gave the right answers.
 
@@ -16,6 +16,8 @@ that attacks on them led to. Commit c6e07695 has most of those, but none after f
 | 426491e1 | 79, 78, 79 | 116, 114, 113 | 127, 139, 182 | 5.4, 5.1, 5.3 | 2.4, 2.4, 2.4 |
 | 0.1.0, the third time | 74, 75, 75 | 111, 110, 111 | 126, 119, 121 | 4.4, 4.8, 4.8 | 2.3, 2.3, 2.3 |
 | c6e07695 | 76, 76, 78 | 113, 111, 114 | 124, 120, 153 | 4.9, 4.7, 5.0 | 2.4, 2.3, 2.4 |
+| 0.1.0, the fourth time | 75, 76, 77 | 114, 111, 115 | 161, 119, 209 | 4.9, 4.8, 5.2 | 2.3, 2.4, 2.4 |
+| ae3ed387 | 75, 76, 76 | 111, 110, 111 | 134, 130, 142 | 5.2, 5.0, 5.0 | 2.4, 2.4, 2.4 |
 
 So the job takes 3 to 8% more CPU, and its p99 is at most 3 ms longer. We did not find out which fixes account for that, and did no tuning.
 
