@@ -68,6 +68,27 @@ async fn a_load_that_stops_under_a_new_label_says_to_carry_on_under_that_label()
 }
 
 #[tokio::test]
+async fn a_load_under_a_new_label_that_cannot_open_a_later_file_says_to_carry_on_under_that_label() {
+    let engine = Engine::with(SCHEMA).await;
+    let folder = TempDir::new().unwrap();
+    let load_folder = async |flag: &str| {
+        let output = deltaflow(&engine, &["load", "t", ".", flag]).current_dir(&folder).output().await.unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let rows = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![2])) as _)]).unwrap();
+    let whole = parquet(&rows);
+    fs::write(folder.path().join("a.csv"), "n\n1\n").unwrap();
+    fs::write(folder.path().join("b.parquet"), &whole[..whole.len() / 2]).unwrap();
+    let stopped = load_folder("--again").await;
+    let (_, advice) = stopped.split_once("To carry on, use ").expect(&stopped);
+    let (label, _) = advice.split_once(" in place of --again").expect(&stopped);
+
+    fs::write(folder.path().join("b.parquet"), &whole).unwrap();
+    assert_eq!(load_folder(label).await, "");
+    assert_eq!(engine.rows("SELECT n FROM t ORDER BY n").await, json!([[1], [2]]));
+}
+
+#[tokio::test]
 async fn a_load_that_loads_nothing_fails_and_says_how_to_load_again() {
     let engine = Engine::with(SCHEMA).await;
     load(&engine, "t.csv", "n\n1\n2\n", &[]).await;

@@ -150,13 +150,16 @@ pub async fn run(options: LoadOptions) -> Result<()> {
         skip_bad_rows,
     };
 
+    let advise = |_: &anyhow::Error| {
+        if let Some(label) = label.filter(|_| again == Some(None)) {
+            eprintln!("To carry on, use --again={label} in place of --again, which would begin once more.");
+        }
+    };
     let mut total = LoadTally::default();
     for input in &inputs {
         let batches = block_in_place(|| batches::read(input, format, &loader.wanted));
-        let tally = loader.send(input, batches.with_context(|| format!("cannot read {input}"))?).await;
-        if let Some(label) = label.filter(|_| loader.has_new_label && tally.is_err()) {
-            eprintln!("To carry on, use --again={label} in place of --again, which would begin once more.");
-        }
+        let batches = batches.with_context(|| format!("cannot read {input}")).inspect_err(advise)?;
+        let tally = loader.send(input, batches).await.inspect_err(advise);
         if inputs.len() == 1 {
             total = tally?;
         } else {
