@@ -55,3 +55,6 @@ No test covers the allocator's setting, or that the gateway and the replica ask 
 They were also unchanged when no part could be written, and on a disk that had room for only the first parts. A build from before the fix read every row that this one had written.
 Marrow's 600 views took all of 50,000 scans a second in 1 GiB for a minute, with a peak of 847 MB and right answers.
 The heap of the first test grew by 18, 18 and 4 MiB in every run, where it may grow by 27, 27 and 9.
+
+**Check of the tests.** The limits on ticks were lifted, the merge assumed few overlaps again, state ignored large input, and chunks were packed and spilled as before, all in one build.
+Each of the six tests that are named above then failed at its own assertion, and passed once the code was restored. The batch took 2, 3 and 4 copies, where the test expects 1, 1 and 0.

@@ -31,3 +31,5 @@ Abandoned `COPY` statements and cancelled inserts left no charge behind. Six ses
 The review found two more costs. The lines of a `COPY` count in place of its rows, so a limited token's second `COPY` of 19 MiB of hexadecimal is `too_large`, though the rows of both have only 19 MiB.
 And two limited tokens with idle transactions can hold 36 of the 48 MiB. An administrator's transaction of 2 MiB is then refused, where one of 11 MiB used to pass. One of 1 MiB, `DELETE`, `PURGE` and `DROP` still worked.
 A role's `idle_in_transaction_session_timeout` ends such transactions.
+
+**Check of the tests.** When the limit and the room were made to ignore the budget again, the first two tests that are named above failed. They passed once the code was restored.

@@ -12,4 +12,7 @@ The check of a long chain of additions adds an interval to the stored relation, 
 
 **Cost.** None.
 
-**Rerun.** The case that showed the bug now passes, and a view that 0.1.0 really misprinted is still refused. Nobody but its author has tried to break this fix.
+**Rerun.** The case that showed the bug now passes, and a view that 0.1.0 really misprinted is still refused.
+
+**Review.** Twenty stacks of three views added 300 intervals or numbers of days to dates and timestamps, beside constants with quotes. The lowest view was replaced three times and planned again, and its table was renamed and widened.
+Nothing was refused, and the answers were those of a build from before found-510. Of seven views that 0.1.0 had created, the three that it had misprinted were still refused, although each had an interval. The other four kept their answers.

@@ -12,3 +12,7 @@ that describes a publication. PostgreSQL checks the right to a function even in 
 **Test.** `a_source_needs_no_right_to_the_statistics` in `testing/program/cluster/postgres/changes.rs`.
 
 **Cost.** Each check of the publication takes one more round trip.
+
+**Review.** Two sources ran as a user who is no superuser. One had `regrole` and `regproc` columns, and a publication named `p$1$2$3`. The rights to the two functions were revoked and granted one at a time, and roles and functions were renamed.
+One right was then granted and revoked every few milliseconds for 15 s, so that PostgreSQL refused 18 queries. After each step both sources were running and had PostgreSQL's rows.
+The source with those columns took a new snapshot when the rights changed, and the other took none.

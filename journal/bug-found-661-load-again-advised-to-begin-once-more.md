@@ -10,3 +10,6 @@ It matters more now that [some files](bug-found-474-parquet-batch-of-over-two-gi
 **Test.** `a_load_that_stops_under_a_new_label_says_to_carry_on_under_that_label` in `testing/program/api/commands.rs`.
 
 **Cost.** None.
+
+**Review.** Loads with `--again` were stopped by a bad row in a first or a later batch, by a constraint, and by a gzip file that had been cut short. They read files, standard input and folders, one of which had two files that begin alike.
+The advice was then followed, after mending or with `--skip-bad-rows`, and each row was there once. It was missing if a later file of a folder could not be opened, which is [found-710](bug-found-710-load-again-that-cannot-open-a-file.md).

@@ -32,3 +32,11 @@ Constraints, keys and copies then ran for 85 s against writers and unrelated def
 None of those 730 definitions got `40001`, where 158 of 341 did in a shorter run without the fix. A plain `UPDATE` got it in 2 of 90 cases, and in 1 of 39 without the fix.
 A limited token slows an administrator's definitions, but did not starve them. Beside 10 of its connections that committed views with rows, they took 0.14 s at the median instead of 0.02 s. Beside 24, with up to 600,000 rows each, they took up to 5.7 s.
 A source's `RESNAPSHOT` was noticed, and a second concurrent run, with purges matched by id, held too. A resend whose first copy was applied and a turn that is held under backpressure were not run.
+
+**Second review.** Each of 24 transactions was interleaved with each of 14 rivals, with and without the fix. They included the edits that are compared only by kind: suspending, resuming, indexes, grants and sinks.
+The rivals exchanged tables and views, and purged tables that they had renamed, exchanged or moved to another schema. All 336 cases gave the same answer to `COMMIT`, and left the same rows, with both builds.
+
+Transactions that add to a counter, insert a unique row and define a view then ran in a cluster, in five runs of 60 to 150 s. In four of those, constraints were added and rows were moved as well.
+Gateways, sequencers, stores and etcd nodes were paused, and gateways and sequencers were killed. Three runs used a build that printed which paths it took.
+They lost 117 races with a lease that had expired, committed 23 times with such a lease, and announced a segment again 93 times. Seven times a writer lost track of the log while such a segment was under way.
+Every acknowledged transaction was applied once, and no refused one was applied. Those in doubt were applied once or not at all, and both happened. The counter always equalled the number of rows.
