@@ -82,14 +82,18 @@ impl LaunchedProcess {
 }
 
 fn stat(pid: u32) -> Option<Stat> {
-    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    parse_stat(&fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)
+}
+
+fn parse_stat(text: &str) -> Option<Stat> {
     // The second field is the program's name in brackets, which may hold anything. proc(5) numbers fields from one.
     let fields: Vec<_> = text.rsplit_once(')')?.1.split_whitespace().collect();
     let field = |number: usize| fields.get(number - 3).copied();
     let state = field(3)?;
     let threads = field(20)?;
-    // A process's ports and files are released only when the last thread has gone.
-    let has_exited = matches!(state, "Z" | "X") && threads == "1";
+    // A process's ports and files are released only when the last thread has gone. The first thread counts until the
+    // process is reaped, and the count is zero if that happens while the file is being read.
+    let has_exited = threads == "0" || (matches!(state, "Z" | "X") && threads == "1");
     let has_begun_to_exit = field(9)?.parse::<u64>().ok()? & EXITING_FLAG != 0;
     Some(Stat { has_exited, has_begun_to_exit, is_paused: state == "T", started: field(22)?.parse().ok()? })
 }
@@ -107,6 +111,16 @@ mod tests {
     use std::process::{Command, Stdio};
 
     use super::*;
+
+    #[test]
+    fn a_process_that_is_being_reaped_has_exited() {
+        let has_exited = |state: char, threads: usize| {
+            let text = format!("10005 (x) {state} 0 -1 -1 0 -1 4227148 24 0 0 0 0 0 0 0 20 0 {threads} 0 1823181 0 0");
+            parse_stat(&text).unwrap().has_exited
+        };
+        assert!(has_exited('X', 0) && has_exited('Z', 0) && has_exited('X', 1) && has_exited('Z', 1));
+        assert!(!has_exited('Z', 2) && !has_exited('S', 1));
+    }
 
     #[test]
     fn a_killed_process_is_waited_for_and_a_running_one_is_not() {
