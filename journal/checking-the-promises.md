@@ -17,6 +17,8 @@ On 54381183, with a release build, eight runs of the history checker reported no
 The logs of another showed [found-673](bug-found-673-repeated-purges-replay-ever-more.md). No run there found a lost row, a wrong answer or a crash.
 On b2911efe, with a release build that has all the fixes, eight runs of the history checker and three of the fault suite reported no violation, and none was repeated.
 Their workloads were not changed for the last fixes, so they mainly check that those broke nothing else.
+On f5f2a291, three runs of the history checker reported no violation. With a release build, eight more, three of the fault suite and three [one-off runs](#one-off-runs-on-f5f2a291) then reported none either.
+**One further run could not start**, and two of the eight were weak, since the machine was overloaded up to 35 times. Nine known issues were tried, and **each still breaks its promise**.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -163,6 +165,18 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | b2911efe | extended | `--shape shards --seed 924 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. Answers after an upgrade were judged. |
 | b2911efe | extended | `--shape shards --seed 925 --seconds 150 --faults all --rate 4000` | 31 | No violation. |
 | b2911efe | extended | `--shape cluster --seed 926 --seconds 150 --faults all --rate 4000` | 40 | No violation. |
+| f5f2a291 | extended | `--shape serve --seed 940 --seconds 150 --faults all --rate 4000 --memory 256MiB` | 11 | No violation. The records of this run and the next two do not show the commit, the kind of build or `--ddl-every`. The commit is as it was noted at the time. |
+| f5f2a291 | extended | `--shape cluster --seed 941 --seconds 150 --faults all --rate 4000 --memory 256MiB` | 34 | No violation. |
+| f5f2a291 | extended | `--shape shards --seed 942 --seconds 150 --faults all --rate 4000 --memory 256MiB` | 27 | No violation. |
+| f5f2a291 | extended | `--shape shards --seed 950 --seconds 150 --faults all --rate 4000` | 22 | No violation, but the machine stalled, and only 1,128 batches were applied. |
+| f5f2a291 | extended | `--shape cluster --seed 951 --seconds 150 --faults all --rate 4000` | 26 | No violation. |
+| f5f2a291 | extended | `--shape serve --seed 952 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
+| f5f2a291 | extended | `--shape shards --seed 953 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 24 | No violation, but the machine stalled, and only 935 batches were applied. |
+| f5f2a291 | extended | `--shape cluster --seed 954 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 30 | No violation. |
+| f5f2a291 | extended | `--shape serve --seed 955 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 0 | **The run proves nothing.** A `CREATE TABLE` of its setup got 429, which the setup does not resend. The load average was about 1,100 and the disk had stalled, so it probably missed its deadlines. The server's log was not kept. |
+| f5f2a291 | extended | `--shape shards --seed 958 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 21 | No violation. This makes up for the light load of seed 953. |
+| f5f2a291 | extended | `--shape serve --seed 963 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 12 | No violation. This takes the place of seed 955. |
+| f5f2a291 | extended | `--shape shards --seed 964 --seconds 150 --faults all --rate 4000` | 26 | No violation. This makes up for the light load of seed 950. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -206,6 +220,9 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | b2911efe | `--isolate --drives --seed 927 --shape shards` | 28 | No violation. |
 | b2911efe | `--isolate --drives --seed 928 --faults kill-broker,pause-broker,pause-connectors,blackout,cut,kill-role --memory 256MiB --kafka` | 23 | No violation. |
 | b2911efe | `--secure --seed 929 --seconds 60 --faults hostile-tokens` | 4 | No violation. |
+| f5f2a291 | `--isolate --drives --seed 956 --shape shards` | 17 | No violation. |
+| f5f2a291 | `--isolate --drives --seed 957 --memory 256MiB --secure --kafka` | 19 | No violation. No fault of the broker was dealt. |
+| f5f2a291 | `--isolate --drives --seed 959` | 26 | No violation. |
 
 ## The other checkers
 
@@ -259,6 +276,26 @@ On bef85dce it ran the 600 seeds 410000..410400 and 411000..411200. One was too 
 
 About 12,000 other queries and reads of views were compared with PostgreSQL at the extremes of their types. They covered offsets, limits, series, aggregates, index bounds, shared thresholds, temporal filters and time windows.
 They found one wrong answer, which has since been fixed: [found-510](bug-found-510-timestamps-beyond-the-year-262142.md). In three other cases PostgreSQL 15 itself overflows, and one float was printed with a digit fewer.
+
+### One-off runs on f5f2a291
+
+A script that is not in the project ran for 90 s under `--memory 256MiB` on a cluster, on two shards and on one process, with seeds 960, 961 and 962. It killed nodes 9, 9 and 6 times, and sometimes emptied the disks of workers and gateways.
+It aimed at three recent bugs, and at nine promises that the history checker does not cover. No process took over 211 MiB.
+
+| what | how it was tried | result |
+| --- | --- | --- |
+| found-650, 627 and 671 | Amid the kills, 191 subscriptions resumed from up to 45 s back over rows of 300 bytes, and 482 reads used a pattern that differs for each row. 66 constraints were sent amid unrelated tables. | Every answer was right, and no constraint got `40001`. |
+| Promise 17 | Amid the kills, `deltaflow load` was itself killed 127 times over 22 files. | Each row was loaded once. |
+| Promises 26, 31 and 92 | Amid the kills, clients deleted from an `append_only` table, read an order through a filter, a `LIMIT` and an aggregate, and sent `COPY` with and without a bad row. | They held. |
+| Promises 32 and 123 | Afterwards, a count reached 2^64. Signed tokens expired, were altered, and lost their signer. | The view was suspended, and the tokens were refused. |
+| Promise 63 | `SHOW QUERIES`, `DROP` and `PURGE` ran while every worker of a cluster was dead. `CANCEL QUERY` was not tried. | It held. |
+| Promise 15 | The disks of all workers and gateways were emptied, with those of two stores or of all three. | With two the count of rows was right, so that run lost nothing. With three, reads got 503. |
+| Promise 73 | `complete` lines were counted for 10 s without input. | There were 10.42, **9.79** and 10.34 a second. |
+
+**The 9.79 is below the ten that promise 73 states.** The load average was then over 70 on 32 cores, and that run did not record the gaps, so its cause is not proved. An idle tick is due every 95 ms, which leaves only 5% for stalls,
+and ticks back off when a replica lags. Promise 5 lets `complete` fall behind under overload, so we did not count it as a bug. Six further windows on two idle shards, under a like load, each had 10.38 or 10.39.
+
+The scripts of found-330, 331, 600, 614, 629, 640, 660, 671 and 672 ran once each with the same build, and each still showed its bug. That of found-629 took 461 MiB under a budget of 256 MiB, with 24 workers. The other known issues were not tried.
 
 ### The mutants
 
