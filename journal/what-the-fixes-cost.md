@@ -43,7 +43,7 @@ On that commit it also passed once on one process and once on two shards, with r
 - Large reads [get 429 while slow readers fill their share of memory](bug-memory-27-slow-readers.md).
 - A batch may be [a sixteenth of `--memory`](bug-found-352-batches-ignored-the-budget.md), and at least 20 MiB, so one of 64 MiB needs a budget of 1 GiB.
 - A transaction may take [24 MiB of a budget of 256 MiB](bug-found-480-large-transactions-under-a-small-budget.md), and one of 64 MiB needs 496 MiB. Under less than 2 GiB, fewer large ones may be open at once.
-- Under less than 2 GiB, a large batch or transaction [moves state to disk](bug-found-353-heavy-input-of-wide-rows.md) for 15 s.
+- Under less than 2 GiB, a large batch or transaction [moves state to disk](bug-found-353-heavy-input-of-wide-rows.md) for 15 s. So does [its replay](bug-found-641-replay-of-large-transactions.md), which makes such a restart about 1.5 s slower.
 - A budget of 256 MiB has room for [about 21,000 producers](bug-found-221-producers-fill-a-small-budget.md), and each GiB for about [9,000 idle connections](bug-found-320-idle-connections.md).
 - A large batch may wait while [other tokens' unfinished uploads are moved to the gateway's disk](bug-found-492-stalled-upload-keeps-out-large-batches.md).
 - Each GiB has room for [about 10,000 unfinished requests](bug-found-473-unfinished-requests.md), and one limited token for about half of them. Further ones get 429. When memory is short, connections that pause in long headers are closed, and so are unused ones at a server without a token.

@@ -46,8 +46,12 @@ impl Host {
     /// Creates a host that keeps its checkpoints under `data`, with any state that does not fit in `memory_bytes`.
     /// Everything in that folder can be recomputed from the log.
     pub fn new(log: Log, link: SequencerLink, data: &Path, memory_bytes: usize) -> Self {
+        Self::within(log, link, data, memory_budget(data, memory_bytes))
+    }
+
+    /// Like [`new`](Self::new), for a process that has made its [`memory_budget`] already.
+    pub fn within(log: Log, link: SequencerLink, data: &Path, memory: Arc<MemoryBudget>) -> Self {
         let folder = CheckpointFolder::new(data.join("checkpoints"));
-        let memory = memory_budget(data, memory_bytes);
         let crash_record = data.join("crashes");
         Self {
             place: Place::default(),
@@ -122,7 +126,7 @@ impl Host {
 }
 
 /// Creates the budget of a process that spills what exceeds `memory_bytes` to a folder under `data`.
-pub(crate) fn memory_budget(data: &Path, memory_bytes: usize) -> Arc<MemoryBudget> {
+pub fn memory_budget(data: &Path, memory_bytes: usize) -> Arc<MemoryBudget> {
     let spill_folder = data.join("spill");
     if let Err(error) = std::fs::create_dir_all(&spill_folder) {
         tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());

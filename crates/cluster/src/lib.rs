@@ -32,7 +32,7 @@ pub use deltaflow_dataflow::{
 };
 pub use deltaflow_ir::Sharding;
 pub use feed::{Advance, Content, Feed, FeedSubscription, Update, ViewFeed};
-pub use host::Host;
+pub use host::{Host, memory_budget};
 pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slots};
 pub use protocol::{WorkerAddress, WorkerStatus};
 pub use reading::{no_replica, unreadable};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_cluster::{Host, LOCAL_NODE, Replicas};
+use deltaflow_cluster::{Host, LOCAL_NODE, Replicas, memory_budget};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Neighbours, NodeProbe, Tls};
 use deltaflow_launcher::{CertificateWatch, Certificates, Security, USUAL_VALIDITY};
 use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer, local};
@@ -156,8 +156,19 @@ impl Server {
 
         let budget_bytes = memory_bytes(options.memory);
         process::fit_pages_to(budget_bytes);
-        let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, log.clone(), clock, 0);
-        let host = Host::new(log.clone(), sequencer.link(), &options.data, budget_bytes);
+        let memory = memory_budget(&options.data, budget_bytes);
+        // After a restart no gateway has made room for the large input that is replayed. The sequencer reads all of it
+        // before the replica can load any state, and its compaction may read it again long after the replica has.
+        let sequencers_log = log.clone().reporting_reads({
+            let memory = Arc::clone(&memory);
+            move |bytes| {
+                if memory.is_large_input(bytes) {
+                    memory.expect_input(bytes);
+                }
+            }
+        });
+        let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, sequencers_log, clock, 0);
+        let host = Host::within(log.clone(), sequencer.link(), &options.data, memory);
         let replicas = Replicas::local(host, options.workers);
         let gateway = Gateway::new(
             Writer::start(log.clone(), sequencer.link()),

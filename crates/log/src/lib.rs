@@ -34,6 +34,7 @@ mod position;
 mod progress;
 mod reader;
 mod replay;
+mod reported_reads;
 mod request;
 mod segment;
 mod sequencer;

@@ -298,3 +298,17 @@ async fn dropping_a_table_frees_a_disk_that_has_no_room_to_rewrite_another() {
     assert!(stores.blob_bytes() < 13 * MIB, "{:?} are left", stores.names("tables"));
     assert_eq!(PlainTables::load(&mut stores.log().base().await.unwrap()).await.unwrap().rows(), 12);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_sequencer_reports_the_large_segments_to_be_replayed_before_it_answers() {
+    let (stores, server) = start(photos(vec![])).await;
+    server.writer.submit(batch(wide_rows(0..12, MIB))).await.unwrap();
+    drop(server);
+
+    let (report, reported) = std::sync::mpsc::channel();
+    let log = stores.log().reporting_reads(move |bytes| report.send(bytes).unwrap_or_default());
+    let server = Server::start(log, RuntimeClock::from(START));
+    server.writer.head().await.unwrap();
+    assert_eq!(reported.try_iter().max().map(|bytes| bytes / MIB), Some(12));
+    assert_eq!(server.ids().await.unwrap(), Vec::from_iter(0..12));
+}
