@@ -305,7 +305,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-628](bug-found-628-compiling-suspended-a-view.md): Compiling its constant patterns suspended a view
 - [found-629](bug-found-629-patterns-of-many-workers.md): The regular expressions of many workers overrun a small budget (open)
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
-- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB (partly open)
+- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key overran a budget of 256 MiB
 - [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions overran a budget of 256 MiB
 - [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
 - [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third

@@ -49,7 +49,7 @@ No test covers the allocator's setting, or that the gateway and the replica ask 
 
 **Cost.** Under less than 2 GiB, a large input waits for state to be written to disk, and reads of that state are slower until 15 s after the last such input. Anyone who may send large batches can keep the cache that small.
 
-**What remained** is [found-640](bug-found-640-equal-wide-rows-without-a-key.md) and [found-641](bug-found-641-replay-of-large-transactions.md).
+**What remained**, and has since been fixed, is [found-640](bug-found-640-equal-wide-rows-without-a-key.md) and [found-641](bug-found-641-replay-of-large-transactions.md).
 
 **Review of the second fix.** The 24 clients with batches of 19 MB peaked at 241 MiB. Chunks of 5 to 32 MiB, with nulls, negative diffs, no columns or rows of 3 MB, came back unchanged from packing and from being spilled in parts.
 They were also unchanged when no part could be written, and on a disk that had room for only the first parts. A build from before the fix read every row that this one had written.

@@ -152,6 +152,21 @@ impl Snapshot {
         counts
     }
 
+    /// Like [`count`](Self::count), but reads one page at a time. A wide key may be in every run, and all those pages
+    /// would otherwise be pinned at once. The format must not be unique, so that the counts of the pages add up.
+    pub(crate) fn count_by_page(&self, groups: &Groups) -> Vec<Diff> {
+        assert!(!self.format.is_unique, "a unique key is counted in its newest run alone");
+        let hits = self.locate(groups, (0..groups.len() as u32).collect(), false);
+        let mut counts = vec![0; groups.len()];
+        for hits in hits.chunk_by(|left, right| Arc::ptr_eq(left.page, right.page)) {
+            let found = self.resolve(groups, hits, &self.format.key);
+            for (&group, &diff) in found.groups.iter().zip(found.rows.diffs()) {
+                counts[group as usize] = diffs::add(counts[group as usize], diff);
+            }
+        }
+        counts
+    }
+
     /// An upper bound on the updates that a lookup of each key of `groups` would read. It unpacks no row.
     pub(crate) fn updates(&self, groups: &Groups) -> Vec<usize> {
         let mut updates = vec![0; groups.len()];

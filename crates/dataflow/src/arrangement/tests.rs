@@ -448,6 +448,35 @@ fn a_snapshot_finds_its_keys_after_their_runs_have_left_the_arrangement() {
 }
 
 #[test]
+fn counting_wide_rows_that_many_runs_repeat_pins_one_page_at_a_time() {
+    const RUNS: i64 = 30;
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(16 << 20, folder.path().into());
+    // No eviction thread runs.
+    memory.pretend_resident(0);
+    let format = RunFormat::new(&[Layout::Word, Layout::Bytes], &[0, 1], &[]);
+    let rows = |ids: std::ops::Range<i64>, diff: Diff| {
+        let row = |id: i64| ([Value::Word(id), Value::Bytes(format!("{id:010}").repeat(10_000).into())], diff);
+        format.sort(&Chunk::from_rows(&[Layout::Word, Layout::Bytes], ids.map(row)))
+    };
+    // Every third run retracts a copy of each row.
+    let run_of = |number: i64| {
+        let mut run = Run::new(&memory);
+        run.push_rows(&format, &rows(0..16, if number % 3 == 2 { -1 } else { 1 }));
+        Arc::new(run)
+    };
+    let runs = (0..RUNS).map(run_of).collect();
+    let wanted = format.groups(rows(0..20, 1));
+    let expected = Vec::from_iter(wanted.rows.column(0).words().iter().map(|&id| if id < 16 { RUNS / 3 } else { 0 }));
+    let snapshot = Snapshot::new(format, runs, CommitTime(0));
+
+    assert_eq!(snapshot.count_by_page(&wanted), expected);
+    assert!(memory.used_bytes() < 16 << 20, "{} MiB of pages are in memory", memory.used_bytes() >> 20);
+    assert_eq!(snapshot.count(&wanted), expected);
+    assert!(memory.used_bytes() > 40 << 20, "counting them together pins all their pages");
+}
+
+#[test]
 fn pages_make_way_for_a_large_input_before_it_is_copied() {
     let folder = tempfile::tempdir().unwrap();
     let memory = MemoryBudget::new(256 << 20, folder.path().into());

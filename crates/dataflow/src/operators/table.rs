@@ -172,7 +172,7 @@ fn upsert(rows: &Arrangement, sent: &Chunk) -> Pieces {
 }
 
 /// How many copies of each of the `distinct` rows a table without a key holds. To count a row is to read it from every run
-/// that has it, so wide rows are counted a few at a time.
+/// that has it, so wide rows are counted a few at a time, and page by page.
 fn count_held(rows: &Arrangement, distinct: &Groups) -> Vec<Diff> {
     let held = rows.latest();
     if distinct.rows.long_string_bytes() <= COUNTED_BYTES {
@@ -180,7 +180,7 @@ fn count_held(rows: &Arrangement, distinct: &Groups) -> Vec<Diff> {
     }
     let format = rows.format();
     let pieces = ranges_within(COUNTED_BYTES, distinct.rows.long_string_bytes_by_row()).into_iter();
-    pieces.flat_map(|piece| held.count(&format.groups(format.as_sorted(distinct.rows.slice(piece))))).collect()
+    pieces.flat_map(|piece| held.count_by_page(&format.groups(format.as_sorted(distinct.rows.slice(piece))))).collect()
 }
 
 /// Returns the changes that `sent` makes to a table without a key. A row's number of copies never goes below zero.
