@@ -19,6 +19,7 @@ mod names;
 mod purge;
 mod replan;
 mod replication;
+mod superseded;
 
 pub use access::{ADMIN, Access, AccessEdit, AccessToken, Limits, MONITOR, Privilege, Role, Verifier};
 pub use archive::{Archive, ArchivedWindows};

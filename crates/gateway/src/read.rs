@@ -170,8 +170,9 @@ impl Gateway {
         time: CommitTime,
     ) -> Result<()> {
         let then = self.catalog_at(freshness, time).await?;
-        let has_passed =
-            |name: &String| head.catalog.get(name).zip(then.get(name)).is_some_and(|(a, b)| a.id() != b.id());
+        let has_passed = |name: &String| {
+            head.catalog.get(name).zip(self.writer.id_at(name, time)).is_some_and(|(item, id)| item.id() != id)
+        };
         if then.version() > head.catalog.version() && names.into_iter().any(has_passed) {
             return Err(name_has_passed());
         }

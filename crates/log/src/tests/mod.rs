@@ -8,6 +8,7 @@ mod compaction_leases;
 mod connector_records;
 mod flow_control;
 mod foreign_and_swept_blobs;
+mod former_catalogs;
 mod local;
 mod memory;
 mod mixed;

@@ -291,6 +291,13 @@ impl Writer {
         self.0.former_catalogs.at(time).unwrap_or(latest)
     }
 
+    /// The id of the table or view that had this `name` at `time`, even if the catalog of that time was too large to keep.
+    /// If nothing had the name, this may be what took it next.
+    pub fn id_at(&self, name: &str, time: CommitTime) -> Option<u64> {
+        let latest = self.0.latest.borrow().catalog.clone();
+        self.0.former_catalogs.id_at(name, time, &latest)
+    }
+
     /// A channel that follows [`Self::latest`].
     pub fn positions(&self) -> watch::Receiver<Position> {
         self.0.latest.clone()
