@@ -305,8 +305,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-628](bug-found-628-compiling-suspended-a-view.md): Compiling its constant patterns suspended a view
 - [found-629](bug-found-629-patterns-of-many-workers.md): The regular expressions of many workers overrun a small budget (open)
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
-- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB (partly open)
-- [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions can overrun a budget of 256 MiB slightly (open)
+- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key overran a budget of 256 MiB
+- [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions overran a budget of 256 MiB
 - [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
 - [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
 - [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
@@ -318,6 +318,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-710](bug-found-710-load-again-that-cannot-open-a-file.md): A load with `--again` that could not open a later file did not say how to carry on
 - [found-740](bug-found-740-fault-suite-kills-a-stranger.md): The fault suite could kill another process that had been given a dead node's id
 - [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
+- [found-735](bug-found-735-former-catalogs-overran-the-budget.md): Former catalogs overran the budget
+- [found-736](bug-found-736-plain-views-are-not-limited.md): Tens of thousands of plain views overrun a budget of 256 MiB (open)
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
