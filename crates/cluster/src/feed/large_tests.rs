@@ -111,6 +111,16 @@ async fn a_large_view_is_right_at_every_time_and_small_changes_do_not_rewrite_it
 }
 
 #[tokio::test]
+async fn a_view_that_has_lost_all_its_rows_at_once_can_be_read_as_it_was_before() {
+    let replica = SpillingFeed::replica();
+    replica.advance(START + 1, &[(0..ROWS, -1)]);
+    compact_now(&replica.view(0));
+    assert_eq!(replica.view(0).history().unwrap().base.time(), CommitTime(START + 1));
+    replica.assert_holds(START, 0..ROWS).await;
+    replica.assert_holds(START + 1, 0..0).await;
+}
+
+#[tokio::test]
 async fn a_wide_change_holds_up_no_other_view_and_comes_whole_from_the_replica_that_survives() {
     let replicas = [SpillingFeed::replica(), SpillingFeed::replica()];
     let mirror = SpillingFeed::empty();

@@ -118,7 +118,8 @@ impl RowSet {
 
     /// Declares that the set is a view's content, so that this call or a later read fails at a negative diff.
     pub fn into_content(self) -> Self {
-        let is_run_wrong = matches!(&self.runs[..], [only] if only.is_negated || only.run.has_retractions());
+        // A subtracted run is right if it has nothing but retractions, which only reading it shows.
+        let is_run_wrong = matches!(&self.runs[..], [only] if !only.is_negated && only.run.has_retractions());
         assert!(!is_run_wrong && !has_retractions(&self.chunk), "{LOST_ROW}");
         Self { is_content: true, ..self }
     }
