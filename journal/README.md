@@ -315,6 +315,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions made an alteration fail as a conflict (partly open)
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
+- [found-720](bug-found-720-read-of-a-view-that-was-emptied.md): Reading a view as it was before it was emptied stopped the view
+- [found-721](bug-found-721-busy-sink-says-records-are-lost.md): A busy keyed sink said that its topic had lost records
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -81,6 +81,30 @@ async fn a_topic_that_is_made_again_under_a_running_sink_gets_the_whole_view() {
     sql.comes_to("SELECT * FROM copied ORDER BY hub", json!([[7, 3], [8, 1], [9, 1]])).await;
 }
 
+/// The broker writes a transaction's markers after it has answered the commit, and until then its records cannot be
+/// read. Here an open transaction of another producer makes that moment last.
+#[tokio::test]
+async fn a_keyed_sink_does_not_take_records_that_cannot_be_read_yet_for_lost_ones() {
+    let broker = Broker::with(&["loads"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    sql.run(SCHEMA).await;
+    let create =
+        format!("CREATE SINK k FROM loads INTO KAFKA ({}, format = 'upsert', key = 'hub')", broker.topic("loads"));
+    sql.has_delivered("k", sql.run(&create).await).await;
+    let other = broker.producer(&[("transactional.id", "other"), ("transaction.timeout.ms", "600000")]);
+    other.0.init_transactions(TIMEOUT).and_then(|()| other.0.begin_transaction()).unwrap();
+    (0..3).for_each(|partition| other.send("loads", partition, "{}", "{}"));
+    other.flush();
+
+    sql.run("INSERT INTO parcels VALUES (5, 7, 1)").await;
+    // The sink checks its topic every 5 s.
+    for _ in 0..80 {
+        let sinks = sql.rows("SHOW SINKS").await.to_string();
+        assert!(!sinks.contains("lost records"), "{sinks}");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_sink_ends_a_transaction_that_the_broker_left_hanging() {
     let hanging: [(&str, &[usize]); 2] = [("everywhere", &[0, 1, 2]), ("in_part", &[1, 2])];

@@ -64,6 +64,8 @@ impl TopicProducer {
             // The timeout is long because a large view's whole content goes in one transaction. The next instance ends
             // the transaction of an instance that has died.
             ("transaction.timeout.ms", "600000"),
+            // This is for `check_ends`. Committed records stay unreadable until the broker has written their markers.
+            ("isolation.level", "read_uncommitted"),
             ("message.max.bytes", "1000000000"),
             ("queue.buffering.max.kbytes", "65536"),
             ("compression.type", "lz4"),
