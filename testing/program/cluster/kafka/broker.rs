@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BufMut;
 use itertools::Itertools;
@@ -179,11 +179,18 @@ impl Broker {
         request.put_u32(crc32c);
         request.put_slice(&checked);
 
-        let mut connection = TcpStream::connect(("127.0.0.1", self.ports.first)).unwrap();
-        connection.write_all(&[&(request.len() as u32).to_be_bytes(), &request[..]].concat()).unwrap();
-        let mut answer = vec![0; 24 + topic.len()];
-        connection.read_exact(&mut answer).unwrap();
-        assert!(answer.ends_with(&[0, 0]), "the broker gave an error: {answer:?}");
+        let began = Instant::now();
+        loop {
+            let mut connection = TcpStream::connect(("127.0.0.1", self.ports.first)).unwrap();
+            connection.write_all(&[&(request.len() as u32).to_be_bytes(), &request[..]].concat()).unwrap();
+            let mut answer = vec![0; 24 + topic.len()];
+            connection.read_exact(&mut answer).unwrap();
+            // For a moment after a topic has been created, the broker does not know it or does not lead it.
+            if !matches!(answer[..], [.., 0, 3 | 6]) || began.elapsed() > TIMEOUT {
+                return assert!(answer.ends_with(&[0, 0]), "the broker gave an error: {answer:?}");
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
     }
 
     pub(super) async fn widen(&self, topic: &str, partitions: usize) {
