@@ -26,3 +26,8 @@ It passed with 300 seeds, and keeps four of them. It fails if either half of the
 Real processes were also killed 46 times under budgets of 32 to 256 MiB, while resumed subscriptions, `as_of` reads and a PostgreSQL sink were compared with a model. That ran on `serve`, on one shard and on two,
 and included restarts from partial checkpoints, wiped workers and killed gateways. No answer was wrong. On `serve`, the build before the fix gave thousands of wrong answers under the same load.
 We read the other things that a checkpoint or a feed recognizes by address: bases, runs, pages, indexes, stripes of directories, chunks of the outbox and cached encodings. We found none with the same mistake.
+
+A later search for its like made twelve runs, with about 9,800 batches and 48 faults, under budgets of 64 and 128 MiB. Batches had up to 20,000 rows, and rows up to 800 KB.
+Resumed subscriptions, `as_of` reads, ad-hoc queries, a PostgreSQL sink, two Kafka sinks and an archive were compared with an exact model.
+The runs covered `serve`, replicas of two and three processes, and up to three shards. The faults were kills, wiped workers, full disks of workers, gateways and `serve`, `resize` and `reshard`, in three runs while definitions changed.
+No answer was wrong, while a build from before the fix gave thousands of wrong ones. One overloaded run ended while its PostgreSQL sink was still behind. The search found [found-720](bug-found-720-read-of-a-view-that-was-emptied.md) and [found-721](bug-found-721-busy-sink-says-records-are-lost.md).
