@@ -319,7 +319,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-740](bug-found-740-fault-suite-kills-a-stranger.md): The fault suite could kill another process that had been given a dead node's id
 - [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
 - [found-735](bug-found-735-former-catalogs-overran-the-budget.md): Former catalogs overran the budget
-- [found-736](bug-found-736-plain-views-are-not-limited.md): Tens of thousands of plain views overrun a budget of 256 MiB (open)
+- [found-736](bug-found-736-plain-views-are-not-limited.md): Very many tables or plain views overrun a budget of 256 MiB (partly open)
 - [found-720](bug-found-720-read-of-a-view-that-was-emptied.md): Reading a view as it was before it was emptied stopped the view
 - [found-721](bug-found-721-busy-sink-says-records-are-lost.md): A busy keyed sink said that its topic had lost records
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes

@@ -66,3 +66,4 @@ On that commit it also passed once on one process and once on two shards, with r
 - A limited token's batch whose defaults and constraints take over 10 s [gets 429](bug-found-624-slow-default-keeps-others-waiting.md) while another's waits for its room, however often it is resent. Two such batches can keep stopping each other ([found-625](bug-found-625-slow-batches-keep-stopping-each-other.md)).
 - A definition may [wait for up to 5 s at a time](bug-found-671-unrelated-definitions-fail-an-alteration.md) while another transaction at its gateway commits definitions and rows.
 - Regular expressions are [compiled repeatedly](bug-found-627-compiled-patterns-are-outside-the-budget.md) if those that one thread uses take over 16 MiB.
+- [Tables and plain views are limited](bug-found-736-plain-views-are-not-limited.md) to 4,096 and 16,384 for each 256 MiB.

@@ -399,6 +399,21 @@ async fn no_more_views_run_than_memory_has_room_for() {
 }
 
 #[tokio::test]
+async fn no_more_tables_and_plain_views_are_created_than_memory_has_room_for() {
+    let data = TempDir::new().unwrap();
+    let command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_child, client) = launch_with(command, data.path(), &["--memory=256MiB"]).await;
+    client.sql(&String::from_iter((0..4095).map(|n| format!("CREATE TABLE t{n} (n int);")))).await.expect(200);
+    client.sql(&String::from_iter((0..4).map(|n| format!("CREATE VIEW v{n} AS TABLE t{n};")))).await.expect(200);
+    client.sql("CREATE VIEW another AS TABLE t0").await.fails(413, "too_large");
+    client.sql("CREATE TABLE other (n int)").await.fails(413, "too_large");
+
+    client.sql("CREATE OR REPLACE VIEW v0 AS TABLE t1").await.expect(200);
+    client.sql("DROP TABLE t0").await.expect(200);
+    client.sql("CREATE TABLE other (n int)").await.expect(200);
+}
+
+#[tokio::test]
 async fn a_table_that_cannot_go_to_disk_is_refused_rows_until_there_is_room_and_its_view_goes_on() {
     let data = TempDir::new().unwrap();
     // Nothing can be spilled or saved where files are in the way of the folders.
