@@ -317,6 +317,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
 - [found-740](bug-found-740-fault-suite-kills-a-stranger.md): The fault suite could kill another process that had been given a dead node's id
 - [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
+- [found-742](bug-found-742-abort-without-a-message.md): A node could abort without saying why
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -12,3 +12,9 @@ Where orphans are reaped only every few seconds, that moment can fall within a r
 **Test.** `a_process_that_is_being_reaped_has_exited` in `crates/launcher/src/process.rs`, whose input is a line that the kernel gave.
 
 **Cost.** None.
+
+**Review.** A preloaded library gave `cluster up` a count of no threads for a killed worker, once, at the read that decides what to start. With the old launcher the fault suite then reported
+`worker-1 died by itself around kill`, with a log that ended at the forming of the replica, just as in the failure under found-740. With the fix the same run had no violation. The kernel's own race was not provoked in a cluster.
+
+The suite gives that message whenever `cluster up` fails before it has started a killed node, and only `launcher.log` tells the cases apart. The command's other steps before that point were read.
+They fail only if the machine does, as with a full disk or no process ids, or if the cluster's network must be rebuilt, of which the kernel's log had no sign.

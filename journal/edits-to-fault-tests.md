@@ -103,3 +103,10 @@ The two tests of what that fix refused were removed with it. The script of found
 Since the fix of [found-670](bug-found-670-source-that-waits-after-an-alteration.md), a snapshot that waits for a transaction upstream is `snapshotting` for only 15 s.
 Two tests awaited that status before their next step, and could have missed it on a busy machine. They now wait until PostgreSQL shows that the creation of the slot is blocked.
 Someone who had not written the edit read it, and found it as strict. That moment is the one that the tests meant, their later assertions are unchanged, and a third test still requires the status.
+
+## How the fault suite knows a node's process
+
+Since [found-740](bug-found-740-fault-suite-kills-a-stranger.md), the suite knows a process by its id and its start time. Someone who had not written the edit read it, and ran the old and the new suite with few process ids.
+The old suite was wrong, since it could signal a stranger, and could take a stranger for a living node. The new one is as strict. Every living node gets the same signals, and a node that dies unasked is still a violation,
+now even if its id has been reused. If a listing lacked the start time, every node would count as dead and the run would fail. `forbid_writes` still fails for a process that is gone.
+No limit, timing, workload, seed or check has changed.
