@@ -322,6 +322,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-736](bug-found-736-plain-views-are-not-limited.md): Very many tables or plain views overrun a budget of 256 MiB (partly open)
 - [found-720](bug-found-720-read-of-a-view-that-was-emptied.md): Reading a view as it was before it was emptied stopped the view
 - [found-721](bug-found-721-busy-sink-says-records-are-lost.md): A busy keyed sink said that its topic had lost records
+- [found-742](bug-found-742-abort-without-a-message.md): A node could abort without saying why
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
