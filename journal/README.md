@@ -299,7 +299,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-622](bug-found-622-large-defaults-computed-before-they-were-charged.md): Very large defaults of a batch or a `COPY` overran the memory before they were charged
 - [found-623](bug-found-623-slow-default-froze-a-gateway.md): Small batches for a table with a slow default froze a gateway
 - [found-624](bug-found-624-slow-default-keeps-others-waiting.md): One token's batch for a table with a slow default or constraint kept others' large batches waiting
-- [found-625](bug-found-625-slow-batches-keep-stopping-each-other.md): Two tokens' batches with slow defaults keep stopping each other (open)
+- [found-625](bug-found-625-slow-batches-keep-stopping-each-other.md): Two tokens' batches with slow defaults kept stopping each other
 - [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md): A `COPY` with a very slow default kept others' large batches waiting for a minute or more
 - [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md): Hundreds of large regular expressions overran a small budget
 - [found-628](bug-found-628-compiling-suspended-a-view.md): Compiling its constant patterns suspended a view

@@ -23,8 +23,8 @@ By hand, a batch that takes 40 s was refused after 10 s when another token waite
 It was applied whole when it was alone, when only its own token waited, when the other token's batches were small, when the
 waiting client had hung up, and when an administrator sent it.
 
-**Cost.** Such a batch is refused for as long as others keep waiting, however often it is resent, and two tokens that resend such
-batches can keep stopping each other. They must send fewer rows at a time. The other token still waits for 10 s, or for 20 s
+**Cost.** Such a batch is refused for as long as others keep waiting, however often it is resent.
+Its token must send fewer rows at a time. The other token still waits for 10 s, or for 20 s
 behind two such batches, and for the slice of up to 256 defaults that is being computed. An administrator's batch is not stopped.
 
 **Review.** Under 256 MiB, we had batches of CSV and NDJSON stopped in their defaults, one of CSV in its constraint, and a `COPY` inside a transaction. Each got `overloaded` and left no row.

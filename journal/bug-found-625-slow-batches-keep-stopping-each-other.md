@@ -1,15 +1,17 @@
-# Two tokens' batches with slow defaults keep stopping each other
-
-**This bug is open.**
+# Two tokens' batches with slow defaults kept stopping each other
 
 **How it showed.** Under `--memory 256MiB`, two scanners each sent 100,000 rows whose defaults take about 30 s, and resent them on 429.
 Each was refused after 10 s of decoding, in turn, and neither was applied. Before the fix for [found-624](bug-found-624-slow-default-keeps-others-waiting.md), the first was applied after 30 s.
-Nothing is lost, and the refusal says to send fewer rows at a time.
+Nothing was lost, and the refusal says to send fewer rows at a time.
 
-**Cause.** An input that has had its 10 s gives way to any other token's that is waiting, even to one that was itself just stopped.
+**Cause.** An input that had had its 10 s gave way to any other token's that was waiting, even to one that was itself just stopped.
 
-**Why it is open.** No fix was built. The fix for found-624 stays, since without it one token keeps out the large batches of all others, even if their tables have no defaults.
+**Fix.** A gateway remembers the last 1,024 inputs that it stopped, by their token and their size, until they have been decoded (`crates/gateway/src/decoding.rs`).
+When such an input is resent, it waits its turn and stops no other. The token's other inputs still do, so a token that was stopped once is not kept out afterwards.
+This changes only which input is refused before it reaches the log, so no view's result depends on it.
 
-**Test.** `testing/known_issues/found/found-625-slow-batches-keep-stopping-each-other.py`.
+**Test.** `a_preempted_input_that_is_resent_waits_its_turn_but_other_inputs_of_its_token_do_not`, beside the code.
+In the case above, one batch was refused once, and then both were applied, one after the other.
 
-**Cost.** None, since nothing was changed.
+**Cost.** A resent input waits for as long as the other takes, and so does another input of the same token that has exactly the same size.
+A slow batch is still refused for as long as other tokens keep bringing new inputs that must wait for its room. Those are applied.

@@ -388,6 +388,6 @@ Each of the 18 known issues has a script, and each script has a known issue.
 | what the manual now says | verdict |
 | --- | --- |
 | While errors fill their room, a view that gains as little as 16 KiB of them can be suspended ([found-651](bug-found-651-flood-suspends-a-bystander.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. A view that gains no errors is safe, but one with about two hundred is not. It is a recorded cost, and is allowed, but only just. |
-| A transaction may take only 24 MiB of 256 MiB. Unfinished requests, uncommitted rows and slow defaults can get others or their sender 429. A definition may wait for 5 s at a time. | Promises 5 and 7 allow a refusal or a delay. They are recorded costs. Two slow batches that keep stopping each other are the known issue found-625. |
+| A transaction may take only 24 MiB of 256 MiB. Unfinished requests, uncommitted rows and slow defaults can get others or their sender 429. A definition may wait for 5 s at a time. | Promises 5 and 7 allow a refusal or a delay. They are recorded costs. Two slow batches that kept stopping each other were found-625, which has since been fixed. |
 | A stalled upload still keeps out large batches at a gateway whose disk is nearly full ([found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md)). | It is backpressure, which promise 5 allows. It is no longer a known issue. |
 | Promise 2 has one gap, and promise 7 has four. Sources have three. | None is offered as a fix. They are found-600, 672, 641, 640, 580, 330, 614 and 331. The contract had left out found-672 and those of sources, and now lists them. |

@@ -1,5 +1,6 @@
 //! Chooses where input is decoded, so that no client's input holds up another's.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
@@ -36,6 +37,8 @@ const QUICK_UNITS: usize = 1 << 20;
 /// How long a limited token's input may keep its room while another's waits, if it has defaults or constraints left to
 /// evaluate. That gives each row of the largest batch 0.1 ms, which is far more than ordinary ones take.
 const TIME_SLICE: Duration = Duration::from_secs(10);
+/// How many preempted inputs are remembered. Each took a [`TIME_SLICE`], so an input is forgotten only after many minutes.
+const MAX_PREEMPTED_INPUTS: usize = 1024;
 
 /// The memory that inputs may take while they are being decoded.
 pub(crate) struct DecodingRoom {
@@ -54,9 +57,23 @@ pub(crate) struct DecodingRoom {
 /// The name of a limited token, or `None` for any other caller.
 type InputSender = Option<Arc<str>>;
 
-/// The senders of the inputs that wait for room. Each input owns its entry, which so ends when it stops waiting.
+/// Enough to recognise an input that is resent. One that is mistaken for another only waits for longer.
+#[derive(Clone, PartialEq)]
+struct InputId {
+    sender: InputSender,
+    sent_bytes: usize,
+}
+
+/// Decides when an input must give its room to those that wait.
+///
+/// An input that has been preempted preempts no other when it is resent, or two slow ones would stop each other for ever.
 #[derive(Clone, Default)]
-struct Waiters(Arc<Mutex<Vec<Weak<InputSender>>>>);
+struct Waiters {
+    /// The inputs that wait for room. Each input owns its entry, which so ends when it stops waiting.
+    waiting: Arc<Mutex<Vec<Weak<InputId>>>>,
+    /// The inputs that have been preempted and not decoded since, the latest last.
+    preempted: Arc<Mutex<VecDeque<InputId>>>,
+}
 
 impl Gateway {
     /// Runs `decode`, which must stay within the quota that it is given, on an input of `sent_bytes`.
@@ -91,16 +108,15 @@ impl Gateway {
         let permit = self.decoding_permit(caller).await;
         self.make_room_for_input(sent_bytes).await;
         let attempt = async |quota: Quota, decode: F, permit| {
-            let sender = caller.limited().map(|token| token.name.clone());
-            let room = self.decoding_room.reserve(&sender, sent_bytes + quota.peak_bytes()).await;
+            let input = InputId { sender: caller.limited().map(|token| token.name.clone()), sent_bytes };
+            let room = self.decoding_room.reserve(&input, sent_bytes + quota.peak_bytes()).await;
             let waiters = self.decoding_room.waiters.clone();
             // The permit and the room are held until the work ends, even if the client has disconnected.
             offload_decoding(move || {
                 let _room = room;
                 let started = Instant::now();
-                let must_stop = move || started.elapsed() > TIME_SLICE && waiters.preempt(&sender);
-                let outcome = preemption::unless(must_stop, || decode(quota));
-                (outcome.unwrap_or_else(|| Err(preempted())), decode, permit)
+                let outcome = waiters.run(&input, move || started.elapsed() > TIME_SLICE, || decode(quota));
+                (outcome, decode, permit)
             })
             .await
         };
@@ -153,29 +169,56 @@ impl DecodingRoom {
     }
 
     /// Waits until `bytes` are free, or all the room if that is less.
-    async fn reserve(&self, sender: &InputSender, bytes: usize) -> OwnedSemaphorePermit {
+    async fn reserve(&self, input: &InputId, bytes: usize) -> OwnedSemaphorePermit {
         let mib = bytes.div_ceil(1 << 20).min(self.total_mib) as u32;
         if let Ok(room) = self.free_mib.clone().try_acquire_many_owned(mib) {
             return room;
         }
-        let _entry = self.waiters.add(sender);
+        let _entry = self.waiters.add(input);
         self.free_mib.clone().acquire_many_owned(mib).await.expect("the semaphore is never closed")
     }
 }
 
 impl Waiters {
-    /// Counts `sender` as waiting until the result is dropped.
-    fn add(&self, sender: &InputSender) -> Arc<InputSender> {
-        let entry = Arc::new(sender.clone());
-        let mut entries = self.0.lock().unwrap();
+    /// Runs `decode` for an input that holds room. Once it `is_overdue`, it gives way to any other that may preempt it.
+    fn run<T>(
+        &self,
+        input: &InputId,
+        is_overdue: impl Fn() -> bool + 'static,
+        decode: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let waiters = self.clone();
+        let holder = input.sender.clone();
+        let outcome = preemption::unless(move || is_overdue() && waiters.preempt(&holder), decode);
+        let mut inputs = self.preempted.lock().unwrap();
+        match outcome {
+            None if !inputs.contains(input) => inputs.push_back(input.clone()),
+            Some(Ok(_)) => inputs.retain(|other| other != input),
+            // An input that is too large for its first quota waits again, for a larger one.
+            None | Some(Err(_)) => {}
+        }
+        if inputs.len() > MAX_PREEMPTED_INPUTS {
+            inputs.pop_front();
+        }
+        outcome.unwrap_or_else(|| Err(preempted()))
+    }
+
+    /// Counts `input` as waiting until the result is dropped, unless it has been preempted.
+    fn add(&self, input: &InputId) -> Option<Arc<InputId>> {
+        if self.preempted.lock().unwrap().contains(input) {
+            return None;
+        }
+        let entry = Arc::new(input.clone());
+        let mut entries = self.waiting.lock().unwrap();
         entries.retain(|entry| entry.strong_count() > 0);
         entries.push(Arc::downgrade(&entry));
-        entry
+        Some(entry)
     }
 
     /// Whether `holder` is a limited token, and someone else is waiting.
     fn preempt(&self, holder: &InputSender) -> bool {
-        holder.is_some() && self.0.lock().unwrap().iter().filter_map(Weak::upgrade).any(|waiter| *waiter != *holder)
+        holder.is_some()
+            && self.waiting.lock().unwrap().iter().filter_map(Weak::upgrade).any(|waiter| waiter.sender != *holder)
     }
 }
 
@@ -197,32 +240,61 @@ mod tests {
 
     use super::*;
 
+    const UNLIMITED: InputId = InputId { sender: None, sent_bytes: 0 };
+
+    fn input(token: &str, sent_bytes: usize) -> InputId {
+        InputId { sender: Some(token.into()), sent_bytes }
+    }
+
     #[tokio::test]
     async fn inputs_wait_for_room_and_one_that_needs_more_than_there_is_goes_alone() {
         let room = DecodingRoom::within(1 << 30);
-        let small = [room.reserve(&None, 100 << 20).await, room.reserve(&None, 100 << 20).await];
-        assert!(room.reserve(&None, 100 << 20).now_or_never().is_none());
+        let small = [room.reserve(&UNLIMITED, 100 << 20).await, room.reserve(&UNLIMITED, 100 << 20).await];
+        assert!(room.reserve(&UNLIMITED, 100 << 20).now_or_never().is_none());
         drop(small);
-        let _huge = room.reserve(&None, 1 << 30).await;
-        assert!(room.reserve(&None, 1).now_or_never().is_none());
+        let _huge = room.reserve(&UNLIMITED, 1 << 30).await;
+        assert!(room.reserve(&UNLIMITED, 1).now_or_never().is_none());
     }
 
     #[tokio::test]
     async fn only_a_limited_token_is_preempted_and_only_while_someone_else_waits() {
         let room = DecodingRoom::within(1 << 30);
-        let holder = Some("holder".into());
+        let holder = input("holder", 1);
         let _all = room.reserve(&holder, 1 << 30).await;
         let mut own = room.reserve(&holder, 1).boxed();
         assert!((&mut own).now_or_never().is_none());
-        assert!(!room.waiters.preempt(&holder));
-        for other in [None, Some("other".into())] {
+        assert!(!room.waiters.preempt(&holder.sender));
+        for other in [UNLIMITED, input("other", 1)] {
             let mut waiting = room.reserve(&other, 1).boxed();
             assert!((&mut waiting).now_or_never().is_none());
-            assert!(room.waiters.preempt(&holder));
+            assert!(room.waiters.preempt(&holder.sender));
             assert!(!room.waiters.preempt(&None));
             drop(waiting);
-            assert!(!room.waiters.preempt(&holder));
+            assert!(!room.waiters.preempt(&holder.sender));
         }
+    }
+
+    #[tokio::test]
+    async fn a_preempted_input_that_is_resent_waits_its_turn_but_other_inputs_of_its_token_do_not() {
+        let room = DecodingRoom::within(1 << 30);
+        let _all = room.reserve(&UNLIMITED, 1 << 30).await;
+        let gives_way = |holder: &InputId, waiter: &InputId| {
+            let mut waiting = room.reserve(waiter, 1).boxed();
+            assert!((&mut waiting).now_or_never().is_none());
+            let decode = || {
+                preemption::point();
+                Ok(())
+            };
+            room.waiters.run(holder, || true, decode).is_err()
+        };
+        let van = input("van", 5_000_000);
+        let truck = input("truck", 5_000_000);
+        assert!(gives_way(&van, &truck));
+        assert!(!gives_way(&truck, &van));
+        assert!(gives_way(&truck, &input("van", 700_000)));
+        // Both have now been preempted. Once one has been decoded, the next of its size is a new input.
+        assert!(!gives_way(&van, &truck));
+        assert!(gives_way(&truck, &van));
     }
 
     #[test]
