@@ -303,7 +303,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md): A `COPY` with a very slow default kept others' large batches waiting for a minute or more
 - [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md): Hundreds of large regular expressions overran a small budget
 - [found-628](bug-found-628-compiling-suspended-a-view.md): Compiling its constant patterns suspended a view
-- [found-629](bug-found-629-patterns-of-many-workers.md): The regular expressions of many workers overrun a small budget (open)
+- [found-629](bug-found-629-patterns-of-many-workers.md): The regular expressions of many workers overran a small budget
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
 - [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key can overrun a budget of 256 MiB (partly open)
 - [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions can overrun a budget of 256 MiB slightly (open)

@@ -18,7 +18,7 @@ replica, so nothing is evicted for its size while that filters rows, and it is c
 The table with the default now takes 64 MiB. A view with two such patterns for each row took 470 MiB, and now takes 72.
 
 **Cost.** If the constant patterns of one thread's views take over 16 MiB, as about ten of the largest do, they are compiled repeatedly.
-The 20 MiB that a thread may keep are not reserved from `--memory`, and the scratch space is an estimate.
+The scratch space is an estimate.
 
 **Other caches.** We searched the code for other caches that are bounded by count. Time zones are bounded by their database, and bound
 live queries are limited in size too. The log's writer keeps up to 64 former catalogs whatever their size, which we did not measure.
@@ -26,4 +26,4 @@ live queries are limited in size too. The log's writer keeps up to 64 former cat
 **Review.** Nine functions were run on 5,805 rows, with 645 random patterns, flags, anchors, start positions and multi-byte text. Every answer was the same as before the fix, as were seven errors.
 `~` and `~*` also agreed with PostgreSQL. The others differed from it in up to 6% of the rows, and those that we read concerned alternatives, lazy quantifiers and empty groups.
 Nested calls, the retraction of errors, and a `PURGE` with a different pattern for each row were right, also after a restart. Twenty views whose 80 large patterns evict each other took 0.5 s for a tick, and not 0.07 s.
-Eviction could suspend a view, which is [found-628](bug-found-628-compiling-suspended-a-view.md). Many workers still overrun a small budget, which is [found-629](bug-found-629-patterns-of-many-workers.md).
+Eviction could suspend a view, which is [found-628](bug-found-628-compiling-suspended-a-view.md). Many workers still overran a small budget, which is [found-629](bug-found-629-patterns-of-many-workers.md).

@@ -1,14 +1,29 @@
-# The regular expressions of many workers overrun a small budget
-
-**This bug is open.**
+# The regular expressions of many workers overran a small budget
 
 **How it showed.** Under `--memory 256MiB`, a view matched 1,000 rows, each against a large pattern of its own. The process took 165 MiB with 8 workers, and 316 MiB with 16.
 Before the fix of [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md), it took 571 MiB with 16. The answers were not affected.
 
-**Cause.** Each thread keeps about 20 MiB of compiled expressions, which are charged to no budget (`crates/scalar/src/eval/pattern.rs`).
+**Cause.** Each thread kept about 20 MiB of compiled expressions, which were charged to no budget (`crates/scalar/src/eval/pattern.rs`).
 
-**Why it is open.** No fix was built. With less room, a row could evict the patterns that it needs itself, and [its view would be suspended](bug-found-628-compiling-suspended-a-view.md).
+**Fix.** The process now holds each compiled expression once, for all threads, within a 32nd of `--memory` and at least 32 MiB. It frees them all when another
+does not fit. Whenever a thread turns to another pattern, it frees its scratch space if that is more than an equal part of as much again.
 
-**Test.** `testing/known_issues/found/found-629-patterns-of-many-workers.py`.
+Simply giving each thread less room would have made the budget decide [whether a view is suspended](bug-found-628-compiling-suspended-a-view.md), since compiling is charged as work.
+So each thread still remembers the same patterns as before, and is charged for compiling only those that it does not remember. If the process has freed one that it remembers,
+a single row, a `PURGE` and a statement compile it again free of charge. A piece of several rows and a step of a lookup are charged, which bounds their time, since they are
+only retried in smaller pieces or with a larger budget (`try_within` in `crates/scalar/src/work.rs`).
 
-**Cost.** None, since nothing was changed.
+**Test.** `many_threads_together_keep_no_more_than_the_process_has_room_for` and `a_pattern_that_the_process_has_freed_is_charged_only_to_work_that_can_be_retried`, beside the code.
+These are the peaks of a debug build under 256 MiB, on a busy machine:
+
+| the view's patterns | workers | before | after |
+| --- | --- | --- | --- |
+| a large one for each of 1,000 rows | 16 | 315 MiB | 96 MiB |
+| a large one for each of 1,500 rows | 24 | 470 MiB | 115 to 123 MiB |
+| three large ones for each of 600 rows | 24 | 471 MiB | 132 MiB |
+| four large constant ones, for 100,000 rows | 24 | 129 MiB | 80 MiB |
+
+**Cost.** With 24 workers, the views whose large patterns differ for each row took 1.5 to 2.7 times as much CPU time. With 2 or 8 workers it was within a tenth of what it was.
+The view with constant patterns, and one with 50 small patterns in its rows, took about a tenth more, in one run each.
+Each thread still holds the one expression that it used last, with up to 4 MiB of scratch space, and needs a few megabytes while it compiles a large one. That is reserved from no budget,
+and we did not try more than 24 workers.

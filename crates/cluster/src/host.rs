@@ -129,5 +129,6 @@ pub(crate) fn memory_budget(data: &Path, memory_bytes: usize) -> Arc<MemoryBudge
     }
     let memory = MemoryBudget::new(memory_bytes, spill_folder);
     memory.watch_process();
+    deltaflow_scalar::fit_patterns_to(memory_bytes);
     memory
 }

@@ -39,7 +39,7 @@ mod zones;
 pub use aggregate::{INTEGER_SUM_TYPE, sum_integers, sum_numeric_ranges, sum_numerics};
 pub use calendar::Unit;
 pub use cost::Cost;
-pub use eval::with_fresh_patterns;
+pub use eval::{fit_patterns_to, with_fresh_patterns};
 pub use expr::Expr;
 pub use function::{
     ArrayFunction, BytesFunction, Comparison, Function, JsonFunction, ListFunction, MathFunction, SumFunction,

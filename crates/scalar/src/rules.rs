@@ -75,8 +75,8 @@ pub fn violations<'a>(table: &'a Table, rows: &'a Chunk) -> impl Iterator<Item =
             preemption::point();
             // Each row carries its position through the filter as its diff. A constraint that is null is satisfied.
             let numbered = rows.slice(piece.clone()).with_diffs(piece.clone().map(|row| row as i64).collect());
-            let apply =
-                || work::of_functions_within(PIECE_UNITS, || meter::within(PIECE_BYTES, || failing.apply(&numbered)));
+            let within = if piece.len() == 1 { work::of_functions_within } else { work::try_within };
+            let apply = || within(PIECE_UNITS, || meter::within(PIECE_BYTES, || failing.apply(&numbered)));
             let start = piece.start as u32;
             Some(match contain(apply).ok().flatten().flatten() {
                 Some(found) => {

@@ -22,6 +22,8 @@ thread_local! {
     static REMAINING: Cell<Option<usize>> = const { Cell::new(None) };
     /// Whether the budget leaves out the work that is linear in the size of values.
     static IS_FOR_FUNCTIONS: Cell<bool> = const { Cell::new(false) };
+    /// Whether the budget is one of [`try_within`].
+    static IS_RETRIED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// What [`spend`] unwinds with. Unlike a panic, it does not run the process's panic hook.
@@ -38,6 +40,21 @@ pub fn of_functions_within<T>(units: usize, work: impl FnOnce() -> T) -> Option<
     run(units, true, work)
 }
 
+/// The same as [`of_functions_within`], for work that is retried in smaller pieces or with a larger budget, so that no
+/// result depends on whether it fits. It is also charged for computing again what was freed for lack of memory.
+pub fn try_within<T>(units: usize, work: impl FnOnce() -> T) -> Option<T> {
+    run(units, true, || {
+        IS_RETRIED.set(true);
+        work()
+    })
+}
+
+/// Runs `work` that was charged once, and whose outcome was freed for lack of memory. Only [`try_within`] is charged
+/// again, since whether other work fits must not depend on the memory.
+pub(crate) fn repeat<T>(work: impl FnOnce() -> T) -> T {
+    if IS_RETRIED.get() { work() } else { run(usize::MAX, true, work).expect("the budget has no limit") }
+}
+
 /// Charges for computing and copying a value.
 #[inline]
 pub(crate) fn spend_on_value(units: usize) {
@@ -49,9 +66,11 @@ pub(crate) fn spend_on_value(units: usize) {
 fn run<T>(units: usize, is_for_functions: bool, work: impl FnOnce() -> T) -> Option<T> {
     let enclosing = REMAINING.replace(Some(units));
     let was_for_functions = IS_FOR_FUNCTIONS.replace(is_for_functions);
+    let was_retried = IS_RETRIED.replace(false);
     let outcome = catch_unwind(AssertUnwindSafe(work));
     REMAINING.set(enclosing);
     IS_FOR_FUNCTIONS.set(was_for_functions);
+    IS_RETRIED.set(was_retried);
     match outcome {
         Ok(value) => Some(value),
         Err(payload) if payload.is::<Exhausted>() => None,

@@ -81,7 +81,7 @@ impl LookupRun {
         // Values are wrong once the meter is spent, so the step works on a copy, which counts only if it succeeds.
         let mut next = self.clone();
         let step = || next.step_within(plan, budget.weight);
-        let step = || work::of_functions_within(budget.work_units, || meter::within(budget.value_bytes, step));
+        let step = || work::try_within(budget.work_units, || meter::within(budget.value_bytes, step));
         match contain(step).map(|step| step.flatten().flatten()) {
             Ok(Some(step)) => {
                 *self = next;

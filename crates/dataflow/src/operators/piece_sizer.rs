@@ -69,7 +69,7 @@ impl PieceSizer {
                     });
                     break (end, output);
                 }
-                match work::of_functions_within(PIECE_UNITS, || meter::within(PIECE_BYTES, attempt)).flatten() {
+                match work::try_within(PIECE_UNITS, || meter::within(PIECE_BYTES, attempt)).flatten() {
                     Some(output) => break (end, output),
                     None => self.piece_rows.set((end - start).div_ceil(MAX_GROWTH)),
                 }

@@ -2,8 +2,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
 
 use deltaflow_model::{Code, Error, Result, Value};
 use itertools::Itertools;
@@ -294,39 +297,52 @@ fn is_like<'a>(mut text: &'a [u8], mut tokens: &[LikeToken], any_case: bool) -> 
 /// A regular expression, with bounds on what searching with it costs.
 struct Compiled {
     regex: Regex,
+    pattern: String,
+    any_case: bool,
     /// The most [work] that one byte of text can take.
     units_per_byte: usize,
     /// How far past the end of a match a search may read to rule out a longer one, if that is limited.
     overshoot_bytes: Option<usize>,
     /// The memory of `regex` and its pattern.
     bytes: usize,
-    /// What searches have left for the next, and the most memory that it has taken. It changes only their speed.
-    scratch: RefCell<Option<(Cache, usize)>>,
-    /// The value of [`PatternCache::uses`] when this was last used.
-    last_use: u64,
+}
+
+/// What one thread's searches have left for the next, and the most memory that it has taken. It changes only their speed.
+type Scratch = RefCell<Option<(Cache, usize)>>;
+
+/// A regular expression, with this thread's scratch space for it.
+struct Searcher<'a> {
+    compiled: &'a Compiled,
+    scratch: &'a Scratch,
 }
 
 impl Compiled {
-    fn new(regex: Regex, spelled: &str, pattern: &str) -> Self {
+    fn new(regex: Regex, spelled: &str, pattern: &str, any_case: bool) -> Self {
         let hir = regex_syntax::parse(spelled).expect("it has just been compiled");
         // At worst each byte is tried at each position of the pattern, which also copies what the groups have captured.
         let units_per_byte = 2 * (1 + positions(&hir)) * regex.captures_len().div_ceil(8);
         let bytes = regex.memory_usage() + pattern.len();
-        let scratch = RefCell::default();
-        Self { units_per_byte, overshoot_bytes: overshoot_bytes(&hir), regex, bytes, scratch, last_use: 0 }
+        Self { regex, pattern: pattern.into(), any_case, units_per_byte, overshoot_bytes: overshoot_bytes(&hir), bytes }
     }
 
+    fn is_of(&self, pattern: &str, any_case: bool) -> bool {
+        self.any_case == any_case && self.pattern == pattern
+    }
+}
+
+impl Searcher<'_> {
     fn is_match(&self, text: &str) -> bool {
         let input = Input::new(text).earliest(true);
-        self.with_scratch(|cache| (self.regex.search_half_with(cache, &input).is_some(), 0))
+        self.with_scratch(|cache| (self.compiled.regex.search_half_with(cache, &input).is_some(), 0))
     }
 
     fn captures_at(&self, text: &str, from: usize) -> Option<Captures> {
-        let mut groups = self.regex.create_captures();
+        let mut groups = self.compiled.regex.create_captures();
         self.with_scratch(|cache| {
-            self.regex.search_captures_with(cache, &Input::new(text).range(from..), &mut groups);
+            self.compiled.regex.search_captures_with(cache, &Input::new(text).range(from..), &mut groups);
             // Finding the groups may take a stack frame of 16 bytes for each byte of the match at each position.
-            let stack_bytes = groups.get_match().map_or(0, |whole| whole.len().saturating_mul(8 * self.units_per_byte));
+            let stack_bytes =
+                groups.get_match().map_or(0, |whole| whole.len().saturating_mul(8 * self.compiled.units_per_byte));
             (groups.is_match().then_some(groups), stack_bytes)
         })
     }
@@ -334,7 +350,7 @@ impl Compiled {
     /// Runs `search`, which also returns how much of the scratch space the library may have left unreported.
     fn with_scratch<T>(&self, search: impl FnOnce(&mut Cache) -> (T, usize)) -> T {
         let mut scratch = self.scratch.borrow_mut();
-        let (cache, counted_bytes) = scratch.get_or_insert_with(|| (self.regex.create_cache(), 0));
+        let (cache, counted_bytes) = scratch.get_or_insert_with(|| (self.compiled.regex.create_cache(), 0));
         let (found, unreported_bytes) = search(cache);
         // The library reports the lengths of its vectors, whose capacities may be twice that.
         let bytes = unreported_bytes.saturating_add(2 * cache.memory_usage());
@@ -350,7 +366,7 @@ impl Compiled {
     /// The position at which the search continues after a match. Unlike the `regex` crate, PostgreSQL finds an empty
     /// match directly after another match.
     fn resumption(&self, text: &str, last: &Range<usize>) -> Option<usize> {
-        work::spend((text.len() - last.end).min(self.overshoot_bytes.unwrap_or(usize::MAX)));
+        work::spend((text.len() - last.end).min(self.compiled.overshoot_bytes.unwrap_or(usize::MAX)));
         Some(last.end + if last.is_empty() { text[last.end..].chars().next()?.len_utf8() } else { 0 })
     }
 }
@@ -385,79 +401,188 @@ fn overshoot_bytes(hir: &Hir) -> Option<usize> {
     })
 }
 
-/// The most memory that one thread's compiled expressions take. It is about what the [work] of one row can compile, so
+/// The most memory of the expressions that one thread remembers. It is about what the [work] of one row can compile, so
 /// a row does not evict the expressions that it needs itself.
 const MAX_COMPILED_BYTES: usize = 16 << 20;
 /// The most scratch space that one thread keeps. A search with an ordinary pattern leaves about 10 kB.
 const MAX_SCRATCH_BYTES: usize = 4 << 20;
+/// Under any budget, the process has room for twice the expressions that one thread remembers.
+const MIN_SHARED_BYTES: usize = 2 * MAX_COMPILED_BYTES;
 
-/// The expressions that a thread has used lately.
-#[derive(Default)]
+/// The expressions that a thread has used lately, which it is not charged [work] for compiling again.
+///
+/// [`SharedPatterns`] owns them, and may free them at any time. That changes nothing that a thread remembers, so what a
+/// row is charged depends neither on the memory budget nor on other threads.
 struct PatternCache {
-    /// Those that match in one case, and those that match in any.
-    by_pattern: [HashMap<String, Compiled>; 2],
+    /// Those that match in one case, and those that match in any, by the hash of their pattern, which may be long.
+    by_hash: [HashMap<u64, Remembered>; 2],
+    /// The expression that was used last. Holding it keeps a run of rows from writing to anything that threads share.
+    latest: Option<Arc<Compiled>>,
+    shared: Arc<SharedPatterns>,
     uses: u64,
     /// Whether [`MAX_COMPILED_BYTES`] is lifted.
     is_unbounded: bool,
 }
 
+/// What a thread keeps of an expression.
+struct Remembered {
+    compiled: Weak<Compiled>,
+    /// The memory of `compiled`, even if that has been freed.
+    bytes: usize,
+    scratch: Scratch,
+    /// The value of [`PatternCache::uses`] when this was last used.
+    last_use: u64,
+}
+
+/// The compiled expressions of all threads, each held once. All are freed when there is no room for another.
+#[derive(Default)]
+struct SharedPatterns {
+    hasher: RandomState,
+    /// The expressions by their hash, and the memory that they take.
+    held: Mutex<(HashMap<u64, Arc<Compiled>>, usize)>,
+    budget_bytes: AtomicUsize,
+}
+
+static SHARED: LazyLock<Arc<SharedPatterns>> = LazyLock::new(Arc::default);
+
 thread_local! {
-    static KEPT: RefCell<PatternCache> = RefCell::default();
+    static KEPT: RefCell<PatternCache> = RefCell::new(PatternCache::new(&SHARED));
     /// The scratch space that has been counted since all of it was last freed.
     static SCRATCH_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
+/// Lets the process's regular expressions take their share of its memory budget. It changes only their speed.
+pub fn fit_patterns_to(budget_bytes: usize) {
+    SHARED.budget_bytes.store(budget_bytes, Ordering::Relaxed);
+}
+
 impl PatternCache {
-    fn all(&self) -> impl Iterator<Item = &Compiled> {
-        self.by_pattern.iter().flat_map(HashMap::values)
+    fn new(shared: &Arc<SharedPatterns>) -> Self {
+        Self { by_hash: Default::default(), latest: None, shared: shared.clone(), uses: 0, is_unbounded: false }
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Remembered> {
+        self.by_hash.iter().flat_map(HashMap::values)
     }
 
     /// Evicts the least recently used expressions until `bytes` more fit, or none is left.
     fn make_room(&mut self, bytes: usize) {
         while !self.is_unbounded
-            && bytes + self.all().map(|compiled| compiled.bytes).sum::<usize>() > MAX_COMPILED_BYTES
-            && let Some(oldest) = self.all().map(|compiled| compiled.last_use).min()
+            && bytes + self.all().map(|remembered| remembered.bytes).sum::<usize>() > MAX_COMPILED_BYTES
+            && let Some(oldest) = self.all().map(|remembered| remembered.last_use).min()
         {
-            self.by_pattern.iter_mut().for_each(|kept| kept.retain(|_, compiled| compiled.last_use != oldest));
+            self.by_hash.iter_mut().for_each(|kept| kept.retain(|_, remembered| remembered.last_use != oldest));
         }
+    }
+
+    /// Frees all the thread's scratch space if it is more than `max_bytes`.
+    fn limit_scratch(&self, max_bytes: usize) {
+        if SCRATCH_BYTES.get() > max_bytes {
+            self.all().for_each(|remembered| drop(remembered.scratch.take()));
+            SCRATCH_BYTES.set(0);
+        }
+    }
+
+    /// Remembers `pattern` under its `hash`, and makes it the latest expression.
+    fn switch_to(&mut self, hash: u64, pattern: &str, any_case: bool) -> Result<()> {
+        const MAX_PATTERNS: usize = 256;
+        self.limit_scratch(self.shared.max_bytes() / self.shared.threads());
+        let case = usize::from(any_case);
+        let is_wanted = |compiled: &Arc<Compiled>| compiled.is_of(pattern, any_case);
+        let compiled = match self.by_hash[case].get(&hash) {
+            Some(remembered) => {
+                if let Some(compiled) = remembered.compiled.upgrade().filter(is_wanted) {
+                    self.latest = Some(compiled);
+                    return Ok(());
+                }
+                match self.shared.get(hash).filter(is_wanted) {
+                    Some(compiled) => compiled,
+                    None => self.shared.add(hash, work::repeat(|| compile(pattern, any_case))?),
+                }
+            }
+            None => {
+                // Even if another thread has the expression, this one compiles it, and so is charged alike either way.
+                let compiled = compile(pattern, any_case)?;
+                if self.by_hash[case].len() == MAX_PATTERNS {
+                    self.by_hash[case].clear();
+                }
+                self.make_room(compiled.bytes);
+                self.shared.add(hash, compiled)
+            }
+        };
+        // Scratch space fits only the very expression that it was made for.
+        let scratch = Scratch::default();
+        let remembered =
+            Remembered { compiled: Arc::downgrade(&compiled), bytes: compiled.bytes, scratch, last_use: 0 };
+        self.by_hash[case].insert(hash, remembered);
+        self.latest = Some(compiled);
+        Ok(())
+    }
+}
+
+impl SharedPatterns {
+    /// The most memory that the expressions take. The scratch space of all threads may take as much again.
+    fn max_bytes(self: &Arc<Self>) -> usize {
+        /// From a budget of 16 GiB on, each of 32 threads has room for all that it remembers.
+        const BUDGET_FRACTION: usize = 32;
+        let share = self.budget_bytes.load(Ordering::Relaxed) / BUDGET_FRACTION;
+        share.min(self.threads() * MAX_COMPILED_BYTES).max(MIN_SHARED_BYTES)
+    }
+
+    /// About how many threads use expressions, since each holds a reference to this.
+    fn threads(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self)
+    }
+
+    fn get(&self, hash: u64) -> Option<Arc<Compiled>> {
+        self.held.lock().unwrap().0.get(&hash).cloned()
+    }
+
+    /// Holds `compiled` and returns it, or else the same expression that another thread has added.
+    fn add(self: &Arc<Self>, hash: u64, compiled: Compiled) -> Arc<Compiled> {
+        /// The library leaves a few kilobytes unreported, which is most of a small expression.
+        const MIN_COUNTED_BYTES: usize = 16 << 10;
+        // This is dropped after the lock, since freeing takes time.
+        let _evicted;
+        let mut held = self.held.lock().unwrap();
+        if let Some(same) = held.0.get(&hash).filter(|held| held.is_of(&compiled.pattern, compiled.any_case)) {
+            return same.clone();
+        }
+        let bytes = compiled.bytes.max(MIN_COUNTED_BYTES);
+        if held.1 + bytes > self.max_bytes() {
+            _evicted = std::mem::take(&mut *held);
+        }
+        let compiled = Arc::new(compiled);
+        held.0.insert(hash, compiled.clone());
+        held.1 += bytes;
+        compiled
     }
 }
 
 /// Runs `evaluate` so that the [work] that it is charged depends neither on what this thread has evaluated before, nor
 /// on how large expressions come out on this machine. Only its budget of work bounds what it compiles.
 pub fn with_fresh_patterns<T>(evaluate: impl FnOnce() -> T) -> T {
-    KEPT.set(PatternCache { is_unbounded: true, ..PatternCache::default() });
+    KEPT.set(PatternCache { is_unbounded: true, ..PatternCache::new(&SHARED) });
     let outcome = catch_unwind(AssertUnwindSafe(evaluate));
-    KEPT.take();
+    KEPT.set(PatternCache::new(&SHARED));
     outcome.unwrap_or_else(|panic| resume_unwind(panic))
 }
 
-/// Gives `apply` a regular expression with which to search `text`. Compiling takes far longer than matching, so each
-/// thread keeps the expressions that it has used lately.
-fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&Compiled) -> T) -> Result<T> {
-    const MAX_PATTERNS: usize = 256;
+/// Gives `apply` a regular expression with which to search `text`. Compiling takes far longer than matching, so the
+/// expressions that have been used lately are kept.
+fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&Searcher) -> T) -> Result<T> {
     KEPT.with_borrow_mut(|kept| {
-        if SCRATCH_BYTES.get() > MAX_SCRATCH_BYTES {
-            kept.all().for_each(|compiled| drop(compiled.scratch.take()));
-            SCRATCH_BYTES.set(0);
+        kept.limit_scratch(MAX_SCRATCH_BYTES);
+        let hash = kept.shared.hasher.hash_one((pattern, any_case));
+        if !kept.latest.as_ref().is_some_and(|latest| latest.is_of(pattern, any_case)) {
+            kept.switch_to(hash, pattern, any_case)?;
         }
+        let compiled = kept.latest.as_deref().expect("it has just been set");
+        let remembered = kept.by_hash[usize::from(any_case)].get_mut(&hash).expect("the latest is never evicted");
         kept.uses += 1;
-        let uses = kept.uses;
-        let search = |compiled: &mut Compiled| {
-            compiled.last_use = uses;
-            work::spend(pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));
-            apply(compiled)
-        };
-        let case = usize::from(any_case);
-        if let Some(compiled) = kept.by_pattern[case].get_mut(pattern) {
-            return Ok(search(compiled));
-        }
-        let compiled = compile(pattern, any_case)?;
-        if kept.by_pattern[case].len() == MAX_PATTERNS {
-            kept.by_pattern[case].clear();
-        }
-        kept.make_room(compiled.bytes);
-        Ok(search(kept.by_pattern[case].entry(pattern.to_owned()).or_insert(compiled)))
+        remembered.last_use = kept.uses;
+        work::spend(pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));
+        Ok(apply(&Searcher { compiled, scratch: &remembered.scratch }))
     })
 }
 
@@ -474,20 +599,20 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     // Of the options that set one thing, the last counts.
     let last_of = |letters: &str| options.chars().rfind(|&option| letters.contains(option));
     let stops_at_lines = matches!(last_of("mnpsw"), Some('m' | 'n' | 'p'));
-    let any_case = last_of("ci").map_or(any_case, |option| option == 'i');
+    let ignores_case = last_of("ci").map_or(any_case, |option| option == 'i');
     for bytes in LIMITS_BYTES {
         work::spend(reading + 8 * bytes);
         let spelled = match options.contains('q') {
-            true => translate(&regex_syntax::escape(rest), false, false, any_case)?,
-            false => translate(rest, stops_at_lines, last_of("tx") == Some('x'), any_case)?,
+            true => translate(&regex_syntax::escape(rest), false, false, ignores_case)?,
+            false => translate(rest, stops_at_lines, last_of("tx") == Some('x'), ignores_case)?,
         };
         let syntax = syntax::Config::new()
-            .case_insensitive(any_case)
+            .case_insensitive(ignores_case)
             .dot_matches_new_line(!stops_at_lines)
             .multi_line(matches!(last_of("mnpsw"), Some('m' | 'n' | 'w')));
         let limits = Regex::config().nfa_size_limit(Some(bytes)).hybrid_cache_capacity(CACHE_BYTES);
         match Regex::builder().syntax(syntax).configure(limits).build(&spelled) {
-            Ok(regex) => return Ok(Compiled::new(regex, &spelled, pattern)),
+            Ok(regex) => return Ok(Compiled::new(regex, &spelled, pattern, any_case)),
             Err(error) if error.size_limit().is_some() => {}
             Err(error) => {
                 let message = format!("invalid regular expression: {}", errors::quoted(pattern));
@@ -587,8 +712,43 @@ mod tests {
             let too_little_to_compile = 50_000;
             assert_eq!(work::within(too_little_to_compile, || count(&text, "[a-d]+", 1).unwrap()), Some(30));
         }
-        let bytes: usize = KEPT.with_borrow(|kept| kept.all().map(|compiled| compiled.regex.memory_usage()).sum());
+        let bytes: usize = KEPT.with_borrow(|kept| kept.all().map(|remembered| remembered.bytes).sum());
         assert!(bytes <= MAX_COMPILED_BYTES, "{bytes}");
+    }
+
+    #[test]
+    fn many_threads_together_keep_no_more_than_the_process_has_room_for() {
+        let shared = Arc::<SharedPatterns>::default();
+        let mut threads = Vec::from_iter((0..24).map(|_| PatternCache::new(&shared)));
+        let text = "0123-abcd-".repeat(30);
+        for (thread, cache) in threads.iter_mut().enumerate() {
+            KEPT.with_borrow_mut(|kept| std::mem::swap(kept, cache));
+            SCRATCH_BYTES.set(0);
+            for row in 0..3 {
+                assert_eq!(count(&text, &format!(r"(\w|-){{200}}.{{200}}z{thread}-{row}"), 1).unwrap(), 0);
+            }
+            check_regex("small", false).unwrap();
+            KEPT.with_borrow_mut(|kept| std::mem::swap(kept, cache));
+        }
+        let all = || threads.iter().flat_map(PatternCache::all);
+        let compiled_bytes: usize = all().filter_map(|it| Some(it.compiled.upgrade()?.regex.memory_usage())).sum();
+        assert!(compiled_bytes <= MIN_SHARED_BYTES, "{compiled_bytes}");
+        let scratch_bytes: usize = all().filter_map(|it| Some(it.scratch.borrow().as_ref()?.1)).sum();
+        assert!(scratch_bytes <= MIN_SHARED_BYTES, "{scratch_bytes}");
+    }
+
+    #[test]
+    fn a_pattern_that_the_process_has_freed_is_charged_only_to_work_that_can_be_retried() {
+        let shared = Arc::<SharedPatterns>::default();
+        KEPT.set(PatternCache::new(&shared));
+        let both = || ["[a-d]+", "[0-9]"].map(|pattern| count("01-abcd-", pattern, 1).unwrap());
+        let too_little_to_compile = 50_000;
+        assert_eq!(work::of_functions_within(too_little_to_compile, both), None);
+        assert_eq!(both(), [1, 2]);
+        assert_eq!(work::try_within(too_little_to_compile, both), Some([1, 2]));
+        shared.held.lock().unwrap().0.clear();
+        assert_eq!(work::try_within(too_little_to_compile, both), None);
+        assert_eq!(work::of_functions_within(too_little_to_compile, both), Some([1, 2]));
     }
 
     #[test]
@@ -598,7 +758,7 @@ mod tests {
         for row in 0..200 {
             assert_eq!(count(&text, &format!("[01]*1[01]{{12}}[2-9]{{1,{}}}", 1 + row), 1).unwrap(), 0);
         }
-        let scratch = |compiled: &Compiled| Some(compiled.scratch.borrow().as_ref()?.0.memory_usage());
+        let scratch = |remembered: &Remembered| Some(remembered.scratch.borrow().as_ref()?.0.memory_usage());
         let bytes: usize = KEPT.with_borrow(|kept| kept.all().filter_map(scratch).sum());
         assert!(bytes <= MAX_SCRATCH_BYTES, "{bytes}");
     }
