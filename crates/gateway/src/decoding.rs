@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::{preemption, work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::Gateway;
 use crate::access::Principal;
@@ -37,6 +38,8 @@ const QUICK_UNITS: usize = 1 << 20;
 /// How long a limited token's input may keep its room while another's waits, if it has defaults or constraints left to
 /// evaluate. That gives each row of the largest batch 0.1 ms, which is far more than ordinary ones take.
 const TIME_SLICE: Duration = Duration::from_secs(10);
+/// How long an input preempts no other after it has first been preempted.
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 /// How many preempted inputs are remembered. Each took a [`TIME_SLICE`], so an input is forgotten only after many minutes.
 const MAX_PREEMPTED_INPUTS: usize = 1024;
 
@@ -64,15 +67,23 @@ struct InputId {
     sent_bytes: usize,
 }
 
+/// An input that has been preempted, and that preempts no other until its `patience` has passed `since` then.
+struct PreemptedInput {
+    id: InputId,
+    since: Instant,
+    patience: Duration,
+}
+
 /// Decides when an input must give its room to those that wait.
 ///
-/// An input that has been preempted preempts no other when it is resent, or two slow ones would stop each other for ever.
+/// An input that has been preempted preempts no other for a while, or two slow ones would stop each other for ever. That
+/// while ends, or an endless input would keep it out. It doubles each time, so that one of two slow inputs finishes.
 #[derive(Clone, Default)]
 struct Waiters {
     /// The inputs that wait for room. Each input owns its entry, which so ends when it stops waiting.
     waiting: Arc<Mutex<Vec<Weak<InputId>>>>,
     /// The inputs that have been preempted and not decoded since, the latest last.
-    preempted: Arc<Mutex<VecDeque<InputId>>>,
+    preempted: Arc<Mutex<VecDeque<PreemptedInput>>>,
 }
 
 impl Gateway {
@@ -192,10 +203,19 @@ impl Waiters {
         let outcome = preemption::unless(move || is_overdue() && waiters.preempt(&holder), decode);
         let mut inputs = self.preempted.lock().unwrap();
         match outcome {
-            None if !inputs.contains(input) => inputs.push_back(input.clone()),
-            Some(Ok(_)) => inputs.retain(|other| other != input),
+            None => match inputs.iter_mut().find(|other| other.id == *input) {
+                None => inputs.push_back(PreemptedInput {
+                    id: input.clone(),
+                    since: Instant::now(),
+                    patience: FIRST_PATIENCE,
+                }),
+                // Otherwise another token could make its patience last for hours, by stopping it ten times in a row.
+                Some(known) if known.is_patient() => {}
+                Some(known) => (known.since, known.patience) = (Instant::now(), 2 * known.patience),
+            },
+            Some(Ok(_)) => inputs.retain(|other| other.id != *input),
             // An input that is too large for its first quota waits again, for a larger one.
-            None | Some(Err(_)) => {}
+            Some(Err(_)) => {}
         }
         if inputs.len() > MAX_PREEMPTED_INPUTS {
             inputs.pop_front();
@@ -203,22 +223,27 @@ impl Waiters {
         outcome.unwrap_or_else(|| Err(preempted()))
     }
 
-    /// Counts `input` as waiting until the result is dropped, unless it has been preempted.
-    fn add(&self, input: &InputId) -> Option<Arc<InputId>> {
-        if self.preempted.lock().unwrap().contains(input) {
-            return None;
-        }
+    /// Counts `input` as waiting until the result is dropped.
+    fn add(&self, input: &InputId) -> Arc<InputId> {
         let entry = Arc::new(input.clone());
         let mut entries = self.waiting.lock().unwrap();
         entries.retain(|entry| entry.strong_count() > 0);
         entries.push(Arc::downgrade(&entry));
-        Some(entry)
+        entry
     }
 
-    /// Whether `holder` is a limited token, and someone else is waiting.
+    /// Whether `holder` is a limited token, and someone else is waiting who need not be patient.
     fn preempt(&self, holder: &InputSender) -> bool {
-        holder.is_some()
-            && self.waiting.lock().unwrap().iter().filter_map(Weak::upgrade).any(|waiter| waiter.sender != *holder)
+        let is_patient =
+            |input: &InputId| self.preempted.lock().unwrap().iter().any(|it| it.id == *input && it.is_patient());
+        let preempts = |waiter: Arc<InputId>| waiter.sender != *holder && !is_patient(&waiter);
+        holder.is_some() && self.waiting.lock().unwrap().iter().filter_map(Weak::upgrade).any(preempts)
+    }
+}
+
+impl PreemptedInput {
+    fn is_patient(&self) -> bool {
+        self.since.elapsed() < self.patience
     }
 }
 
@@ -274,7 +299,7 @@ mod tests {
         }
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_preempted_input_that_is_resent_waits_its_turn_but_other_inputs_of_its_token_do_not() {
         let room = DecodingRoom::within(1 << 30);
         let _all = room.reserve(&UNLIMITED, 1 << 30).await;
@@ -295,6 +320,31 @@ mod tests {
         // Both have now been preempted. Once one has been decoded, the next of its size is a new input.
         assert!(!gives_way(&van, &truck));
         assert!(gives_way(&truck, &van));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_preempted_input_waits_for_a_limited_time_which_doubles_once_it_has_passed() {
+        let room = DecodingRoom::within(1 << 30);
+        let _all = room.reserve(&UNLIMITED, 1 << 30).await;
+        let [van, thief] = [input("van", 1), input("thief", 1)];
+        let decode = || {
+            preemption::point();
+            Ok(())
+        };
+        for seconds in [20, 40, 80] {
+            let mut waiting = room.reserve(&thief, 1).boxed();
+            assert!((&mut waiting).now_or_never().is_none());
+            for _ in 0..10 {
+                assert!(room.waiters.run(&van, || true, decode).is_err());
+            }
+            drop(waiting);
+            tokio::time::advance(Duration::from_secs(seconds - 1)).await;
+            let mut resent = room.reserve(&van, 1).boxed();
+            assert!((&mut resent).now_or_never().is_none());
+            assert!(!room.waiters.preempt(&thief.sender));
+            tokio::time::advance(Duration::from_secs(1)).await;
+            assert!(room.waiters.preempt(&thief.sender));
+        }
     }
 
     #[test]
