@@ -12,16 +12,27 @@
 //!
 //! The dataflow's threads use the same units to bound the functions whose time is more than linear in their arguments.
 
-use std::cell::Cell;
+use std::any::Any;
+use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+
+use deltaflow_model::Result;
 
 use crate::footprint;
+
+/// How much one budget may [`repeat`] free of charge. It is what the two attempts at one row can compile.
+const FREE_UNITS: usize = 100_000_000;
 
 thread_local! {
     /// The units that are left, or `None` if this thread has no budget.
     static REMAINING: Cell<Option<usize>> = const { Cell::new(None) };
     /// Whether the budget leaves out the work that is linear in the size of values.
     static IS_FOR_FUNCTIONS: Cell<bool> = const { Cell::new(false) };
+    /// What is left of the budget's [`FREE_UNITS`].
+    static FREE: Cell<usize> = const { Cell::new(0) };
+    /// The outcomes of [`repeat`], which are held until the budget ends.
+    static REPEATED: RefCell<Vec<Arc<dyn Any>>> = const { RefCell::new(Vec::new()) };
     /// Whether the budget is one of [`try_within`].
     static IS_RETRIED: Cell<bool> = const { Cell::new(false) };
 }
@@ -50,9 +61,18 @@ pub fn try_within<T>(units: usize, work: impl FnOnce() -> T) -> Option<T> {
 }
 
 /// Runs `work` that was charged once, and whose outcome was freed for lack of memory. Only [`try_within`] is charged
-/// again, since whether other work fits must not depend on the memory.
-pub(crate) fn repeat<T>(work: impl FnOnce() -> T) -> T {
-    if IS_RETRIED.get() { work() } else { run(usize::MAX, true, work).expect("the budget has no limit") }
+/// again in full, since whether other work fits must not depend on the memory.
+///
+/// Another budget is charged for what exceeds [`FREE_UNITS`], which bounds its time. It holds the outcome until it ends,
+/// and so repeats nothing twice. Work that fits on a thread that has done nothing before therefore always fits.
+pub(crate) fn repeat<T: 'static>(work: impl Fn() -> Result<Arc<T>>) -> Result<Arc<T>> {
+    if IS_RETRIED.get() || REMAINING.get().is_none() {
+        return work();
+    }
+    let free = run(FREE.get(), true, || (work(), REMAINING.get().expect("this is a budget")));
+    let (outcome, left) = free.unwrap_or_else(|| (work(), 0));
+    FREE.set(left);
+    outcome.inspect(|outcome| REPEATED.with_borrow_mut(|held| held.push(outcome.clone())))
 }
 
 /// Charges for computing and copying a value.
@@ -67,7 +87,11 @@ fn run<T>(units: usize, is_for_functions: bool, work: impl FnOnce() -> T) -> Opt
     let enclosing = REMAINING.replace(Some(units));
     let was_for_functions = IS_FOR_FUNCTIONS.replace(is_for_functions);
     let was_retried = IS_RETRIED.replace(false);
+    let enclosing_free = FREE.replace(FREE_UNITS);
+    let enclosing_repeated = REPEATED.take();
     let outcome = catch_unwind(AssertUnwindSafe(work));
+    REPEATED.set(enclosing_repeated);
+    FREE.set(enclosing_free);
     REMAINING.set(enclosing);
     IS_FOR_FUNCTIONS.set(was_for_functions);
     IS_RETRIED.set(was_retried);

@@ -412,7 +412,7 @@ const MIN_SHARED_BYTES: usize = 2 * MAX_COMPILED_BYTES;
 /// The expressions that a thread has used lately, which it is not charged [work] for compiling again.
 ///
 /// [`SharedPatterns`] owns them, and may free them at any time. That changes nothing that a thread remembers, so what a
-/// row is charged depends neither on the memory budget nor on other threads.
+/// row is charged depends neither on the memory budget nor on other threads, within the limit of [`work::repeat`].
 struct PatternCache {
     /// Those that match in one case, and those that match in any, by the hash of their pattern, which may be long.
     by_hash: [HashMap<u64, Remembered>; 2],
@@ -497,7 +497,7 @@ impl PatternCache {
                 }
                 match self.shared.get(hash).filter(is_wanted) {
                     Some(compiled) => compiled,
-                    None => self.shared.add(hash, work::repeat(|| compile(pattern, any_case))?),
+                    None => work::repeat(|| Ok(self.shared.add(hash, compile(pattern, any_case)?)))?,
                 }
             }
             None => {
@@ -749,6 +749,24 @@ mod tests {
         shared.held.lock().unwrap().0.clear();
         assert_eq!(work::try_within(too_little_to_compile, both), None);
         assert_eq!(work::of_functions_within(too_little_to_compile, both), Some([1, 2]));
+    }
+
+    #[test]
+    fn a_budget_compiles_only_so_much_again_free_of_charge_and_nothing_twice() {
+        let shared = Arc::<SharedPatterns>::default();
+        KEPT.set(PatternCache::new(&shared));
+        // Each is small, and is charged about 40 million units. Other threads keep freeing them all.
+        let check = |numbers: Range<usize>| {
+            for number in numbers {
+                check_regex(&format!("{}{number}", r"\W{0}".repeat(400)), false).unwrap();
+                shared.held.lock().unwrap().0.clear();
+            }
+        };
+        check(0..8);
+        assert_eq!(work::of_functions_within(50_000_000, || check(0..6)), None);
+        assert_eq!(work::of_functions_within(50_000, || (0..10).for_each(|_| check(0..2))), Some(()));
+        let is_held = |remembered: &&Remembered| remembered.compiled.strong_count() > 0;
+        assert_eq!(KEPT.with_borrow(|kept| kept.all().filter(is_held).count()), 1);
     }
 
     #[test]
