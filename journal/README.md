@@ -315,6 +315,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions made an alteration fail as a conflict (partly open)
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
+- [found-745](bug-found-745-resent-input-waits-without-limit.md): A batch that had been stopped waited without limit behind another token's
+- [found-746](bug-found-746-compiling-again-was-free-without-limit.md): One row could hold a worker for as long as hundreds of patterns take to compile
+- [found-747](bug-found-747-wide-ranges-in-any-case-compile-slowly.md): A pattern that ignores case and has wide ranges takes seconds to compile (open)
+- [found-748](bug-found-748-slow-batches-of-changing-sizes.md): Slow batches that change their size when they are resent keep stopping each other (open)
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -10,7 +10,7 @@ does not fit. Whenever a thread turns to another pattern, it frees its scratch s
 
 Simply giving each thread less room would have made the budget decide [whether a view is suspended](bug-found-628-compiling-suspended-a-view.md), since compiling is charged as work.
 So each thread still remembers the same patterns as before, and is charged for compiling only those that it does not remember. If the process has freed one that it remembers,
-a single row, a `PURGE` and a statement compile it again free of charge. A piece of several rows and a step of a lookup are charged, which bounds their time, since they are
+a single row, a `PURGE` and a statement compile it again free of charge, [up to a limit](bug-found-746-compiling-again-was-free-without-limit.md). A piece of several rows and a step of a lookup are charged, which bounds their time, since they are
 only retried in smaller pieces or with a larger budget (`try_within` in `crates/scalar/src/work.rs`).
 
 **Test.** `many_threads_together_keep_no_more_than_the_process_has_room_for` and `a_pattern_that_the_process_has_freed_is_charged_only_to_work_that_can_be_retried`, beside the code.
@@ -25,5 +25,10 @@ These are the peaks of a debug build under 256 MiB, on a busy machine:
 
 **Cost.** With 24 workers, the views whose large patterns differ for each row took 1.5 to 2.7 times as much CPU time. With 2 or 8 workers it was within a tenth of what it was.
 The view with constant patterns, and one with 50 small patterns in its rows, took about a tenth more, in one run each.
-Each thread still holds the one expression that it used last, with up to 4 MiB of scratch space, and needs a few megabytes while it compiles a large one. That is reserved from no budget,
-and we did not try more than 24 workers.
+Each thread still holds the one expression that it used last, with up to 4 MiB of scratch space, and needs a few megabytes while it compiles a large one. That is reserved from no budget.
+
+**Review.** Other queries kept making the process free its expressions while a view applied `~`, `~*` and two other functions to 4,000 rows with nearly 200 patterns. The view was the same as before the fix,
+also after a `PURGE` and a restart. Its matches, and those of lookups and a `CHECK`, agreed with Python's. Under the same pressure, a view and lookups with six large patterns and a `CHECK` with four never failed, but were five times slower.
+With 64 workers under 256 MiB, 3,000 large patterns took 241 MiB. With 200 small ones that took 157 MiB, where input had been refused as overloaded before the fix.
+Views with 300 constant patterns took a quarter more CPU time. Joins with 3,000 and 6,000 small patterns, on 24 and 32 workers under 1 GiB, took 2.5 times as much. Each figure is from one run of a debug build on a busy machine.
+The review found [found-746](bug-found-746-compiling-again-was-free-without-limit.md), which this fix had brought, and the older [found-747](bug-found-747-wide-ranges-in-any-case-compile-slowly.md).
