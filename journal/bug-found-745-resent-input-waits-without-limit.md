@@ -6,7 +6,7 @@ No release had this bug.
 
 **Cause.** An input that had been stopped never stopped another again, and neither did one of the same token and size. Two of them held both of their token's permits to decode.
 
-**Fix.** Such an input is patient for only 20 s from the time when it was stopped (`crates/gateway/src/decoding.rs`). If it is stopped again after that time has passed, the time doubles.
+**Fix.** Such an input stops no other for only 20 s from the time when it was stopped (`crates/gateway/src/decoding.rs`). If it is stopped again after that time has passed, the time doubles.
 So one of two slow batches still gets a turn that is long enough. The three batches above are now applied within 20 s.
 
 **Test.** `a_preempted_input_waits_for_a_limited_time_which_doubles_once_it_has_passed`, beside the code.

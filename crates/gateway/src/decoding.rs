@@ -39,7 +39,7 @@ const QUICK_UNITS: usize = 1 << 20;
 /// evaluate. That gives each row of the largest batch 0.1 ms, which is far more than ordinary ones take.
 const TIME_SLICE: Duration = Duration::from_secs(10);
 /// How long an input preempts no other after it has first been preempted.
-const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+const FIRST_BACKOFF: Duration = Duration::from_secs(20);
 /// How many preempted inputs are remembered. Each took a [`TIME_SLICE`], so an input is forgotten only after many minutes.
 const MAX_PREEMPTED_INPUTS: usize = 1024;
 
@@ -67,11 +67,11 @@ struct InputId {
     sent_bytes: usize,
 }
 
-/// An input that has been preempted, and that preempts no other until its `patience` has passed `since` then.
+/// An input that has been preempted, and that preempts no other until its `backoff` has passed `since` then.
 struct PreemptedInput {
     id: InputId,
     since: Instant,
-    patience: Duration,
+    backoff: Duration,
 }
 
 /// Decides when an input must give its room to those that wait.
@@ -207,11 +207,11 @@ impl Waiters {
                 None => inputs.push_back(PreemptedInput {
                     id: input.clone(),
                     since: Instant::now(),
-                    patience: FIRST_PATIENCE,
+                    backoff: FIRST_BACKOFF,
                 }),
-                // Otherwise another token could make its patience last for hours, by stopping it ten times in a row.
-                Some(known) if known.is_patient() => {}
-                Some(known) => (known.since, known.patience) = (Instant::now(), 2 * known.patience),
+                // Otherwise another token could make its backoff last for hours, by stopping it ten times in a row.
+                Some(known) if known.is_backing_off() => {}
+                Some(known) => (known.since, known.backoff) = (Instant::now(), 2 * known.backoff),
             },
             Some(Ok(_)) => inputs.retain(|other| other.id != *input),
             // An input that is too large for its first quota waits again, for a larger one.
@@ -232,18 +232,18 @@ impl Waiters {
         entry
     }
 
-    /// Whether `holder` is a limited token, and someone else is waiting who need not be patient.
+    /// Whether `holder` is a limited token, and someone else is waiting who is not backing off.
     fn preempt(&self, holder: &InputSender) -> bool {
-        let is_patient =
-            |input: &InputId| self.preempted.lock().unwrap().iter().any(|it| it.id == *input && it.is_patient());
-        let preempts = |waiter: Arc<InputId>| waiter.sender != *holder && !is_patient(&waiter);
+        let is_backing_off =
+            |input: &InputId| self.preempted.lock().unwrap().iter().any(|it| it.id == *input && it.is_backing_off());
+        let preempts = |waiter: Arc<InputId>| waiter.sender != *holder && !is_backing_off(&waiter);
         holder.is_some() && self.waiting.lock().unwrap().iter().filter_map(Weak::upgrade).any(preempts)
     }
 }
 
 impl PreemptedInput {
-    fn is_patient(&self) -> bool {
-        self.since.elapsed() < self.patience
+    fn is_backing_off(&self) -> bool {
+        self.since.elapsed() < self.backoff
     }
 }
 
