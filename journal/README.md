@@ -299,11 +299,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-622](bug-found-622-large-defaults-computed-before-they-were-charged.md): Very large defaults of a batch or a `COPY` overran the memory before they were charged
 - [found-623](bug-found-623-slow-default-froze-a-gateway.md): Small batches for a table with a slow default froze a gateway
 - [found-624](bug-found-624-slow-default-keeps-others-waiting.md): One token's batch for a table with a slow default or constraint kept others' large batches waiting
-- [found-625](bug-found-625-slow-batches-keep-stopping-each-other.md): Two tokens' batches with slow defaults keep stopping each other (open)
+- [found-625](bug-found-625-slow-batches-keep-stopping-each-other.md): Two tokens' batches with slow defaults kept stopping each other
 - [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md): A `COPY` with a very slow default kept others' large batches waiting for a minute or more
 - [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md): Hundreds of large regular expressions overran a small budget
 - [found-628](bug-found-628-compiling-suspended-a-view.md): Compiling its constant patterns suspended a view
-- [found-629](bug-found-629-patterns-of-many-workers.md): The regular expressions of many workers overrun a small budget (open)
+- [found-629](bug-found-629-patterns-of-many-workers.md): The regular expressions of many workers overran a small budget
 - [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
 - [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key overran a budget of 256 MiB
 - [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions overran a budget of 256 MiB
@@ -323,6 +323,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-720](bug-found-720-read-of-a-view-that-was-emptied.md): Reading a view as it was before it was emptied stopped the view
 - [found-721](bug-found-721-busy-sink-says-records-are-lost.md): A busy keyed sink said that its topic had lost records
 - [found-742](bug-found-742-abort-without-a-message.md): A node could abort without saying why
+- [found-745](bug-found-745-resent-input-waits-without-limit.md): A batch that had been stopped waited without limit behind another token's
+- [found-746](bug-found-746-compiling-again-was-free-without-limit.md): One row could hold a worker for as long as hundreds of patterns take to compile
+- [found-747](bug-found-747-wide-ranges-in-any-case-compile-slowly.md): A pattern that ignores case and has wide ranges takes seconds to compile (open)
+- [found-748](bug-found-748-slow-batches-of-changing-sizes.md): Slow batches that change their size when they are resent keep stopping each other (open)
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -133,5 +133,6 @@ pub fn memory_budget(data: &Path, memory_bytes: usize) -> Arc<MemoryBudget> {
     }
     let memory = MemoryBudget::new(memory_bytes, spill_folder);
     memory.watch_process();
+    deltaflow_scalar::fit_patterns_to(memory_bytes);
     memory
 }
