@@ -27,3 +27,6 @@ A tick with at most 2 MiB of long strings is still counted in one lookup.
 **Test.** `counting_wide_rows_that_many_runs_repeat_pins_one_page_at_a_time` in `crates/dataflow/src/arrangement/tests.rs`.
 
 **Cost.** Pages that were evicted after the search found them are read again one after another. The eight runs took about as long with the fix as without it.
+
+**Review of the second fix.** Under 256 MiB, 188 batches and statements inserted, deleted and updated repeated rows of up to 400 kB, with and without a retention, and the process was killed eight times.
+The table and a view matched a model in all 62 comparisons, and the peak was at most 277 MiB. By the code, a count does not depend on how the hits are grouped, and only a table without a key reaches the assertion.

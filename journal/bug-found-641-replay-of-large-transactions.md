@@ -19,3 +19,7 @@ Before the fix, those folders peaked at 247 to 267 MiB.
 No test covers that `serve` connects the two, since the peak depends on timing.
 
 **Cost.** Under less than 2 GiB, less state is cached until 15 s after the last large segment of a replay. On a busy machine the kept folder took 3 to 6 s to answer, where it had taken 2 to 6 s, and 1.5 s more on average.
+
+**Review.** The wrapper passes on every method but `get_shares`, whose default is what a local folder uses too. Under 256 MiB, 36 batches of 12 MB were loaded on a very busy machine, five times with the fix and six times without it.
+They took 30 to 51 s with it and 20 to 49 s without, with medians of 34 and 30 s. Up to two batches got 429 either way, no view was suspended, and every row was there after a kill.
+The restarts peaked at 184 to 291 MiB with the fix, and 269 to 297 MiB without it. The overrun that remains is [found-752](bug-found-752-long-load-beside-a-large-view.md).

@@ -17,3 +17,8 @@ The two replacements now peak at 203 and 232 MiB, and end at about 120 MiB. The 
 **Tests.** Both tests in `crates/log/src/tests/former_catalogs.rs`. No test covers the lookup.
 
 **Cost.** Each change compares the two catalogs once in each writer. With a large catalog, a subscriber to `*` that lags by several changes may be told of a new view before it has reached that view's time, as it was after 64 changes.
+
+**Review.** A view of 600 kB was replaced again and again, so that few former catalogs were kept. Meanwhile names were swapped, a view was replaced, a retention was altered and a grant was given and revoked.
+On one process and on two shards, about 18,000 reads, lookups, queries, stale reads and reads as of a time were each right for their time, and none went beyond a grant.
+Beside 600 materialized and 6,000 plain views, 85 replacements and swaps failed no read, and a fast and a slow subscriber to `*` ended with the right content.
+The change to lookups made an earlier wrong refusal about twice as frequent. That is [found-750](bug-found-750-lookup-refused-during-a-truncate.md), which has been fixed.
