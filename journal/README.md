@@ -315,8 +315,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions made an alteration fail as a conflict (partly open)
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
+- [found-710](bug-found-710-load-again-that-cannot-open-a-file.md): A load with `--again` that could not open a later file did not say how to carry on
 - [found-735](bug-found-735-former-catalogs-overran-the-budget.md): Former catalogs overran the budget
 - [found-736](bug-found-736-plain-views-are-not-limited.md): Tens of thousands of plain views overrun a budget of 256 MiB (open)
+- [found-740](bug-found-740-fault-suite-kills-a-stranger.md): The fault suite could kill another process that had been given a dead node's id
+- [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
 - [found-750](bug-found-750-lookup-refused-during-a-truncate.md): A role without `LOGIN` was refused a lookup while its table was truncated
 - [found-751](bug-found-751-lookup-refused-as-a-retention-changes.md): A role without `LOGIN` is refused a lookup at the moment that its table's retention is altered (open)
 - [found-752](bug-found-752-long-load-beside-a-large-view.md): A long load beside a large view can overrun a budget of 256 MiB slightly (open)
