@@ -9,4 +9,7 @@ A file whose format was unknown had the same effect. The command had printed its
 
 **Test.** `a_load_under_a_new_label_that_cannot_open_a_later_file_says_to_carry_on_under_that_label` in `testing/program/api/commands.rs` fails without the fix.
 
-**Cost.** None. Nobody but its author has tried to break this fix.
+**Cost.** None.
+
+**Review.** A folder was loaded with a bad row, an unknown column, a cut gzip file, a cut or empty Parquet file, or a file of an unknown format.
+A plain `--again` gave the advice once, and an explicit label gave none. After the file was mended or removed, carrying on loaded each row once.
