@@ -316,6 +316,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
 - [found-710](bug-found-710-load-again-that-cannot-open-a-file.md): A load with `--again` that could not open a later file did not say how to carry on
+=======
 - [found-740](bug-found-740-fault-suite-kills-a-stranger.md): The fault suite could kill another process that had been given a dead node's id
 - [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
 - [found-735](bug-found-735-former-catalogs-overran-the-budget.md): Former catalogs overran the budget
@@ -327,6 +328,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-746](bug-found-746-compiling-again-was-free-without-limit.md): One row could hold a worker for as long as hundreds of patterns take to compile
 - [found-747](bug-found-747-wide-ranges-in-any-case-compile-slowly.md): A pattern that ignores case and has wide ranges takes seconds to compile (open)
 - [found-748](bug-found-748-slow-batches-of-changing-sizes.md): Slow batches that change their size when they are resent keep stopping each other (open)
+- [found-750](bug-found-750-lookup-refused-during-a-truncate.md): A role without `LOGIN` was refused a lookup while its table was truncated
+- [found-751](bug-found-751-lookup-refused-as-a-retention-changes.md): A role without `LOGIN` is refused a lookup at the moment that its table's retention is altered (open)
+- [found-752](bug-found-752-long-load-beside-a-large-view.md): A long load beside a large view can overrun a budget of 256 MiB slightly (open)
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
