@@ -10,3 +10,6 @@ A broker writes a transaction's markers after it has answered the commit, so jus
 **Test.** `a_keyed_sink_does_not_take_records_that_cannot_be_read_yet_for_lost_ones` in `testing/program/cluster/kafka/sinks.rs`.
 
 **Cost.** None.
+
+**Review.** Under idle sinks of the format `upsert`, two topics were made again, one of them with more partitions, and two lost the records of all or some of their partitions. Each got the whole view again.
+The test passed in four runs in which it, the engine and the broker were frozen at random for up to 6 s. It sets no deadline of its own, so a stall can only make it check less.

@@ -17,3 +17,7 @@ Each kind is also limited by itself, so the most materialized views together wit
 **Test.** `no_more_tables_and_plain_views_are_created_than_memory_has_room_for` in `testing/program/api/suspension.rs`. `testing/known_issues/found/found-736-plain-views-are-not-limited.py` shows what remains.
 
 **Cost.** A budget of 256 MiB allows 4,096 tables or 16,384 plain views.
+
+**Review.** One `serve` was exactly at the limit, and another opened a folder that the former program had filled beyond it. Both refused a new table and a new plain view.
+Both accepted writes, `PURGE`, `TRUNCATE`, `DROP`, new columns, keys and constraints, renames, `SUSPEND`, `RESUME`, replacements, new materialized views and indexes, ad-hoc queries and a live query.
+A transaction could exchange one table for another, and dropping tables made room again. No cluster was run.

@@ -12,3 +12,5 @@ That is unlikely to have ended the worker of found-740, whose disk no fault had 
 **Test.** `a_critical_thread_says_why_it_ends_the_process` in `crates/cluster/src/threads.rs`.
 
 **Cost.** None.
+
+**Review.** The change was read, and the process still aborts if the message cannot be written. The test passed in all of 300 runs, 30 at a time on one core.

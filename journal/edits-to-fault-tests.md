@@ -110,3 +110,9 @@ Since [found-740](bug-found-740-fault-suite-kills-a-stranger.md), the suite know
 The old suite was wrong, since it could signal a stranger, and could take a stranger for a living node. The new one is as strict. Every living node gets the same signals, and a node that dies unasked is still a violation,
 now even if its id has been reused. If a listing lacked the start time, every node would count as dead and the run would fail. `forbid_writes` still fails for a process that is gone.
 No limit, timing, workload, seed or check has changed.
+
+## Raw batches for a new Kafka topic
+
+The tests' function `send_batch` now sends its batch again while the broker says that it does not know or does not lead the partition. Someone who had not written the edit read it, and ran tests that use it.
+It is as strict. A single broker gives those two errors before it has stored anything, so no batch is stored twice. Any other error still fails the test at once, and those two fail it after the usual timeout.
+No batch has changed, and nor has any check of the engine.
