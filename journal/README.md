@@ -316,13 +316,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
 - [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
 - [found-710](bug-found-710-load-again-that-cannot-open-a-file.md): A load with `--again` that could not open a later file did not say how to carry on
-=======
-- [found-740](bug-found-740-fault-suite-kills-a-stranger.md): The fault suite could kill another process that had been given a dead node's id
-- [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
-- [found-735](bug-found-735-former-catalogs-overran-the-budget.md): Former catalogs overran the budget
-- [found-736](bug-found-736-plain-views-are-not-limited.md): Very many tables or plain views overrun a budget of 256 MiB (partly open)
 - [found-720](bug-found-720-read-of-a-view-that-was-emptied.md): Reading a view as it was before it was emptied stopped the view
 - [found-721](bug-found-721-busy-sink-says-records-are-lost.md): A busy keyed sink said that its topic had lost records
+- [found-735](bug-found-735-former-catalogs-overran-the-budget.md): Former catalogs overran the budget
+- [found-736](bug-found-736-plain-views-are-not-limited.md): Very many tables or plain views overrun a budget of 256 MiB (partly open)
+- [found-740](bug-found-740-fault-suite-kills-a-stranger.md): The fault suite could kill another process that had been given a dead node's id
+- [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
 - [found-742](bug-found-742-abort-without-a-message.md): A node could abort without saying why
 - [found-745](bug-found-745-resent-input-waits-without-limit.md): A batch that had been stopped waited without limit behind another token's
 - [found-746](bug-found-746-compiling-again-was-free-without-limit.md): One row could hold a worker for as long as hundreds of patterns take to compile
