@@ -274,7 +274,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overran a budget of 256 MiB
 - [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
-- [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload kept out others' large batches under a small budget
+- [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload kept out others' large batches under a small budget (partly open)
 - [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole
 - [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that was moved past the year 262,142 stopped there
 - [found-530](bug-found-530-lookup-overtaken-by-a-retention.md): A lookup that was overtaken by a shorter retention had expired rows
@@ -371,7 +371,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [log-17](bug-log-17-purge-condition-exhausts-memory.md): The condition of a purge took gigabytes
 - [log-18](bug-log-18-old-backup-forgets-producers.md): A backup that was over a week old forgot every producer
 - [memory-01](bug-memory-01-deleting-wide-rows.md): A small batch of deletes killed the server at every start
-- [memory-02](bug-memory-02-one-sparse-batch.md): One small batch for a wide table killed the server at every start
+- [memory-02](bug-memory-02-one-sparse-batch.md): One small batch for a wide table killed the server at every start (partly open)
 - [memory-03](bug-memory-03-compaction-widens-whole-files.md): Compaction widened whole files after columns were added
 - [memory-04](bug-memory-04-purge-condition-exhausts-memory.md): The condition of a purge took gigabytes
 - [memory-05](bug-memory-05-views-fill-the-disk.md): Three large views filled the disk, and none was suspended

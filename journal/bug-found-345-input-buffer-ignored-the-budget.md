@@ -13,3 +13,4 @@
 
 **Review.** At first this was only read. Nothing was found in the limit itself. The smaller room for bodies had [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md).
 Later, four tokens left 56 messages of 16 MiB unfinished. The peak was 217 MiB under `--memory 512MiB`, and 428 MiB under 1 GiB. Another token's small batch was accepted meanwhile, and a batch of 15 MB once they had hung up.
+Under 256 MiB, eight tokens' unfinished messages have since been seen to stop at [the room for requests](../docs/reference/http.md#many-clients), with a peak of 185 MiB.

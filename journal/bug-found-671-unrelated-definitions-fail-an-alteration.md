@@ -1,5 +1,7 @@
 # Unrelated definitions made an alteration fail as a conflict
 
+**This bug is partly open.**
+
 **How it showed.** With seed 904 of the history checker, `ADD CONSTRAINT` got 409 `serialization_failure` four times in 25 s, on a small table to which nobody else wrote. The error said that others kept writing to it.
 It needed no fault. On one server, a `CREATE TABLE` every half second made a `CHECK` on 900,000 rows fail three times out of three. Release 0.1.0 fails in the same way. Nothing was lost.
 

@@ -1,5 +1,7 @@
 # One small batch for a wide table killed the server at every start
 
+**This bug is partly open.** A run of such batches can overrun a budget of 256 MiB.
+
 **How it showed.** A batch of 3 MB set two of 151 columns in 100,000 rows. It was acknowledged, and then took 1,000 MiB
 of a budget of 768 MiB, again at each start.
 
@@ -8,9 +10,12 @@ hold them.
 
 **Fix.** An input's cells may take a sixteenth of `--memory`, from 32 MiB to 256 MiB, and a larger input is refused
 before its cells are made. What rows take beyond four times their input is also charged to a budget until they have
-their stamp, so that several such batches do not add up at the gateway. Below 512 MiB, a run of the largest batches that
-are allowed can still overrun the budget.
+their stamp, so that several such batches do not add up at the gateway.
 
 **Test.** `a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused`, in `testing/program/api/ingest.rs`.
 
 **Cost.** With less than 4 GiB, a batch for a very wide table must have fewer rows, and may get 429.
+
+**What remains.** Below 512 MiB, a run of the largest batches that are allowed can still overrun the budget. Under 256 MiB, four clients sent batches of 13,000 such rows for 5 to 30 s.
+A release build peaked at 286 to 329 MiB in eight runs, where 281 are allowed, although most batches got 429. A restart took at most 118 MiB. Under 512 MiB the same load peaked at 417 MiB.
+No profile was taken, and no further fix has been tried. `testing/known_issues/found/memory-02-run-of-sparse-batches.py` shows it.

@@ -314,7 +314,7 @@ Resuming a view overwrote the reason for which its old feed had ended. A test sh
 **[found-03](bug-found-03-replay-reads-large-ticks-ahead.md) has since been fixed.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views.
 Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.
 Seed 316 showed it again, with 305 MiB. That was under the fault `slow`, which followed a long outage. After the fix, the same seed ran once and peaked at 135 MiB.
-A seed does not fix the timing, so one run does not prove the cause. Other overruns, such as memory-33, are still among [the known issues](../README.md#known-issues).
+A seed does not fix the timing, so one run does not prove the cause. Other overruns are still among [the known issues](../README.md#known-issues).
 
 **[found-04](bug-found-04-interrupted-rolling-restart.md) has since been fixed.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waited
 for all nodes and started none, as it did in a913bc48.
@@ -389,5 +389,5 @@ Each of the 18 known issues has a script, and each script has a known issue.
 | --- | --- |
 | While errors fill their room, a view that gains as little as 16 KiB of them can be suspended ([found-651](bug-found-651-flood-suspends-a-bystander.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. A view that gains no errors is safe, but one with about two hundred is not. It is a recorded cost, and is allowed, but only just. |
 | A transaction may take only 24 MiB of 256 MiB. Unfinished requests, uncommitted rows and slow defaults can get others or their sender 429. A definition may wait for 5 s at a time. | Promises 5 and 7 allow a refusal or a delay. They are recorded costs. Two slow batches that keep stopping each other are the known issue found-625. |
-| A stalled upload still keeps out large batches at a gateway whose disk is nearly full ([found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md)). | It is backpressure, which promise 5 allows. It is no longer a known issue. |
+| A stalled upload still keeps out large batches at a gateway whose disk is nearly full ([found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md)). | It was judged to be backpressure, which promise 5 allows. A later reading found that it breaks promise 7, since the gateway is idle and the batch is not too large, so it is a known issue again. |
 | Promise 2 has one gap, and promise 7 has four. Sources have three. | None is offered as a fix. They are found-600, 672, 641, 640, 580, 330, 614 and 331. The contract had left out found-672 and those of sources, and now lists them. |

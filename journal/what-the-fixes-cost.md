@@ -62,7 +62,7 @@ On that commit it also passed once on one process and once on two shards, with r
   One with `regrole` or `aclitem` takes a snapshot when any role is altered. It may take one when PostgreSQL's statistics are reset, as may one with `regproc`.
 - A write or a recursion [fails once a date passes the year 199,999](bug-found-510-timestamps-beyond-the-year-262142.md).
 - A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
-- The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md), of which the second has been fixed. Those limits stay, because without them processes overran their memory.
+- The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md), of which the second has been fixed except on a nearly full disk. Those limits stay, because without them processes overran their memory.
 - A limited token's batch whose defaults and constraints take over 10 s [gets 429](bug-found-624-slow-default-keeps-others-waiting.md) while another's waits for its room, however often it is resent. Two such batches can keep stopping each other ([found-625](bug-found-625-slow-batches-keep-stopping-each-other.md)).
 - A definition may [wait for up to 5 s at a time](bug-found-671-unrelated-definitions-fail-an-alteration.md) while another transaction at its gateway commits definitions and rows.
 - Regular expressions are [compiled repeatedly](bug-found-627-compiled-patterns-are-outside-the-budget.md) if those that one thread uses take over 16 MiB.
