@@ -110,7 +110,7 @@ impl Gateway {
             return Err(Error::new(Code::TooLarge, message).with_hint("Send it in several parts."));
         }
         if sent_bytes <= quick_bytes {
-            match work::within(QUICK_UNITS, || decode(Quota::QUICK)) {
+            match work::try_all_within(QUICK_UNITS, || decode(Quota::QUICK)) {
                 None => {}
                 Some(Err(error)) if error.code == Code::TooLarge => {}
                 Some(outcome) => return outcome,

@@ -33,7 +33,7 @@ thread_local! {
     static FREE: Cell<usize> = const { Cell::new(0) };
     /// The outcomes of [`repeat`], which are held until the budget ends.
     static REPEATED: RefCell<Vec<Arc<dyn Any>>> = const { RefCell::new(Vec::new()) };
-    /// Whether the budget is one of [`try_within`].
+    /// Whether the budget is for work that is [`retried`].
     static IS_RETRIED: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -54,13 +54,21 @@ pub fn of_functions_within<T>(units: usize, work: impl FnOnce() -> T) -> Option<
 /// The same as [`of_functions_within`], for work that is retried in smaller pieces or with a larger budget, so that no
 /// result depends on whether it fits. It is also charged for computing again what was freed for lack of memory.
 pub fn try_within<T>(units: usize, work: impl FnOnce() -> T) -> Option<T> {
-    run(units, true, || {
-        IS_RETRIED.set(true);
-        work()
-    })
+    run(units, true, || retried(work))
 }
 
-/// Runs `work` that was charged once, and whose outcome was freed for lack of memory. Only [`try_within`] is charged
+/// The same as [`within`], for work that is done elsewhere if it does not fit. It repeats nothing free of charge either.
+pub fn try_all_within<T>(units: usize, work: impl FnOnce() -> T) -> Option<T> {
+    run(units, false, || retried(work))
+}
+
+/// Marks the current budget as one whose work is retried, and runs `work`.
+fn retried<T>(work: impl FnOnce() -> T) -> T {
+    IS_RETRIED.set(true);
+    work()
+}
+
+/// Runs `work` that was charged once, and whose outcome was freed for lack of memory. Only [`retried`] work is charged
 /// again in full, since whether other work fits must not depend on the memory.
 ///
 /// Another budget is charged for what exceeds [`FREE_UNITS`], which bounds its time. It holds the outcome until it ends,

@@ -748,6 +748,7 @@ mod tests {
         assert_eq!(work::try_within(too_little_to_compile, both), Some([1, 2]));
         shared.held.lock().unwrap().0.clear();
         assert_eq!(work::try_within(too_little_to_compile, both), None);
+        assert_eq!(work::try_all_within(too_little_to_compile, both), None);
         assert_eq!(work::of_functions_within(too_little_to_compile, both), Some([1, 2]));
     }
 
