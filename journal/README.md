@@ -319,6 +319,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-746](bug-found-746-compiling-again-was-free-without-limit.md): One row could hold a worker for as long as hundreds of patterns take to compile
 - [found-747](bug-found-747-wide-ranges-in-any-case-compile-slowly.md): A pattern that ignores case and has wide ranges takes seconds to compile (open)
 - [found-748](bug-found-748-slow-batches-of-changing-sizes.md): Slow batches that change their size when they are resent keep stopping each other (open)
+- [found-760](bug-found-760-a-query-suspends-a-view-of-costly-patterns.md): A query with many patterns can get a view with very costly patterns suspended (open)
+- [found-761](bug-found-761-compiling-again-froze-a-gateway.md): Compiling freed patterns again froze a gateway for seconds
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -12,3 +12,5 @@ So one of two slow batches still gets a turn that is long enough. The three batc
 **Test.** `a_preempted_input_waits_for_a_limited_time_which_doubles_once_it_has_passed`, beside the code.
 
 **Cost.** Slow batches may be refused several times before one is applied. Three tokens' batches of about 15 s each were refused five times in all, and were all applied after 95 s.
+
+**Review.** The code was read for deadlock. Only `preempt` holds both locks, and nothing takes them in the other order. The unit tests passed 500 times in a row. No further batches were sent.

@@ -14,3 +14,7 @@ The third query is now refused after 1.3 s of CPU time.
 
 **Cost.** A row may take three times as long as its work allows. A row with more than ten of the largest patterns [could already fail when its thread lacked them](bug-found-628-compiling-suspended-a-view.md),
 and may now also fail when the process has freed them. While a row or a statement runs, it may hold about 16 MiB of expressions that the process no longer counts.
+
+**Review.** A limited token kept making the two replicas of a cluster free their patterns. Meanwhile a `PURGE` ran over rows on both sides of its limit of work, two views used six and nine large patterns, and a `CHECK` used four.
+The views were the same on each replica alone and after a restart, and every outcome was the same as before the fix of found-629. In 150 random sequences of patterns, freeing them never changed what a fresh thread was charged.
+The new unit test passed 340 times. The review found [found-760](bug-found-760-a-query-suspends-a-view-of-costly-patterns.md) and [found-761](bug-found-761-compiling-again-froze-a-gateway.md).
