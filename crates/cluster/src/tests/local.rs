@@ -288,7 +288,7 @@ async fn a_new_view_that_keeps_too_much_of_the_log_before_it_has_any_content_is_
                  WHERE md5(repeat(md5((a.id * b.id + n)::text), 2000)) < '8'";
     let created = world.define(&format!("CREATE MATERIALIZED VIEW slow AS {query}")).await;
     let slow = world.view(&replicas, "slow").await.unwrap();
-    let refusal = with_timeout(slow.reach(created)).await.unwrap_err();
+    let refusal = auditor.check_during(&world, with_timeout(slow.reach(created))).await.unwrap_err();
     assert!(refusal.message.contains("more than is kept for any view"), "{}", refusal.message);
     auditor.audit(&mut world).await;
 }

@@ -8,6 +8,7 @@ mod sharding;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{CatalogChange, Edit};
@@ -15,6 +16,7 @@ use deltaflow_ir::Relation;
 use deltaflow_log::{Batch, Clock, Log, Origin, Position, Sequencer, SequencerLink, SystemClock, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Layout, Op, Result, Value, ViewId};
 use deltaflow_sql::{SelectSource, Statement};
+use futures::FutureExt;
 use tempfile::TempDir;
 
 use crate::{FeedSubscription, Host, Replicas, RowSet, ViewFeed, WorkerStats};
@@ -213,12 +215,28 @@ impl Auditor {
         world.churn().await;
         let stamp = world.churn().await;
         while self.subscription.position() < stamp {
-            let advance = with_timeout(self.subscription.next()).await.unwrap();
-            let changes = advance.updates.iter().map(|(_, update)| update.changes().rows);
-            self.rows = changes.fold(std::mem::take(&mut self.rows), |rows, changes| add(rows, &changes));
-            assert_eq!(self.rows, world.loads_at(advance.complete));
+            self.check_next(world).await;
         }
         stamp
+    }
+
+    /// Goes on checking the view until `work` ends. A subscription that is not read falls out of the view's history.
+    async fn check_during<T>(&mut self, world: &TestWorld, work: impl Future<Output = T>) -> T {
+        let has_ended = AtomicBool::new(false);
+        let work = work.inspect(|_| has_ended.store(true, Ordering::Relaxed));
+        let check = async {
+            while !has_ended.load(Ordering::Relaxed) {
+                self.check_next(world).await;
+            }
+        };
+        tokio::join!(work, check).0
+    }
+
+    async fn check_next(&mut self, world: &TestWorld) {
+        let advance = with_timeout(self.subscription.next()).await.unwrap();
+        let changes = advance.updates.iter().map(|(_, update)| update.changes().rows);
+        self.rows = changes.fold(std::mem::take(&mut self.rows), |rows, changes| add(rows, &changes));
+        assert_eq!(self.rows, world.loads_at(advance.complete));
     }
 }
 
