@@ -323,6 +323,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-750](bug-found-750-lookup-refused-during-a-truncate.md): A role without `LOGIN` was refused a lookup while its table was truncated
 - [found-751](bug-found-751-lookup-refused-as-a-retention-changes.md): A role without `LOGIN` is refused a lookup at the moment that its table's retention is altered (open)
 - [found-752](bug-found-752-long-load-beside-a-large-view.md): A long load beside a large view can overrun a budget of 256 MiB slightly (open)
+- [found-765](bug-found-765-lookup-refused-without-the-log.md): A lookup that lost both its table and the log was refused as a query
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

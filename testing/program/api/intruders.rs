@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +20,8 @@ use serde_json::json;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
-use tokio::sync::watch;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
@@ -184,24 +185,29 @@ struct TwoGateways {
 impl TwoGateways {
     /// The near one has the token `sesame`.
     async fn start(far_token: Option<&str>, is_cut: bool) -> Self {
+        Self::with_far_runtime(far_token, is_cut, None).await
+    }
+
+    async fn with_far_runtime(far_token: Option<&str>, is_cut: bool, runtime: Option<fn() -> Handle>) -> Self {
         let data = TempDir::new().unwrap();
         let cut = watch::Sender::new(is_cut);
         let log = Log::open(data.path()).unwrap();
         let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
         let replicas = Replicas::local(Host::new(log.clone(), sequencer.link(), data.path(), 1 << 30), 1);
         let severable = Log { ticks: Arc::new(Severable(log.ticks.clone(), cut.subscribe())), ..log.clone() };
-        let [near, far] = [(log, Some("sesame")), (severable, far_token)].map(|(log, token)| {
-            let gateway = Gateway::new(
-                Writer::start(log, sequencer.link()),
-                replicas.clone(),
-                token,
-                NoNeighbours::new(data.path()).place(data.path()),
-            );
-            let [http, pg] = [(); 2].map(|()| Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap());
-            let client = Client::new(http.address().unwrap());
-            tokio::spawn(gateway.serve(http, pg));
-            client
-        });
+        let [near, far] =
+            [(log, Some("sesame"), None), (severable, far_token, runtime)].map(|(log, token, runtime)| {
+                let gateway = Gateway::new(
+                    Writer::start(log, sequencer.link()),
+                    replicas.clone(),
+                    token,
+                    NoNeighbours::new(data.path()).place(data.path()),
+                );
+                let [http, pg] = [(); 2].map(|()| Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap());
+                let client = Client::new(http.address().unwrap());
+                tokio::spawn(gateway.serve(http.served_by(runtime), pg));
+                client
+            });
         while near.get("/readyz").await.status != 200 {}
         Self { near, far, cut, _sequencer: sequencer, _data: data }
     }
@@ -225,6 +231,87 @@ async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token
             break;
         }
     }
+}
+
+/// Starts a runtime that holds up its first blocking job. The receiver tells of that, and dropping the sender ends it.
+fn holding_runtime() -> (Handle, oneshot::Receiver<()>, mpsc::Sender<()>) {
+    let (tell, is_held) = oneshot::channel();
+    let (hold, released) = mpsc::channel();
+    let first = Mutex::new(Some((tell, released)));
+    let wait = move || {
+        let Some((tell, released)) = first.lock().unwrap().take() else { return };
+        tell.send(()).ok();
+        released.recv().ok();
+    };
+    let runtime = Builder::new_current_thread().enable_all().on_thread_start(wait).build().unwrap();
+    let handle = runtime.handle().clone();
+    std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+    (handle, is_held, hold)
+}
+
+#[tokio::test]
+async fn a_lookup_that_loses_its_table_is_not_refused_as_a_query() {
+    static FAR_RUNTIME: Mutex<Option<Handle>> = Mutex::new(None);
+    let far_runtime = || FAR_RUNTIME.lock().unwrap().clone().unwrap();
+    let TwoGateways { near, far, cut, .. } =
+        &TwoGateways::with_far_runtime(Some("sesame"), false, Some(far_runtime)).await;
+    let owner = near.bearing("sesame");
+    // A node may answer any request with 503 on a machine that stalls, so every step can be repeated.
+    let run = async |sql: &str| loop {
+        let reply = owner.sql(sql).await;
+        if reply.status != 503 {
+            break reply.expect(200);
+        }
+    };
+    let issued = run("DROP ROLE IF EXISTS app; CREATE ROLE app; CREATE TOKEN app FOR ROLE app").await;
+    let token = issued["rows"][0][1].as_str().unwrap();
+    let app = near.bearing(token);
+    let lookup = |table: &str| format!("/v1/tables/{table}/rows?where.k=eq.1");
+    let wait_for_index = async |table: &str| while app.get(&lookup(table)).await.status != 200 {};
+    let create = async |table: &str| {
+        let create = format!("CREATE TABLE {table} (k int PRIMARY KEY); GRANT SELECT ON {table} TO app");
+        run(&format!("DROP TABLE IF EXISTS {table}; {create}")).await;
+        wait_for_index(table).await;
+    };
+    let read_during = async |change: &str, options: &str, loses_log: bool| loop {
+        create("t").await;
+        run("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING").await;
+        // A read's first blocking job plans its lookup, after the table has been found and before the workers are asked.
+        let (runtime, is_held, hold) = holding_runtime();
+        *FAR_RUNTIME.lock().unwrap() = Some(runtime);
+        let reader = far.bearing(token);
+        // This plans nothing, and makes the far gateway catch up, so that a stale read finds the table too.
+        while reader.get(&lookup("absent")).await.status != 403 {}
+        let path = lookup("t") + options;
+        let mut read = std::pin::pin!(reader.get(&path));
+        tokio::select! {
+            _ = is_held => {}
+            reply = &mut read => {
+                reply.fails(503, "unavailable");
+                continue;
+            }
+        }
+        cut.send_replace(loses_log);
+        run(change).await;
+        // The workers have ended the old index once they serve one that is newer than the change.
+        create("witness").await;
+        if change == "TRUNCATE t" {
+            wait_for_index("t").await;
+        }
+        drop(hold);
+        let reply = read.await;
+        if reply.status != 503 || loses_log {
+            break reply;
+        }
+    };
+
+    for options in ["", "&max_staleness=5s"] {
+        assert_eq!(read_during("TRUNCATE t", options, false).await.expect(200)["rows"], json!([]));
+        let refusal = read_during("DROP TABLE IF EXISTS t", options, false).await.fails(403, "forbidden");
+        assert_eq!(refusal["message"], "permission denied for \"t\"");
+    }
+    // A gateway that cannot learn whether the table has gone says so.
+    read_during("TRUNCATE t", "", true).await.fails(503, "unavailable");
 }
 
 #[tokio::test]

@@ -1,7 +1,5 @@
 //! Roles and tokens: each may do what it was granted, and learns nothing of the rest.
 
-use std::time::{Duration, Instant};
-
 use reqwest::Method;
 use serde_json::json;
 use tokio_postgres::NoTls;
@@ -231,32 +229,6 @@ async fn a_role_without_login_gets_no_sql_read() {
     let mut psql = psql(&depot.engine, &token, &["not even parsed"]);
     psql.env("PGUSER", "truck_1");
     assert!(output(psql).await.1.contains("may not send SQL"));
-}
-
-#[tokio::test]
-async fn a_lookup_that_loses_its_table_is_not_refused_as_a_query() {
-    let depot = Depot::open().await;
-    let tables = Vec::from_iter((0..40).map(|number| format!("t{number}")));
-    let create = tables.iter().map(|table| format!("CREATE TABLE {table} (k int PRIMARY KEY);")).collect::<String>();
-    depot.owner.sql(&format!("{create} CREATE ROLE app; GRANT SELECT ON ALL TABLES TO app")).await.expect(200);
-    let app = depot.client("app", "app").await;
-    for table in tables {
-        let path = format!("/v1/tables/{table}/rows?where.k=eq.1&max_staleness=5s");
-        let read = async || app.get(&path).await;
-        // Any refusal from here on is due to the drop, and not to an index that has yet to be ready.
-        while read().await.status != 200 {}
-        let read_until_it_fails = async || loop {
-            let (started, reply) = (Instant::now(), read().await);
-            // A stale read waits only a second to learn from the log whether its table has gone.
-            let has_stalled = started.elapsed() >= Duration::from_secs(1);
-            assert!(has_stalled || !reply.text.contains("may not send SQL"), "{}", reply.text);
-            if reply.status != 200 {
-                break;
-            }
-        };
-        let drop = async { depot.owner.sql(&format!("DROP TABLE {table}")).await.expect(200) };
-        tokio::join!(drop, read_until_it_fails(), read_until_it_fails(), read_until_it_fails());
-    }
 }
 
 #[tokio::test]

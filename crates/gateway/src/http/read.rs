@@ -111,15 +111,15 @@ pub(super) async fn table(
         match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             // A role that may not send SQL is refused if the index went with its table, as it does in a `TRUNCATE`.
-            Err(error) if error.code == Code::Forbidden && is_gone(&gateway, table.id, freshness).await => {}
+            Err(error) if error.code == Code::Forbidden && is_gone(&gateway, table.id, freshness).await? => {}
             page => return options.respond(&gateway, &caller, page?).await,
         }
     }
 }
 
-/// Whether a table is known to have been dropped or replaced by now.
-async fn is_gone(gateway: &Gateway, table: TableId, freshness: Freshness) -> bool {
-    freshness.bound(gateway.writer.head()).await.is_ok_and(|head| head.catalog.table(table).is_none())
+/// Whether a table has been dropped or replaced by now.
+async fn is_gone(gateway: &Gateway, table: TableId, freshness: Freshness) -> Result<bool> {
+    Ok(freshness.bound(gateway.writer.head()).await?.catalog.table(table).is_none())
 }
 
 /// Awaits a `page` of what had this `name` at `head`, unless the caller's rights or the name's meaning changed before the
