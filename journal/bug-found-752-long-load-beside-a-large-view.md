@@ -7,6 +7,6 @@ Three loads of five peaked at 286 to 293 MiB, where 281 are allowed, and one res
 
 **Cause.** It is not known. Before the fix of [found-641](bug-found-641-replay-of-large-transactions.md), the loads peaked at 281 to 308 MiB.
 
-**What has been done.** No fix has been tried.
+**What has been done.** With [the attempt at memory-02](bug-memory-02-one-sparse-batch.md), one load still peaked at 285 MiB. No other fix has been tried.
 
 **Test.** `testing/known_issues/found/found-752-long-load-beside-a-large-view.py`.

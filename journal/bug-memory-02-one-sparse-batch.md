@@ -18,4 +18,9 @@ their stamp, so that several such batches do not add up at the gateway.
 
 **What remains.** Below 512 MiB, a run of the largest batches that are allowed can still overrun the budget. Under 256 MiB, four clients sent batches of 13,000 such rows for 5 to 30 s.
 A release build peaked at 286 to 329 MiB in eight runs, where 281 are allowed, although most batches got 429. A restart took at most 118 MiB. Under 512 MiB the same load peaked at 417 MiB.
-No profile was taken, and no further fix has been tried. `testing/known_issues/found/memory-02-run-of-sparse-batches.py` shows it.
+`testing/known_issues/found/memory-02-run-of-sparse-batches.py` shows it.
+
+**An attempt that was not kept.** A profile showed spare copies of each batch's 32 MiB of cells in three places: where a table without a key matches a batch with its own rows, where the replica divides a batch
+among its threads, and where the gateway decodes a batch only to refuse it. With all three removed, eight runs of 5 s peaked at 222 to 261 MiB, but a run of 25 s still peaked at 307 MiB.
+Nothing keeps the gateway, the replica and compaction from holding different batches at the same moment. Making compaction wait did not help, and neither did having the allocator give memory back at once.
+We left the change out, since it did not end the overrun, altered how every table without a key takes its rows, and gave more batches 429.
