@@ -238,6 +238,13 @@ schedule, it and the rest of `64000..80000` passed.
 
 **The fuzzer** ran all 15 targets for 7 minutes, together on 4 cores, and found nothing in 10.8 million inputs. So each had under two minutes of a core.
 
+## The short runs need the machine to themselves
+
+`./test` runs the fault suite's 19 short tests side by side. That alone leaves 32 cores no idle time for over a minute, during which a sync of the disk takes about 80 ms in place of 2.
+Twice they ran beside builds and other clusters, at load averages of over 500. Seven tests failed the first time, on f5f2a291, and three the second, on 9288fc8d. Each failure was a wait of 120 s for progress, and no answer was wrong.
+We read the logs of all ten. The clusters' etcd nodes reported syncs of up to 1.6 s or lost their quorum, and the clients' requests timed out while a few still got through. We found nothing that was stuck, and take the cause to be the overload.
+The same tests then passed on an otherwise idle machine, in 166 s. Their limits, timing, workload and seeds have not been changed, so they can fail again on a machine that is as busy.
+
 ## Earlier campaigns
 
 Here are the other campaigns. [The journal](faults-found.md) has each violation and its cause.
