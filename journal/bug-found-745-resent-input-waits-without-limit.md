@@ -13,4 +13,6 @@ So one of two slow batches still gets a turn that is long enough. The three batc
 
 **Cost.** Slow batches may be refused several times before one is applied. Three tokens' batches of about 15 s each were refused five times in all, and were all applied after 95 s.
 
-**Review.** The code was read for deadlock. Only `preempt` holds both locks, and nothing takes them in the other order. The unit tests passed 500 times in a row. No further batches were sent.
+**Review.** The code was read for deadlock. Only `preempt` holds both locks, and nothing takes them in the other order. The unit tests passed 500 times in a row.
+Under 256 MiB, one token then kept resending a slow batch that had stopped another's. The stopped token's three ordinary batches, two of them of the stopped size, were applied after 20 s, and three more after 9 s.
+One that was sent again was recognised as a duplicate, and the table had exactly the rows that were acknowledged. The doubling of the time was not tried with live batches.

@@ -11,3 +11,7 @@ The gateway now answers within 0.2 s.
 **Test.** `a_pattern_that_the_process_has_freed_is_charged_only_to_work_that_can_be_retried`, in `crates/scalar/src/eval/pattern.rs`.
 
 **Cost.** A small batch may be decoded on another thread if its default's pattern has been freed. The four batches above took about 7 s on a busy machine, where they had taken 2 s.
+
+**Review.** The case was rebuilt with 32 patterns, and the batches were sent as CSV, as NDJSON, by `COPY` and by `INSERT`. In a debug build without the fix, the first two kept `/readyz` waiting for over 3 s. In a release build with it, the longest wait was 0.2 s.
+With these patterns and with 96 cheaper ones, every batch was applied exactly once and every default was right. A table's constraints have a budget of their own, but are not tested on an async thread, and costly ones did not delay `/readyz`.
+The wait that remains is about that of compiling one such pattern, which is [found-747](bug-found-747-wide-ranges-in-any-case-compile-slowly.md).

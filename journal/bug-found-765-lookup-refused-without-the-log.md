@@ -8,4 +8,8 @@
 
 **Test.** The last case of `a_lookup_that_loses_its_table_is_not_refused_as_a_query` in `testing/program/api/intruders.rs`. It failed in four runs of four without the fix.
 
-**Cost.** A read that is rightly refused after it has begun gets 503 too, if the gateway loses the log at that moment. Nobody but its author has tried to break this fix.
+**Cost.** A read that is rightly refused after it has begun gets 503 too, if the gateway loses the log at that moment.
+
+**Review.** On a cluster, a role without `LOGIN` made over 30,000 fresh and stale lookups through two gateways while its table was truncated again and again, and while the stores, etcd, the sequencers or a gateway were paused for up to 6 s.
+Each lookup was answered or got 503, and none was refused as a query. A read that no index serves got 403, or 503 during a pause, and 403 again afterwards. A hidden table and a missing one were refused alike.
+These runs do not show that the very moment of the bug was reached, which only the test arranges.

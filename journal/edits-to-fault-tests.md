@@ -116,3 +116,20 @@ No limit, timing, workload, seed or check has changed.
 The tests' function `send_batch` now sends its batch again while the broker says that it does not know or does not lead the partition. Someone who had not written the edit read it, and ran tests that use it.
 It is as strict. A single broker gives those two errors before it has stored anything, so no batch is stored twice. Any other error still fails the test at once, and those two fail it after the usual timeout.
 No batch has changed, and nor has any check of the engine.
+
+## The subscriber that waits for a suspension
+
+`a_new_view_that_keeps_too_much_of_the_log_before_it_has_any_content_is_suspended` failed once on a busy machine with `HistoryGone`. It now reads its subscription while it waits. Someone who had not written the edit read it and ran it.
+**The old test was wrong, and the new one is as strict.** A view keeps about 68 s of history, and rightly fails a subscriber that is further behind. The whole test takes about 70 s of its fivefold clock, so the unread subscriber had little margin.
+With a wait 25 s longer, the old form failed four runs of four and the new form passed all four. The query, the limit, the timeout and the assertions are the same, and the other view is now also checked at every step of the wait.
+
+The new test cannot hang, since both the wait and each step have the timeout of 120 s. It passed 44 runs of 44 on one crowded core, 10 of them with a pause of 20 s and 9 with repeated pauses of up to 3 s.
+It could still lose its history if the subscriber alone were held up for about 13 s while the log and the replica ran on.
+
+## The test of found-750
+
+`a_lookup_that_loses_its_table_is_not_refused_as_a_query` was replaced with the fix of [found-765](bug-found-765-lookup-refused-without-the-log.md). Someone who had written neither test read both, and ran the new one.
+The old test was not seen to fail, but it was weak: it reached the bug only by a race, and excused any read that took a second. **The new one is as strict.** It holds a read at the moment of the bug, excuses no refusal, and requires the exact answer.
+It keeps the old case, a stale read during `DROP TABLE`, and adds fresh reads, `TRUNCATE` and the loss of the log. It no longer tries other moments of a read by chance.
+
+It passed 86 runs of 86 on two crowded cores, 44 of them with random pauses of up to 6 s. The runs without the fixes were not repeated. Its retries have no limit, so an engine that always answered 503 would make it hang instead of fail.
