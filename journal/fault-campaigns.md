@@ -242,7 +242,7 @@ schedule, it and the rest of `64000..80000` passed.
 
 `./test` runs the fault suite's 19 short tests side by side. That alone leaves 32 cores no idle time for over a minute, during which a sync of the disk takes about 80 ms in place of 2.
 Twice they ran beside builds and other clusters, at load averages of over 500. Seven tests failed the first time, on f5f2a291, and three the second, on 9288fc8d. Each failure was a wait of 120 s for progress, and no answer was wrong.
-We read the logs of all ten. The clusters' etcd nodes reported syncs of up to 1.6 s or lost their quorum, and the clients' requests timed out while a few still got through. We found nothing that was stuck, and take the cause to be the overload.
+We looked through the logs or the records of all ten. The clusters' etcd nodes reported syncs of up to 1.6 s or lost their quorum, and the clients' requests timed out while a few still got through. We found nothing that was stuck, and take the cause to be the overload.
 The same tests then passed on an otherwise idle machine, in 166 s. Their limits, timing, workload and seeds have not been changed, so they can fail again on a machine that is as busy.
 
 ## Earlier campaigns
