@@ -15,10 +15,12 @@ One of its clients never finished. The evidence points to a flaw in that client,
 These workloads do not send the long values or the hand-made LZ4 frames that those four fixes concern, so they check only that the fixes broke nothing else.
 On 54381183, with a release build, eight runs of the history checker reported no violation, and **one failed**: an alteration was refused as a conflict that it did not have ([found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md)).
 The logs of another showed [found-673](bug-found-673-repeated-purges-replay-ever-more.md). No run there found a lost row, a wrong answer or a crash.
-On b2911efe, with a release build that has all the fixes, eight runs of the history checker and three of the fault suite reported no violation, and none was repeated.
+On b2911efe, with a release build that had all the fixes until then, eight runs of the history checker and three of the fault suite reported no violation, and none was repeated.
 Their workloads were not changed for the last fixes, so they mainly check that those broke nothing else.
 On f5f2a291, three runs of the history checker reported no violation. With a release build, eight more, three of the fault suite and three [one-off runs](#one-off-runs-on-f5f2a291) then reported none either.
-**One further run could not start**, and two of the eight were weak, since the machine was overloaded up to 35 times. Nine known issues were tried, and **each still breaks its promise**.
+**One further run could not start**, and two of the eight were weak, since the machine was overloaded up to 35 times. Nine known issues were tried, and **each still broke its promise there**.
+On 2f2c6105, with a release build that has the round's last fixes, six runs of the history checker, three of the fault suite and three [one-off runs](#one-off-runs-on-2f2c6105) reported no violation, and none was repeated.
+Their workloads were not changed for those fixes, so they mainly check that the fixes broke nothing else. The known issues were not tried again.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -177,6 +179,12 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | f5f2a291 | extended | `--shape shards --seed 958 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 21 | No violation. This makes up for the light load of seed 953. |
 | f5f2a291 | extended | `--shape serve --seed 963 --seconds 150 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 12 | No violation. This takes the place of seed 955. |
 | f5f2a291 | extended | `--shape shards --seed 964 --seconds 150 --faults all --rate 4000` | 26 | No violation. This makes up for the light load of seed 950. |
+| 2f2c6105 | extended | `--shape shards --seed 970 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 26 | No violation. |
+| 2f2c6105 | extended | `--shape cluster --seed 971 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 23 | No violation. |
+| 2f2c6105 | extended | `--shape serve --seed 972 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 7 | No violation. |
+| 2f2c6105 | extended | `--shape shards --seed 973 --seconds 150 --faults all --rate 4000` | 27 | No violation. |
+| 2f2c6105 | extended | `--shape cluster --seed 974 --seconds 150 --faults all --rate 4000` | 26 | No violation. Of these six runs, only this one judged answers after an upgrade. |
+| 2f2c6105 | extended | `--shape serve --seed 975 --seconds 150 --faults all --rate 4000` | 6 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -223,6 +231,9 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | f5f2a291 | `--isolate --drives --seed 956 --shape shards` | 17 | No violation. |
 | f5f2a291 | `--isolate --drives --seed 957 --memory 256MiB --secure --kafka` | 19 | No violation. No fault of the broker was dealt. |
 | f5f2a291 | `--isolate --drives --seed 959` | 26 | No violation. |
+| 2f2c6105 | `--isolate --drives --seed 976 --memory 256MiB --secure --kafka` | 22 | No violation. The broker was paused once. |
+| 2f2c6105 | `--isolate --drives --seed 977 --shape shards` | 10 | No violation. One `exploding-view` took about half of this run, and of the next. |
+| 2f2c6105 | `--isolate --drives --seed 978` | 13 | No violation. |
 
 ## The other checkers
 
@@ -296,6 +307,12 @@ It aimed at three recent bugs, and at nine promises that the history checker doe
 and ticks back off when a replica lags. Promise 5 lets `complete` fall behind under overload, so we did not count it as a bug. Six further windows on two idle shards, under a like load, each had 10.38 or 10.39.
 
 The scripts of found-330, 331, 600, 614, 629, 640, 660, 671 and 672 ran once each with the same build, and each still showed its bug. That of found-629 took 461 MiB under a budget of 256 MiB, with 24 workers. The other known issues were not tried.
+
+### One-off runs on 2f2c6105
+
+The same script ran for 90 s under `--memory 256MiB` on one process, on a cluster and on two shards, with seeds 979, 980 and 981. It killed nodes 5, 9 and 11 times, and reported no violation. No process took over 215 MiB.
+All 207 resumed subscriptions were right, and so were all 507 reads of a view whose pattern differs for each row. Without input, there were 10.39, 10.42 and 12.30 `complete` lines a second.
+With the disks of two stores emptied the count of rows was right, and with all three emptied reads got 503.
 
 ### The mutants
 
