@@ -324,6 +324,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
 - [found-742](bug-found-742-abort-without-a-message.md): A node could abort without saying why
 - [found-743](bug-found-743-test-leaves-its-subscription-unread.md): A test left its subscription unread until the view's history had gone
+- [found-744](bug-found-744-save-outlives-a-kill-in-a-test.md): A checkpoint could outlive the kill of its worker in a test
 - [found-745](bug-found-745-resent-input-waits-without-limit.md): A batch that had been stopped waited without limit behind another token's
 - [found-746](bug-found-746-compiling-again-was-free-without-limit.md): One row could hold a worker for as long as hundreds of patterns take to compile
 - [found-747](bug-found-747-wide-ranges-in-any-case-compile-slowly.md): A pattern that ignores case and has wide ranges takes seconds to compile (open)

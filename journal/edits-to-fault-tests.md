@@ -133,3 +133,8 @@ The old test was not seen to fail, but it was weak: it reached the bug only by a
 It keeps the old case, a stale read during `DROP TABLE`, and adds fresh reads, `TRUNCATE` and the loss of the log. It no longer tries other moments of a read by chance.
 
 It passed 86 runs of 86 on two crowded cores, 44 of them with random pauses of up to 6 s. The runs without the fixes were not repeated. Its retries have no limit, so an engine that always answered 503 would make it hang instead of fail.
+
+## The shard that loses every checkpoint
+
+Since [found-744](bug-found-744-save-outlives-a-kill-in-a-test.md), that test gives the revived workers a new folder for their checkpoints, and no longer renames the old one.
+Someone who had not written the edit read it, and found it as strict. Its assertions, workload and waits are unchanged. They found no way in which the engine itself could have caused the failure.

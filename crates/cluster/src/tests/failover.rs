@@ -14,6 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use super::*;
+use crate::checkpoint::CheckpointFolder;
 use crate::protocol::{WorkerRequest, WorkerResponse, WorkerStatus};
 use crate::replica::Replica;
 use crate::{ClusterWorker, Listeners, Sharding, Topology, WorkerAddress};
@@ -86,13 +87,26 @@ impl Cluster {
     }
 
     fn revive(&mut self, world: &TestWorld, index: usize) {
+        let host = world.host(&self.topology.borrow().workers[index].name);
+        self.revive_on(host, index);
+    }
+
+    /// Gives the worker an empty folder for its checkpoints. Removing the old one would not do, since a save that was under
+    /// way outlives a kill here, and makes the folder again.
+    fn revive_without_checkpoints(&mut self, world: &TestWorld, index: usize) {
+        let name = self.topology.borrow().workers[index].name.clone();
+        let mut host = world.host(&name);
+        host.folder = CheckpointFolder::new(world.checkpoints(&name).with_extension("new"));
+        self.revive_on(host, index);
+    }
+
+    fn revive_on(&mut self, host: Host, index: usize) {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let _inside = runtime.enter();
         let [control, exchange] = self.ports[index].each_ref().map(|port| {
             port.set_nonblocking(true).unwrap();
             tokio::net::TcpListener::from_std(port.try_clone().unwrap()).unwrap()
         });
-        let host = world.host(&self.topology.borrow().workers[index].name);
         let worker = ClusterWorker::start(host, self.topology.subscribe(), index, Listeners { control, exchange });
         self.nodes[index] = Some(TestNode { worker, runtime: Some(runtime) });
     }
@@ -333,11 +347,7 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
         if let Err(refusal) = with_timeout(world.try_churn()).await {
             assert!(matches!(refusal.code, Code::Overloaded | Code::Unavailable), "{refusal}");
         }
-        for worker in shard {
-            let folder = world.checkpoints(&format!("worker-{worker}"));
-            std::fs::rename(&folder, folder.with_extension("lost")).unwrap();
-        }
-        shard.into_iter().for_each(|worker| cluster.revive(&world, worker));
+        shard.into_iter().for_each(|worker| cluster.revive_without_checkpoints(&world, worker));
         auditor.audit(&mut world).await;
         cluster.whole().await;
     }
