@@ -138,3 +138,4 @@ It passed 86 runs of 86 on two crowded cores, 44 of them with random pauses of u
 
 Since [found-744](bug-found-744-save-outlives-a-kill-in-a-test.md), that test gives the revived workers a new folder for their checkpoints, and no longer renames the old one.
 Someone who had not written the edit read it, and found it as strict. Its assertions, workload and waits are unchanged. They found no way in which the engine itself could have caused the failure.
+A second test, in `illness.rs`, had the same edit, and another reader found that one as strict too.

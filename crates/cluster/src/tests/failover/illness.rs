@@ -122,9 +122,8 @@ async fn a_shard_that_has_lost_its_state_asks_for_a_new_build_if_the_other_shard
         }
     });
     cluster.nodes[0].as_ref().unwrap().worker.exchange().unwrap().release(1, world.head().await.time);
-    until(async || std::fs::remove_dir_all(world.checkpoints("worker-1")).is_ok()).await;
     let old = world.head().await.catalog.build(0);
-    cluster.revive(&world, 1);
+    cluster.revive_without_checkpoints(&world, 1);
     until(async || world.head().await.catalog.build(0) > old).await;
     audit_through_new_gateway(&mut world, &cluster).await;
 }
