@@ -81,6 +81,9 @@ pub(crate) struct Guard {
     pub since: CommitTime,
     /// The claim whose lease ends with this transaction, whether or not the rows apply.
     pub ends: Option<u64>,
+    /// The ids of the tables and views whose definitions the rows rely on. Cluster version 1 lacks this, and its rows
+    /// are taken to rely on every definition.
+    pub definitions: Option<Vec<u64>>,
 }
 
 /// A request for a lease that keeps other writers' rows out of these tables, for at most `length` from the tick that

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_model::{CommitTime, TableId};
+use deltaflow_model::{CommitTime, TableId, ViewId};
 
 use crate::segment::{Claim, Guard, Header, SegmentPayload};
 
@@ -21,8 +21,8 @@ pub(crate) struct ConflictTracker {
     /// Writes up to this time are unknown, so any table may have been written to until then.
     forgotten_through: CommitTime,
     written: BTreeMap<TableId, CommitTime>,
-    /// When the name, the columns or the rules of each table last changed.
-    redefined: BTreeMap<TableId, CommitTime>,
+    /// When the definition of each table or view last changed, by its id.
+    redefined: BTreeMap<u64, CommitTime>,
     /// When any table or view was last altered, replaced or dropped.
     last_redefinition: CommitTime,
     /// The claims that have been granted, each with the time at which it expires.
@@ -48,9 +48,8 @@ impl ConflictTracker {
         self.claims_at(time).any(|claim| Some(claim.id) == ended_by(header))
     }
 
-    /// Whether a table that the segment's guard names has been dropped, or may have been written to since it was read.
-    /// A guard does not name the definitions that its transaction relies on, so it is also outdated if any has changed
-    /// since its writer checked them.
+    /// Whether a table that the segment's guard names has been dropped, or may have been written to since it was read,
+    /// or a definition that the segment relies on may have changed since its writer checked it.
     pub(crate) fn is_outdated(&self, header: &Header, catalog: &Catalog) -> bool {
         let Some(guard) = header.guard() else { return false };
         let last_write = |table| self.written.get(table).copied().unwrap_or(self.forgotten_through);
@@ -58,22 +57,24 @@ impl ConflictTracker {
         let has_origin = header.batches().iter().any(|batch| batch.origin.is_some());
         let tables = if guard.tables.is_empty() && has_origin { header.tables() } else { &guard.tables };
         // A segment with a change is admitted only to the version of the catalog that it was made for.
-        header.change().is_none() && self.last_redefinition > header.judged_at
+        header.change().is_none() && self.has_outdated_definitions(header, guard, catalog)
             || tables.iter().any(|table| catalog.table(*table).is_none() || last_write(table) > guard.since)
     }
 
     /// Whether one of the segment's tables may have been redefined since its writer checked the rows against it.
     pub(crate) fn is_redefined(&self, header: &Header) -> bool {
-        let last_change = |table| self.redefined.get(table).copied().unwrap_or(self.forgotten_through);
-        header.tables().iter().any(|table| last_change(table) > header.judged_at)
+        header.tables().iter().any(|table| self.last_change_of(table.0) > header.judged_at)
     }
 
-    /// Records the tables whose definitions a tick at `time` has changed.
+    /// Records the tables and views whose definitions a tick at `time` has changed.
     pub(crate) fn record_redefinitions(&mut self, before: &Catalog, after: &Catalog, time: CommitTime) {
         let changed = after.tables().filter(|&table| before.table(table.id).is_some_and(|old| old != table));
-        self.redefined.extend(changed.map(|table| (table.id, time)));
-        if before.version() != after.version() && before.items().any(|item| after.get(item.name()) != Some(item)) {
-            self.last_redefinition = time;
+        self.redefined.extend(changed.map(|table| (table.id.0, time)));
+        if before.version() != after.version() {
+            for item in before.items().filter(|&item| after.get(item.name()) != Some(item)) {
+                self.redefined.insert(item.id(), time);
+                self.last_redefinition = time;
+            }
         }
     }
 
@@ -100,12 +101,31 @@ impl ConflictTracker {
 
     pub(crate) fn tidy(&mut self, catalog: &Catalog) {
         self.written.retain(|&table, _| catalog.table(table).is_some());
-        self.redefined.retain(|&table, _| catalog.table(table).is_some());
+        self.redefined.retain(|&id, _| exists(catalog, id));
+    }
+
+    /// Whether a definition that a guarded segment relies on may have changed since its writer checked it. A guard that
+    /// does not name its definitions may rely on any.
+    fn has_outdated_definitions(&self, header: &Header, guard: &Guard, catalog: &Catalog) -> bool {
+        let Some(definitions) = &guard.definitions else { return self.last_redefinition > header.judged_at };
+        let tables = guard.tables.iter().chain(header.tables()).map(|table| table.0);
+        let is_changed = |id| !exists(catalog, id) || self.last_change_of(id) > header.judged_at;
+        definitions.iter().copied().chain(tables).any(is_changed)
+    }
+
+    /// The latest time at which the definition of the table or view with this id may have changed.
+    fn last_change_of(&self, id: u64) -> CommitTime {
+        self.redefined.get(&id).copied().unwrap_or(self.forgotten_through)
     }
 
     fn claims_at(&self, time: CommitTime) -> impl Iterator<Item = &Claim> {
         self.claims.iter().filter(move |(_, lapses)| time < *lapses).map(|(claim, _)| claim)
     }
+}
+
+/// Whether the catalog has a table or a view with this id.
+fn exists(catalog: &Catalog, id: u64) -> bool {
+    catalog.table(TableId(id)).is_some() || catalog.view(ViewId(id)).is_some()
 }
 
 fn ended_by(header: &Header) -> Option<u64> {

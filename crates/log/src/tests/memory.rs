@@ -53,7 +53,12 @@ impl Memory {
 
     /// The log of a cluster whose upgrade to this release has not been finalized.
     pub(super) fn before_finalization(&self) -> Log {
-        Self { is_before_finalization: true, ..self.clone() }.log()
+        self.unfinalized().log()
+    }
+
+    /// The stores as seen by a cluster whose upgrade to this release has not been finalized.
+    pub(super) fn unfinalized(&self) -> Self {
+        Self { is_before_finalization: true, ..self.clone() }
     }
 
     /// The log as if nothing had ever been removed.

@@ -149,13 +149,14 @@ impl Writer {
             Some(table) => table.clone(),
             None => self.table(id, &rows).await?,
         };
+        let bound_to = Vec::from_iter(decoded_by.map(Item::Table));
         let request = Request::Rows {
             writes: vec![(id, op, rows.clone())],
             origin: origin.map(|origin| self.with_target(origin, Some(id), op)),
             sent: fingerprint.and_then(|fingerprint| self.sent(fingerprint, &malformed)),
             all_or_nothing: false,
-            guard,
-            bound_to: Vec::from_iter(decoded_by.map(Item::Table)),
+            guard: guard.map(|guard| self.with_definitions(guard, &bound_to)),
+            bound_to,
             defaults_as_of,
         };
         let Outcome::Applied { stamp, duplicate, first, position } = self.ask(request).await? else {
@@ -327,6 +328,13 @@ impl Writer {
         (self.0.log.ticks.cluster_version() >= 2).then_some(BatchAsSent { fingerprint, malformed })
     }
 
+    /// Names in `guard` the definitions that its rows are `bound_to`, so that a change of any other does not conflict with
+    /// it, unless the cluster may go back to a release that cannot read them.
+    fn with_definitions(&self, guard: Guard, bound_to: &[Item]) -> Guard {
+        let ids = || bound_to.iter().map(Item::id).collect();
+        Guard { definitions: (self.0.log.ticks.cluster_version() >= 2).then(ids), ..guard }
+    }
+
     /// Leaves out of `change` what no statement asked for, and what the cluster's version cannot store.
     fn storable(&self, mut change: CatalogChange) -> Arc<CatalogChange> {
         if self.0.log.ticks.cluster_version() < 2 {
@@ -365,7 +373,7 @@ impl Writer {
             origin: None,
             sent: None,
             all_or_nothing: true,
-            guard,
+            guard: guard.map(|guard| self.with_definitions(guard, &bound_to)),
             bound_to,
             defaults_as_of: None,
         };

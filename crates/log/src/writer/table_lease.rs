@@ -46,7 +46,8 @@ pub enum NotApplied {
 impl Writer {
     /// Like [`transact`](Self::transact), but returns `None` and applies nothing if a table has been written to since
     /// it was read, or if one of the definitions that the transaction is `bound_to` is no longer in force. With a
-    /// `reading`, a change of sequencer or of another definition may also give `None`.
+    /// `reading`, a change of sequencer may also give `None`, and so may that of another definition until an upgrade from
+    /// cluster version 1 has been finalized.
     pub async fn transact_if(
         &self,
         writes: Vec<Write>,
@@ -55,7 +56,7 @@ impl Writer {
         mut lease: Option<TableLease>,
     ) -> Result<Option<CommitTime>> {
         let ends = lease.as_ref().and_then(|lease| lease.claim);
-        let guard = reading.map(|Reading { tables, time }| Guard { tables, since: time, ends });
+        let guard = reading.map(|Reading { tables, time }| Guard { tables, since: time, ends, definitions: None });
         let guard = guard.or_else(|| ends.map(|_| Guard { ends, ..Guard::default() }));
         let stamp = self.all_or_nothing(writes, bound_to, guard).await?;
         // Rows that are outdated may not have reached the sequencer, so their lease is left to be ended when it is dropped.
@@ -66,7 +67,7 @@ impl Writer {
     /// Like [`submit`](Self::submit), but fails with `Conflict` if a table has been written to since it was read.
     pub async fn submit_if(&self, batch: Batch, reading: Reading, mut lease: Option<TableLease>) -> Result<Receipt> {
         let ends = lease.as_ref().and_then(|lease| lease.claim);
-        let mut guard = Guard { tables: reading.tables, since: reading.time, ends };
+        let mut guard = Guard { tables: reading.tables, since: reading.time, ends, definitions: None };
         // A sequencer of release 0.1.0 would give a receipt even to a batch whose guard has a conflict. So the guard of a
         // batch that gets a receipt names no table. A later sequencer checks the batch's table all the same, and an upgrade
         // reaches the sequencers before the gateways. Should one of 0.1.0 still lead, the batch relies on a lease alone.
