@@ -15,5 +15,5 @@ write also asks the log for its head.
 `rows_are_not_committed_under_other_columns_defaults_or_constraints` in `testing/engine/tests/writes/definition_races.rs`.
 `a_transaction_from_a_writer_that_has_not_heard_of_a_new_definition_is_outdated` in `crates/log/src/tests/redefinitions.rs`.
 
-**Cost.** One more read of the log's head in a block. A transaction that has read runs again if any table or view is altered or
-dropped in the milliseconds that its commit takes. No format changes.
+**Cost.** One more read of the log's head in a block. A transaction that had read ran again if any table or view was altered or
+dropped while it committed, which was [found-800](bug-found-800-unrelated-drops-fail-a-large-write.md). No format changes.
