@@ -16,3 +16,14 @@ reads or writes, has changed or gone. The same guard serves the check of a `REPE
 
 **Cost.** A guard has the new field `definitions`, which belongs to cluster version 2. Release 0.1.0 cannot read it, so a cluster uses it only once its upgrade has been finalized.
 Until then a guard is still taken to rely on every definition, and a large write beside frequent drops can get `40001`.
+
+**Review.** Ten transactions met 27 rival definitions in a cluster, with and without the fix. Their gateway was paused so that it sent the commit before it had heard of the rival.
+They read tables and stacked plain and materialized views, `FOR UPDATE`, as `SERIALIZABLE`, as `REPEATABLE READ` or in an `UPDATE`. The rivals replaced, exchanged, moved, dropped, truncated, purged and altered what they read or wrote, or added a value to an enum type.
+Seven of the 270 cases now commit where they got `40001`. In four, a new table came earlier in the search path, together with an unrelated drop. In three, a view that an `UPDATE` had read without a lock was replaced or dropped.
+All 270 end as they do without the fix if the rival comes just before the commit. Twenty cases ended the same way when both sequencers were also killed and started again.
+For 50 s, snapshots were read and rows were deleted from a table without a key, while views were replaced and nodes were paused. No snapshot gave two answers, and 2,094 acknowledged deletes removed 2,094 rows.
+
+A cluster of 0.1.0 was upgraded under guarded writes, rolled back, restarted, upgraded again and finalized. No update was lost, and 0.1.0 read all that had been stored.
+Before the finalization the large statement got `40001` twice out of twice, as the cost above says, and afterwards it committed four times out of four. Folders of 0.1.0 and of the build before the fix opened.
+On one server, at least 28 kinds of request, most of them large, completed beside each of three streams of unrelated definitions. With the definitions at another gateway, five transactions that both define and write were starved.
+Release 0.1.0 did not complete those either, and they are [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md). The three tests above fail as described. Sources were not run.
