@@ -335,7 +335,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-760](bug-found-760-a-query-suspends-a-view-of-costly-patterns.md): A query with many patterns can get a view with very costly patterns suspended (open)
 - [found-761](bug-found-761-compiling-again-froze-a-gateway.md): Compiling freed patterns again froze a gateway for seconds
 - [found-765](bug-found-765-lookup-refused-without-the-log.md): A lookup that lost both its table and the log was refused as a query
-- [found-800](bug-found-800-unrelated-drops-fail-a-large-write.md): Dropping unrelated views made a large write fail as a conflict
+- [found-800](bug-found-800-unrelated-drops-fail-a-large-write.md): Dropping unrelated views made a large write fail as a conflict (partly open)
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

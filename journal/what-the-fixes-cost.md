@@ -64,7 +64,6 @@ On that commit it also passed once on one process and once on two shards, with r
 - A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
 - The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md), of which the second has been fixed except on a nearly full disk. Those limits stay, because without them processes overran their memory.
 - A limited token's batch whose defaults and constraints take over 10 s [gets 429](bug-found-624-slow-default-keeps-others-waiting.md) while another's waits for its room, however often it is resent. When it is resent, it [waits behind another token's slow batch](bug-found-745-resent-input-waits-without-limit.md) for 20 s, and twice as long each further time.
-- Until an upgrade from 0.1.0 is finalized, a large write that reads its table [can get `40001`](bug-found-800-unrelated-drops-fail-a-large-write.md) if others keep dropping or altering unrelated tables or views.
 - A definition may [wait for up to 5 s at a time](bug-found-671-unrelated-definitions-fail-an-alteration.md) while another transaction at its gateway commits definitions and rows.
 - [Tables and plain views are limited](bug-found-736-plain-views-are-not-limited.md) to 4,096 and 16,384 for each 256 MiB.
 - Regular expressions are [compiled repeatedly](bug-found-627-compiled-patterns-are-outside-the-budget.md) if those that one thread uses take over 16 MiB, or [if those of all threads](bug-found-629-patterns-of-many-workers.md) take over a 32nd of `--memory` and over 32 MiB. With 24 workers under 256 MiB, views whose large patterns differ for each row took up to 2.7 times as much CPU time. Under 1 GiB, a join with 3,000 small patterns took 2.5 times as much.
