@@ -21,6 +21,8 @@ On f5f2a291, three runs of the history checker reported no violation. With a rel
 **One further run could not start**, and two of the eight were weak, since the machine was overloaded up to 35 times. Nine known issues were tried, and **each still broke its promise there**.
 On 2f2c6105, with a release build that has the round's last fixes, six runs of the history checker, three of the fault suite and three [one-off runs](#one-off-runs-on-2f2c6105) reported no violation, and none was repeated.
 Their workloads were not changed for those fixes, so they mainly check that the fixes broke nothing else. The known issues were not tried again.
+On 53539f9d, with a release build that also has the fix of [found-800](bug-found-800-unrelated-drops-fail-a-large-write.md), six runs of the history checker, three of the fault suite and four [one-off runs](#one-off-runs-on-53539f9d)
+aimed at that fix reported no violation, and none was repeated. The known issues were not tried again.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -185,6 +187,12 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 2f2c6105 | extended | `--shape shards --seed 973 --seconds 150 --faults all --rate 4000` | 27 | No violation. |
 | 2f2c6105 | extended | `--shape cluster --seed 974 --seconds 150 --faults all --rate 4000` | 26 | No violation. Of these six runs, only this one judged answers after an upgrade. |
 | 2f2c6105 | extended | `--shape serve --seed 975 --seconds 150 --faults all --rate 4000` | 6 | No violation. |
+| 53539f9d | extended | `--shape shards --seed 990 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 37 | No violation. |
+| 53539f9d | extended | `--shape cluster --seed 991 --seconds 150 --faults all --rate 4000` | 42 | No violation. |
+| 53539f9d | extended | `--shape serve --seed 992 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 13 | No violation. |
+| 53539f9d | extended | `--shape cluster --seed 993 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 30 | No violation. |
+| 53539f9d | extended | `--shape shards --seed 994 --seconds 150 --faults all --rate 4000` | 25 | No violation. |
+| 53539f9d | extended | `--shape serve --seed 995 --seconds 150 --faults all --rate 4000` | 6 | No violation. Each covered promise was exercised by at least one of these six runs. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -234,6 +242,9 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 2f2c6105 | `--isolate --drives --seed 976 --memory 256MiB --secure --kafka` | 22 | No violation. The broker was paused once. |
 | 2f2c6105 | `--isolate --drives --seed 977 --shape shards` | 10 | No violation. One `exploding-view` took about half of this run, and of the next. |
 | 2f2c6105 | `--isolate --drives --seed 978` | 13 | No violation. |
+| 53539f9d | `--isolate --drives --seed 996 --shape wide-cluster` | 27 | No violation. |
+| 53539f9d | `--isolate --drives --seed 997 --shape shards` | 25 | No violation. |
+| 53539f9d | `--isolate --drives --seed 998 --shape serve` | 28 | No violation. |
 
 ## The other checkers
 
@@ -313,6 +324,27 @@ The scripts of found-330, 331, 600, 614, 629, 640, 660, 671 and 672 ran once eac
 The same script ran for 90 s under `--memory 256MiB` on one process, on a cluster and on two shards, with seeds 979, 980 and 981. It killed nodes 5, 9 and 11 times, and reported no violation. No process took over 215 MiB.
 All 207 resumed subscriptions were right, and so were all 507 reads of a view whose pattern differs for each row. Without input, there were 10.39, 10.42 and 12.30 `complete` lines a second.
 With the disks of two stores emptied the count of rows was right, and with all three emptied reads got 503.
+
+### One-off runs on 53539f9d
+
+A script that is not in the project aimed at found-800. Its clients added to counters in 1 to 100,000 rows by `UPDATE`, by `ON CONFLICT` and by transactions with `FOR UPDATE` through two views, and each write left its id in a row.
+Other clients dropped and replaced both unrelated views and the locked ones, several times a second. After 20 or 25 s without faults, nodes were killed and paused for 70 s.
+
+| code | shape and seed | faults | writes confirmed, refused and in doubt | `40001` where only unrelated views changed |
+| --- | --- | --- | --- | --- |
+| 53539f9d | `cluster`, 1000 | 19 | 4,416, 513 and 3 | 0 |
+| 53539f9d | `shards`, 1001 | 12 | 498, 218 and 22 | 0 |
+| 53539f9d | `cluster`, 1003 | 21 | 7,291, 923 and 101 | 0 |
+| 53539f9d | `shards`, 1004 | 19 | 570, 222 and 35 | 0 |
+| before the fix | `cluster`, 1002, for 30 s | 0 | 2,035, 359 and 0 | **21**, which is found-800. |
+| before the fix | `shards`, 1005, for 20 s | 0 | 161, 67 and 0 | 0 |
+
+No update was lost, doubled or applied in part, and none that was refused or rolled back was applied. None of the 2,850 commits on 53539f9d that could be judged had used a view's former definition.
+After the first run the script gained a materialized view that is only replaced, and never dropped. No read of it failed as dropped or suspended.
+
+The runs on two shards are weaker evidence. That shape, with one thread for each worker, took about a second for a small update under this load, as it did before the fix, and did not show found-800 then.
+There, 29 scripts sent over HTTP got `40001` on 53539f9d. Each had a rival writer, and the view that it had locked changed at least four times while it ran, so [the manual](../docs/reference/writes.md#concurrent-transactions) allows that.
+A cluster whose upgrade has not been finalized was not tried with this script.
 
 ### The mutants
 
