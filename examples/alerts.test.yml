@@ -18,6 +18,7 @@ tests:
       - { series: 'deltaflow_worker_busy_seconds_total{node="worker-0", worker="0"}', values: 0+5x40 214+14x60 }
       - { series: 'deltaflow_checkpoint_age_seconds{node="worker-0"}', values: 5x40 20+15x60 }
       - { series: 'deltaflow_checkpoint_age_seconds{node="worker-1"}', values: Inf Inf 5x38 Inf+0x60 }
+      - { series: deltaflow_snapshot_lag_seconds, values: 8x40 23+15x60 }
       - { series: 'deltaflow_connector_stalled{connector="feed"}', values: 0x20 1 0x18 1x60 }
       - { series: 'deltaflow_source_refused_rows{connector="erp"}', values: 0x40 1x60 }
     promql_expr_test:
@@ -80,6 +81,11 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, node: worker-0 }
             exp_annotations: { summary: "worker-0 would replay over ten minutes if it restarted" }
+      - alertname: CompactionBehind
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "The log's compaction is over two minutes behind" }
       - alertname: CheckpointMissing
         eval_time: 16m
         exp_alerts:

@@ -74,6 +74,11 @@ groups:
         for: 5m # A replaced worker with 9 GB of state took two minutes to save its first checkpoint.
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} has no checkpoint to restart from" }
+      - alert: CompactionBehind
+        expr: max(deltaflow_snapshot_lag_seconds) > 120
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The log's compaction is over two minutes behind" }
       - alert: SinkBehind
         expr: max by (connector) (deltaflow_sink_lag_seconds) > 60
         for: 1m

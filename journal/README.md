@@ -9,500 +9,15 @@ the project has since replaced: [this table](words.md) translates them.
 | | |
 | --- | --- |
 | **Start here** | [the model](the-model.md) · [the baseline](baseline.md) · [the benchmark](benchmark.md) · [a long run](a-long-run.md) · [the whole day](the-whole-day.md) · [old words and new](words.md) · [every measured run](measurements.md) |
-| **SQL** | [a binder of our own](a-binder-of-our-own.md) · [no DataFusion](no-datafusion.md) · [scalars](scalars.md) · [subqueries](decorrelating-subqueries.md) · [the order of a subquery](inner-order.md) · [window functions](windows.md) · [recursion](recursion.md) · [a catalog in SQL](a-catalog-in-sql.md) · [other people's tools](other-peoples-tools.md) · [types and defaults](ordinary-types.md) · [more SQL from the same operators](more-sql-from-the-same-operators.md) |
-| **Plans** | [families](families.md) · [shared expressions and thresholds](shared-expressions-and-thresholds.md) · [sharing and narrowing](sharing-and-narrowing.md) · [`now()`](planning-now.md) · [hot keys in joins](hot-keys-in-joins.md) · [a crowd of queries](a-crowd-of-queries.md) · [unread columns](unread-columns.md) · [dimensions are joined last](dimensions-are-joined-last.md) · [unseen queries](unseen-queries.md) · [winning back CPU](winning-back-cpu.md) · [plans follow from the catalog](plans-follow-from-the-catalog.md) · [adding a column](adding-a-column.md) · [altering lateness and retention](altering-lateness-and-retention.md) · [replacing a view](replacing-a-view.md) · [planning from statistics](planning-from-statistics.md) · [splitting the planner](splitting-the-planner.md) · [everyday numerics](everyday-numerics.md) |
-| **The dataflow** | [arrangements](arrangements.md) · [keys in order](keys-in-order.md) · [hot state](hot-state.md) · [top-k](top-k.md) · [reading in order](reading-in-order.md) · [spilling](spilling.md) · [merging aside](merging-aside.md) · [runs by age](runs-by-age.md) · [state in files](state-in-files.md) · [one probe for all runs](one-probe-for-all-runs.md) · [self-expiring arrangements](self-expiring-arrangements.md) · [reusing warm blocks](reusing-warm-blocks.md) · [where the memory goes](where-the-memory-goes.md) · [bounded work](bounded-work.md) · [backfilling in slices](backfilling-in-slices.md) · [large views](large-views.md) · [bounded steps](bounded-steps.md) · [keeping the budget](keeping-the-budget.md) · [what delays a bystander](what-delays-a-bystander.md) · [scheduling by cost](scheduling-by-cost.md) · [expiry after an outage](expiry-after-an-outage.md) · [bounding the shard exchange](bounding-the-shard-exchange.md) · [tracking progress](progress-tracking.md) · [the length of a tick](tick-length.md) · [where a row waits](where-a-row-waits.md) |
-| **The log** | [every answer is a tick](every-answer-is-a-tick.md) · [torn or damaged](a-torn-tick-or-a-damaged-one.md) · [two of three stores](two-of-three-stores.md) · [changing stores](changing-stores.md) · [what "caught up" means](what-caught-up-means.md) · [etcd forgets](etcd-forgets.md) · [a clock that jumps](a-clock-that-jumps.md) · [the layout](the-layout-is-in-the-log.md) · [folding into Parquet](folding-into-parquet.md) · [upserts in no order](upserts-in-no-order.md) · [wide rows](wide-rows.md) · [receipts](saving-receipts.md) · [a backup is a fold](a-backup-is-a-fold.md) · [backlogs](backlogs-are-paced-by-the-replicas.md) · [which views input waits for](which-views-input-waits-for.md) · [what it costs](what-the-log-costs.md) |
-| **Replicas and shards** | [twins](two-replicas.md) · [feeds](feeds.md) · [resharding](resharding.md) · [upgrades](upgrades.md) · [checkpoints](checkpoints.md) · [bounded history](bounded-history.md) · [catching up](catching-up.md) · [containing failures](containing-failures.md) · [when a view is suspended](when-a-view-is-suspended.md) · [leaving a poisoned log](leaving-a-poisoned-log.md) · [the cut](sharding-a-plan.md) · [squads](shards.md) · [a resize that lost its twin](a-resize-that-lost-a-replica.md) · [shares](a-share-for-each-shard.md) |
-| **Clients** | [the cost of input](gateway-input-cost.md) · [the cost of decoding](the-cost-of-decoding.md) · [lookups](lookups.md) · [subscribers pull](subscribers-pull.md) · [openings in pieces](openings-in-pieces.md) · [live queries](live-queries.md) · [signed tokens](signed-tokens.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [PostgreSQL in and out](postgres-connectors.md) · [archives](archives.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) |
-| **Shipping** | [packaging](packaging.md) · [an operator's tools](operating-tools.md) |
-| **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) |
+| **SQL** | [a binder of our own](a-binder-of-our-own.md) · [no DataFusion](no-datafusion.md) · [scalars](scalars.md) · [subqueries](decorrelating-subqueries.md) · [the order of a subquery](inner-order.md) · [window functions](windows.md) · [recursion](recursion.md) · [a catalog in SQL](a-catalog-in-sql.md) · [other people's tools](other-peoples-tools.md) · [types and defaults](ordinary-types.md) · [more SQL from the same operators](more-sql-from-the-same-operators.md) · [a view's text is its definition](a-views-text-is-its-definition.md) |
+| **Plans** | [families](families.md) · [shared expressions and thresholds](shared-expressions-and-thresholds.md) · [sharing and narrowing](sharing-and-narrowing.md) · [`now()`](planning-now.md) · [hot keys in joins](hot-keys-in-joins.md) · [a crowd of queries](a-crowd-of-queries.md) · [unread columns](unread-columns.md) · [dimensions are joined last](dimensions-are-joined-last.md) · [unseen queries](unseen-queries.md) · [winning back CPU](winning-back-cpu.md) · [plans follow from the catalog](plans-follow-from-the-catalog.md) · [adding a column](adding-a-column.md) · [altering lateness and retention](altering-lateness-and-retention.md) · [replacing a view](replacing-a-view.md) · [planning from statistics](planning-from-statistics.md) · [splitting the planner](splitting-the-planner.md) · [everyday numerics](everyday-numerics.md) · [errors of excluded rows](errors-of-excluded-rows.md) · [no copy under the same key](no-copy-under-the-same-key.md) · [rows in doubt of the clock](rows-in-doubt-of-the-clock.md) · [derive, and do not copy](derive-and-do-not-copy.md) |
+| **The dataflow** | [arrangements](arrangements.md) · [keys in order](keys-in-order.md) · [hot state](hot-state.md) · [top-k](top-k.md) · [reading in order](reading-in-order.md) · [spilling](spilling.md) · [merging aside](merging-aside.md) · [runs by age](runs-by-age.md) · [state in files](state-in-files.md) · [one probe for all runs](one-probe-for-all-runs.md) · [self-expiring arrangements](self-expiring-arrangements.md) · [reusing warm blocks](reusing-warm-blocks.md) · [where the memory goes](where-the-memory-goes.md) · [bounded work](bounded-work.md) · [backfilling in slices](backfilling-in-slices.md) · [large views](large-views.md) · [bounded steps](bounded-steps.md) · [keeping the budget](keeping-the-budget.md) · [what delays a bystander](what-delays-a-bystander.md) · [scheduling by cost](scheduling-by-cost.md) · [expiry after an outage](expiry-after-an-outage.md) · [bounding the shard exchange](bounding-the-shard-exchange.md) · [tracking progress](progress-tracking.md) · [the length of a tick](tick-length.md) · [where a row waits](where-a-row-waits.md) · [partitions](partitions.md) · [seams for state](seams-for-state.md) · [counting work](counting-work.md) · [the key table](key-table.md) · [its earlier times](key-table-earlier-times.md) · [its images](key-table-images.md) · [its wiring](key-table-wiring.md) · [slabs: a stream stored once, cut by time](slabs.md) · [making the key table win](key-table-by-hash.md) · [keeping key tables within the budget](key-table-memory.md) · [what a tick costs besides its rows](cheap-ticks.md) · [among dozens of queries, light groupings run on a third of the workers](light-groupings.md) · [changing sums in place](groups-in-place.md) · [a shortlist for each group of a top-k](shortlists.md) · [windows, percentiles and band joins walk packed rows](walking-packed-rows.md) |
+| **The log** | [every answer is a tick](every-answer-is-a-tick.md) · [torn or damaged](a-torn-tick-or-a-damaged-one.md) · [two of three stores](two-of-three-stores.md) · [changing stores](changing-stores.md) · [what "caught up" means](what-caught-up-means.md) · [etcd forgets](etcd-forgets.md) · [a clock that jumps](a-clock-that-jumps.md) · [the layout](the-layout-is-in-the-log.md) · [folding into Parquet](folding-into-parquet.md) · [upserts in no order](upserts-in-no-order.md) · [wide rows](wide-rows.md) · [receipts](saving-receipts.md) · [a backup is a fold](a-backup-is-a-fold.md) · [backlogs](backlogs-are-paced-by-the-replicas.md) · [which views input waits for](which-views-input-waits-for.md) · [what it costs](what-the-log-costs.md) · [an overload that few views feel](overload-that-few-views-feel.md) · [compacting in key ranges](compacting-in-key-ranges.md) |
+| **Replicas and shards** | [twins](two-replicas.md) · [feeds](feeds.md) · [resharding](resharding.md) · [upgrades](upgrades.md) · [checkpoints](checkpoints.md) · [bounded history](bounded-history.md) · [catching up](catching-up.md) · [containing failures](containing-failures.md) · [when a view is suspended](when-a-view-is-suspended.md) · [leaving a poisoned log](leaving-a-poisoned-log.md) · [the cut](sharding-a-plan.md) · [squads](shards.md) · [a resize that lost its twin](a-resize-that-lost-a-replica.md) · [shares](a-share-for-each-shard.md) · [leaving old releases](leaving-old-releases-by-a-full-stop.md) · [zones](zones.md) · [a replica that does not gain](a-shortcut-to-the-other-replica.md) |
+| **Clients** | [the cost of input](gateway-input-cost.md) · [the cost of decoding](the-cost-of-decoding.md) · [lookups](lookups.md) · [subscribers pull](subscribers-pull.md) · [openings in pieces](openings-in-pieces.md) · [live queries](live-queries.md) · [signed tokens](signed-tokens.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [PostgreSQL in and out](postgres-connectors.md) · [archives](archives.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) · [refused rows fail views](refused-rows-fail-views.md) · [reading files](reading-other-peoples-files.md) |
+| **Shipping** | [packaging](packaging.md) · [a quick loop](a-quick-loop.md) · [an operator's tools](operating-tools.md) |
+| **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) · [breaking the key table](breaking-the-key-table.md) · [slabs and resting operators](breaking-slabs-and-pipelines.md) · [derived nodes, chains and walks](breaking-the-new-operators.md) |
 
 ## Bugs
 
-Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. [The README](../README.md#known-issues) lists those that are still open.
-
-- [access-01](bug-access-01-view-text.md): A view was bound again from a print that meant something else
-- [access-02](bug-access-02-subscribe-text.md): `SUBSCRIBE (query)` ran the inside of a constant as SQL
-- [access-03](bug-access-03-grant-on-a-former-table.md): A role wrote to a renamed table on which it had no grant
-- [access-04](bug-access-04-repeated-values.md): One subscription exhausted the memory, and again at every start
-- [access-05](bug-access-05-catalog-size.md): A dashboard's live queries filled the catalog
-- [access-06](bug-access-06-costly-filters.md): A read's filters could freeze a gateway
-- [access-07](bug-access-07-forged-cursor.md): A made-up cursor made each read hold the whole view
-- [access-08](bug-access-08-scanner-exhausts-memory.md): A scanner's token exhausted a gateway's memory with batches that were refused
-- [access-09](bug-access-09-unfinished-messages.md): Unfinished PostgreSQL messages were charged to nobody
-- [access-10](bug-access-10-signed-connections.md): One signed page could take all its signer's connections
-- [access-11](bug-access-11-forged-node-id.md): A constant could pass for a table by its hash
-- [access-12](bug-access-12-open-while-starting.md): A gateway without the server's token was open until it had read the log
-- [access-13](bug-access-13-shares-by-role.md): One role could get another role's live query stopped
-- [access-14](bug-access-14-pages-skip-unchanged-rows.md): Pages skipped or repeated rows that had not changed
-- [access-15](bug-access-15-colliding-keys.md): Keys that were chosen to collide stopped every table
-- [access-16](bug-access-16-pages-skip-equal-values.md): Pages of an unchanging table lost rows
-- [access-17](bug-access-17-slow-live-queries.md): A slow live query was never stopped
-- [access-18](bug-access-18-one-token-fills-the-producers.md): One stolen scanner kept other scanners out of the table of producers
-- [access-19](bug-access-19-write-gathered-before-its-size-is-checked.md): A write was gathered in memory before it was refused as too large
-- [cluster-01](bug-cluster-01-checkpoint-of-another-pool.md): A new pool of workers loaded an old pool's checkpoints
-- [cluster-02](bug-cluster-02-cut-off-spare-rebuilds.md): A spare that was cut off had every replica compute its views again
-- [cluster-03](bug-cluster-03-hung-listing.md): A spare's hung disk kept every replica from starting
-- [cluster-04](bug-cluster-04-stuck-senior.md): A healthy replica waited for one that was cut off from the stores
-- [cluster-05](bug-cluster-05-query-on-stuck-replica.md): Ad-hoc queries went to a replica that could not finish them
-- [cluster-06](bug-cluster-06-caught-up-without-a-view.md): A restarted worker had caught up while it was still computing a view
-- [cluster-07](bug-cluster-07-hung-syncs.md): A worker whose syncs hung was never replaced
-- [cluster-08](bug-cluster-08-purge-ends-subscriber.md): A purge ended a connected subscriber
-- [cluster-09](bug-cluster-09-ready-without-a-sequencer.md): A gateway that reached no sequencer was ready
-- [cluster-10](bug-cluster-10-full-worker-fails-queries.md): One worker's full disk failed queries
-- [cluster-11](bug-cluster-11-ready-with-a-full-disk.md): A gateway with a full disk was ready
-- [cluster-12](bug-cluster-12-lookup-before-a-purge.md): A lookup lacked a row at a time before its purge
-- [cluster-13](bug-cluster-13-resize-ends-the-serving-replicas.md): A resize ended both old replicas while the new one was still computing a view
-- [cluster-14](bug-cluster-14-long-rebuild-loses-history.md): A subscription to two views ended if one took long to be built again
-- [cluster-15](bug-cluster-15-idle-worker-never-leads.md): A worker that could not call its peers kept replicas from forming
-- [cluster-16](bug-cluster-16-full-worker-stops-live-query.md): One worker's full disk stopped a live query
-- [commit-01](bug-commit-01-a-machine-forgets.md): One machine's old disk lost acknowledged batches
-- [commit-02](bug-commit-02-dead-clock-votes.md): The clock of a dead witness went on voting
-- [commit-03](bug-commit-03-trial-restore.md): A trial restore deleted the live cluster's files
-- [commit-04](bug-commit-04-skew.md): Two seconds of skew stopped the log in silence
-- [commit-05](bug-commit-05-stale-read-after-a-suspension.md): A gateway that woke from a suspension gave a staler answer than was allowed
-- [commit-06](bug-commit-06-clock-set-back.md): A clock that was set back all but stopped compaction
-- [commit-07](bug-commit-07-clock-source.md): A jump of one sequencer's clock source expired every row
-- [commit-08](bug-commit-08-start-behind.md): A server that started with its clock behind followed any jump
-- [commit-09](bug-commit-09-two-empty-machines.md): Two empty machines began a new log
-- [commit-10](bug-commit-10-bad-sector.md): A bad sector was taken for a torn tail
-- [connectors-01](bug-connectors-01-restored-upstream.md): A source followed a PostgreSQL that had been restored from a copy
-- [connectors-02](bug-connectors-02-retention-with-sink-loses-history.md): A retention in the transaction that created an archive lost its history
-- [connectors-03](bug-connectors-03-unseen-key.md): Updates duplicated rows where the source did not see the key
-- [connectors-04](bug-connectors-04-publication-changed-back.md): Changes were lost if a publication was changed and changed back
-- [connectors-05](bug-connectors-05-unlogged-row-changes.md): Statements that change rows without logging them went unnoticed
-- [connectors-06](bug-connectors-06-swapped-table.md): A table that was swapped by renaming was frozen
-- [connectors-07](bug-connectors-07-misapplied-before-stopping.md): A source misapplied changes for a moment before it stopped
-- [connectors-08](bug-connectors-08-one-row-stops-a-source.md): One row stopped a PostgreSQL source and its snapshots
-- [connectors-09](bug-connectors-09-old-column-types.md): A sink rounded values into a column's old type
-- [connectors-10](bug-connectors-10-broken-view-delivered.md): A keyed sink delivered a view that a row had broken
-- [connectors-11](bug-connectors-11-key-in-other-bytes.md): A keyed sink deleted a row whose key was written in other bytes
-- [connectors-12](bug-connectors-12-debezium-placeholder.md): Debezium's placeholder was stored as a value
-- [connectors-13](bug-connectors-13-avro-and-debezium-types.md): Some types of Avro and Debezium were refused or garbled
-- [connectors-14](bug-connectors-14-missing-schema-remembered.md): A schema that the registry lacked once was refused for ever
-- [connectors-15](bug-connectors-15-row-stays-missing.md): A row that had come to fit stayed missing
-- [connectors-16](bug-connectors-16-large-read-back.md): A large TRUNCATE or update stopped a source
-- [connectors-17](bug-connectors-17-gap-after-retention-restored.md): The view of all windows had a gap after a retention was shortened and restored
-- [connectors-18](bug-connectors-18-constraint-loses-unarchived-windows.md): A new constraint lost the windows that an archive had yet to store
-- [connectors-19](bug-connectors-19-topic-read-into-memory.md): A sink read its whole topic into memory
-- [connectors-20](bug-connectors-20-a-batch-that-expands-too-far.md): One compressed batch stopped a Kafka source for good
-- [connectors-21](bug-connectors-21-recreated-topic.md): A source skipped into a topic that had been made again
-- [connectors-22](bug-connectors-22-purged-row-returns-in-archive.md): A purged row came back in an archive
-- [connectors-23](bug-connectors-23-clients-store-other-values.md): The clients stored other values than they were given
-- [connectors-24](bug-connectors-24-reset-lateness.md): A source ended the process if its table once had a lateness
-- [connectors-25](bug-connectors-25-emptied-target.md): A sink resumed into a table that no longer had its rows
-- [connectors-26](bug-connectors-26-column-not-new.md): A column that had been filled was taken to be new and null
-- [connectors-27](bug-connectors-27-new-enum-label.md): A running source refused a label that had been added here
-- [connectors-28](bug-connectors-28-silent-connection.md): A sink stood still for a quarter of an hour on a silent connection
-- [connectors-29](bug-connectors-29-archive-ignores-constraints.md): An archive ignored the constraints of its table
-- [connectors-30](bug-connectors-30-column-left-out.md): A column that had been left out was half filled
-- [connectors-31](bug-connectors-31-partial-window-stops-archive.md): An error in part of a window stopped an archive for good
-- [connectors-32](bug-connectors-32-backlog-of-wide-rows.md): A backlog of small records for a wide table overran the memory
-- [connectors-33](bug-connectors-33-orphaned-slot.md): A restore left a replication slot behind
-- [connectors-34](bug-connectors-34-huge-schema-id.md): One record stopped an Avro source for good
-- [connectors-35](bug-connectors-35-cut-answer-is-not-resent.md): The Python producer did not resend after an answer was cut off
-- [found-01](bug-found-01-name-given-back.md): A view that got its name back lost its last minute
-- [found-02](bug-found-02-kills-drop-live-queries.md): A burst of kills dropped every live query
-- [found-03](bug-found-03-replay-reads-large-ticks-ahead.md): A replay read 16 ticks ahead, whatever their size
-- [found-04](bug-found-04-interrupted-rolling-restart.md): An interrupted rolling restart could not be finished
-- [found-05](bug-found-05-long-run-of-kills.md): Two minutes of kills dropped every live query
-- [found-06](bug-found-06-crafted-lists.md): A statement with a crafted list took several times what was counted
-- [found-07](bug-found-07-long-list-of-refusals.md): A resend did not get its first answer if many scattered rows had been refused
-- [found-08](bug-found-08-live-query-blamed-for-a-rebuild.md): A sound live query was stopped while its replica was rebuilt
-- [found-10](bug-found-10-start-with-clock-ahead.md): A start with the clock far ahead expired rows for good
-- [found-11](bug-found-11-reader-of-swept-blob.md): A reader of a swept blob retried for ever
-- [found-12](bug-found-12-unsynced-names.md): Names that a killed process had not synced were taken as durable
-- [found-13](bug-found-13-recovery-under-an-old-layout.md): A witness could catch up under a layout that had been replaced
-- [found-14](bug-found-14-live-query-across-releases.md): A live query could not be resumed during an upgrade
-- [found-15](bug-found-15-old-release-after-finalize.md): The old release waited for ever on a finalized cluster
-- [found-16](bug-found-16-purge-keeps-rows-in-silence.md): A purge kept rows in silence
-- [found-20](bug-found-20-view-without-the-rows-of-its-transaction.md): A read `as_of` a constraint's own millisecond showed an empty view
-- [found-21](bug-found-21-late-delete-before-a-constraint.md): A late delete was accepted if a constraint followed it
-- [found-30](bug-found-30-resends-outgrow-a-tick.md): A flood of resends made a tick that etcd would refuse
-- [found-31](bug-found-31-producers-throw-on-already-applied.md): Both producers failed on `already_applied`
-- [found-40](bug-found-40-archive-reads-between-copy-and-rows.md): An archive could read its view in the millisecond before a copied table had its rows
-- [found-50](bug-found-50-checkpoint-loses-a-lease.md): A hole could be punched in a checkpoint that was still kept
-- [found-51](bug-found-51-page-lost-its-index.md): A page in an order by `numeric` was no longer served by its index
-- [found-52](bug-found-52-stale-page-of-a-changing-view.md): With `max_staleness`, the second page of a changing view got 410
-- [found-53](bug-found-53-late-page-of-a-changing-view.md): Paging through a changing view got 410 after a minute
-- [found-55](bug-found-55-read-overtaken-by-a-swap.md): A read named a time at which its name belonged to another view
-- [found-56](bug-found-56-resume-after-a-grant.md): Resuming `views=*` gave changes to a view that had just been granted
-- [found-57](bug-found-57-window-reads-a-partition-in-short-runs.md): A view with lag was suspended by an update of wide rows
-- [found-58](bug-found-58-resume-all-after-a-new-view.md): A client of `views=*` was sent a view's changes without its content
-- [found-70](bug-found-70-panics-while-binding.md): A panic in the parser or the binder would have ended the gateway
-- [found-71](bug-found-71-truncation-hides-a-rewrite.md): A `TRUNCATE` hid the unlogged changes of its own transaction
-- [found-72](bug-found-72-replacement-of-a-roles-view.md): A role read what an administrator put under a name that the role had taken first
-- [found-73](bug-found-73-one-token-takes-all-statement-memory.md): One token could take all of a gateway's memory for statements
-- [found-74](bug-found-74-kafka-default-time.md): A Kafka source took `DEFAULT now()` from its gateway's clock
-- [found-75](bug-found-75-load-passes-for-anothers.md): One token's batch could pass for another's load into a later table
-- [found-76](bug-found-76-sink-into-a-recreated-topic.md): A sink carried on in a topic that had been made again
-- [found-77](bug-found-77-one-page-uses-its-signers-rate.md): One signed page could use up its signer's rate
-- [found-80](bug-found-80-checksum-of-a-lost-row.md): A keyed sink trusted a checksum that counted a lost row
-- [found-90](bug-found-90-queries-had-a-view-suspended.md): A role's live queries had an administrator's view suspended
-- [found-91](bug-found-91-revoked-subscription-waited-on.md): A revoked subscription stayed open while it waited for its view
-- [found-92](bug-found-92-suspension-of-a-reader-undone.md): An administrator's suspension was undone when another view resumed by itself
-- [found-93](bug-found-93-errors-of-many-views.md): The errors of many views took twice the budget
-- [found-94](bug-found-94-huge-pages-under-a-small-budget.md): Heavy input for hundreds of views overran a budget of 256 MiB
-- [found-95](bug-found-95-pages-across-a-new-column.md): Pages repeated or lost rows when their table gained a column
-- [found-96](bug-found-96-pages-end-among-equal-rows.md): Paging stopped after a million equal rows
-- [found-97](bug-found-97-cursor-across-a-new-order.md): A cursor was read in an order that it did not come from
-- [found-100](bug-found-100-hung-disk-at-start.md): A worker whose disk hung as its replica started kept its shard from starting
-- [found-110](bug-found-110-slow-live-queries-in-turn.md): Slow live queries in turn prevented every checkpoint
-- [found-120](bug-found-120-settings-dropped-on-connecting.md): Some settings that were given on connecting were dropped in silence
-- [found-140](bug-found-140-history-of-tiny-changes.md): Changes that are too small to spill filled the memory
-- [found-150](bug-found-150-reader-counts-a-forgotten-tick.md): A reader counted a witness that had since forgotten the tick
-- [found-151](bug-found-151-fast-clock-moves-commit-time.md): One machine whose clock ran fast moved commit time
-- [found-152](bug-found-152-jump-during-recovery.md): A jump of the clock during recovery expired every row
-- [found-153](bug-found-153-damaged-last-ticks.md): A bad sector at the end of the ticks was taken for a torn write
-- [found-154](bug-found-154-stale-read-after-a-swap.md): A stale read named a time at which its name belonged to another view
-- [found-155](bug-found-155-default-time-with-a-short-lateness.md): A row was refused as late for its own `DEFAULT now()`
-- [found-156](bug-found-156-sequencer-that-cannot-delete.md): A sequencer that could not delete kept the compaction lease
-- [found-157](bug-found-157-two-logs-begin-in-one-bucket.md): Two clusters that began at once deleted each other's files
-- [found-158](bug-found-158-sound-live-queries-dropped.md): Sound live queries were dropped after restarts
-- [found-159](bug-found-159-query-fails-for-one-workers-memory.md): One worker's lack of memory failed queries
-- [found-160](bug-found-160-unguarded-delete-before-finalizing.md): Deletes chose the same copy until an upgrade was finalized
-- [found-161](bug-found-161-duckdb-view-lacks-a-new-column.md): The DuckDB script's view lacked a column that had just been added
-- [found-165](bug-found-165-unlogged-partition.md): A source froze an unlogged or foreign partition
-- [found-166](bug-found-166-unenforced-key.md): A source trusted a key that no partition enforced
-- [found-167](bug-found-167-topic-that-lost-records.md): A source skipped into a topic that had lost records
-- [found-168](bug-found-168-deleted-key-in-other-bytes.md): A keyed sink sent a deleted key again in other bytes
-- [found-169](bug-found-169-former-sinks-table.md): A new sink deleted the rows that a user had put in a former sink's table
-- [found-170](bug-found-170-sink-resumes-in-replaced-values.md): A sink carried on in a table whose values had been replaced
-- [found-171](bug-found-171-crowded-rank.md): Keys that were chosen to collide still stopped every table
-- [found-172](bug-found-172-live-query-without-an-answer.md): A live query that never gave its first answer was never dropped
-- [found-173](bug-found-173-revoked-while-opening.md): A revoked grant did not end a subscription that was waiting for its first answer
-- [found-174](bug-found-174-staging-names.md): A role could stop a source by taking the name of its staging table
-- [found-175](bug-found-175-row-spoilt-before-its-snapshot.md): A row that fitted stayed missing if it had been spoilt again before its snapshot
-- [found-176](bug-found-176-null-for-an-unchanged-value.md): Debezium's null for an unchanged large value overwrote it
-- [found-177](bug-found-177-renamed-object.md): A source kept the old name of an object in a `regclass` column
-- [found-180](bug-found-180-now-compared-twice.md): A column that depends on now() made a view compute all the others, if it was compared with now()
-- [found-181](bug-found-181-pages-repeat-copies.md): Pages repeated the copies of a row after their table gained a column
-- [found-182](bug-found-182-window-keeps-every-version.md): A new window or ranking gathered every version of a busy row
-- [found-183](bug-found-183-revoked-subscription-awaits-backfill.md): A subscription that was waiting for a backfill outlived its grant
-- [found-184](bug-found-184-watch-another-view.md): `deltaflow watch` showed another view than the one that was named
-- [found-185](bug-found-185-many-live-queries-begin-at-once.md): Live queries that began together overran the budget
-- [found-200](bug-found-200-pages-across-a-wider-view.md): Pages skipped or repeated rows after their view was replaced by a wider one
-- [found-201](bug-found-201-jdbc-missed-its-warning.md): JDBC never showed the warning about its time zone
-- [found-210](bug-found-210-late-answer-of-a-forgetful-witness.md): A reader counted the late answer of a witness that had forgotten the tick
-- [found-211](bug-found-211-delete-delayed-past-its-lease.md): A delete that was delayed past its lease was not guarded before an upgrade was finalized
-- [found-212](bug-found-212-default-times-that-turn-late.md): Kafka sources, `INSERT` and `COPY` had rows refused as late for their own default times
-- [found-213](bug-found-213-no-copy-after-a-resume.md): A running server expired rows after a leap of its clocks, and kept no copy
-- [found-214](bug-found-214-right-witness-taken-for-slow.md): A right witness was taken for slow, and commit time ran ahead
-- [found-215](bug-found-215-two-restores-with-one-first-tick.md): Two restores of one backup could both claim one bucket
-- [found-220](bug-found-220-unread-answers-of-sql.md): Unread answers of SQL were not counted
-- [found-221](bug-found-221-producers-fill-a-small-budget.md): As many producers as were allowed did not fit in a small budget
-- [found-230](bug-found-230-disputed-view-blocks-an-upgrade.md): A view about which two releases disagreed kept an upgrade from ending
-- [found-231](bug-found-231-late-machine-keeps-the-old-size.md): A machine on which a command was run again late kept workers of the old size
-- [found-240](bug-found-240-restored-partition-that-grew.md): A source skipped records of a restored partition that had grown again
-- [found-241](bug-found-241-equal-keys-in-other-forms.md): A keyed sink deleted a row whose key had changed to an equal value
-- [found-242](bug-found-242-renamed-column-of-a-sink.md): A sink carried on after another column had taken the name of one of its own
-- [found-243](bug-found-243-rows-of-an-older-transaction.md): A new sink deleted rows that an older transaction had put in a former sink's table
-- [found-244](bug-found-244-name-that-came-and-went.md): A source kept a name that came and went in a `regclass` column
-- [found-250](bug-found-250-slow-ad-hoc-queries-in-turn.md): Slow ad-hoc queries in turn prevented every checkpoint
-- [found-251](bug-found-251-slow-live-query-across-a-restart.md): A restart excused a slow live query for ever
-- [found-255](bug-found-255-a-waiting-read-outlived-its-grant.md): A read that waited for a view outlived its grant
-- [found-256](bug-found-256-a-replacement-resumed-a-suspended-dependent.md): Replacing a view resumed a dependent that an administrator had suspended
-- [found-257](bug-found-257-a-purge-failed-a-replacement.md): A purge failed a replacement that was being backfilled
-- [found-258](bug-found-258-a-granted-view-named-hidden-objects.md): A granted view told a role the names of what it may not see
-- [found-271](bug-found-271-a-leader-that-cannot-call-kept-a-spare-idle.md): A worker that could be called but could not call kept a healthy one idle
-- [found-280](bug-found-280-burst-of-ticks-stalls-a-replay.md): A burst of ticks stalled a replay for good
-- [found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md): A view that was suspended and resumed was reported as dropped
-- [found-285](bug-found-285-script-refused-after-its-commit.md): A script was refused as overloaded after it had committed
-- [found-286](bug-found-286-replacement-waited-for-a-suspended-shadow-view.md): A transaction that replaced a view twice failed if a dependent was suspended
-- [found-290](bug-found-290-ties-are-read-for-each-part.md): A rank read all its ties again for each part of a large change
-- [found-300](bug-found-300-incomplete-checkpoint-counted-as-saved.md): A checkpoint that lacked a part counted as saved
-- [found-301](bug-found-301-rebuild-excuses-a-live-query-for-ever.md): A rebuild excused a slow live query for ever
-- [found-302](bug-found-302-rolling-back-in-place-sticks.md): Rolling back in place to 0.1.0 sticks if a replica has several processes (open)
-- [found-303](bug-found-303-waiting-worker-hides-lost-messages.md): A worker that waited for a checkpoint hid the loss of exchange messages
-- [found-310](bug-found-310-one-large-group-holds-up-a-worker.md): One very large group held up the other views of its worker
-- [found-311](bug-found-311-live-queries-blamed-for-each-other.md): Live queries that began together were stopped for waiting for each other
-- [found-312](bug-found-312-many-merges-of-wide-rows.md): Hundreds of views each held a merge of wide rows
-- [found-313](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md): A lagging view delays the restart of a large replica (open)
-- [found-320](bug-found-320-idle-connections.md): Idle connections were not counted
-- [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
-- [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
-- [found-323](bug-found-323-stalled-bodies.md): Stalled uploads could take 384 MiB under any budget
-- [found-330](bug-found-330-null-with-no-earlier-value.md): Debezium's null for an unchanged large value is stored if the table lacks that value (open)
-- [found-331](bug-found-331-name-that-another-object-has.md): A source kept a name that another object has by now (partly open)
-- [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
-- [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well
-- [found-334](bug-found-334-debezium-bytes-in-hexadecimal.md): Debezium's bytes in hexadecimal were read as Base64
-- [found-335](bug-found-335-sink-that-waits-is-shown-as-running.md): A sink whose server was paused said that it was running
-- [found-336](bug-found-336-backlog-with-large-defaults.md): A backlog of small records for a table with a large default overran the memory
-- [found-340](bug-found-340-unread-lists-of-refusals.md): A scanner's unread responses exhausted a gateway's memory
-- [found-341](bug-found-341-transaction-reads-its-own-rows.md): A transaction that read its own million rows ended the server
-- [found-342](bug-found-342-names-of-a-result.md): The names of a result's columns were charged to nobody
-- [found-343](bug-found-343-long-constant-buys-work.md): A long constant bought a role a gigabyte for planning
-- [found-344](bug-found-344-role-rotates-the-audit-log.md): A role pushed a `GRANT` out of the audit log's files
-- [found-345](bug-found-345-input-buffer-ignored-the-budget.md): The input buffer did not follow `--memory`
-- [found-346](bug-found-346-output-of-a-connection.md): Errors and idle connections held memory that nothing counted
-- [found-347](bug-found-347-last-token-opens-a-gateway.md): Revoking the last token let everyone in
-- [found-348](bug-found-348-planning-copies-a-long-constant.md): Planning a statement that copied a long constant took gigabytes
-- [found-349](bug-found-349-caught-up-amid-new-views.md): A slower worker had caught up amid a stream of new views
-- [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
-- [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back (open)
-- [found-352](bug-found-352-batches-ignored-the-budget.md): The size of batches, and of all that were arriving, ignored `--memory`
-- [found-353](bug-found-353-heavy-input-of-wide-rows.md): Heavy input of wide rows overran a budget of 256 MiB
-- [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
-- [found-370](bug-found-370-no-test-of-copied-rows-after-a-resize.md): The test of resizing had no row that several workers held
-- [found-371](bug-found-371-the-oracle-hung-after-a-panic.md): The oracle could wait for ever after a worker had panicked
-- [found-372](bug-found-372-no-test-of-an-unheard-writer.md): No test showed that a standby steps in for a leader that cannot hear a writer
-- [found-380](bug-found-380-restart-recomputes-a-view-that-a-lagging-one-reads.md): A restart computed a view from its tables because a new, lagging view read it
-- [found-381](bug-found-381-partial-checkpoint-deletes-the-only-whole-one.md): A partial checkpoint deleted the only whole one
-- [found-382](bug-found-382-two-slow-views-delay-a-restart.md): Two slow views delayed a restart by ten seconds (partly open)
-- [found-390](bug-found-390-parquet-batches-too-large.md): A Parquet file of wide rows could no longer be loaded under a small budget
-- [found-391](bug-found-391-one-token-fills-the-room-for-connections.md): One token's subscriptions locked out every other token, and the administrators
-- [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write
-- [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overran a worker's budget together
-- [found-394](bug-found-394-very-wide-parquet-rows.md): A Parquet file of very wide rows could not be loaded
-- [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
-- [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md): The fault suite missed two mutants of the stores
-- [found-440](bug-found-440-two-partial-checkpoints-at-one-tick.md): Two partial checkpoints at one tick could mix their workers' states
-- [found-450](bug-found-450-slow-worker-pauses-queries.md): One slow worker paused the ad-hoc queries of all roles
-- [found-451](bug-found-451-range-frames-at-the-extremes.md): A `RANGE` frame had the wrong rows at the ends of its type
-- [found-460](bug-found-460-gzip-of-several-members.md): A Kafka source lost the records after the first member of a gzip batch
-- [found-461](bug-found-461-gzip-that-cannot-be-measured.md): A gzip batch with a very long header passed the limit on its size
-- [found-462](bug-found-462-bytes-after-a-frame-of-lz4.md): Bytes after a frame of LZ4 stopped a Kafka source for good
-- [found-463](bug-found-463-large-default-that-calls-now.md): A backlog for a table whose large default calls `now()` overran the memory
-- [found-464](bug-found-464-source-that-waits-is-shown-as-running.md): A source whose server was paused said that it was running
-- [found-470](bug-found-470-text-batches-too-large.md): A CSV or NDJSON file could no longer be loaded under a small budget
-- [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget (open)
-- [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
-- [found-473](bug-found-473-unfinished-requests.md): Unfinished requests were not counted
-- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column could not be loaded (partly open)
-- [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overran a budget of 256 MiB
-- [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
-- [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
-- [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md): One token's stalled upload kept out others' large batches under a small budget (partly open)
-- [found-493](bug-found-493-unfinished-frame-is-acknowledged.md): A data frame that had stopped between its parts was later acknowledged as whole
-- [found-510](bug-found-510-timestamps-beyond-the-year-262142.md): A timestamp that was moved past the year 262,142 stopped there
-- [found-530](bug-found-530-lookup-overtaken-by-a-retention.md): A lookup that was overtaken by a shorter retention had expired rows
-- [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md): A new replica had caught up while a view stood at a checkpoint of the last tick
-- [found-560](bug-found-560-json-copied-its-arguments.md): Building JSON from one long value, many times over, ended the process
-- [found-561](bug-found-561-many-windows-over-a-long-value.md): Many window functions over one long value exhausted the memory
-- [found-562](bug-found-562-sort-keys-copied-a-long-value.md): Sorting an aggregate by one long value, many times over, ended the process
-- [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md): Data after an empty block of LZ4 stopped a Kafka source, and was not measured
-- [found-571](bug-found-571-default-whose-size-varies.md): A backlog overran the memory if the size of a default varied
-- [found-580](bug-found-580-errors-of-hundreds-of-views.md): The errors of a hundred or more views overran the budget (partly open)
-- [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md): A cancel request that is never sent leaves a client of the history checker waiting for ever
-- [found-600](bug-found-600-views-of-the-first-release-keep-their-meaning.md): A view of 0.1.0 keeps the meaning that that release gave to its query (open)
-- [found-601](bug-found-601-date-bin-with-a-vast-stride.md): `date_bin` with a vast stride gave the calendar's first day
-- [found-602](bug-found-602-a-check-was-taken-for-a-misprint.md): A check of a date's range was taken for a misprinted query
-- [found-610](bug-found-610-header-that-is-not-utf8.md): A header whose name is not UTF-8 made a keyed sink panic
-- [found-611](bug-found-611-repeated-change-of-key.md): A change of key that Debezium repeated after a restart of the source could be refused, and its row lost
-- [found-612](bug-found-612-change-of-key-after-a-dropped-column.md): A change of key was refused if its large column had been dropped upstream
-- [found-613](bug-found-613-no-right-to-the-statistics.md): A PostgreSQL source failed if its user might not read the statistics
-- [found-614](bug-found-614-deferrable-keys-that-are-exchanged.md): A source loses a row from Debezium if a key that is `DEFERRABLE` is held by two rows for a moment (open)
-- [found-620](bug-found-620-false-lengths-and-offsets-of-records.md): A record with a false length or offset stopped a Kafka source, or hid the next record
-- [found-621](bug-found-621-lz4-that-could-not-be-measured.md): A batch of LZ4 that our decoder rejected passed the limit on its size
-- [found-622](bug-found-622-large-defaults-computed-before-they-were-charged.md): Very large defaults of a batch or a `COPY` overran the memory before they were charged
-- [found-623](bug-found-623-slow-default-froze-a-gateway.md): Small batches for a table with a slow default froze a gateway
-- [found-624](bug-found-624-slow-default-keeps-others-waiting.md): One token's batch for a table with a slow default or constraint kept others' large batches waiting
-- [found-625](bug-found-625-slow-batches-keep-stopping-each-other.md): Two tokens' batches with slow defaults kept stopping each other
-- [found-626](bug-found-626-copy-is-stopped-only-every-256-defaults.md): A `COPY` with a very slow default kept others' large batches waiting for a minute or more
-- [found-627](bug-found-627-compiled-patterns-are-outside-the-budget.md): Hundreds of large regular expressions overran a small budget
-- [found-628](bug-found-628-compiling-suspended-a-view.md): Compiling its constant patterns suspended a view
-- [found-629](bug-found-629-patterns-of-many-workers.md): The regular expressions of many workers overran a small budget
-- [found-630](bug-found-630-strangers-evict-long-headers.md): Strangers could close a connection that had shown a token
-- [found-640](bug-found-640-equal-wide-rows-without-a-key.md): Repeating the wide rows of a table without a key overran a budget of 256 MiB
-- [found-641](bug-found-641-replay-of-large-transactions.md): The replay of many large transactions overran a budget of 256 MiB
-- [found-650](bug-found-650-checkpoint-loses-changes-that-spilled.md): A checkpoint lost changes of a view once its history had spilled
-- [found-651](bug-found-651-flood-suspends-a-bystander.md): A flood of errors in two views suspended a third
-- [found-660](bug-found-660-file-with-an-unreadable-column.md): A Parquet file with a column that cannot be read was loaded again after its table changed (partly open)
-- [found-661](bug-found-661-load-again-advised-to-begin-once-more.md): A load with `--again` that stopped gave advice that repeated its rows
-- [found-670](bug-found-670-source-that-waits-after-an-alteration.md): A source that waited after its stream had ended said that it was running
-- [found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md): Unrelated definitions made an alteration fail as a conflict (partly open)
-- [found-672](bug-found-672-budgets-below-256-mib.md): A budget of less than 256 MiB is accepted and overrun (open)
-- [found-673](bug-found-673-repeated-purges-replay-ever-more.md): Each of a series of purges replays more of the log (open)
-- [found-710](bug-found-710-load-again-that-cannot-open-a-file.md): A load with `--again` that could not open a later file did not say how to carry on
-- [found-720](bug-found-720-read-of-a-view-that-was-emptied.md): Reading a view as it was before it was emptied stopped the view
-- [found-721](bug-found-721-busy-sink-says-records-are-lost.md): A busy keyed sink said that its topic had lost records
-- [found-735](bug-found-735-former-catalogs-overran-the-budget.md): Former catalogs overran the budget
-- [found-736](bug-found-736-plain-views-are-not-limited.md): Very many tables or plain views overrun a budget of 256 MiB (partly open)
-- [found-740](bug-found-740-fault-suite-kills-a-stranger.md): The fault suite could kill another process that had been given a dead node's id
-- [found-741](bug-found-741-node-that-is-being-reaped.md): The launcher could take a dead node for a running one
-- [found-742](bug-found-742-abort-without-a-message.md): A node could abort without saying why
-- [found-743](bug-found-743-test-leaves-its-subscription-unread.md): A test left its subscription unread until the view's history had gone
-- [found-744](bug-found-744-save-outlives-a-kill-in-a-test.md): A checkpoint could outlive the kill of its worker in a test
-- [found-745](bug-found-745-resent-input-waits-without-limit.md): A batch that had been stopped waited without limit behind another token's
-- [found-746](bug-found-746-compiling-again-was-free-without-limit.md): One row could hold a worker for as long as hundreds of patterns take to compile
-- [found-747](bug-found-747-wide-ranges-in-any-case-compile-slowly.md): A pattern that ignores case and has wide ranges takes seconds to compile (open)
-- [found-748](bug-found-748-slow-batches-of-changing-sizes.md): Slow batches that change their size when they are resent keep stopping each other (open)
-- [found-750](bug-found-750-lookup-refused-during-a-truncate.md): A role without `LOGIN` was refused a lookup while its table was truncated
-- [found-751](bug-found-751-lookup-refused-as-a-retention-changes.md): A role without `LOGIN` is refused a lookup at the moment that its table's retention is altered (open)
-- [found-752](bug-found-752-long-load-beside-a-large-view.md): A long load beside a large view can overrun a budget of 256 MiB slightly (open)
-- [found-760](bug-found-760-a-query-suspends-a-view-of-costly-patterns.md): A query with many patterns can get a view with very costly patterns suspended (open)
-- [found-761](bug-found-761-compiling-again-froze-a-gateway.md): Compiling freed patterns again froze a gateway for seconds
-- [found-765](bug-found-765-lookup-refused-without-the-log.md): A lookup that lost both its table and the log was refused as a query
-- [found-800](bug-found-800-unrelated-drops-fail-a-large-write.md): Dropping unrelated views made a large write fail as a conflict (partly open)
-- [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
-- [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
-- [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
-- [http-04](bug-http-04-unclosed-quote-drops-rows.md): An unclosed quote in CSV swallowed the rest of a batch
-- [http-05](bug-http-05-key-changes-final-window.md): A primary key changed a window that was final
-- [http-06](bug-http-06-sealed-of-a-former-table.md): `sealed` came from a table that a view no longer read
-- [http-07](bug-http-07-batch-decoded-by-a-former-definition.md): A batch was decoded by a definition that was no longer in force
-- [http-08](bug-http-08-console-order.md): The console listed a view in another order
-- [http-09](bug-http-09-large-view-not-greyed-out.md): The console did not grey out a large view's old rows
-- [http-10](bug-http-10-arrow-floats-become-other-integers.md): An Arrow float was stored as another integer
-- [http-11](bug-http-11-delete-misses-an-equal-row.md): A batch that deleted 1.5 left a row with 1.50
-- [http-12](bug-http-12-resume-without-a-view.md): Resuming `views=*` left out a view in silence
-- [http-13](bug-http-13-verify-in-a-schema.md): `deltaflow verify` could not name a view in a schema
-- [http-14](bug-http-14-wrong-clock-dates-default-times.md): One gateway's wrong clock lost rows whose time was `DEFAULT now()`
-- [http-15](bug-http-15-enum-with-a-new-label.md): A subscription ended because an enum had gained a label
-- [http-16](bug-http-16-old-values-under-new-headings.md): The console showed one view's values under another's headings
-- [leads-01](bug-leads-01-sink-takes-a-users-table.md): A new sink deleted the rows of a user's own table
-- [leads-02](bug-leads-02-slow-purge-stops-views.md): A slow pattern in a purge stopped every view
-- [leads-03](bug-leads-03-slow-check.md): A slow `CHECK` froze a gateway
-- [leads-04](bug-leads-04-backup-inside-engine.md): A backup within an engine's folder was swept away
-- [leads-05](bug-leads-05-members-that-cannot-meet.md): A replica whose members could not reach each other stood still for ever
-- [leads-06](bug-leads-06-resume-across-a-replanning.md): A subscriber that resumed across a replanning kept an error for good
-- [leads-07](bug-leads-07-search-waits-for-hung-worker.md): A restarted gateway waited for a worker whose disk hung
-- [leads-08](bug-leads-08-search-path.md): A role's view could take the place of a table on an administrator's search path
-- [leads-09](bug-leads-09-protocol-mistakes-accepted.md): Four mistakes that PostgreSQL refuses were accepted
-- [leads-10](bug-leads-10-serializable-and-a-replaced-view.md): A serializable transaction ignored the replacement of a view
-- [leads-11](bug-leads-11-http-corners.md): Four small promises of the HTTP API were broken
-- [leads-12](bug-leads-12-late-sync.md): A single statement conflicted if its `Sync` came late
-- [leads-13](bug-leads-13-audit-listing.md): Long records pushed others out of `SHOW AUDIT LOG`
-- [leads-14](bug-leads-14-stale-reads-after-revocation.md): A revoked token went on reading with `max_staleness`
-- [leads-15](bug-leads-15-constraint-on-old-rows.md): A table with a lateness could not get a constraint
-- [leads-16](bug-leads-16-duckdb-names-differ-in-case.md): The DuckDB script showed one table under another's name
-- [leads-17](bug-leads-17-slips-around-a-restore.md): Two slips around a restore went wrong in silence
-- [leads-18](bug-leads-18-hidden-unions.md): A live query escaped the limit on unions through a hidden view
-- [leads-19](bug-leads-19-renewed-uses.md): Renewal made a member of a copy of `clients.pem`
-- [leads-20](bug-leads-20-shadow-names.md): A role could take the name of a replacement's shadow view
-- [leads-21](bug-leads-21-failing-leader-retakes-lease.md): A leader whose compaction failed took every next lease
-- [log-01](bug-log-01-resend-acknowledges-rows-never-applied.md): A resend was acknowledged with rows that were never applied
-- [log-02](bug-log-02-overlapping-backups.md): Two backups at once damaged their folder
-- [log-03](bug-log-03-load-again-doubles-rows.md): `deltaflow load` doubled rows when it was run again
-- [log-04](bug-log-04-resend-of-applied-batch-is-refused.md): A resend of an applied batch was refused
-- [log-05](bug-log-05-one-value-stops-compaction.md): One computed value stopped compaction and backups
-- [log-06](bug-log-06-small-numerics-exhaust-memory.md): Tiny numerics made compaction take gigabytes
-- [log-07](bug-log-07-failed-sync-in-compaction.md): A failed sync in compaction did not stop the process
-- [log-08](bug-log-08-duckdb-script-after-rename.md): The DuckDB script lost values after a column was renamed
-- [log-09](bug-log-09-sequencer-without-bucket-keeps-lease.md): A sequencer that the bucket refused kept the compaction lease
-- [log-10](bug-log-10-joint-quorum.md): One store's death during the move of a witness stopped all input
-- [log-11](bug-log-11-load-skips-an-equal-file.md): `deltaflow load` skipped a file that equalled another
-- [log-12](bug-log-12-added-columns-exhaust-memory.md): Old files were widened whole when a replica read them
-- [log-13](bug-log-13-constraint-loses-unarchived-windows.md): A new constraint lost the windows that an archive had yet to store
-- [log-14](bug-log-14-stalled-deletions.md): One stalled disk held up compaction
-- [log-15](bug-log-15-full-disk-not-freed-by-drop.md): Dropping a table freed nothing on a disk too full to rewrite another
-- [log-16](bug-log-16-stalled-third-write.md): One stalled disk made a gateway keep a minute of input
-- [log-17](bug-log-17-purge-condition-exhausts-memory.md): The condition of a purge took gigabytes
-- [log-18](bug-log-18-old-backup-forgets-producers.md): A backup that was over a week old forgot every producer
-- [memory-01](bug-memory-01-deleting-wide-rows.md): A small batch of deletes killed the server at every start
-- [memory-02](bug-memory-02-one-sparse-batch.md): One small batch for a wide table killed the server at every start (partly open)
-- [memory-03](bug-memory-03-compaction-widens-whole-files.md): Compaction widened whole files after columns were added
-- [memory-04](bug-memory-04-purge-condition-exhausts-memory.md): The condition of a purge took gigabytes
-- [memory-05](bug-memory-05-views-fill-the-disk.md): Three large views filled the disk, and none was suspended
-- [memory-06](bug-memory-06-full-worker-disks.md): Input was accepted until workers with full disks died
-- [memory-07](bug-memory-07-errors-pile-up.md): A view's errors piled up without limit
-- [memory-08](bug-memory-08-one-large-write-under-many-views.md): Hundreds of views each held their own part of one large write
-- [memory-09](bug-memory-09-thousands-of-views.md): Enough small views kept the server from starting
-- [memory-10](bug-memory-10-join-of-many-columns.md): A join of many columns made pieces of gigabytes
-- [memory-11](bug-memory-11-deaths-in-a-new-view.md): Deaths in a new view's first content never suspended it
-- [memory-12](bug-memory-12-slow-new-view.md): A slow new view kept the log from being trimmed, and stopped all input
-- [memory-13](bug-memory-13-slow-view-refuses-other-tables.md): A slow view with another on top of it held back other tables
-- [memory-14](bug-memory-14-suspended-for-other-rows.md): Cheap views were suspended for a hot key that they did not name
-- [memory-15](bug-memory-15-slow-view-delays-every-restart.md): A lagging view delays every restart
-- [memory-16](bug-memory-16-history-of-small-changes.md): The minute of history was not counted if it came as small changes
-- [memory-17](bug-memory-17-deferred-upserts-exhaust-memory.md): Compaction applied two million upserts at once, whatever the budget
-- [memory-18](bug-memory-18-state-that-cannot-spill.md): State that cannot spill grew past the budget, spread over many views
-- [memory-19](bug-memory-19-percentiles-of-wide-values.md): A percentile read the wide values of all its groups at once
-- [memory-20](bug-memory-20-expiry-after-an-outage.md): Expiry after an outage ended the process several times
-- [memory-21](bug-memory-21-lookups.md): A lookup could take 512 MiB on each thread
-- [memory-22](bug-memory-22-decoding-is-outside-the-budget.md): Batches that were decoded at once took several times the budget
-- [memory-23](bug-memory-23-check-of-a-whole-batch.md): A `CHECK` was computed for a whole batch at once
-- [memory-24](bug-memory-24-syntax-of-a-long-statement.md): One long `INSERT` took 200 times its size
-- [memory-25](bug-memory-25-write-gathered-before-its-size-is-checked.md): An `INSERT ... SELECT` took too much memory before it was refused
-- [memory-26](bug-memory-26-statements-of-an-open-transaction.md): An open transaction kept its statements outside any budget
-- [memory-27](bug-memory-27-slow-readers.md): Thousands of slow subscribers were not counted
-- [memory-28](bug-memory-28-very-wide-rows.md): A view of very wide rows took the process far past its budget
-- [memory-29](bug-memory-29-samples-of-dropped-tables.md): A gateway kept a sample of every table that it had ever written to
-- [memory-30](bug-memory-30-copies-left-by-add-column.md): Each `ADD COLUMN` left a copy of the table that nothing read
-- [memory-31](bug-memory-31-idle-producers.md): The receipts of idle producers did not fit in a small budget
-- [memory-32](bug-memory-32-verify-has-its-own-budget.md): `VERIFY` had a budget of its own
-- [memory-33](bug-memory-33-marrow-under-a-small-budget.md): Marrow's views overran a budget of 512 MiB
-- [memory-34](bug-memory-34-endless-first-content.md): An endless new view or query was never stopped
-- [operations-01](bug-operations-01-etcd-on-every-interface.md): etcd listened on every interface if its host was a name
-- [operations-02](bug-operations-02-former-authority.md): Renewal signed certificates with a former authority's key
-- [operations-03](bug-operations-03-dbt-stale-view.md): dbt left a view stale when a table gained a column
-- [operations-04](bug-operations-04-session-that-does-not-read.md): A session whose client did not read could not be ended
-- [operations-05](bug-operations-05-unusable-certificate.md): Running nodes loaded a certificate that nobody would accept
-- [operations-06](bug-operations-06-pages-stay-green.md): The console's pages stayed green while nothing answered
-- [operations-07](bug-operations-07-ready-while-no-input-is-taken.md): `/readyz` succeeded while every batch was refused
-- [operations-08](bug-operations-08-audit-flood.md): Any token could keep everyone's refusals out of the audit log
-- [operations-09](bug-operations-09-dbt-add-column.md): dbt could not add a column to an input table with no `partition_by`
-- [operations-10](bug-operations-10-token-file.md): A cluster lost the token that it was given in a file
-- [operations-11](bug-operations-11-lag-of-zero.md): A gateway reported no lag while no view answered
-- [operations-12](bug-operations-12-anothers-folder.md): Commands acted on another's folder
-- [operations-13](bug-operations-13-cancelled-upload.md): A batch that was cancelled during its upload was applied
-- [operations-14](bug-operations-14-dbt-drops-sinks.md): A full refresh by dbt dropped sinks and grants
-- [pieces-01](bug-pieces-01-passing-pairs.md): Pairs that exist at no time stopped a view
-- [pieces-02](bug-pieces-02-ties-that-lose.md): Ties that lose suspended a rank with one row
-- [pieces-03](bug-pieces-03-passing-errors.md): Errors and work of pairs that exist at no time suspended a view
-- [pieces-04](bug-pieces-04-expired-winner-over-a-band-join.md): A LIMIT over a band join kept expired rows for ever
-- [plans-01](bug-plans-01-a-lookup-picks-two-rows.md): A lookup picked two different latest rows
-- [plans-02](bug-plans-02-final-windows-change.md): Alterations changed windows that were final
-- [plans-03](bug-plans-03-a-live-query-picks-two-rows.md): A live query picked two different rows
-- [plans-04](bug-plans-04-a-row-subquery-mixes-two-rows.md): A subquery of several columns mixed two rows
-- [plans-05](bug-plans-05-not-in-keeps-a-total.md): NOT IN kept the total of a ROLLUP
-- [plans-06](bug-plans-06-a-new-enum-label.md): A new enum label broke views
-- [plans-07](bug-plans-07-equal-numerics-in-recursion.md): A recursive UNION took 1.0 and 1.00 for different rows
-- [plans-08](bug-plans-08-a-column-with-now.md): A column with now() made a view compute all the others
-- [plans-09](bug-plans-09-constraint-on-old-rows.md): No constraint could be added to a table with a row older than its lateness
-- [promises-01](bug-promises-01-batches-refused-during-truncate.md): Good batches got 404 while their table was truncated twice
-- [promises-02](bug-promises-02-query-by-a-former-retention.md): A query answered by a table's former retention
-- [promises-03](bug-promises-03-update-revives-expired-rows.md): An update brought back rows that a shorter retention had removed
-- [promises-04](bug-promises-04-kills-suspend-a-view.md): Kills from outside left a healthy view suspended
-- [sql-01](bug-sql-01-view-text.md): A view was bound again from a print that meant something else
-- [sql-02](bug-sql-02-subscribe-text.md): `SUBSCRIBE (query)` ran the inside of a constant as SQL
-- [sql-03](bug-sql-03-copy-then-truncate.md): Copying a table and then truncating or dropping it lost rows
-- [sql-04](bug-sql-04-drop-after-one-read.md): A transaction that read once and dropped a table was not checked
-- [sql-05](bug-sql-05-create-table-as-then-delete.md): `CREATE TABLE AS` followed by `DELETE` lost rows
-- [sql-06](bug-sql-06-now-moves-in-a-transaction.md): `now()` moved within a transaction
-- [sql-07](bug-sql-07-failed-create-table-as-commits.md): A failed `CREATE TABLE AS` committed what came before it
-- [sql-08](bug-sql-08-insert-under-a-former-definition.md): An insert committed under a definition that was no longer in force
-- [sql-09](bug-sql-09-invalid-utf8.md): A statement that was not UTF-8 was stored as other text
-- [sql-10](bug-sql-10-committed-write-is-cancelled.md): A write that had committed was reported as cancelled
-- [sql-11](bug-sql-11-lock-inside-a-write.md): `FOR UPDATE` inside a write was ignored
-- [sql-12](bug-sql-12-repeatable-read-sees-definitions.md): `REPEATABLE READ` saw a later `TRUNCATE` or replacement
-- [sql-13](bug-sql-13-write-of-no-rows.md): Under `REPEATABLE READ`, a write of no rows read past the snapshot
-- [sql-14](bug-sql-14-second-run-changes-rows.md): A second run changed rows that the client had read back
-- [sql-15](bug-sql-15-pages-skip-equal-values.md): Pages lost rows whose values were equal but written differently
-- [sql-16](bug-sql-16-an-index-changes-pages.md): An index changed which tied rows a page had
-- [sql-17](bug-sql-17-order-of-an-insert.md): An `INSERT` ignored the order of its rows
-- [sql-18](bug-sql-18-prepared-in-list.md): A prepared `IN` list changed its answer
-- [sql-19](bug-sql-19-settings-dropped-in-silence.md): Settings were dropped in silence
-- [sql-20](bug-sql-20-table-filled-twice.md): Two `CREATE TABLE IF NOT EXISTS ... AS` filled one table twice
-- [sql-21](bug-sql-21-constraint-on-a-busy-table.md): A constraint could not be added to a table that was being written
-- [sql-22](bug-sql-22-small-silent-differences.md): Seventeen small statements had another answer than PostgreSQL's
-- [sql-23](bug-sql-23-constant-grouping-keys.md): A constant key of a ROLLUP made every equal constant null
-- [sql-24](bug-sql-24-order-of-an-answer.md): The check at a commit ignored the order of an answer
-- [sql-25](bug-sql-25-prepared-statement-and-a-new-label.md): A prepared statement refused a new label of an enum
-- [state-01](bug-state-01-rank-loses-ties.md): A rank lost ties when many rows expired at once
-- [state-02](bug-state-02-refill-reads-too-much.md): A LIMIT 10 was suspended when its best rows were deleted
-- [state-03](bug-state-03-window-overshoots-deleted-rows.md): A view with lag was suspended when a range of rows was deleted
-- [state-04](bug-state-04-list-keeps-every-version.md): A new list gathered every version of a busy row
-- [upgrade-01](bug-upgrade-01-commands-on-several-machines-deadlock.md): Commands on several machines waited for each other
-- [upgrade-02](bug-upgrade-02-rerun-waits-for-workers-that-are-gone.md): A command waited for workers that other machines had removed
-- [upgrade-03](bug-upgrade-03-rerun-after-a-power-cut.md): After a power cut, commands waited in silence
-- [upgrade-04](bug-upgrade-04-slow-live-query-blocks-the-takeover.md): A slow live query kept a standby pool from taking over
-- [upgrade-05](bug-upgrade-05-rolling-update-of-one-shard-sticks.md): A rolling update stuck if a replica had several processes
-- [upgrade-06](bug-upgrade-06-rerun-ignores-the-new-size.md): A command that was run again ignored the new size
-- [upgrade-07](bug-upgrade-07-replica-a-minute-behind-never-catches-up.md): A replica that was a minute behind never caught up
-- [views-01](bug-views-01-expired-winner.md): A LIMIT over a join kept expired rows for ever
-- [views-02](bug-views-02-ties-in-a-dimension.md): A dimension with ties lost its rows
-- [views-03](bug-views-03-suspended-for-other-rows.md): Views were suspended for rows that they excluded
-- [views-04](bug-views-04-large-bounds-on-now.md): A large bound on now() broke a view
-- [views-05](bug-views-05-guards-beside-now.md): Guards did not protect what was compared with now()
-- [views-06](bug-views-06-a-failing-row-is-dropped.md): A failing row was left out in silence
-- [views-07](bug-views-07-a-view-on-a-shared-window.md): A view on a sliding window was suspended
-- [views-08](bug-views-08-odd-time-zones.md): The local hour was stale in a zone with an odd offset
-- [views-09](bug-views-09-where-guards-a-key.md): WHERE did not guard a join's key
-- [views-10](bug-views-10-a-bad-row-breaks-siblings.md): A row that no view selected broke all the views of a plan
-- [views-11](bug-views-11-equal-winners-across-shards.md): A top-k over several shards lost copies of equal rows
-- [views-12](bug-views-12-final-view-lacks-sealed-windows.md): A final view lacked windows that a former lateness had sealed
-- [views-13](bug-views-13-one-row-takes-two-places.md): One row took two places in a ranking
-- [views-14](bug-views-14-definitions-starve-a-backfill.md): A large view never began while other definitions changed
+[The list of bugs](bugs/README.md) has an entry for each: how it showed, what caused it and how it was fixed.

@@ -1,6 +1,6 @@
 # A clock that jumps
 
-**Problem.** In an outside review, `serve` had its clock a day ahead for one second. Every row expired, fresh rows were refused as too late,
+**Problem.** In an independent review, `serve` had its clock a day ahead for one second. Every row expired, fresh rows were refused as too late,
 and nothing was logged.
 
 **While it runs**, the wall clock can be compared with the machine's uptime. That must be `CLOCK_BOOTTIME`: Linux's monotonic clock stops while the

@@ -15,7 +15,7 @@ A checksum fails the same way for both, and a file cut at a record's edge fails 
 **Choice.** The last, with the second as well. The count is written after the tick's sync and before anyone hears of the
 tick, so it is never too high, and after `kill -9` it is exact. To fool it takes a loss of power and damage at once, which is
 not worth a second sync on the way to every acknowledgement. The tests tear a tick at every byte, and flip or cut an
-acknowledged file at every byte. We later [took the third option](bug-found-153-damaged-last-ticks.md) after all.
+acknowledged file at every byte. We later [took the third option](bugs/bug-found-153-damaged-last-ticks.md) after all.
 
 At a start the last file is written again and synced. A process that was killed may have left a whole tick that never
 reached the disk, and we are about to act on it.

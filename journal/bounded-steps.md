@@ -63,7 +63,7 @@ and could meet one each time.
 Resting after a long step was rejected on paper, because workers would rest at different moments. Instead a lagging operator's long steps begin only early in each half
 second of *commit time*, which all workers share, so that they are all free at once for the rest of it. Such an operator loses at least three tenths of its speed.
 
-Large groups have since been [moved to other threads](bug-found-310-one-large-group-holds-up-a-worker.md).
+Large groups have since been [moved to other threads](bugs/bug-found-310-one-large-group-holds-up-a-worker.md).
 
 ## Producers
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Nothing limited what one tick could produce or hold. An outside review showed it in a dozen ways. A new view over a billion scans froze all
+Nothing limited what one tick could produce or hold. An independent review showed it in a dozen ways. A new view over a billion scans froze all
 600 dashboards for 13 s and took the workers to nearly three times `--memory`. A night's expiry did the same, and so did eight of fourteen careless
 queries. Each of these arrives as *one time*. Operators already emitted their output in pieces, but nothing ever stopped drawing
 the pieces, so the whole of a wide time piled up in the next operator's queue. The first version watched the resident size once a second and suspended a

@@ -39,7 +39,7 @@ Every answer of a witness carries the latest layout that it knows of, and a clie
 catches up as a witness with an empty disk does.
 
 If B or C fails during that one tick, the log waits for it. The sequencer checks just beforehand that both have caught up. A joint quorum of both
-lists would not wait, but every read would have to count two quorums. (It [now does](bug-log-10-joint-quorum.md).)
+lists would not wait, but every read would have to count two quorums. (It [now does](bugs/bug-log-10-joint-quorum.md).)
 
 ## etcd
 

@@ -1,27 +1,27 @@
 # Checking the promises
 
-[The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
-These are all its runs during the round of fixes, failures included. Each used a debug build, unless it says otherwise, on a machine that was often overloaded about five times.
+[The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of promises](../testing/promises/PROMISES.md).
+[The last section](#from-020-to-030) has its runs since 0.2.0. The rest are all its runs during the round of fixes, failures included. Each used a debug build, unless it says otherwise, on a machine that was often overloaded about five times.
 
 **On the mended code no run that was judged found a lost row or a crash. One run on fbd25dd5 found a wrong answer, and two on 2fc83328 each found a bug. All three have been fixed.** In one of those two, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
 The runs from 362a355c to c6e07695 reported no violation. But one of them passed only narrowly, and showed that a slow worker could hold up every view after a `PURGE`. That has been fixed too.
 On c6e07695, 18 runs of the history checker and 9 of the fault suite reported no violation.
-On fbd25dd5, one lookup that overlapped a change of retention had expired rows ([found-530](bug-found-530-lookup-overtaken-by-a-retention.md)). That race was older than the last fixes, and no earlier run had met it.
-On dcd3ce08, which has the fixes of found-530 and [found-531](bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md), 16 runs of the history checker and 5 of the fault suite reported no violation.
+On fbd25dd5, one lookup that overlapped a change of retention had expired rows ([found-530](bugs/bug-found-530-lookup-overtaken-by-a-retention.md)). That race was older than the last fixes, and no earlier run had met it.
+On dcd3ce08, which has the fixes of found-530 and [found-531](bugs/bug-found-531-caught-up-at-a-checkpoint-of-the-last-tick.md), 16 runs of the history checker and 5 of the fault suite reported no violation.
 An earlier set of runs on dcd3ce08, with seeds from about 843, was interrupted, and its results were lost.
 On 869b8a12, which also has the fixes of found-560, 561, 562 and 570, six runs of the history checker and three of the fault suite reported no violation, and **one run of the history checker failed**.
-One of its clients never finished. The evidence points to a flaw in that client, which has since been mended ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). No run there found a lost row, a wrong answer or a crash.
+One of its clients never finished. The evidence points to a flaw in that client, which has since been mended ([found-590](bugs/bug-found-590-a-lost-cancel-hangs-the-checker.md)). No run there found a lost row, a wrong answer or a crash.
 These workloads do not send the long values or the hand-made LZ4 frames that those four fixes concern, so they check only that the fixes broke nothing else.
-On 54381183, with a release build, eight runs of the history checker reported no violation, and **one failed**: an alteration was refused as a conflict that it did not have ([found-671](bug-found-671-unrelated-definitions-fail-an-alteration.md)).
-The logs of another showed [found-673](bug-found-673-repeated-purges-replay-ever-more.md). No run there found a lost row, a wrong answer or a crash.
+On 54381183, with a release build, eight runs of the history checker reported no violation, and **one failed**: an alteration was refused as a conflict that it did not have ([found-671](bugs/bug-found-671-unrelated-definitions-fail-an-alteration.md)).
+The logs of another showed [found-673](bugs/bug-found-673-repeated-purges-replay-ever-more.md). No run there found a lost row, a wrong answer or a crash.
 On b2911efe, with a release build that had all the fixes until then, eight runs of the history checker and three of the fault suite reported no violation, and none was repeated.
 Their workloads were not changed for the last fixes, so they mainly check that those broke nothing else.
 On f5f2a291, three runs of the history checker reported no violation. With a release build, eight more, three of the fault suite and three [one-off runs](#one-off-runs-on-f5f2a291) then reported none either.
 **One further run could not start**, and two of the eight were weak, since the machine was overloaded up to 35 times. Nine known issues were tried, and **each still broke its promise there**.
 On 2f2c6105, with a release build that has the round's last fixes, six runs of the history checker, three of the fault suite and three [one-off runs](#one-off-runs-on-2f2c6105) reported no violation, and none was repeated.
 Their workloads were not changed for those fixes, so they mainly check that the fixes broke nothing else. The known issues were not tried again.
-On 53539f9d, with a release build that also has the fix of [found-800](bug-found-800-unrelated-drops-fail-a-large-write.md), six runs of the history checker, three of the fault suite and four [one-off runs](#one-off-runs-on-53539f9d)
+On 53539f9d, with a release build that also has the fix of [found-800](bugs/bug-found-800-unrelated-drops-fail-a-large-write.md), six runs of the history checker, three of the fault suite and four [one-off runs](#one-off-runs-on-53539f9d)
 aimed at that fix reported no violation, and none was repeated. The known issues were not tried again.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
@@ -34,8 +34,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | --- | --- | --- | --- | --- |
 | about 81341ccf | first | `--shape cluster --seed 101 --seconds 150 --faults all --rate 4000` | 35 | No violation. |
 | about 81341ccf | first | `--shape serve --seed 102 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 7 | No violation. |
-| c6e29cec | extended | `--shape shards --seed 103 --seconds 150 --memory 256MiB --ddl-every 2 --rate 4000` | 30 | **`resume` 5**: [found-01](bug-found-01-name-given-back.md). |
-| c6e29cec | first | `--shape shards --seed 104 --seconds 150 --faults all --rate 4000` | 36 | **`live-resume` 1**: [found-02](bug-found-02-kills-drop-live-queries.md). |
+| c6e29cec | extended | `--shape shards --seed 103 --seconds 150 --memory 256MiB --ddl-every 2 --rate 4000` | 30 | **`resume` 5**: [found-01](bugs/bug-found-01-name-given-back.md). |
+| c6e29cec | first | `--shape shards --seed 104 --seconds 150 --faults all --rate 4000` | 36 | **`live-resume` 1**: [found-02](bugs/bug-found-02-kills-drop-live-queries.md). |
 | c6e29cec | extended | `--shape cluster --seed 106 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 24 | No violation. |
 | c6e29cec | extended | `--shape serve --seed 108 --seconds 40 --faults pause,kill --overlap 1 --rate 2000 --check-seconds 15 --self-test` | 3 | **`resume` 2**: found-01. The self-test caught 27 of 28 lies. |
 | 3f7521df, mended | extended | `--shape shards --seed 109 --seconds 180 --faults all --memory 256MiB --ddl-every 1.5 --rate 5000` | 42 | No violation. |
@@ -120,7 +120,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | fbd25dd5 | first | `--seed 830 --memory 256MiB --rate 30000` | 59 | **The run is incomplete**: the checker failed as with seed 204, while it was ending the nodes, and so restored no backup. The history was then judged with `--check`, and had no violation. |
 | fbd25dd5 | extended | `--shape shards --seed 831 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. |
 | fbd25dd5 | extended | `--shape serve --seed 832 --seconds 120 --faults all --rate 30000 --memory 256MiB --ddl-every 1.5` | 12 | No violation. |
-| fbd25dd5 | first | `--shape shards --seed 834 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 28 | **`lookups` 1, a wrong answer**: [found-530](bug-found-530-lookup-overtaken-by-a-retention.md). It also counts against four checks of answers after faults. |
+| fbd25dd5 | first | `--shape shards --seed 834 --seconds 150 --faults all --rate 8000 --memory 256MiB --ddl-every 2` | 28 | **`lookups` 1, a wrong answer**: [found-530](bugs/bug-found-530-lookup-overtaken-by-a-retention.md). It also counts against four checks of answers after faults. |
 | fbd25dd5 | extended | `--shape cluster --seed 836 --seconds 150 --faults all --rate 10000 --memory 256MiB --ddl-every 1.5` | 37 | No violation. |
 | fbd25dd5 | first | `--shape serve --seed 837 --seconds 120 --faults all --rate 12000 --memory 256MiB --ddl-every 2` | 6 | No violation. |
 | fbd25dd5 | first | `--seed 842 --memory 256MiB --rate 30000` | 42 | No violation. |
@@ -147,7 +147,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 869b8a12 | extended | `--shape shards --seed 892 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. |
 | 869b8a12 | extended | `--shape cluster --seed 893 --seconds 150 --faults all --rate 4000` | 24 | No violation. |
 | 869b8a12 | extended | `--shape cluster --seed 894 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 44 | No violation. |
-| 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 8 | **`recover` 1**: one client never finished. The cause appears to be in the checker: [found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md). Every other check held. |
+| 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 8 | **`recover` 1**: one client never finished. The cause appears to be in the checker: [found-590](bugs/bug-found-590-a-lost-cancel-hangs-the-checker.md). Every other check held. |
 | 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 8 | No violation, with a first edit of that client, which was less strict and has been replaced. |
 | 869b8a12 | extended | `--shape serve --seed 895 --seconds 150 --rate 12000 --memory 256MiB --ddl-every 2` | 10 | No violation, with the mended client. |
 | 869b8a12 | extended | `--shape serve --seed 896 --seconds 150 --faults all --rate 4000` | 8 | No violation. |
@@ -202,7 +202,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | c6e29cec | `--isolate --drives --seed 107 --shape shards` | 28 | No violation. |
 | 3f7521df, mended | `--isolate --drives --seed 113 --shape shards --seconds 150`, with the faults of the next row and `refound-etcd`. Only that one can be dealt with `--drives`. | 47 | No violation. |
 | 210e1011, mended | `--seed 114 --shape shards --seconds 150 --faults forgetful-machine,wrong-machine-clock,replace-store,move-etcd,reshard,upgrade` | 10 | No violation. |
-| before 57878f6f | `--seed 43 --seconds 420 --rate 2000 --faults forgetful-machine,wrong-machine-clock,replace-store,lose-machine,kill-all-lose-disk,old-disk,refound-etcd` | not noted | **`History` 21**: [found-05](bug-found-05-long-run-of-kills.md). |
+| before 57878f6f | `--seed 43 --seconds 420 --rate 2000 --faults forgetful-machine,wrong-machine-clock,replace-store,lose-machine,kill-all-lose-disk,old-disk,refound-etcd` | not noted | **`History` 21**: [found-05](bugs/bug-found-05-long-run-of-kills.md). |
 | 57878f6f | The same. | 92 | No violation. |
 | 691ebac5 | `--isolate --drives --seed 305 --kafka` | 17 | No violation. |
 | 691ebac5 | `--isolate --drives --seed 308 --shape shards` | 32 | No violation. |
@@ -289,7 +289,7 @@ The oracle then ran the 800 seeds 400000..400800 on c6e07695, the last 150 of th
 
 | seeds | why they failed |
 | --- | --- |
-| 400372 | **A wrong answer**, which has been fixed: [found-451](bug-found-451-range-frames-at-the-extremes.md). The seed now passes. |
+| 400372 | **A wrong answer**, which has been fixed: [found-451](bugs/bug-found-451-range-frames-at-the-extremes.md). The seed now passes. |
 | 400515 | PostgreSQL 15 is wrong, as with seed 100468. It ignores a sort key that `WHERE` fixes, although `ROLLUP` makes it null. In a small case of that shape, it agrees with DeltaFlow once the condition has `+ 0`. |
 | 400603 | The rig gave up after 300 s, and did so again in a replay. A `dense_rank` over some 100,000 rows was being swept in pieces of two rows, each read from disk, since its budget was 16 KiB. With pieces of 256 rows, which a budget of 16 MiB has, the seed passes in 45 s. |
 | 400157, 400438, 400494, 400646, 400735, 400786 | A very large query was refused as too complex, which ends its seed. |
@@ -297,7 +297,7 @@ The oracle then ran the 800 seeds 400000..400800 on c6e07695, the last 150 of th
 On bef85dce it ran the 600 seeds 410000..410400 and 411000..411200. One was too slow for PostgreSQL, 598 passed, and **one failed**: 410101 has a very large query that was refused as too complex.
 
 About 12,000 other queries and reads of views were compared with PostgreSQL at the extremes of their types. They covered offsets, limits, series, aggregates, index bounds, shared thresholds, temporal filters and time windows.
-They found one wrong answer, which has since been fixed: [found-510](bug-found-510-timestamps-beyond-the-year-262142.md). In three other cases PostgreSQL 15 itself overflows, and one float was printed with a digit fewer.
+They found one wrong answer, which has since been fixed: [found-510](bugs/bug-found-510-timestamps-beyond-the-year-262142.md). In three other cases PostgreSQL 15 itself overflows, and one float was printed with a digit fewer.
 
 ### One-off runs on f5f2a291
 
@@ -349,9 +349,9 @@ A cluster whose upgrade has not been finalized was not tried with this script.
 ### The mutants
 
 All 45 were planted in 362a355c. `cargo xtask mutants` ran the first 28, and a script ran the same checks for the others. Each was built, and 43 were caught by a check that they name.
-The other two have new tests: [found-370](bug-found-370-no-test-of-copied-rows-after-a-resize.md) and [found-372](bug-found-372-no-test-of-an-unheard-writer.md). One made the oracle hang: [found-371](bug-found-371-the-oracle-hung-after-a-panic.md).
+The other two have new tests: [found-370](bugs/bug-found-370-no-test-of-copied-rows-after-a-resize.md) and [found-372](bugs/bug-found-372-no-test-of-an-unheard-writer.md). One made the oracle hang: [found-371](bugs/bug-found-371-the-oracle-hung-after-a-panic.md).
 
-**The fault suite missed `store-trusts-its-disk` and `store-is-not-repaired`**, which it used to catch. The simulation catches both. In each run a second defence hid the mutant, and the suite now catches both: [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md).
+**The fault suite missed `store-trusts-its-disk` and `store-is-not-repaired`**, which it used to catch. The simulation catches both. In each run a second defence hid the mutant, and the suite now catches both: [found-430](bugs/bug-found-430-two-mutants-of-the-stores-were-missed.md).
 
 These runs looked for the cause. Each had one of the two mutants planted, in c6e07695 unless it says otherwise, so a violation is the right result.
 
@@ -369,7 +369,7 @@ the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and 
 
 ## What is left
 
-**With seed 895, a client of the checker never finished.** It appears to have given up cancelling a subscription while the server could accept no connection ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). The run was repeated once after each of two edits to that client.
+**With seed 895, a client of the checker never finished.** It appears to have given up cancelling a subscription while the server could accept no connection ([found-590](bugs/bug-found-590-a-lost-cancel-hangs-the-checker.md)). The run was repeated once after each of two edits to that client.
 
 **With seed 891, the wait for service under one slow gateway was 43 s, where a minute is allowed.** A `PURGE` had just made every replica start again, which pauses all views. The workers spent 4 s on checkpoints that would not do,
 10 s waiting for another replica to show that it had the state, and about 30 s computing the views. Reads succeeded again while the gateway was still slow. The workers' logs show no wait for it.
@@ -380,29 +380,29 @@ With seed 865, the cluster likewise took 79 s to report that it had caught up, a
 
 **That wait breaks no promise, but a bug can lengthen it.** Promises 110 and 112 set no time, and the contract's eighth forbids going on before the replicas have caught up, which each purge undoes. The command also begins again whenever the checker interrupts it.
 Seed 903 dealt only rolling restarts, under the same load and with a purge every minute. Three finished under load, in 14, 25 and 49 s. The fourth took 181 s, and ended 63 s after the load. Its two purges replayed 120 and 184 s of the log, where the manual
-implies about a minute ([found-673](bug-found-673-repeated-purges-replay-ever-more.md)). Seed 880 probably met the same, but its logs were not kept.
+implies about a minute ([found-673](bugs/bug-found-673-repeated-purges-replay-ever-more.md)). Seed 880 probably met the same, but its logs were not kept.
 
 **With seed 804, a reshard took 151 s, where four others took 10 to 23 s.** Two purges made every replica start again meanwhile. After each, the new pool's second replicas waited for the first to catch up, as they are
 meant to. The reshard finished 14 s after they had last started, and 9 s after the load had ended. So the run does not show how soon it would have finished under load.
 
-**[found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md) has since been fixed: after a `PURGE`, no view of two shards answered for a minute while one worker was slow.** The checker allows a minute for service under one fault,
+**[found-360](bugs/bug-found-360-slow-worker-holds-up-a-rebuild.md) has since been fixed: after a `PURGE`, no view of two shards answered for a minute while one worker was slow.** The checker allows a minute for service under one fault,
 and its last attempt succeeded after 60.07 s, so it counted no violation. The logs show that the shard's other worker waited for the slow one throughout, which breaks promise 55.
 
 **With seed 717, one replica of a shard stood still while it replayed the log after a `PURGE`.** Its peer served, and after two minutes the replica ended for falling behind, and recovered.
 The log had 16 ticks within 200 ms just where the replay began, which is the trigger of found-280. No stacks were taken, so the cause is not proved. No run with that bug's fix has shown such a stall.
 
-**[found-280](bug-found-280-burst-of-ticks-stalls-a-replay.md) has since been fixed: the views of two shards stopped while they were being computed again.** A `PURGE` had made every replica start again from the log's tables.
+**[found-280](bugs/bug-found-280-burst-of-ticks-stalls-a-replay.md) has since been fixed: the views of two shards stopped while they were being computed again.** A `PURGE` had made every replica start again from the log's tables.
 Five minutes after the last fault, the log was making ticks, but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
 
-**[found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md) has a fix: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
+**[found-281](bugs/bug-found-281-a-resumed-view-was-reported-as-dropped.md) has a fix: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
 Resuming a view overwrote the reason for which its old feed had ended. A test shows that, but the run has not been repeated, so it is not proved to be what happened there. The checker found no wrong change in the stream.
 
-**[found-03](bug-found-03-replay-reads-large-ticks-ahead.md) has since been fixed.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views.
+**[found-03](bugs/bug-found-03-replay-reads-large-ticks-ahead.md) has since been fixed.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views.
 Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.
 Seed 316 showed it again, with 305 MiB. That was under the fault `slow`, which followed a long outage. After the fix, the same seed ran once and peaked at 135 MiB.
-A seed does not fix the timing, so one run does not prove the cause. Other overruns are still among [the known issues](../README.md#known-issues).
+A seed does not fix the timing, so one run does not prove the cause. Other overruns are still among [the known issues](../docs/reference/known-issues.md).
 
-**[found-04](bug-found-04-interrupted-rolling-restart.md) has since been fixed.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waited
+**[found-04](bugs/bug-found-04-interrupted-rolling-restart.md) has since been fixed.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waited
 for all nodes and started none, as it did in a913bc48.
 
 **Three of the new checks have caught real bugs**, as the runs on a913bc48 show. `rankings`, `same-choice` and `revoke-stale` found nothing there, on one server, and the fault `old-machine` was not tried there.
@@ -421,7 +421,7 @@ to the pages on security, writes, the cluster, HTTP and live queries. The wordin
 
 | what the manual now says | verdict |
 | --- | --- |
-| Amid a stream of new views, a slower replica counts as caught up after every fourth round ([cluster-06](bug-cluster-06-caught-up-without-a-view.md)). | It contradicts promise 8, and was stated only as a rule. It costs time and no rows. It has since been removed ([found-349](bug-found-349-caught-up-amid-new-views.md)). |
+| Amid a stream of new views, a slower replica counts as caught up after every fourth round ([cluster-06](bugs/bug-cluster-06-caught-up-without-a-view.md)). | It contradicts promise 8, and was stated only as a rule. It costs time and no rows. It has since been removed ([found-349](bugs/bug-found-349-caught-up-amid-new-views.md)). |
 | A role with `LOGIN` may overshoot its memory limit and exhaust a node. This admission is older. | It contradicts promise 7, and hid real bugs. found-340 to found-346 are fixed, and so is found-348. |
 | Small budgets are overrun by receipts, and Debezium may send a null for an unchanged value. | They are bugs, and were already the known issues found-221 and found-176. |
 
@@ -429,21 +429,21 @@ to the pages on security, writes, the cluster, HTTP and live queries. The wordin
 
 | what the manual now says | verdict |
 | --- | --- |
-| A batch gets 413 if its list of scattered refused rows finds no room ([found-07](bug-found-07-long-list-of-refusals.md)). | Promise 4 says that a timely row is applied whatever else is in its batch, and promise 7 lets what is too large be refused. It takes over 100 million rows in one owner's remembered batches, and the sender is told. The alternative is to forget the list, and to answer a resend after an alteration with `already_applied`. |
-| A connected subscription to `*` ends when there is a further view, or one is renamed ([found-58](bug-found-58-resume-all-after-a-new-view.md)). | It used to be endless, but its client could resume into a wrong answer. It is a recorded cost. Replacing, replanning or truncating does not end it, which we checked. |
-| A view can be suspended for the errors of all views together ([found-93](bug-found-93-errors-of-many-views.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. Only a view that raises many errors itself is affected. A dashboard's 32 failing live queries did not get such a view suspended. |
+| A batch gets 413 if its list of scattered refused rows finds no room ([found-07](bugs/bug-found-07-long-list-of-refusals.md)). | Promise 4 says that a timely row is applied whatever else is in its batch, and promise 7 lets what is too large be refused. It takes over 100 million rows in one owner's remembered batches, and the sender is told. The alternative is to forget the list, and to answer a resend after an alteration with `already_applied`. |
+| A connected subscription to `*` ends when there is a further view, or one is renamed ([found-58](bugs/bug-found-58-resume-all-after-a-new-view.md)). | It used to be endless, but its client could resume into a wrong answer. It is a recorded cost. Replacing, replanning or truncating does not end it, which we checked. |
+| A view can be suspended for the errors of all views together ([found-93](bugs/bug-found-93-errors-of-many-views.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. Only a view that raises many errors itself is affected. A dashboard's 32 failing live queries did not get such a view suspended. |
 
 ### Recorded costs
 
 | what the manual now says | why it stands |
 | --- | --- |
-| A restarted witness waits for both the others ([commit-01](bug-commit-01-a-machine-forgets.md)). | It takes two failures, and the cluster resumes by itself once the nodes are back. The old rule lost acknowledged rows. |
+| A restarted witness waits for both the others ([commit-01](bugs/bug-commit-01-a-machine-forgets.md)). | It takes two failures, and the cluster resumes by itself once the nodes are back. The old rule lost acknowledged rows. |
 | Limits on the number of views, a row of 64 MiB, decoded fields, statements, readers' memory, a role's definitions and a `CHECK`. New reasons for a suspension. Status 429 when state fills the memory. | Promise 7 lets what is too large be refused or suspended with the reason. Each replaces an overrun or a crash. |
-| While a checkpoint is overdue, a role with a stopped live query can start no other, and with two such roles nobody can ([found-110](bug-found-110-slow-live-queries-in-turn.md)). | It refuses new queries and stops none. Two stolen dashboards can use it to delay others' new queries. |
+| While a checkpoint is overdue, a role with a stopped live query can start no other, and with two such roles nobody can ([found-110](bugs/bug-found-110-slow-live-queries-in-turn.md)). | It refuses new queries and stops none. Two stolen dashboards can use it to delay others' new queries. |
 | A name has no history from before its view took it, and a cursor gets 410 when its meaning has changed. | Each replaces a wrong answer. |
 | `REPEATABLE READ` fails after a truncation or a replacement, and a transaction after an alteration of its table. | The promise allows `40001`. |
 | A transaction has one `now()`, so a long one may fail as `too_late`. | That is PostgreSQL's meaning, and nothing is applied. |
-| A primary key is refused while final windows read the table ([plans-02](bug-plans-02-final-windows-change.md)). | A key would let a final window change. |
+| A primary key is refused while final windows read the table ([plans-02](bugs/bug-plans-02-final-windows-change.md)). | A key would let a final window change. |
 | An administrator cannot give a role's view a query that the role may not run, and some names are reserved. | Otherwise a role reads beyond its grants. |
 | A gateway accepts only the server's token until it has reached the log, and answers no stale read beyond what it has read. | Promise 3 lets a read fail, and both closed a way around a revocation. |
 | `/readyz` fails on every gateway while the log takes no input. | That is what it was said to mean. `fail_open` keeps reads available. |
@@ -457,11 +457,11 @@ Someone who wrote none of the fixes read every change to the manual and to the R
 
 | what the manual now says | verdict |
 | --- | --- |
-| A process needs at least 256 MiB, and a smaller budget can be overrun. | **It weakens promise 7**, since such a budget is accepted. It had no known issue, and is now [found-672](bug-found-672-budgets-below-256-mib.md). |
-| A gateway is open once it is started with no token of its own and none in the catalog ([found-347](bug-found-347-last-token-opens-a-gateway.md)). | It narrows the sentence before it, by which one token that had ever been created kept a gateway closed. Promises 120 to 122 hold, and such a gateway needs `--insecure` to listen beyond loopback. It is allowed, but only just. |
+| A process needs at least 256 MiB, and a smaller budget can be overrun. | **It weakens promise 7**, since such a budget is accepted. It had no known issue, and is now [found-672](bugs/bug-found-672-budgets-below-256-mib.md). |
+| A gateway is open once it is started with no token of its own and none in the catalog ([found-347](bugs/bug-found-347-last-token-opens-a-gateway.md)). | It narrows the sentence before it, by which one token that had ever been created kept a gateway closed. Promises 120 to 122 hold, and such a gateway needs `--insecure` to listen beyond loopback. It is allowed, but only just. |
 | Promise 2 has one gap and promise 7 has five. A stalled upload keeps out large batches, Debezium's null may be stored, and roles may exchange names unseen. | None is offered as a fix. They are the known issues found-510, 480, 353, 580, 473, 571, 492, 330 and 331, and each has a script. |
 | Batches, producers, connections, pages, long statements and a transaction's own rows have limits that follow the memory. Small budgets slow heavy input. | Promise 7 lets what is too large be refused or slowed. They are recorded costs, and each replaces an overrun. |
-| A restart waits for as long as costly views keep being created ([found-349](bug-found-349-caught-up-amid-new-views.md)). | It restores promise 8, and is a recorded cost. |
+| A restart waits for as long as costly views keep being created ([found-349](bugs/bug-found-349-caught-up-amid-new-views.md)). | It restores promise 8, and is a recorded cost. |
 | After restoring a backup from before a source's first snapshot, drop the old slot yourself. | No promise covered that slot. |
 
 The other changes promise more than before, or remove an admission.
@@ -473,7 +473,122 @@ Each of the 18 known issues has a script, and each script has a known issue.
 
 | what the manual now says | verdict |
 | --- | --- |
-| While errors fill their room, a view that gains as little as 16 KiB of them can be suspended ([found-651](bug-found-651-flood-suspends-a-bystander.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. A view that gains no errors is safe, but one with about two hundred is not. It is a recorded cost, and is allowed, but only just. |
+| While errors fill their room, a view that gains as little as 16 KiB of them can be suspended ([found-651](bugs/bug-found-651-flood-suspends-a-bystander.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. A view that gains no errors is safe, but one with about two hundred is not. It is a recorded cost, and is allowed, but only just. |
 | A transaction may take only 24 MiB of 256 MiB. Unfinished requests, uncommitted rows and slow defaults can get others or their sender 429. A definition may wait for 5 s at a time. | Promises 5 and 7 allow a refusal or a delay. They are recorded costs. Two slow batches that kept stopping each other were found-625, which has since been fixed. |
-| A stalled upload still keeps out large batches at a gateway whose disk is nearly full ([found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md)). | It was judged to be backpressure, which promise 5 allows. A later reading found that it breaks promise 7, since the gateway is idle and the batch is not too large, so it is a known issue again. |
+| A stalled upload still keeps out large batches at a gateway whose disk is nearly full ([found-492](bugs/bug-found-492-stalled-upload-keeps-out-large-batches.md)). | It was judged to be backpressure, which promise 5 allows. A later reading found that it breaks promise 7, since the gateway is idle and the batch is not too large, so it is a known issue again. |
 | Promise 2 has one gap, and promise 7 has four. Sources have three. | None is offered as a fix. They are found-600, 672, 641, 640, 580, 330, 614 and 331. The contract had left out found-672 and those of sources, and now lists them. |
+
+## From 0.2.0 to 0.3.0
+
+The checker gained a shape of two shards with two processes of two threads each (`grid`), since one hash now chooses all three. It also gained restarts with other numbers
+of workers (`rescale`), long journeys, 300,000 manifests that are upserted at random, and a view that lags by seconds beside them. Every run used a debug build.
+
+### The runs on 89c5d235
+
+**No run found a lost row, a wrong view or a crash.** The load average was 90 to 1,000 on 32 cores, so each run dealt few faults. None of them dealt a reshard.
+
+| options | faults | result |
+| --- | --- | --- |
+| On d54c0a1c, `--shape serve --seed 1000 --seconds 60 --rate 4000 --faults rescale,pause` | 4 | The new costly rows passed the limit of `repeat`, which broke their view. **`returning` 1**, which is the expired row below. |
+| `--shape serve --seed 1101 --seconds 100 --rate 4000 --faults rescale,kill,pause,old-disk --memory 256MiB` | 13 | **`recover` 1.** The lagging view never caught up. Its costly filter ran after the join, and so again for each change of a busy key, as in 0.2.0. The view now pays once for each row. |
+| `--shape grid --seed 1102 --seconds 100 --rate 3000` | 10 | No violation. |
+| `--shape shards --seed 1103 --seconds 120 --rate 3000 --faults all --memory 256MiB --ddl-every 2` | 14 | **`recover` 1.** A client finished 17 s after its limit: see below. |
+| `--shape wide --seed 1104 --seconds 100 --rate 3000` | 14 | No violation. |
+| `--shape root-shards --seed 1105 --seconds 100 --rate 3000 --faults all` | 16 | No violation. |
+| `--shape cluster --seed 1106 --seconds 100 --rate 4000 --memory 256MiB --ddl-every 2` | 16 | No violation. |
+| `--shape serve --seed 1107 --seconds 90 --rate 4000 --faults kill,restart,rescale`, upgraded from d54c0a1c after 43 s | 9 | **`resume` 25 and `live-resume` 3**, as the manual says of that upgrade. **`recover` 1**: a client repeated a `RENAME COLUMN` for ever, since it did not take `duplicate_column` to mean that it was done. It now does. |
+
+**A transaction may use a row that expires before its stamp.** A `DELETE` that took 2 s returned a row that had expired 75 ms before its stamp. An `UPDATE` that moves the event time brings such a row back.
+Both builds do so, because only writes outdate a guard. The manual excuses it in one sentence under `REPEATABLE READ`, and the list now has it as W14. The checker still counts it.
+
+**With seed 1103, commits were slow for five minutes.** A batch was acknowledged 250 to 1,600 ms after its stamp, and etcd at times did not answer, so seven transactions took 13 to 54 s each.
+Every request was answered. A test of compaction wrote to the same disk for just those minutes, and the commit path has hardly changed, but the cause is not proved.
+
+### The old reproductions on 89c5d235
+
+| reproductions | result |
+| --- | --- |
+| The groups `lost`, `views` and `crashes` | 118 of 124 behaved rightly at once. Five that had timed out or got 429 or 503 did so when run again. **`pieces-03` failed in all six runs, and in all four of 0.2.0**: a read just after a transaction of 900,000 rows gets 503. No view is suspended, which was its bug. |
+| The ten wrong cases from public reports | All are right. Six timed out or got 429 at a load average of 1,000, and were right when run again. |
+| The five faults under stress | Four behaved rightly at once. **Compaction trailed by 134 and 150 s, where its script allows 130 s**, at load averages of 150 to 300. At about 50 it held level, and ended at 84 s. |
+| The ten misreadings of other systems | Eight behave rightly. **Under Debezium's own defaults, a null in a snapshot still becomes its column's default, and a truncation goes unnoticed.** With the guide's settings both behave rightly. |
+
+### Weaker promises
+
+| what the manual now says | verdict |
+| --- | --- |
+| The upgrade needs a full stop, cannot be rolled back, and costs subscribers their place (W15). | A recorded cost of binding views again. Stored data still opens. |
+| Overload is a lag in at least two views, and one in a hundred, that cost at most 50 µs a row (W13). | The words are narrower, but the engine holds input back in more cases than before. |
+| Debezium is exact only with the guide's configuration (W16). | **A requirement stands in place of a fix** for what no event shows. |
+| `load` forgets a file after a week (W12). | **The behaviour is old and the admission is new.** It repeats rows with no error. |
+| A `regclass` or similar column keeps the name from when its row was written (W17). | It is weaker, but such a column is refused unless the user declares it. |
+| A PostgreSQL sink keeps expired windows through a `PURGE`, and can miss a long session (W18). | It used to delete every expired window, so this promises more for most users. |
+
+### Tests that lost lines or changed
+
+The fault suite, the simulation and the oracle have the same seeds, limits and workloads. A test that needs root now fails in CI where it was skipped.
+
+| tests | verdict |
+| --- | --- |
+| Six for running beside 0.1.0, or for following its recorded plans, and part of a seventh | They went with that promise (W15). |
+| Six for the names in `regclass` columns | They went with that promise (W17). A new test has the refusal. |
+| Opening each release's data | It moved, and is stricter: it has a cluster, sources, an archive and 0.2.0. |
+| Debezium's null for a large value | The rule is now by type, and refuses more. A unit test and a run of Debezium itself replace it. |
+| Five of refused rows now set `on_refused = 'set_aside'`, and one of changed keys sets `replica_identity`. | They keep their assertions, and new tests have the new defaults. |
+| A keyed sink whose topic was trimmed | It must now fail first, and then deliver as before. |
+| One recorded plan has the sides of its join exchanged. | The semi join is still below the join, which is what it tests. |
+| Later, the oracle and two random tests began to choose between runs and key tables by their seeds. | Their checks are the same. But a seed now plays another case, and fewer cases use the default path. |
+
+### The runs on 11787831
+
+This build has the last fixes. **Eight runs reported no violation, and none was repeated.** They were short, and each had `--rate 3000 --check-seconds 6`, so DuckDB recomputed only 1,600 to 2,600 answers in each.
+The load average was 15 to 150. The view lagged in six of them, with 61 answers compared in all, of which 9 were on key tables. The old reproductions were not run again.
+
+| options | faults |
+| --- | --- |
+| `--shape serve --seed 1201 --seconds 45 --faults rescale,kill --memory 256MiB`, which dealt only kills | 3 |
+| `--shape shards --seed 1202 --seconds 45 --faults default,reshard` | 9 |
+| `--shape serve --seed 1203 --seconds 55 --faults rescale,kill`, with `DELTAFLOW_KEY_TABLES=1` | 5 |
+| `--shape cluster --seed 1204 --seconds 55`, with `DELTAFLOW_KEY_TABLES=1` | 13 |
+| `--shape grid --seed 1205 --seconds 40` | 13 |
+| `--shape cluster --seed 1206 --seconds 40 --memory 256MiB` | 13 |
+| `--shape wide --seed 1207 --seconds 40` | 13 |
+| `--shape root-shards --seed 1208 --seconds 40` | 12 |
+
+### The runs on 339713a4
+
+This build has slabs, key tables by default, resting operators and zones. The checker gained two shapes that lose whole zones, and now notes whether state spilled and key tables turned into runs.
+**No run found a lost row, a wrong answer or a crash, and none was repeated.** Each used a debug build and `--check-seconds 15`, in which DuckDB ran 3,400 to 8,000 queries.
+The load average was 17 to 425 on 32 cores, so some runs applied few batches. The view lagged in nine runs, with 274 answers compared in all.
+
+| options | faults | batches | result |
+| --- | --- | --- | --- |
+| `--shape serve --seed 2101 --seconds 90 --rate 5000 --faults rescale,kill,pause,old-disk --memory 256MiB` | 8 | 4,590 | No violation. It dealt no rescale. |
+| `--shape zones --seed 2102 --seconds 130 --rate 3000` | 20 | 8,401 | **`no-rebuild` 1, which was the new check's mistake.** Five zones were lost, two of them with all their disks. |
+| `--shape cluster --seed 2103 --seconds 90 --rate 4000 --memory 256MiB --ddl-every 2` | 11 | 725 | No violation. |
+| `--shape grid --seed 2104 --seconds 80 --rate 3000` | 13 | 2,571 | No violation. |
+| `--shape shards --seed 2105 --seconds 80 --rate 3000 --faults default,reshard --memory 256MiB` | 16 | 1,501 | No violation. |
+| `--shape wide --seed 2106 --seconds 70 --rate 3000` | 13 | 1,632 | No violation. |
+| `--shape root-shards --seed 2107 --seconds 70 --rate 3000` | 15 | 2,740 | No violation. |
+| `--shape set-zones --seed 2108 --seconds 100 --rate 3000` | 9 | 4,569 | No violation. The cluster gained zones in 6 s, and then lost two in turn. |
+| `--shape serve --seed 2109 --seconds 70 --rate 10000 --faults rescale,kill --memory 32MiB --ignore memory` | 6 | 3,146 | Only `memory`, at 164 MiB. Key tables turned into runs, and 23 MiB spilled. |
+| `--shape cluster --seed 2110 --seconds 80 --rate 8000 --memory 48MiB --ignore memory` | 14 | 4,392 | Only `memory`, at 124 MiB. Key tables turned into runs, and 53 MiB spilled. |
+
+**With seed 2102, a `PURGE` was under way when a zone was lost.** That computes every view anew (W2), and the workers' logs show that all replicas were told to start again. The check now passes over a loss that a `PURGE` overlaps.
+The same history was judged again, and had no violation in the four losses that were left.
+
+**We had guessed that 256 MiB would make this load spill.** With seed 2105 nothing did. So the last two runs have budgets that are known to be overrun ([found-672](bugs/bug-found-672-budgets-below-256-mib.md)), and were started with that check ignored.
+
+Of the old reproductions, 70 had given a verdict when this was written, and 68 behaved rightly. `pieces-03` got its 503, as on earlier builds.
+**`commit-06` failed at a load average of 250 or more**, since its backup had not ended after 90 s. Side by side at about 180, this build and 22b5ea65 both took 32 s. The load is the likely cause, but that is not proved.
+
+[The list of promises](../testing/promises/PROMISES.md#what-is-weaker-than-in-020) now says which are weaker than in 0.2.0. Loads, sinks of sessions, transactions over expiring rows and Debezium's snapshots promise more than at 22b5ea65.
+
+### What the new mechanisms assume
+
+These come from reading, and none was reproduced. None loses data.
+
+| mechanism | what it assumes |
+| --- | --- |
+| [The shortcut to the other replica](a-shortcut-to-the-other-replica.md) | The transfer runs at 50 MiB/s, and is as large as this replica's own state. One that is still computing its views underestimates it. The other replica must also last until the transfer ends, or the shard restarts from an older checkpoint. |
+| Three copies in three zones | A store catches up only once every other store has answered it. So one that loses its disk while a zone is down cannot catch up before that zone is back or its stores are retired. |

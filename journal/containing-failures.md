@@ -1,6 +1,6 @@
 # One view's failure, and one replica's
 
-**Problem.** An outside review found three faults with one root: nothing told a bad view from a bad process or a bad machine.
+**Problem.** An independent review found three faults with one root: nothing told a bad view from a bad process or a bad machine.
 
 - Multiplicities wrapped. A four-way join of 60,000 rows under one key counted -5486744073709551616 rows, and at 65,536 rows it counted none.
 - The negative count then failed an assertion in the feed, which ended every gateway and worker, again at each replay.

@@ -6,7 +6,7 @@ A fault test that fails may be replaced only if it was itself wrong, and only by
 | edit | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
 | After a restore, a batch that the backup lacks may be answered as a duplicate if the test sent it more than once (`load.rs`). | Yes. Its client hangs up after 300 ms and resends, and the first request may have been applied. | Yes. The stamp must still be later than every one from before the restore, so a receipt that had survived would show. The old test let a duplicate have only its old stamp. |
-| The truncation across a crash takes `manifests` in place of the partitioned `fleet.legs` (`postgres/sources.rs`). | No, the system changed. Since [found-71](bug-found-71-truncation-hides-a-rewrite.md) that table needs a snapshot, which the test forbade. That is a recorded cost, and the rows must be the same. | It was not. `fleet.legs` was truncated later, but with no crash and without the writes around it. The old transaction and the crash are now back at that place, and the test passes. |
+| The truncation across a crash takes `manifests` in place of the partitioned `fleet.legs` (`postgres/sources.rs`). | No, the system changed. Since [found-71](bugs/bug-found-71-truncation-hides-a-rewrite.md) that table needs a snapshot, which the test forbade. That is a recorded cost, and the rows must be the same. | It was not. `fleet.legs` was truncated later, but with no crash and without the writes around it. The old transaction and the crash are now back at that place, and the test passes. |
 | A test waits for a free range of ports (`rig.rs`). | Yes. It failed when more tests ran than there are ranges. | Yes. The wait comes before anything is started. |
 | The quorum's test servers sync off their runtime's thread (`support.rs`). | Yes. A slow sync held up heartbeats, which it cannot do in a node. | Yes. |
 | `intruders` has more attacks and more objects. | No. | Yes. Every old attack remains, and the new ones count against the same limit on growth. |
@@ -26,17 +26,17 @@ Someone who had written none of them read every edit to an existing test between
 | --- | --- | --- |
 | Two tests of slow readers read 8 KiB a second instead of nothing (`many_clients.rs`). | Yes. The server rightly closes a connection that reads nothing for 30 s, and a loaded machine took longer to fill the room. | Yes. Each answer has megabytes, so the readers hold their memory as before, and for longer. No bound has changed. |
 | `a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused` and `input_beyond_the_budget_is_deferred_until_there_is_room` start a process of their own. | Yes. In the tests' process the first one's budget counted other tests' memory, and the second one's buffer now follows the memory. | Yes. The budget, the buffer, the bodies and the statuses are the same. The refused body has under 1 MB, so only its empty cells can make it too large. |
-| `a_stream_of_new_views_leaves_time_for_a_resize` is replaced by two tests (`takeover_tests.rs`). | Yes. It required a replica to say that it had caught up while it lacked ten views, which breaks promise 8. | Yes. The same replica must now fail the check for 120 s and not 40, and another test requires that cheap views hold up nothing. That a resize ends amid costly ones is no longer required, which is [a recorded cost](bug-found-349-caught-up-amid-new-views.md). |
+| `a_stream_of_new_views_leaves_time_for_a_resize` is replaced by two tests (`takeover_tests.rs`). | Yes. It required a replica to say that it had caught up while it lacked ten views, which breaks promise 8. | Yes. The same replica must now fail the check for 120 s and not 40, and another test requires that cheap views hold up nothing. That a resize ends amid costly ones is no longer required, which is [a recorded cost](bugs/bug-found-349-caught-up-amid-new-views.md). |
 | `workers_are_doubled_and_halved_and_every_node_restarted_under_load` counts starts from the tables for each worker. | No, the system changed. Both replicas of a shard may now begin from the tables. | Yes. Each shard must be seen to begin, no worker may do so twice, and no resize or restart may add a start. |
 | One statement of `a_short_text_does_not_swell_beyond_its_roles_memory` runs with a limit of 256 MB, not 16 MB. | No, the system changed. The budget of work now follows that limit. | Yes. The case is there for the limit on literals, which must still refuse it with the same code. |
 | `hostile-tokens` has more attacks and one more column. | No. | Yes. Every old attack remains, as does the limit on growth. |
 | A lookup of the rig fails if an engine has failed or hangs. | Yes. It waited for ever. | Yes. |
-| The mutant `standby-ignores-overlooked-segments` names a unit test instead of the simulation. | Yes. The simulation [did not catch it](bug-found-372-no-test-of-an-unheard-writer.md). | Yes. It plants the same bug. |
+| The mutant `standby-ignores-overlooked-segments` names a unit test instead of the simulation. | Yes. The simulation [did not catch it](bugs/bug-found-372-no-test-of-an-unheard-writer.md). | Yes. It plants the same bug. |
 | The tests of live queries' lags, of the memory's shares and of checkpoints pass new arguments. Those of pruning and of a stuck replica have moved. | No. | Yes. Their inputs mean what they did, and their assertions are the same. |
 
 ## The checks of two mutants
 
-Someone who had not written it read dfa7be14, the fix of [found-430](bug-found-430-two-mutants-of-the-stores-were-missed.md). **Each check is as strict as before, and no existing fault test is weaker.**
+Someone who had not written it read dfa7be14, the fix of [found-430](bugs/bug-found-430-two-mutants-of-the-stores-were-missed.md). **Each check is as strict as before, and no existing fault test is weaker.**
 Both mutants plant what they did, and both must still be caught by the same run of the simulation.
 
 | edit | was the old test wrong? | is the new one as strict? |
@@ -49,7 +49,7 @@ A run of the fault suite that does not ask for `forgetful-stores` is unlikely to
 
 ## The auditor's cancel request
 
-A client of the history checker could hang by its own fault ([found-590](bug-found-590-a-lost-cancel-hangs-the-checker.md)). Each of two edits was checked by someone who had not written it, with a proxy that counted, held or dropped cancel requests.
+A client of the history checker could hang by its own fault ([found-590](bugs/bug-found-590-a-lost-cancel-hangs-the-checker.md)). Each of two edits was checked by someone who had not written it, with a proxy that counted, held or dropped cancel requests.
 The first edit repeated a request that had timed out, and **was less strict**, so it was replaced. The second lets the one request wait, and is as strict as the old test.
 
 | case | the old test | the first edit | the second edit |
@@ -67,8 +67,8 @@ Someone who had written none of them read the other edits to existing tests in t
 | edit | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
 | `a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused` gained two frames of LZ4 with an undeclared record after an empty block. | No. | Yes. It only added cases. |
-| The same test then lost the frame whose empty block is compressed, and gained one that is too large and one that is valid. | No. That fix refused valid rows, and was narrowed. | **Not for that frame**, which still stopped a source. It became the known issue [found-570](bug-found-570-data-after-an-empty-block-of-lz4.md), which has since been fixed. The other old cases remain, and the new ones require more. |
-| `producer.py` lost the cases of a frame that is sent in parts, and requires that a batch is not divided. | No. That fix could lose rows, and was undone. | **Not for large frames**, which are the known issue [found-471](bug-found-471-frames-too-large.md). |
+| The same test then lost the frame whose empty block is compressed, and gained one that is too large and one that is valid. | No. That fix refused valid rows, and was narrowed. | **Not for that frame**, which still stopped a source. It became the known issue [found-570](bugs/bug-found-570-data-after-an-empty-block-of-lz4.md), which has since been fixed. The other old cases remain, and the new ones require more. |
+| `producer.py` lost the cases of a frame that is sent in parts, and requires that a batch is not divided. | No. That fix could lose rows, and was undone. | **Not for large frames**, which are the known issue [found-471](bugs/bug-found-471-frames-too-large.md). |
 | `planning_stops_at_the_memory_budget_but_may_copy_and_free_more` gives each statement a new server. | Yes. After the first statement the manual allows 429 as well as 413. | Yes. The statements, the budget and the statuses are the same. |
 | The stalled body of `one_token_holds_at_most_half_of_the_room_for_bodies` drips on, and the wait for it is bounded. | Yes. A gateway rightly gives up a silent body, and the wait was endless. | Yes. The sizes and the statuses are the same. |
 | An interrupted load of Parquet expects 25,250 rows instead of 25,000. | No, the system changed the size of its parts. | Yes. The counts are still exact, and the total is the same. |
@@ -83,7 +83,7 @@ Someone who had not written the fixes of found-480, found-353 and found-640 chec
 | edit | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
 | `the_input_buffer_is_smaller_under_a_small_budget` fills the buffer with twelve unfinished messages instead of twelve `COPY` statements. | No, the system changed. Those statements are now refused sooner, by the room for uncommitted rows. | Yes, for the buffer. The budget, the twelve exact readings of 15 MiB each, and the refusal are the same. It no longer shows that the lines of a `COPY` count in that buffer, but a new test in `limits.rs` shows that they count in the smaller room. |
-| That test then moved from a budget of 256 MiB to 512 MiB, and its wait became bounded. The checker made this edit, and a third person read it and agrees. | No, the system changed. Since [found-473](bug-found-473-unfinished-requests.md) only eight such messages fit in 256 MiB, and the test waited for ever. | The buffer has 256 MiB under both budgets, and the readings and the refusal are the same. **It no longer tests the buffer's least size**, which other limits now keep from being reached. |
+| That test then moved from a budget of 256 MiB to 512 MiB, and its wait became bounded. The checker made this edit, and a third person read it and agrees. | No, the system changed. Since [found-473](bugs/bug-found-473-unfinished-requests.md) only eight such messages fit in 256 MiB, and the test waited for ever. | The buffer has 256 MiB under both budgets, and the readings and the refusal are the same. **It no longer tests the buffer's least size**, which other limits now keep from being reached. |
 | `a_time_that_comes_in_many_parts_reads_the_ties_once` does its merges on its own thread. The checker made this edit too, and the same person read it and agrees. | Yes. It counts pieces, which are smaller while the merge thread lags, and it failed 8 runs of 60 on two crowded cores. | Yes. The input and the limit are the same. It passed 120 runs of 120 on those cores. |
 | The scripts of found-353 and found-480 were deleted. | No, their bugs are fixed. | They were expected to fail, so they guarded nothing. Run unchanged, they now peak at 241 and 73 MiB. The second is that low because its transactions are refused. |
 
@@ -95,18 +95,18 @@ the edit ran the old and the new script against the builds before and after the 
 | The new one names a table that hid another. | It shows the bug. | It shows the bug. |
 The new script is as strict. Its verdict is the same, and it waits 20 s instead of 10 s for the right value, which can only make the bug harder to show.
 The case of the old script is now in a test that must pass.
-The script of found-330 was changed in the same way, and was restored when [that fix was undone](bug-found-330-null-with-no-earlier-value.md).
+The script of found-330 was changed in the same way, and was restored when [that fix was undone](bugs/bug-found-330-null-with-no-earlier-value.md).
 The two tests of what that fix refused were removed with it. The script of found-611 became a test that must pass.
 
 ## The tests of a snapshot that is held up
 
-Since the fix of [found-670](bug-found-670-source-that-waits-after-an-alteration.md), a snapshot that waits for a transaction upstream is `snapshotting` for only 15 s.
+Since the fix of [found-670](bugs/bug-found-670-source-that-waits-after-an-alteration.md), a snapshot that waits for a transaction upstream is `snapshotting` for only 15 s.
 Two tests awaited that status before their next step, and could have missed it on a busy machine. They now wait until PostgreSQL shows that the creation of the slot is blocked.
 Someone who had not written the edit read it, and found it as strict. That moment is the one that the tests meant, their later assertions are unchanged, and a third test still requires the status.
 
 ## How the fault suite knows a node's process
 
-Since [found-740](bug-found-740-fault-suite-kills-a-stranger.md), the suite knows a process by its id and its start time. Someone who had not written the edit read it, and ran the old and the new suite with few process ids.
+Since [found-740](bugs/bug-found-740-fault-suite-kills-a-stranger.md), the suite knows a process by its id and its start time. Someone who had not written the edit read it, and ran the old and the new suite with few process ids.
 The old suite was wrong, since it could signal a stranger, and could take a stranger for a living node. The new one is as strict. Every living node gets the same signals, and a node that dies unasked is still a violation,
 now even if its id has been reused. If a listing lacked the start time, every node would count as dead and the run would fail. `forbid_writes` still fails for a process that is gone.
 No limit, timing, workload, seed or check has changed.
@@ -128,7 +128,7 @@ It could still lose its history if the subscriber alone were held up for about 1
 
 ## The test of found-750
 
-`a_lookup_that_loses_its_table_is_not_refused_as_a_query` was replaced with the fix of [found-765](bug-found-765-lookup-refused-without-the-log.md). Someone who had written neither test read both, and ran the new one.
+`a_lookup_that_loses_its_table_is_not_refused_as_a_query` was replaced with the fix of [found-765](bugs/bug-found-765-lookup-refused-without-the-log.md). Someone who had written neither test read both, and ran the new one.
 The old test was not seen to fail, but it was weak: it reached the bug only by a race, and excused any read that took a second. **The new one is as strict.** It holds a read at the moment of the bug, excuses no refusal, and requires the exact answer.
 It keeps the old case, a stale read during `DROP TABLE`, and adds fresh reads, `TRUNCATE` and the loss of the log. It no longer tries other moments of a read by chance.
 
@@ -136,6 +136,28 @@ It passed 86 runs of 86 on two crowded cores, 44 of them with random pauses of u
 
 ## The shard that loses every checkpoint
 
-Since [found-744](bug-found-744-save-outlives-a-kill-in-a-test.md), that test gives the revived workers a new folder for their checkpoints, and no longer renames the old one.
+Since [found-744](bugs/bug-found-744-save-outlives-a-kill-in-a-test.md), that test gives the revived workers a new folder for their checkpoints, and no longer renames the old one.
 Someone who had not written the edit read it, and found it as strict. Its assertions, workload and waits are unchanged. They found no way in which the engine itself could have caused the failure.
 A second test, in `illness.rs`, had the same edit, and another reader found that one as strict too.
+
+## From 22b5ea65 to 9bc6ce1b: slabs, key tables and zones
+
+Someone who wrote none of that code read every test that lost lines or changed an expectation. They did not run those tests.
+**No limit, timeout or seed of a fault, simulation or memory test has changed.** Two unit tests check less than they did, and are marked below.
+
+| edit | is it as strict? |
+| --- | --- |
+| The simulation gained `--zones`, and `a_replica_does_without` takes several machines. | Yes. Without that flag a seed makes the same draws, and one machine gets the same verdict. |
+| The fault suite gained a shape with zones, and the fault `lose-zone`. | Yes. No other shape is dealt it. **CI does not run that shape**, nor `set-zones` on real nodes. |
+| The oracle's rig gives half of its starts tiny key tables, and the rest tables that turn into runs at one of five sizes. Sums have no key table any more. | Its checks are the same. Only a tenth of the starts now have runs from the first row, where two fifths had, and runs are no longer the default. |
+| The oracle's test of expiry has four more queries, and the dataflow's random test stores its events in slabs for two seeds in three. | Yes. The checks are the same, and the old form is still met. |
+| The test of a page that is found damaged after the start now asks for runs. | Yes. That is the form it had. Its sibling has key tables. The cluster's other tests now run on key tables, as the product does. |
+| `old_runs_are_dropped_whole_and_no_stray_row_keeps_them_alive` allows new pages among the older half, if they hold only keys of late rows. | **Slightly less**, since it allowed none. Late rows now go to their own slabs. Rewriting an old page still fails it, and the limit on stored rows is the same. |
+| `keys_of_one_rank_are_told_apart` tests the index alone, with colliding hashes and a limit on what is left after removal. | **No.** It no longer has a whole table compare two colliding keys, read them at an earlier time, or cut 30,000 keys of one rank into pieces. |
+| The key table's model compares an upsert's old rows, and no longer its ranks. | Yes. An upsert no longer returns sorted rows. The arrangement's test now also counts the changes before they are sorted. |
+| `a_frame_is_sought_past_many_deleted_rows_on_another_thread` makes a new operator before its last step. | Yes. A running operator now knows where the deleted rows end, so only a restored one must seek. |
+| The test that `load` uses a new sequence each day became one that it marks a file with its table. | That mechanism is gone. The log has a new test of how long a file is remembered. |
+| Debezium's case of a lost null begins with a row that has no default. | Yes. A default in a snapshot now stops the source by itself, which a new test requires. |
+| The mutant of a top-k drops a batch's later retractions, in the rewritten code. | It is a like bug, and names the same test. |
+| The recorded plans read `events` in place, derive two `DISTINCT`s, and exchange the sides of one join. | Yes. Each still shows what its comment says. |
+| The test of operators in the middle of a step moved, and others follow new names and fields. | Yes. Their assertions are the same. |

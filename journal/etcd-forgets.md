@@ -32,7 +32,7 @@ with a load average of 100:
   a stateless long poll, with no watch to resume and nothing to fail over. The quorum read behind promise 3 is the larger of two heads.
 - **A witness can forget too.** After every start it takes no offer, and its head doesn't count, until it has all that two of three
   sources have: its two peers, and etcd. Asking both peers would be enough for safety, but then a cluster that lost power could not
-  resume with one store dead. (That was unsound, and a witness [now asks both](bug-commit-01-a-machine-forgets.md).)
+  resume with one store dead. (That was unsound, and a witness [now asks both](bugs/bug-commit-01-a-machine-forgets.md).)
 - **A shortened etcd is not refilled.** We meant to copy the missing ticks back. But nobody reads them there except a witness that has
   lost its disk, which would be a second bad disk. So the sequencer checks that the tick before its own stands, logs an error, and
   moves etcd's head past the gap. As a result nothing in etcd is irreplaceable, and `--refound` is safe.

@@ -28,6 +28,8 @@ no columns, which deleted its own bookkeeping.
 **What it costs.** Up to 2 MiB for each sum on each worker, which is counted against `--memory`: 90 MB for Marrow on twelve workers,
 however many scans are held. Where keys don't repeat it gains nothing, but loses little, as it makes fewer and larger runs.
 
+The cache was later [rewritten, and allowed to grow](groups-in-place.md).
+
 ## Writes that nobody is waiting to read
 
 A top-k's losers are read only when a winner leaves, and a row that will expire in an hour is not read for an hour. Yet each tick made a run of

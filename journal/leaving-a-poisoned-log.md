@@ -1,6 +1,6 @@
 # Leaving a poisoned log
 
-**Problem.** Twins compute the same thing, so whatever kills one kills both, and again at every replay. An outside review found three
+**Problem.** Twins compute the same thing, so whatever kills one kills both, and again at every replay. An independent review found three
 such things: a new view, a one-off query, and a few very wide rows in an append-only table. `DROP` was accepted and changed nothing, since
 each worker died at the `CREATE` before it reached the `DROP`. A query could be withdrawn only by a working cell, and the rows could not be
 deleted at all. Limits make each case rarer, but there will always be one that no limit foresaw, so the way out must need no worker.

@@ -185,9 +185,9 @@ Both had finished within 81 s. Meanwhile the 600 had a p99 of 673 ms and no row 
 So the goal for the whole day is far off. With 4 GiB the disk is hardly read, and yet 100,000 scans a second saturate four workers. The CPU that a scan costs at this size is the
 next thing to profile.
 
-## The outside review
+## An independent check
 
-A reviewer measured ca97f49 with the referee and seed 4242, on virtual machines of 32 cores. In steady state the three runs had a p99 of 132, **327** and 220 ms, on
+An independent check measured ca97f49 with the referee and seed 4242, on virtual machines of 32 cores. In steady state the three runs had a p99 of 132, **327** and 220 ms, on
 7.8, 9.7 and 9.7 cores. The second had a p50 of 123 ms and a worst of 457 ms, and its host withheld 401 CPU-seconds. The cause of the third was not found.
 
 ## Large clusters
@@ -360,3 +360,131 @@ longer pauses between steps to decode, which gave the merge threads free time. W
 ## SQL
 
 The rates of [TPC-H and Nexmark](../docs/internals/tpch-and-nexmark.md) are of `c78cb73`, the run of sqllogictest is of `d7f304d`, and the speed of `VERIFY` is of `ca0dded`.
+
+## 6577a96f in turn with d54c0a1c
+
+6577a96f has the fixes for wrong answers, the state crate, the counters of work, joins in place and the key table, which is off by default. Both commits were release builds, on 32 idle AMD EPYC cores.
+They took turns, three runs each, and every run is listed in order. Every answer was right, and every load was accepted in full. Latencies are in milliseconds.
+
+### The main job, with barcodes and expiry
+
+`deltaflow bench --rate 400000 --seconds 25 --barcodes --lateness 15 --retention 20 --warmup 25`
+
+| build | p50 | p99 | worst | cores | steady memory, MB |
+| --- | --- | --- | --- | --- | --- |
+| d54c0a1c | 102, 97, 98 | 251, 139, 148 | 332, 193, 199 | 8.99, 8.57, 8.46 | 2,799, 2,736, 2,699 |
+| 6577a96f | 87, 89, 90 | 122, 131, 131 | 151, 166, 163 | 7.20, 7.61, 7.81 | 2,473, 2,447, 2,451 |
+| 6577a96f, `DELTAFLOW_KEY_TABLES=1` | 99, 89, 92 | 160, 132, 150 | 221, 171, 240 | 8.46, 7.49, 7.85 | 3,289, 3,197, 3,268 |
+| d54c0a1c, `--nodes 12` | 107, 105, 102 | 176, 153, 150 | 318, 212, 202 | 18.84, 17.67, 17.58 | 6,780, 6,683, 6,825 |
+| 6577a96f, `--nodes 12` | 109, 104, 102 | 181, 154, 145 | 252, 197, 190 | 18.52, 17.84, 17.66 | 6,197, 6,227, 6,182 |
+
+One process takes 11% less CPU and 10% less memory, by the medians. The cluster takes 9% less memory and the same CPU. Each build ran its own `deltaflow bench`. The host withheld 19 s of CPU
+during d54c0a1c's first round. The cluster's runs were on another machine, and without debug information.
+
+89c5d235 has the fixes and the state crate, but not the counters, the joins in place or the key table. It took turns with d54c0a1c in the same way:
+
+| build | p99 | cores | p99 with `--nodes 12` | cores |
+| --- | --- | --- | --- | --- |
+| d54c0a1c | 133, 120, 331 | 8.09, 7.00, 7.23 | 180, 146, 171 | 18.69, 17.07, 18.24 |
+| 89c5d235 | 125, 122, 121 | 7.42, 7.06, 7.05 | 151, 163, 167 | 17.94, 17.60, 17.77 |
+
+So d54c0a1c's own median was 7.23 cores on one machine and 8.57 on another. That is more than the gain above, and only figures that were taken in turn can be compared.
+
+### Long journeys
+
+`deltaflow bench --bin ENGINE --barcodes --hold 12000000 --steady --live-parcels 1000000 --rate 20000 --warmup 5 --seconds 25 -- --memory 12GiB --workers 4`, with 6577a96f's load against each engine:
+
+| build | p99 | worst | µs of CPU a scan | bytes of state a scan held | bytes written a scan | steady memory, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| d54c0a1c | 93, 94, 96 | 99, 101, 104 | 62.5, 64.4, 72.9 | 94.3, 91.1, 91.7 | 1,668, 1,753, 1,835 | 2,001, 1,983, 1,979 |
+| 6577a96f | 93, 94, 94 | 104, 170, 102 | 64.1, 60.2, 68.9 | 78.9, 82.7, 80.1 | 1,618, 1,967, 1,813 | 1,865, 1,828, 1,835 |
+| 6577a96f, `DELTAFLOW_KEY_TABLES=1` | 95, 91, 94 | 109, 99, 105 | 76.8, 61.5, 64.2 | 95.0, 95.0, 98.1 | 1,762, 1,804, 1,729 | 2,122, 2,150, 2,162 |
+
+State is 13% smaller by default, and CPU has not moved. On d54c0a1c, twice this history does not load in 1 GiB, and the highest rate of the main job is under 2 million scans a second.
+We did not measure either again.
+
+### Other workloads
+
+These three ran at the same time, confined by `taskset` to 8, 8 and 16 cores, with 6577a96f's referee and `--warmup 5 --seconds 20 --max-checks 1`. The first two ran under
+`bench/workloads/costs.py --rate 4000 --retention 150`, and held 0.53 to 0.58 million rows. The third ran under `bench/referee/run --rate 100000`.
+
+| workload | build | p50 | p99 | worst | cores | µs of CPU a row | bytes of state a row held |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `long_journeys.py` | d54c0a1c | 60, 59, 59 | 95, 95, 94 | 103, 110, 156 | 1.03, 0.92, 0.94 | 258, 230, 235 | 836, 817, 823 |
+| | 6577a96f | 62, 61, 62 | 95, 96, 97 | 100, 100, 103 | 1.05, 1.01, 0.99 | 263, 253, 248 | 844, 828, 828 |
+| `truck_pings.py` | d54c0a1c | 105, 86, 85 | 547, 227, 191 | 635, 287, 216 | 3.05, 2.81, 2.79 | 763, 703, 697 | 137, 141, 139 |
+| | 6577a96f | 145, 109, 110 | 786, 562, 399 | 878, 628, 477 | 3.26, 3.03, 3.11 | 814, 758, 778 | 140, 142, 145 |
+| `depot_dashboards.py` | d54c0a1c | 90, 82, 83 | 382, 313, 325 | 532, 406, 425 | 4.30, 4.10, 4.10 | | |
+| | 6577a96f | 90, 83, 84 | 384, 321, 299 | 469, 437, 382 | 4.66, 4.23, 4.44 | | |
+
+**6577a96f took more CPU in all nine pairs.** By the medians it is 7% more for the parcels, 11% for the trucks and 8% for the depots, and the last two lie outside d54c0a1c's range.
+The trucks' p99 is worse in every pair. We have not found the cause. Timing 89c5d235 on these loads would tell the fixes from the counters and the joins.
+The manual's goals for the first two are a fifth of d54c0a1c's median CPU and a quarter of its median state.
+
+## Figures that the manual used to give
+
+These are of release 0.1.0 and of builds before it, with serial parcel numbers.
+
+Each load was run three times by `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, with the options shown in place of those.
+
+| load | p50 | p99 | worst | cores | peak memory, GB |
+| --- | --- | --- | --- | --- | --- |
+| one process | 75, 78, 80 | 110, 115, 119 | 127, 137, 141 | 4.7, 5.0, 5.3 | 2.4 |
+| rows expiring (`--lateness 15 --retention 20 --warmup 25`) | 80, 80, 86 | 116, 114, 122 | 129, 127, 127 | 5.8, 5.9, 6.5 | 2.3 |
+| a cluster, with all its nodes counted (`--nodes 12`) | 84, 89, 89 | 127, 136, 139 | 139, 166, 179 | 11.5, 12.5, 12.2 | 5.8 |
+| five times the rate (`--rate 2000000 --seconds 20`) | 260, 446, 286 | **451, 750, 471** | 509, 805, 506 | 14.9, 14.7, 15.3 | 6.9 |
+
+The referee measured an earlier build for longer: three times for one minute, which holds about 30 million scans.
+
+| goal | p50 | p99 | worst | cores | limit on cores | peak memory, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `one-process` | 75, 76, 78 | 108, 110, 113 | 139, 129, 130 | 4.5, 4.7, 4.9 | 12 | 3.3 |
+| `steady`, in which rows expire as fast as they arrive | 89, 84, 85 | 129, 120, 122 | 160, 164, 169 | 7.6, 6.9, 7.1 | 16 | 3.9 |
+| the same, repeated in an independent check | 91, 123, 108 | 132, **327**, 220 | 190, 457, 391 | 7.8, 9.7, 9.7 | 16 | 3.9 |
+| `cluster`, with all twelve nodes counted | 83, 87, 84 | 124, 128, 126 | 178, 184, 198 | 11.0, 11.7, 11.0 | 24 | 7.9 |
+
+[Run in turn with the build that was reviewed](winning-back-cpu.md#at-the-full-rate-on-a-quiet-machine), 0.1.0 takes about as much CPU with rows expiring, and **10 to 16% more** without.
+With the busiest route changing region every 20 s (`marrow_replanned.py`), a build between the two had a p99 of 122, 123 and 127 ms.
+
+The steady state has the least margin: one of the independent runs missed the goal, while its host withheld much CPU.
+[The journal](where-a-row-waits.md) explains where a row's time goes.
+
+The first table is of release 0.1.0. [The fixes since then](what-the-fixes-cost.md) cost its first row 3 to 8% more CPU and add at most 3 ms to its p99. The other rows have not been measured again.
+
+The next figures are of earlier builds. An independent check measured a p99 of **327 ms** in one of three runs with rows expiring. While the cluster's nodes were killed, paused and cut off, no row took over 747 ms in any valid run.
+When the busiest route changed region every 20 s, the p99 was at most 127 ms. And at half the rate, two new views over 120 million scans held no other view up by more than 0.8 s.
+
+**At size, the goal is missed.** Marrow's eight hours are 11.5 billion scans.
+
+- A cluster on 27 machines held an eighth of them at the full rate, with unordered parcel numbers and expiry, on 46 cores. Its p99 was about 400 ms, and while new views were backfilled rows took up to 1.8 s.
+- One process held 125 million such scans in 4 GiB at a quarter of the rate, with a p99 of at most 129 ms on 3.6 cores. In 2.5 GiB it passed its budget by a fifth, and rows took up to 4.2 s.
+- Parcels that go on being scanned throughout the history are [far from holding](where-the-memory-goes.md#a-quarter-of-the-goal).
+
+Before `unlike-views` was made harder, it took 9.6 cores at 100,000 rows a second, with a p50 of 95 ms, a p99 of 280 and a worst row of 419.
+The two runs of 1,000 nodes on 25 machines were on different builds. Their p50, p99 and worst were 338, 932 and 1,175, and 297, 812 and 1,486.
+Both earlier runs with 500 million scans missed the latency goal too, and overran the budget by 2 to 3%. A build that read all its state at a restart read 16 GB in 30 s.
+
+## Slabs, key tables and pipelines together
+
+Each build ran three times on a quiet machine, in turn with d54c0a1c. Every answer was right. Each change's own gain is in its own entry.
+
+| load | build | figure | d54c0a1c | that build |
+| --- | --- | --- | --- | --- |
+| the main job, for 15 s | fb439ccc | cores | 8.29, 8.24, 7.51 | 7.10, 6.29, 6.28 |
+| | | p99, ms | 174, 137, 129 | 147, 117, 122 |
+| | | bytes of state for a scan | 163, 160, 164 | 110, 106, 106 |
+| | | bytes written for a scan | 472, 469, 485 | 242, 242, 246 |
+| 12 million scans of long journeys | 9bc6ce1b | bytes for a scan | 96, 92, 95 | 56, 56, 56 |
+| | | µs for a scan | 64.5, 66.5, 62.1 | 57.3, 48.4, 57.4 |
+| `long_journeys.py` | 9bc6ce1b | µs for a scan | 230, 235, 228 | 185, 153, 170 |
+| | | bytes for a scan | 823, 838, 838 | 690, 699, 692 |
+| `truck_pings.py` | 9bc6ce1b | µs for a ping | 660, 708, 643 | 143, 132, 133 |
+| | | bytes for a ping | 139, 139, 142 | 119, 118, 122 |
+| `depot_dashboards.py`, at 100,000 a second | 9bc6ce1b | cores | 3.61, 3.65, 3.60 | 3.04, 2.67, 2.89 |
+
+The last four ran at once, each on cores of its own. The old build fell over a second behind on the trucks, so its CPU time there is a lower bound.
+Of the main job's cores, the workers take about 4.5, merging 0.85, the runtime 0.5, compaction 0.2 and the collector 0.13. The changes to the feed were not timed by themselves.
+
+**Compiler flags gained too little to adopt.** On 22b5ea65, at 250,000 scans a second, six runs took 4.17 to 4.64 cores. Thin LTO with four codegen units took 4.10 to 4.53, and 4.12 to 4.50 with `x86-64-v3` as well. Those are gains of 2 and 3%.
+
+**One thing got slower.** In development builds, adding 60 columns to a million keyed rows takes 7.3 to 8.8 s, and took 3.5 to 4.1. The cause has not been sought.

@@ -9,7 +9,7 @@ collect its errors, and can't be moved below a join. These choices follow from t
 | --- | --- | --- |
 | What does `CASE` do about a branch that fails? | Every branch is computed for every row. A failure is a value, and is forgotten if its branch wasn't taken. | Narrowing the rows for each branch needs a gather and a scatter, which cost more than most branches. |
 | In what order does `AND` look at its terms? | None: false beats an error. | Left to right, as in PostgreSQL, would forbid the planner to reorder, merge or share filters. |
-| Can `at + interval '1 hour'` fail? | No. Timestamps enter only up to the year 199,999, and a word has 90,000 years more. Only [what could use up that margin](bug-found-510-timestamps-beyond-the-year-262142.md) is checked. | With PostgreSQL's range, every window in every view would need a stream of errors. |
+| Can `at + interval '1 hour'` fail? | No. Timestamps enter only up to the year 199,999, and a word has 90,000 years more. Only [what could use up that margin](bugs/bug-found-510-timestamps-beyond-the-year-262142.md) is checked. | With PostgreSQL's range, every window in every view would need a stream of errors. |
 | Can `id % 40 + 1` fail? | No: `can_fail` follows the bounds of integers, and the digits of numerics. | |
 | How is a numeric stored? | Bytes that sort as the number does, then its scale. Up to 22 digits stay inline. | A fixed 128 bits loses `10.00 / 3`, and large sums. Dropping the scale prints `1.5` for `1.50`. |
 | How are `1.0` and `1.00` one key? | The binder makes keys canonical, unless the type says that all values have one scale. | Teaching sorts, hashes and merges about types would slow them for all. |

@@ -46,3 +46,5 @@ outer joins in a row they pass only the last.
 **Later.** With 600 unlike views over nine joins, aggregating first gave 170 views a join of their own, and saved nothing: by then the
 stream was stored for the others anyway. So unless the other side is small, the rule now gives way where the stream's whole arrangement is
 shared. That took the workload from 22.1 cores to 13.9, with the same checksum of all output.
+
+Where the whole node is already arranged by the join's key, [a later rule](no-copy-under-the-same-key.md) decides.

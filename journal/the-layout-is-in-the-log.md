@@ -1,6 +1,6 @@
 # The layout is in the log
 
-**Problem.** Nodes recognised each other by the cluster's name alone. In an outside review, four workers that were restarted with
+**Problem.** Nodes recognised each other by the cluster's name alone. In an independent review, four workers that were restarted with
 `squads = 3` in a cluster of two squads were let in, and wrong answers were declared complete in three runs of three.
 
 **Options.**

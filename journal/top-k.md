@@ -49,7 +49,7 @@ Checksums of all output are equal.
 | `text_keys` | 12.6, 12.5 | 10.3, 10.8 | 1,739 | 1,664 |
 | `moving_key`, whose groups have a few rows each | 4.21, 4.43 | 4.19, 4.26 | 653 | 680 |
 
-We had hoped for twice that gain. What remains is sorting each batch, the retractions included, which a look at the last winner could spare where groups are few.
+We had hoped for twice that gain. What remains is sorting each batch, the retractions included, which a look at the last winner could spare where groups are few. [Shortlists](shortlists.md) now do that.
 
 **Limits.** A change costs O(k) in its group, so `LIMIT 100000` is slow. A row that is inserted ahead of a long dead stretch
 and then removed makes us cross that stretch again, until it is merged away.

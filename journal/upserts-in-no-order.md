@@ -16,4 +16,4 @@ manifests, so by arithmetic the compactor would read 16 million rows a second at
 A filter is built only when a file has been read and nothing in it was hit, so most files of a table with ordered keys never get one. Filters are not stored, and no format changes.
 
 **Still open.** A sequencer that takes over compaction reads the table once to build its filters, and segments accumulate meanwhile. Each pass still goes through every filter.
-A table whose old rows really are updated at random is still rewritten whole every two million changes.
+A table whose old rows really are updated at random was still rewritten whole every two million changes, until it was [divided into key ranges](compacting-in-key-ranges.md).

@@ -31,39 +31,39 @@ On that commit it also passed once on one process and once on two shards, with r
 
 ## Elsewhere
 
-- If one witness is down and another restarts, the cluster [waits for the missing one or for an operator](bug-commit-01-a-machine-forgets.md).
-- Views that could harm each other [no longer share a plan](bug-views-03-suspended-for-other-rows.md), so their work grows with their number.
-- A batch of deletes for a table without a key [may read the whole table](bug-http-11-delete-misses-an-equal-row.md).
-- A PostgreSQL source [reads the catalog before each commit](bug-connectors-04-publication-changed-back.md), and takes a new snapshot after some harmless statements.
-- A process that used to run on over its budget now [refuses rows and suspends views](bug-memory-18-state-that-cannot-spill.md).
-- When the errors of all views fill their share of memory, [a view that gains as few as two hundred more can be suspended](bug-found-580-errors-of-hundreds-of-views.md), and not only those with the most.
+- If one witness is down and another restarts, the cluster [waits for the missing one or for an operator](bugs/bug-commit-01-a-machine-forgets.md).
+- Views that could harm each other [no longer share a plan](bugs/bug-views-03-suspended-for-other-rows.md), so their work grows with their number.
+- A batch of deletes for a table without a key [may read the whole table](bugs/bug-http-11-delete-misses-an-equal-row.md).
+- A PostgreSQL source [reads the catalog before each commit](bugs/bug-connectors-04-publication-changed-back.md), and takes a new snapshot after some harmless statements.
+- A process that used to run on over its budget now [refuses rows and suspends views](bugs/bug-memory-18-state-that-cannot-spill.md).
+- When the errors of all views fill their share of memory, [a view that gains as few as two hundred more can be suspended](bugs/bug-found-580-errors-of-hundreds-of-views.md), and not only those with the most.
 - `serve` syncs its log twice for each tick.
-- A subscription to `*` [ends with `history_gone` whenever a view is created](bug-found-58-resume-all-after-a-new-view.md).
-- A live query is [stopped if one step of its backfill takes about half a minute](bug-upgrade-04-slow-live-query-blocks-the-takeover.md), as it may when scores of them start on one worker thread.
-- Large reads [get 429 while slow readers fill their share of memory](bug-memory-27-slow-readers.md).
-- A batch may be [a sixteenth of `--memory`](bug-found-352-batches-ignored-the-budget.md), and at least 20 MiB, so one of 64 MiB needs a budget of 1 GiB.
-- A transaction may take [24 MiB of a budget of 256 MiB](bug-found-480-large-transactions-under-a-small-budget.md), and one of 64 MiB needs 496 MiB. Under less than 2 GiB, fewer large ones may be open at once.
-- Under less than 2 GiB, a large batch or transaction [moves state to disk](bug-found-353-heavy-input-of-wide-rows.md) for 15 s. So does [its replay](bug-found-641-replay-of-large-transactions.md), which makes such a restart about 1.5 s slower.
-- A budget of 256 MiB has room for [about 21,000 producers](bug-found-221-producers-fill-a-small-budget.md), and each GiB for about [9,000 idle connections](bug-found-320-idle-connections.md).
-- A large batch may wait while [other tokens' unfinished uploads are moved to the gateway's disk](bug-found-492-stalled-upload-keeps-out-large-batches.md).
-- Each GiB has room for [about 10,000 unfinished requests](bug-found-473-unfinished-requests.md), and one limited token for about half of them. Further ones get 429. When memory is short, connections that pause in long headers are closed, and so are unused ones at a server without a token.
-- A worker that is over its budget [slows heavy input](bug-memory-33-marrow-under-a-small-budget.md). In 512 MiB, about a third of Marrow's 50,000 scans a second are admitted.
-- After a `PURGE`, [both replicas of each shard](bug-found-360-slow-worker-holds-up-a-rebuild.md) compute the views.
-- A restart or a resize [waits while one replica keeps finishing new views late](bug-found-349-caught-up-amid-new-views.md).
-- On several shards, roles' ad-hoc queries [wait for up to 135 s](bug-found-250-slow-ad-hoc-queries-in-turn.md) once they have prevented checkpoints for a minute.
-- A Kafka source [fetches less at a time](bug-connectors-20-a-batch-that-expands-too-far.md) under a small budget, and the program wraps eight internal functions of librdkafka, whose version is therefore pinned. It [refuses a whole batch](bug-found-620-false-lengths-and-offsets-of-records.md) if one of its records has a false length or offset.
-- A Kafka source [starts again from its committed offsets](bug-found-571-default-whose-size-varies.md) if defaults that it has to compute again have more than doubled in size.
-- With less than 2 GiB, [ticks are smaller](bug-found-353-heavy-input-of-wide-rows.md). Sequencers with 256 MiB admit about half a million live rows a second for each shard.
-- [A long statement gets 429](bug-found-348-planning-copies-a-long-constant.md) while its gateway is over its budget, and so does [a very large answer](bug-found-393-many-queries-of-long-rows.md) at a gateway whose disk is full.
-- `deltaflow load` sends a batch that is too large in [80 or more round trips](bug-found-394-very-wide-parquet-rows.md).
-- If it cannot read a Parquet file's first batch at once, it [first asks the engine up to 256 questions for each batch](bug-found-660-file-with-an-unreadable-column.md). A file of two million rows that took 6 seconds then took over 90.
-- A PostgreSQL source [counts as stalled](bug-found-670-source-that-waits-after-an-alteration.md) while its snapshot has waited more than 15 s for a long transaction upstream, or for the next rows that pass a filter.
-- A PostgreSQL source with a `regclass` column [takes a snapshot](bug-found-331-name-that-another-object-has.md) when a sequence is altered or a plain index is rebuilt, anywhere in its database.
+- A subscription to `*` [ends with `history_gone` whenever a view is created](bugs/bug-found-58-resume-all-after-a-new-view.md).
+- A live query is [stopped if one step of its backfill takes about half a minute](bugs/bug-upgrade-04-slow-live-query-blocks-the-takeover.md), as it may when scores of them start on one worker thread.
+- Large reads [get 429 while slow readers fill their share of memory](bugs/bug-memory-27-slow-readers.md).
+- A batch may be [a sixteenth of `--memory`](bugs/bug-found-352-batches-ignored-the-budget.md), and at least 20 MiB, so one of 64 MiB needs a budget of 1 GiB.
+- A transaction may take [24 MiB of a budget of 256 MiB](bugs/bug-found-480-large-transactions-under-a-small-budget.md), and one of 64 MiB needs 496 MiB. Under less than 2 GiB, fewer large ones may be open at once.
+- Under less than 2 GiB, a large batch or transaction [moves state to disk](bugs/bug-found-353-heavy-input-of-wide-rows.md) for 15 s. So does [its replay](bugs/bug-found-641-replay-of-large-transactions.md), which makes such a restart about 1.5 s slower.
+- A budget of 256 MiB has room for [about 21,000 producers](bugs/bug-found-221-producers-fill-a-small-budget.md), and each GiB for about [9,000 idle connections](bugs/bug-found-320-idle-connections.md).
+- A large batch may wait while [other tokens' unfinished uploads are moved to the gateway's disk](bugs/bug-found-492-stalled-upload-keeps-out-large-batches.md).
+- Each GiB has room for [about 10,000 unfinished requests](bugs/bug-found-473-unfinished-requests.md), and one limited token for about half of them. Further ones get 429. When memory is short, connections that pause in long headers are closed, and so are unused ones at a server without a token.
+- A worker that is over its budget [slows heavy input](bugs/bug-memory-33-marrow-under-a-small-budget.md). In 512 MiB, about a third of Marrow's 50,000 scans a second are admitted.
+- After a `PURGE`, [both replicas of each shard](bugs/bug-found-360-slow-worker-holds-up-a-rebuild.md) compute the views.
+- A restart or a resize [waits while one replica keeps finishing new views late](bugs/bug-found-349-caught-up-amid-new-views.md).
+- On several shards, roles' ad-hoc queries [wait for up to 135 s](bugs/bug-found-250-slow-ad-hoc-queries-in-turn.md) once they have prevented checkpoints for a minute.
+- A Kafka source [fetches less at a time](bugs/bug-connectors-20-a-batch-that-expands-too-far.md) under a small budget, and the program wraps eight internal functions of librdkafka, whose version is therefore pinned. It [refuses a whole batch](bugs/bug-found-620-false-lengths-and-offsets-of-records.md) if one of its records has a false length or offset.
+- A Kafka source [starts again from its committed offsets](bugs/bug-found-571-default-whose-size-varies.md) if defaults that it has to compute again have more than doubled in size.
+- With less than 2 GiB, [ticks are smaller](bugs/bug-found-353-heavy-input-of-wide-rows.md). Sequencers with 256 MiB admit about half a million live rows a second for each shard.
+- [A long statement gets 429](bugs/bug-found-348-planning-copies-a-long-constant.md) while its gateway is over its budget, and so does [a very large answer](bugs/bug-found-393-many-queries-of-long-rows.md) at a gateway whose disk is full.
+- `deltaflow load` sends a batch that is too large in [80 or more round trips](bugs/bug-found-394-very-wide-parquet-rows.md).
+- If it cannot read a Parquet file's first batch at once, it [first asks the engine up to 256 questions for each batch](bugs/bug-found-660-file-with-an-unreadable-column.md). A file of two million rows that took 6 seconds then took over 90.
+- A PostgreSQL source [counts as stalled](bugs/bug-found-670-source-that-waits-after-an-alteration.md) while its snapshot has waited more than 15 s for a long transaction upstream, or for the next rows that pass a filter.
+- A PostgreSQL source with a `regclass` column [takes a snapshot](bugs/bug-found-331-name-that-another-object-has.md) when a sequence is altered or a plain index is rebuilt, anywhere in its database.
   One with `regrole` or `aclitem` takes a snapshot when any role is altered. It may take one when PostgreSQL's statistics are reset, as may one with `regproc`.
-- A write or a recursion [fails once a date passes the year 199,999](bug-found-510-timestamps-beyond-the-year-262142.md).
-- A view with many window functions over text [may compute them twice](bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
-- The limits that follow `--memory` brought two bugs: [found-471](bug-found-471-frames-too-large.md) and [found-492](bug-found-492-stalled-upload-keeps-out-large-batches.md), of which the second has been fixed except on a nearly full disk. Those limits stay, because without them processes overran their memory.
-- A limited token's batch whose defaults and constraints take over 10 s [gets 429](bug-found-624-slow-default-keeps-others-waiting.md) while another's waits for its room, however often it is resent. When it is resent, it [waits behind another token's slow batch](bug-found-745-resent-input-waits-without-limit.md) for 20 s, and twice as long each further time.
-- A definition may [wait for up to 5 s at a time](bug-found-671-unrelated-definitions-fail-an-alteration.md) while another transaction at its gateway commits definitions and rows.
-- [Tables and plain views are limited](bug-found-736-plain-views-are-not-limited.md) to 4,096 and 16,384 for each 256 MiB.
-- Regular expressions are [compiled repeatedly](bug-found-627-compiled-patterns-are-outside-the-budget.md) if those that one thread uses take over 16 MiB, or [if those of all threads](bug-found-629-patterns-of-many-workers.md) take over a 32nd of `--memory` and over 32 MiB. With 24 workers under 256 MiB, views whose large patterns differ for each row took up to 2.7 times as much CPU time. Under 1 GiB, a join with 3,000 small patterns took 2.5 times as much.
+- A write or a recursion [fails once a date passes the year 199,999](bugs/bug-found-510-timestamps-beyond-the-year-262142.md).
+- A view with many window functions over text [may compute them twice](bugs/bug-found-561-many-windows-over-a-long-value.md), and a few with a dozen calls or more over long strings are now refused or suspended at once.
+- The limits that follow `--memory` brought two bugs: [found-471](bugs/bug-found-471-frames-too-large.md) and [found-492](bugs/bug-found-492-stalled-upload-keeps-out-large-batches.md), of which the second has been fixed except on a nearly full disk. Those limits stay, because without them processes overran their memory.
+- A limited token's batch whose defaults and constraints take over 10 s [gets 429](bugs/bug-found-624-slow-default-keeps-others-waiting.md) while another's waits for its room, however often it is resent. When it is resent, it [waits behind another token's slow batch](bugs/bug-found-745-resent-input-waits-without-limit.md) for 20 s, and twice as long each further time.
+- A definition may [wait for up to 5 s at a time](bugs/bug-found-671-unrelated-definitions-fail-an-alteration.md) while another transaction at its gateway commits definitions and rows.
+- [Tables and plain views are limited](bugs/bug-found-736-plain-views-are-not-limited.md) to 4,096 and 16,384 for each 256 MiB.
+- Regular expressions are [compiled repeatedly](bugs/bug-found-627-compiled-patterns-are-outside-the-budget.md) if those that one thread uses take over 16 MiB, or [if those of all threads](bugs/bug-found-629-patterns-of-many-workers.md) take over a 32nd of `--memory` and over 32 MiB. With 24 workers under 256 MiB, views whose large patterns differ for each row took up to 2.7 times as much CPU time. Under 1 GiB, a join with 3,000 small patterns took 2.5 times as much.

@@ -38,7 +38,7 @@ A worker knows its own disk but not the stores', so the log has a fixed limit as
 allowed half as much again. No view is blamed for less than 256 MiB, since a node that lacks so little has some other problem.
 
 A change that took one view 234 s now ends with the right answer, where the old rule suspended it. The price is that checkpoints wait for a late view, so a restart may replay
-up to that limit of log for every view, and not 100 s of it. [Partial checkpoints](bug-memory-15-slow-view-delays-every-restart.md) have since spared the other views that.
+up to that limit of log for every view, and not 100 s of it. [Partial checkpoints](bugs/bug-memory-15-slow-view-delays-every-restart.md) have since spared the other views that.
 
 **A sibling.** With that rule gone, `full-disk` failed again: under 4 MiB one wide row overdrew a worker's pool of queues. A pool may now keep 16 MiB while the disk refuses writes.
 

@@ -37,3 +37,4 @@ In the simulation, one slow view or four stuck views out of ten now cause no ref
 More than one view in a hundred that caught up once, and then became somewhat too slow without ever getting stuck, look exactly like overload, and slow the input.
 
 The opposite mistake was real too: under the fault `overload`, one view fell behind and was suspended after 100 s. A view that only lags is now [left to lag](when-a-view-is-suspended.md).
+A flood also made healthy views look stuck, until they were [judged by their work](overload-that-few-views-feel.md).

@@ -1,6 +1,6 @@
 # Old words and new
 
-The project once had a private vocabulary. An outside review counted it in the README and the manual: *cell* appeared 45 times, *squad* 36 and
+The project once had a private vocabulary. An independent review counted it in the README and the manual: *cell* appeared 45 times, *squad* 36 and
 *twin* 24, while *shard*, *latency*, *backfill*, *CDC* and *high availability* did not appear at all. A glossary would have defined
 the words, but every reader would still have had to look them up, and nobody searches for them. So the code and the manual now use the field's
 terms, and [the glossary](../docs/reference/glossary.md) keeps only the few words that remain our own.

@@ -112,14 +112,18 @@ need_go() {
     PATH=$PATH:$TOOLS/go/bin
 }
 
-# Debian has no Helm, so it is built.
+# Debian has no Helm, so it comes from conda-forge.
 need_packaging_tools() {
     need_packages binutils buildah ca-certificates dpkg-dev etcd-server
-    PATH=$TOOLS/bin:$PATH
     ! command -v helm >/dev/null || return 0
-    need_go
-    say "building Helm in $TOOLS"
-    GOBIN=$TOOLS/bin go install helm.sh/helm/v4/cmd/helm@v4.3.2
+    need_tool helm install_from_conda_forge kubernetes-helm=4.2.0
+    PATH=$PATH:$TOOLS/helm/env/bin
+}
+
+need_linters() {
+    need_packages git python3-venv
+    need_tool python-lints install_from_pypi ruff==0.17.9 mypy==2.5.0
+    need_tool eslint install_from_npm eslint@9 @eslint/js@9 globals@16 typescript-eslint@8.80.0 typescript@6.0.3
 }
 
 # Debian has neither, but their jars are all that they are.
@@ -193,3 +197,23 @@ install_from_pypi() { /usr/bin/python3 -m venv . && bin/pip install --quiet "$@"
 install_from_npm() { npm install --silent --prefix . "$@"; }
 install_from_maven() { mvn --quiet --batch-mode dependency:copy -Dartifact="$1" -DoutputDirectory=.; }
 unpack_from_maven() { install_from_maven "$1" && tar xzf ./*.tar.gz && rm ./*.tar.gz; }
+
+# Debian has no client of conda. Rattler, the conda project's own library, stands in where the machine has none.
+install_from_conda_forge() {
+    if command -v micromamba >/dev/null; then
+        micromamba create --quiet --yes --prefix "$PWD/env" --override-channels --channel conda-forge "$@"
+        return
+    fi
+    need_packages python3-venv
+    install_from_pypi py-rattler==0.30.2
+    bin/python - "$@" <<'PYTHON'
+import asyncio, os, sys
+from rattler import VirtualPackage, install, solve
+
+async def main() -> None:
+    packages = await solve(["conda-forge"], sys.argv[1:], virtual_packages=VirtualPackage.detect())
+    await install(packages, os.path.abspath("env"), show_progress=False)
+
+asyncio.run(main())
+PYTHON
+}

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: deltaflow_allocator::CachingAllocator = deltaflow_allocator::CachingAllocator;
 
 const ROWS_PER_TICK: usize = 10_000;
 const RUNS: usize = 3;

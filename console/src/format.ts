@@ -35,6 +35,12 @@ export function identifier(name: string) {
   return name.split(".").map(quoted).join(".");
 }
 
+/** Whether `text` has what is `sought`, in any case. The quotes that SQL needs around a name are not a part of it. */
+export function matches(text: string, sought: string): boolean {
+  const plain = (it: string) => it.toLowerCase().replaceAll('"', "");
+  return plain(text).includes(plain(sought));
+}
+
 /** Starts each clause of a query's outermost level on a line of its own. */
 export function byClause(sql: string) {
   let depth = 0;

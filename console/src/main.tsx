@@ -24,9 +24,21 @@ const PAGES = { Board, SQL: Sql, Views, Tables, Sources, Sinks, Lineage, Cluster
 /** The pages that need the tables and views of the demo. */
 const DEMO_PAGES = ["Board", "Track"];
 
-function Console() {
-  const [token, setToken] = useState(client.token);
-  const head = usePoll(() => client.head(), 1000, token);
+/** Begins the console anew at each change of user, so that no page keeps anything that the last one could see. */
+function Visits() {
+  const [visit, setVisit] = useState(0);
+  const signIn = (token: string | null) => {
+    client.token = token;
+    // The address may name a view.
+    if (!token) history.replaceState(null, "", location.pathname);
+    setVisit(visit + 1);
+  };
+  return <Console key={visit} signIn={signIn} />;
+}
+
+function Console({ signIn }: { signIn(token: string | null): void }) {
+  const { token } = client;
+  const head = usePoll(() => client.head(), 1000);
   const version = head.latest?.catalog_version;
   const catalog = usePoll(() => client.get<Catalog>("/v1/catalog"), Infinity, version).latest;
   const hasBoard = BOARD_VIEWS.every((view) => catalog?.items.some(({ name }) => name === view));
@@ -34,7 +46,6 @@ function Console() {
     (title) => hasBoard || !DEMO_PAGES.includes(title),
   );
   const [title, chosen] = usePlace(titles);
-  const signIn = (token: string | null) => setToken((client.token = token));
 
   if (head.failure?.status === 401) return <SignIn wasWrong={token !== null} onToken={signIn} />;
   // Without the log there is no catalog. The Cluster page needs none, and says what is wrong.
@@ -67,7 +78,7 @@ function Console() {
         {token && <button onClick={() => signIn(null)}>Sign out</button>}
       </nav>
       {isOutage || title === "Cluster" ? (
-        <Cluster />
+        <Cluster catalog={catalog} />
       ) : catalog ? (
         <Page catalog={catalog} chosen={chosen} />
       ) : (
@@ -112,7 +123,16 @@ function usePlace<Title extends string>(titles: Title[]): [Title, string] {
     return () => stop.abort();
   }, [titles.length]);
   const [page, name = ""] = hash.slice(1).split("/");
-  return [titles.find((title) => title.toLowerCase() === page) ?? titles[0], decodeURIComponent(name)];
+  return [titles.find((title) => title.toLowerCase() === page) ?? titles[0], decoded(name)];
+}
+
+/** Someone may have typed a name such as `50%` into the address as it is. */
+function decoded(name: string): string {
+  try {
+    return decodeURIComponent(name);
+  } catch {
+    return name;
+  }
 }
 
 function toggleTheme() {
@@ -122,4 +142,4 @@ function toggleTheme() {
 }
 
 document.documentElement.style.colorScheme = localStorage.getItem("theme") ?? "";
-render(<Console />, document.body);
+render(<Visits />, document.body);

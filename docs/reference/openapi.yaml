@@ -26,6 +26,10 @@ paths:
       description: A script has no producer or sequence, so one that writes is not safe to resend.
       parameters:
         - $ref: "#/components/parameters/bigint"
+        - name: application
+          in: query
+          description: The name under which `SHOW SESSIONS` lists the request.
+          schema: { type: string }
       requestBody:
         required: true
         description: Up to 16 MiB of statements.
@@ -74,8 +78,8 @@ paths:
         - $ref: "#/components/parameters/name"
         - name: op
           in: query
-          description: To delete, rows hold the key, or for a table without one, the whole row.
-          schema: { enum: [upsert, delete], default: upsert }
+          description: To delete, rows hold the key, or for a table without one, the whole row. A mark has no body, and only uses up its sequence.
+          schema: { enum: [upsert, delete, mark], default: upsert }
         - name: on_error
           in: query
           description: Whether a malformed row fails the batch, or is refused alone.
@@ -87,6 +91,18 @@ paths:
         - name: "null"
           in: query
           description: In CSV, the text that stands for a null when it is not quoted, as an empty field does.
+          schema: { type: string }
+        - name: date_order
+          in: query
+          description: The order in a date such as 03.01.2027. Without it, a date that has several meanings is malformed.
+          schema: { enum: [dmy, mdy, ymd] }
+        - name: epoch_unit
+          in: query
+          description: What a number in a timestamp column counts since 1970. Without it, such a number is refused.
+          schema: { enum: [seconds, milliseconds, microseconds, nanoseconds] }
+        - name: defaults
+          in: query
+          description: A JSON object of strings and nulls, which are the values of columns that a row leaves out.
           schema: { type: string }
         - { name: Deltaflow-Producer, in: header, schema: { type: string, maxLength: 256 } }
         - { name: Deltaflow-Sequence, in: header, schema: { type: integer, format: int64 } }
@@ -544,10 +560,24 @@ components:
             type: object
             required: [message, hint]
             properties: { message: { type: string }, hint: { type: string } }
+        committed: { $ref: "#/components/schemas/Committed" }
         next:
           description: For a read with a `limit`, the `cursor` of the next page, or null if this is the last.
           type: [string, "null"]
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+    Committed:
+      description: What a script has committed. It is absent if that is nothing.
+      type: object
+      required: [definitions, tables]
+      properties:
+        definitions: { type: integer, description: The number of statements that changed the catalog. }
+        tables:
+          type: object
+          description: The rows that were written and deleted, by the name of their table.
+          additionalProperties:
+            type: object
+            required: [written, deleted]
+            properties: { written: { type: integer }, deleted: { type: integer } }
 
     Acknowledgement:
       type: object
@@ -576,6 +606,7 @@ components:
         detail: { type: string, description: Why it happened. }
         hint: { type: string, description: What to do about it. }
         rows: { type: array, items: { $ref: "#/components/schemas/Refusal" } }
+        committed: { $ref: "#/components/schemas/Committed" }
     Failure:
       type: object
       required: [error]
@@ -737,6 +768,12 @@ components:
           name: { type: string }
           role: { type: string }
           host: { type: string }
+          zone:
+            type: [object, "null"]
+            description: The node's zone, if the cluster has zones.
+            properties:
+              name: { type: string }
+              shortfall: { type: [string, "null"], description: "Why the zone could not be lost now, or null if it could." }
           state: { type: string, enum: [up, down, unresponsive] }
           trouble: { type: [string, "null"], description: "Why it has not caught up. For workers, see /v1/status." }
           usage:

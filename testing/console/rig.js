@@ -34,12 +34,21 @@ export async function engine(test, port, args, environment = {}) {
   return { child, origin, scratch };
 }
 
+/** Runs a script that must succeed, and returns its answer. */
+export async function sql(origin, body, token) {
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const response = await fetch(`${origin}/v1/sql`, { method: "POST", headers, body });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
 /** `requests` gathers every address that the page asks for. */
 export async function browse(test, address) {
   const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
   const browser = await chromium.launch({ executablePath, timeout: TIMEOUT_MS });
-  const [page, requests, crashes] = [await browser.newPage({ viewport: SCREENS.laptop }), [], []];
-  page.setDefaultTimeout(TIMEOUT_MS);
+  const context = await browser.newContext({ viewport: SCREENS.laptop });
+  const [page, requests, crashes] = [await context.newPage(), [], []];
+  context.setDefaultTimeout(TIMEOUT_MS);
   page.on("request", (request) => requests.push(request.url()));
   page.on("pageerror", (error) => crashes.push(error));
   test.after(async () => {

@@ -7,15 +7,10 @@ import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { browse, engine } from "./rig.js";
+import { browse, engine, sql } from "./rig.js";
 
 const PORT = 17_000;
 const CLUSTER_PORT = 17_100;
-
-async function sql(origin, body) {
-  const response = await fetch(`${origin}/v1/sql`, { method: "POST", body });
-  assert.ok(response.ok, await response.text());
-}
 
 test("a view is listed in its order, and under its own headings after a swap", async (t) => {
   const { origin } = await engine(t, PORT, `serve --data data --http 127.0.0.1:${PORT} --pg 127.0.0.1:0 --workers 2`);

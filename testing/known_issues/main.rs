@@ -1,4 +1,4 @@
-//! Runs the reproduction of each known issue, and expects it to fail. The README describes the issues.
+//! Runs the reproduction of each known issue, and expects it to fail. `docs/reference/known-issues.md` describes them.
 //!
 //! A reproduction is a script that ends by printing `BUG`, or `OK` if the engine behaved. Once a bug is fixed, its script
 //! is deleted, and a test in the suite for its subject takes its place.
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{fs, thread};
 
-use deltaflow_tests::tools;
+use deltaflow_tests::{skipping, tools};
 use libtest_mimic::{Arguments, Failed, Trial};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/known_issues");
@@ -26,10 +26,10 @@ const ISOLATE: &str = r#"ip link set lo up && mount -t sysfs sysfs /sys && mkdir
 fn main() {
     let mut arguments = Arguments::from_args();
     arguments.test_threads.get_or_insert_with(scripts_at_once);
-    let can_isolate = rustix::process::geteuid().is_root();
+    let is_skipped = !rustix::process::geteuid().is_root() && !skipping::is_forbidden();
     let trials = scripts().into_iter().map(|script| {
         let name = script.file_stem().unwrap().to_str().unwrap().to_owned();
-        Trial::test(name.clone(), move || expect_bug(&name, &script)).with_ignored_flag(!can_isolate)
+        Trial::test(name.clone(), move || expect_bug(&name, &script)).with_ignored_flag(is_skipped)
     });
     libtest_mimic::run(&arguments, trials.collect()).exit();
 }
@@ -58,15 +58,13 @@ fn run(script: &Path) -> String {
     command.env("DELTAFLOW", env!("CARGO_BIN_EXE_deltaflow")).env("TMPDIR", scratch.path());
     command.env("PYTHONPATH", Path::new(FOLDER).join("lib")).env("PYTHONDONTWRITEBYTECODE", "1");
     command.env("DELTAFLOW_SOURCE", Path::new(FOLDER).join("../.."));
-    command.env("DBT", tools::folder().join("dbt/bin/dbt"));
-    command.env("REGISTRY_JAR", tools::folder().join("registry/apicurio-registry-app-2.3.1.Final-runner.jar"));
     // A peak of memory shows the bug already, so the crashes that follow from it are not played out.
     command.env("PEAK_ONLY", "1");
     let output = command.stdin(Stdio::null()).output().unwrap();
     [output.stderr, output.stdout].map(|bytes| String::from_utf8_lossy(&bytes).into_owned()).concat()
 }
 
-/// The reproductions, which are named for their bugs' ids, as in `found/found-302-rolling-back-in-place-sticks.py`.
+/// The reproductions, which are named for their bugs' ids, as in `found/found-351-dead-witness-and-a-stopped-clock.py`.
 fn scripts() -> Vec<PathBuf> {
     let list = |folder: &Path| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
     let is_script = |path: &PathBuf| {

@@ -30,7 +30,7 @@ fn a_cluster_with_little_memory_keeps_its_promises() {
 #[test]
 fn a_worker_whose_disk_fills_while_state_is_spilled_costs_no_view() {
     if !can_mount() {
-        return eprintln!("skipped: filling a disk needs root and loop devices");
+        return deltaflow_tests::skipping::skip("filling a disk needs root and loop devices");
     }
     let faults = vec!["full-worker".to_owned()];
     let memory = "16MiB".to_owned();
@@ -117,7 +117,7 @@ fn the_suite_notices_when_acknowledged_batches_are_lost() {
 #[test]
 fn the_suite_notices_when_batches_are_acknowledged_unsynced() {
     if !can_mount() {
-        return eprintln!("skipped: cutting a disk's power needs root and loop devices");
+        return deltaflow_tests::skipping::skip("cutting a disk's power needs root and loop devices");
     }
     let out = tempfile::tempdir().unwrap();
     let faults = vec!["lying-disks".to_owned()];
@@ -132,7 +132,7 @@ fn keeps_its_promises(options: Options) {
 
 fn keeps_its_promises_beside_an_ill_node(options: Options) {
     if !can_mount() || !can_isolate() {
-        return eprintln!("skipped: these faults need root, loop devices and network namespaces");
+        return deltaflow_tests::skipping::skip("these faults need root, loop devices and network namespaces");
     }
     let faults = ["hung-amid-starts", "full-amid-starts", "cut-amid-starts"].map(String::from).into();
     keeps_its_promises(Options { faults, isolate: true, drives: true, ..options });

@@ -10,6 +10,7 @@ REBUILDS = ("retention", "truncate", "purge", "replace", "replan", "suspend", "r
 RESUMABLE_MS = 55_000  # A minute is promised, and the rest allows for the request's way.
 AFTERMATH_MS = 5_000  # A comparison this soon after an event also counts for the check named after that event.
 RECOVERY_MS = 60_000  # How long after a fault the cluster may still be unavailable because of it.
+LAG_MS = 1_000  # A view lags if it declares a time so far behind one that some client has been told.
 Claim = collections.namedtuple("Claim", "checks digest source rows")
 
 
@@ -254,7 +255,10 @@ class Judge:
                         if view == "v_final": self.sealed_at[t] = sealed
                         edge = index in (0, len(stream["steps"]) - 1)
                         rank = 1 if dice.random() < (0.8 if edge and check != "views" else 0.3 if edge or near else 0) else 2 if dice.random() < 0.04 else 3
-                        self.claim([check] + {"v_final": ["emit-final"], "v_ratio": ["errors"], **dict.fromkeys(SUBSCRIPTIONS["ranks"], ["rankings"])}.get(view, []), stream.get("queries", {}).get(view) or stream.get("query") or f"SELECT * FROM {view}", t,
+                        lags = view in LAGGING_VIEWS and self.told_by(stream["heard"][index]) - t > LAG_MS and stream["heard"][index] - stream["t0"] > LAG_MS
+                        if lags and dice.random() < 0.2: rank = 1
+                        self.claim([check] + {"v_final": ["emit-final"], "v_ratio": ["errors"], **dict.fromkeys(SUBSCRIPTIONS["ranks"], ["rankings"]),
+                                              **dict.fromkeys(JOURNEY_VIEWS, ["journeys"])}.get(view, []) + ["lagging"] * lags, stream.get("queries", {}).get(view) or stream.get("query") or f"SELECT * FROM {view}", t,
                                    digest(BROKEN) if errors[view] else sums[view], f"{stream['client']} at {stream['gateway']}",
                                    lambda args=(chain, position, index, view): self.replay(*args), rank)
                     last, last_sealed = t, sealed
@@ -281,8 +285,9 @@ class Judge:
         events = [(f"after-{d.op}", d.target, d.latest, d.latest + AFTERMATH_MS) for d in self.definitions if d.op in (*REBUILDS, "add-column", "rename", "index", "lateness", "update", "delete")]
         events += [("after-backlog", "scans", batch["stamp"], batch["stamp"] + AFTERMATH_MS) for batch in self.applied if batch["client"] == "backlog"]
         names = dict(kill="kill", restart="kill", kill_role="kill", pause="pause", pause_all="pause", slow="slow", cut="cut", cut_one_way="cut", partition="cut", cut_link="cut", lossy="cut", no_files="slow", old_machine="old-machine",
-                     ambush="kill", long_outage="long-outage", kill_all="kill-all", reshard="reshard", replace_store="replace-store", upgrade="upgrade", rolling_restart="rolling-restart", resize="resize")
+                     ambush="kill", long_outage="long-outage", kill_all="kill-all", reshard="reshard", replace_store="replace-store", upgrade="upgrade", rolling_restart="rolling-restart", resize="resize", rescale="rescale", set_zones="set-zones")
         events += [(f"after-{names[fault['fault']]}", None, fault["t0"], fault["t1"] + AFTERMATH_MS) for fault in self.history["fault"] if fault["fault"] in names]
+        events += [("after-lost-zone", None, fault["t0"], fault["t1"] + AFTERMATH_MS) for fault in self.history["fault"] if fault["fault"].endswith("_zone")]
         return events + [("after-old-disk" if disk["old"] else "after-empty-disk", None, disk["t0"], disk["t0"] + 6 * AFTERMATH_MS) for disk in self.history["disk"]]
 
     def check_claims(self, seconds, jobs):
@@ -447,6 +452,11 @@ class Judge:
         for event in history["one-fault"]:
             self.expect("one-fault" + " one-slow" * (event["fault"] == "slow"), event["served"] or len(event["dead"]) > (event["fault"] == "kill"), lambda: f"nothing was served for a minute from {self.when(event['t0'])}, with only this fault: {event['fault']} {event['node']}")
             self.notes["longest wait in ms under one fault"] = max(self.notes["longest wait in ms under one fault"], int(event["t1"] - event["t0"]))
+        for event in history["one-zone"]:
+            self.expect("one-zone", event["served"], lambda: f"nothing was served for a minute from {self.when(event['t0'])}, with only this fault: {event['fault']} {event['nodes']}")
+            lost_at = max(fault["t0"] for fault in history["fault-begun"] if fault["t0"] <= event["t0"])
+            if any(d.op == "purge" and d.t0 < event["t1"] and d.t1 + AFTERMATH_MS > lost_at for d in self.definitions): continue  # That computes every view anew.
+            self.expect("no-rebuild", not event["rebuilds"], lambda: f"views were computed anew by {self.when(event['t1'])}, with only this fault: {event['fault']} {event['nodes']}")
         for event in history["recovery"]: self.expect("recover", event["recovered"], lambda: f"no recovery from {self.when(event['t0'])} to {self.when(event['t1'])}:\n{event['detail']}")
         for event in history["readable"]: self.expect("recover", event["readable"], lambda: f"{event['name']} could not be read after the last fault")
         for event in history["clients-finished"]: self.expect("recover", event["finished"], lambda: "a client was still waiting for an answer, minutes after the last fault")
@@ -462,6 +472,8 @@ class Judge:
                 self.expect("memory", peak <= budget * 1.1, lambda: f"{node} took {peak} MiB of anonymous memory at {self.when(moment)}, with a budget of {budget} MiB")
             key = f"peak MiB of a {node.split('-')[0]}"
             self.notes[key] = max(self.notes[key], peak)
+        for event in history["state-forms"]:
+            self.notes["key tables seen to turn into runs"], self.notes["peak MiB spilled"] = len(event["turned"]), int(sum(event["spilled"].values())) >> 20
         self.notes["faults"] = len(history["fault"])
 
 

@@ -384,7 +384,7 @@ class Administrator(Client):
         """Renames something, and then gives it its name back."""
         prefix, name, target = self.random.choice([("ALTER TABLE {} RENAME TO {}", "scans", "scans"), ("ALTER TABLE {} RENAME TO {}", "parcels", "parcels"),
                                                    ("ALTER MATERIALIZED VIEW {} RENAME TO {}", "v_hub", "v_hub"), ("ALTER TABLE parcels RENAME COLUMN {} TO {}", "weight", "parcels")])
-        t0, gone = now(), ("undefined_table", "undefined_column", "not_found", "undefined_object")
+        t0, gone = now(), ("undefined_table", "undefined_column", "not_found", "undefined_object", "duplicate_column")
         self.define("rename", prefix.format(name, name + "_r"), gone, target=target)
         self.rest(0.1, 1.5)
         self.define("rename", prefix.format(name + "_r", name), gone, target=target)

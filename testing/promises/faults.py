@@ -12,14 +12,14 @@ NODE_FAULTS = dict(kill=4, restart=2, pause=3, slow=2, cut=3, cut_one_way=3, emp
 WIDE_FAULTS = dict(kill_all=1, kill_role=1, pause_all=0.4, partition=1.2, cut_link=2, lossy=0.6)
 TIMED_FAULTS = ["ambush", "long_outage", "old_machine"]
 RESHAPES = ["reshard", "replace_store", "upgrade", "rolling_restart", "resize"]
-SERVE_FAULTS = ["kill", "restart", "pause", "slow", "empty_disk", "old_disk", "cut", "no_files"]
+SERVE_FAULTS = ["kill", "restart", "pause", "slow", "empty_disk", "old_disk", "cut", "no_files", "rescale"]
 LONG_OUTAGE_S = 70  # Longer than any retention, and than the minute for which history and receipts are kept.
 ONE_FAULT_LIMIT_S, RECOVERY_LIMIT_S = 60, 240
 
 
 def chosen(names):
     """The faults that `--faults` names. `default` is all but the long outage and the changes of shape."""
-    groups = dict(none=[], default=[*NODE_FAULTS, *WIDE_FAULTS, "ambush", "old_machine"], reshape=RESHAPES, all=[*NODE_FAULTS, *WIDE_FAULTS, *TIMED_FAULTS, *RESHAPES])
+    groups = dict(none=[], default=[*NODE_FAULTS, *WIDE_FAULTS, "ambush", "old_machine"], reshape=RESHAPES, all=[*NODE_FAULTS, *WIDE_FAULTS, *TIMED_FAULTS, *RESHAPES, "rescale"])
     faults = [fault for name in names.replace("-", "_").split(",") for fault in groups.get(name, [name])]
     assert set(faults) <= set(groups["all"]), f"the faults are {', '.join(groups['all'])}"
     return faults
@@ -159,6 +159,13 @@ class ServeNemesis(Nemesis):
         if os.path.exists(copy): shutil.rmtree(folder, ignore_errors=True); os.rename(copy, folder)
         else: subprocess.run(["cp", "-a", folder, copy], capture_output=True)
         self.start(node)
+
+    def rescale(self, node, dice, hold):
+        """Starts again with another number of workers, among which the checkpoint's state must be divided anew."""
+        command = self.engine.command
+        at = command.index("--workers") + 1
+        command[at] = dice.choice([workers for workers in "1235" if workers != command[at]])
+        dice.choice([self.kill, self.restart])(node, dice, lambda: None)
 
     def main(self):
         dice, faults = random.Random(f"{self.run.seed}/faults"), [fault for fault in self.faults if fault in SERVE_FAULTS]

@@ -3,13 +3,16 @@ import argparse, glob, json, multiprocessing, os, re, shutil, subprocess, sys, t
 import pyarrow as pa
 import rig
 from rig import say
-import clients, faults, triggers
+import clients, faults, journeys, state_forms, triggers, zones
 from record import History, Recorder, call, now
 from schema import *
 
 SHAPES = {"cluster": ["--nodes", "12", "--threads", "2"], "shards": ["--nodes", "14", "--shards", "2", "--processes-per-replica", "1", "--threads", "1"],
           "wide": ["--nodes", "15", "--processes-per-replica", "2", "--threads", "1"],
-          "root-shards": ["--nodes", "16", "--shards", "3", "--root-shards", "1", "--processes-per-replica", "1", "--threads", "1"]}
+          "root-shards": ["--nodes", "16", "--shards", "3", "--root-shards", "1", "--processes-per-replica", "1", "--threads", "1"],
+          "grid": ["--nodes", "18", "--shards", "2", "--processes-per-replica", "2", "--threads", "2"],
+          "set-zones": ["--nodes", "18", "--shards", "2", "--stores", "5", "--processes-per-replica", "1", "--threads", "1"]}
+SHAPES["zones"] = [*SHAPES["set-zones"], "--zone", "a", "--zone", "b", "--zone", "c"]
 FINISH_LIMIT_S = 180
 
 
@@ -42,13 +45,15 @@ def start(run):
         return faults.ServeNemesis(run, engine)
     engine = rig.Cluster(*SHAPES[run.shape], "--memory", run.memory, "--isolate", token=run.token)
     run.gateways, run.dsns = engine.gateways, engine.dsns
-    return faults.ClusterNemesis(run, engine)
+    return (zones.ZoneNemesis if run.shape.endswith("zones") else faults.ClusterNemesis)(run, engine)
 
 
 def read_everything(run):
     """After the last fault, every view and table must be readable."""
     client, end = clients.Client(run, "last"), time.monotonic() + FINISH_LIMIT_S
-    whole = {"scans": "SELECT id % 64 AS part, count(*) AS n, sum(id)::bigint AS ids, sum(parcel_id + hub_id * 3 + route_id * 5)::bigint AS rest, sum(delay) AS delay, min(ts) AS oldest FROM scans GROUP BY 1"}
+    whole = {"scans": "SELECT id % 64 AS part, count(*) AS n, sum(id)::bigint AS ids, sum(parcel_id + hub_id * 3 + route_id * 5)::bigint AS rest, sum(delay) AS delay, min(ts) AS oldest FROM scans GROUP BY 1",
+             "manifests": "SELECT waybill % 64 AS part, count(*) AS n, sum((waybill % 999 + 1) * (grams % 9999 + customer))::bigint AS rest, sum(length(consignee))::bigint AS letters FROM manifests GROUP BY 1",
+             "legs": "SELECT id % 64 AS part, count(*) AS n, sum(id + waybill * 3 + hub_id * 5 + moment * 7)::bigint AS rest FROM legs GROUP BY 1"}
     reads = [(name, lambda name=name: client.read_view(name, "last", timeout=30)) for name in VIEWS if name != "v_ratio"]
     reads += [(name, lambda name=name: client.read("last", whole.get(name, f"SELECT * FROM {name}"), timeout=60)) for name in TABLES]
     reads += [(name, lambda name=name: client.read("last-bank", f"SELECT * FROM {name}", timeout=30)) for name in ("accounts", "transfers", "counters")]
@@ -72,7 +77,7 @@ def restore(run):
         headers = {"Content-Type": kind, "Deltaflow-Producer": writer.name, "Deltaflow-Sequence": str(batch["sequence"])}
         result = call(server.addr, "POST", "/v1/tables/parcels/rows" + "?op=delete" * (batch["op"] == "delete"), body, headers, 30, run.token)
         if result["status"] not in (400, 404): log("restored-post", first=stamps[batch["sequence"]], **result)
-    for name in ("parcels", "routes", "tags", "v_stock", "v_heavy", "accounts", "transfers"):
+    for name in ("parcels", "routes", "tags", "v_stock", "v_heavy", *JOURNEY_VIEWS, "accounts", "transfers"):
         log("restored-read", query=f"SELECT * FROM {name}", time=at, **call(server.addr, "POST", "/v1/sql", f"SELECT * FROM {name}", timeout=60, token=run.token))
     def archive():
         result = call(server.addr, "POST", "/v1/sql", ARCHIVE_QUERY, timeout=60, token=run.token)
@@ -95,11 +100,13 @@ def record(run):
     run.lateness = {name: shared("i", table["lateness"], lock=False) for name, table in TABLES.items() if "lateness" in table}
     nemesis = start(run)
     for statement in definitions(): rig.must(run.gateways[0], statement, token=run.token)
+    rig.background(nemesis.guarded, state_forms.watch, run, nemesis.log)
     for table, batches, rows in (("parcels", 4, 75_000), ("routes", 1, 1_000)):
         loader = clients.Writer(run, f"load-{table}", table, rows, 0)
         for _ in range(batches): loader.send(*loader.make(rows))
+    journeys.load(run)
     nemesis.log("settings", t0=now(), **{key: getattr(run, key) for key in ("seed", "seconds", "shape", "memory", "faults", "ddl", "rate")})
-    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run)]]
+    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run), journeys.group(run)]]
     for process in processes: process.start()
     dealer = rig.background(nemesis.guarded, nemesis.main)
     time.sleep(run.seconds)

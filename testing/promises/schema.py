@@ -6,6 +6,7 @@ import functools, re
 
 HUBS, ROUTES, CUSTOMERS, PARCELS, TRUCKS, ACCOUNTS, OPENING_BALANCE = 40, 200, 40, 150_000, 2_000, 20, 1_000
 HOT_HUB, HOT_PARCEL = 7, 4_711
+MANIFESTS = 300_000  # Under a budget of 256 MiB, compaction divides so many into key ranges.
 EXTRA_COLUMNS = ["x1", "x2", "x3", "x4"]  # ADD COLUMN takes them in this order.
 UPDATED_STATUS = "lost"  # What UPDATE statements write into `parcels`.
 EARLINESS_MS = 60_000
@@ -21,6 +22,19 @@ TABLES = {
     "parcels": dict(columns="parcel_id bigint PRIMARY KEY, route_id int, customer int, weight int, status text", key="parcel_id"),
     "routes": dict(columns="route_id int PRIMARY KEY, region text", key="route_id", options="replicated = true"),
     "tags": dict(columns="k int NOT NULL, v int NOT NULL", multiset=True),
+    "manifests": dict(columns="waybill bigint PRIMARY KEY, customer int NOT NULL, grams bigint NOT NULL, consignee text", key="waybill"),
+    "legs": dict(columns="id bigint NOT NULL, waybill bigint NOT NULL, hub_id int NOT NULL, moment bigint NOT NULL", options="append_only = true, partition_by = 'waybill'"),
+    "inspections": dict(columns="id bigint NOT NULL, waybill bigint NOT NULL, effort int NOT NULL", options="append_only = true"),
+}
+_LAST_LEGS = "(SELECT DISTINCT ON (waybill) waybill, hub_id, moment FROM legs ORDER BY waybill, moment DESC, id) l"
+_COSTLY = "length(md5(repeat(id::text, effort)))"  # It is always 32. It is summed before the joins, so that a row costs that only once.
+JOURNEY_VIEWS = {
+    "v_manifests": "SELECT customer, count(*) AS n, sum(grams)::bigint AS grams, sum(length(consignee))::bigint AS letters FROM manifests GROUP BY customer",
+    "v_journeys": f"SELECT hub_id, count(*) AS n, sum(moment)::bigint AS moments, sum(grams)::bigint AS grams FROM {_LAST_LEGS} LEFT JOIN manifests USING (waybill) GROUP BY hub_id",
+}
+LAGGING_VIEWS = {
+    "v_inspected": "SELECT hub_id, sum(digits)::bigint AS digits, sum(moment)::bigint AS moments, sum(grams)::bigint AS grams "
+                   f"FROM (SELECT waybill, sum({_COSTLY}) AS digits FROM inspections GROUP BY waybill) i JOIN manifests USING (waybill) LEFT JOIN {_LAST_LEGS} USING (waybill) GROUP BY hub_id",
 }
 
 VIEWS = {
@@ -50,6 +64,7 @@ VIEWS = {
     "v_choice": "SELECT DISTINCT ON (route_id) route_id, truck_id FROM trucks ORDER BY route_id, fuel % 2",
     "v_swap": None,  # One of SWAPS. CREATE OR REPLACE changes it.
     "v_over_swap": "SELECT count(*) AS n, sum(n)::bigint AS total FROM v_swap",
+    **JOURNEY_VIEWS, **LAGGING_VIEWS,
 }
 SWAPS = [
     "SELECT hub_id AS k, count(*) AS n FROM scans WHERE delay > 500 GROUP BY hub_id",
@@ -64,6 +79,7 @@ ORACLE_SQL = {
                "SELECT k, 100 // v FROM tags WHERE k = 0 AND NOT EXISTS (FROM zero) UNION ALL SELECT NULL, NULL WHERE EXISTS (FROM zero)",
 }
 ORACLE_FUNCTIONS = {
+    _COSTLY: "32",
     "WITH ranked AS (": "WITH ranked AS MATERIALIZED (",
     "HOP(pings, ts, '2 seconds', '6 seconds')":
         "(SELECT *, window_start + to_seconds(6) AS window_end FROM (SELECT pings.*, time_bucket(to_seconds(2), ts) - to_seconds(back) AS window_start FROM pings, (VALUES (0), (2), (4)) v (back)))",
@@ -115,6 +131,9 @@ NEW_VIEWS = [
     "WITH ranked AS (SELECT DISTINCT ON (route_id) ts, truck_id, route_id FROM trucks WHERE route_id <> {n} ORDER BY route_id, fuel % 2) "
     "SELECT count(*) AS n, count(DISTINCT a.ts) > 0 AS dated FROM ranked a JOIN ranked b ON a.truck_id = b.truck_id",
     "SELECT min(s.ts) AS oldest, min(s.id) AS least FROM scans s JOIN parcels p USING (parcel_id) WHERE customer <> {n}",
+    "SELECT count(*) AS n, sum(grams)::bigint AS grams, max(consignee) AS latest FROM legs JOIN manifests USING (waybill) WHERE hub_id = {n}",
+    f"SELECT customer, count(*) AS n, max(moment) AS latest FROM {_LAST_LEGS} JOIN manifests USING (waybill) WHERE hub_id <> {{n}} GROUP BY customer",
+    "SELECT waybill, grams, consignee FROM manifests WHERE customer = {n} AND grams < 20",
 ]
 
 # Each with the range of its parameter.
@@ -130,6 +149,9 @@ LOOKUPS = [
     ("SELECT id, delay FROM scans WHERE parcel_id IN ($1, $1 + 1, $1 + 2, $1 + 3, $1 + 4, $1 + 5)", PARCELS),
     ("SELECT * FROM v_hub WHERE hub_id = $1", HUBS),
     ("SELECT * FROM v_heavy WHERE customer = $1", CUSTOMERS),
+    ("SELECT * FROM manifests WHERE waybill = $1", MANIFESTS),
+    ("SELECT waybill, grams, consignee FROM manifests WHERE waybill BETWEEN $1 AND $1 + 30", MANIFESTS),
+    ("SELECT id, moment, consignee FROM legs JOIN manifests USING (waybill) WHERE waybill = $1 + 5", MANIFESTS // 4),
 ]
 LIVE_QUERIES = [
     ("SELECT id, hub_id, ts FROM scans WHERE parcel_id = $1", PARCELS),
@@ -137,6 +159,7 @@ LIVE_QUERIES = [
     ("SELECT n, delay FROM v_hub WHERE hub_id = $1", HUBS),
     ("SELECT count(*) AS n, sum(fuel) AS fuel FROM trucks WHERE route_id = $1", ROUTES),
     ("SELECT v, count(*) AS n FROM tags WHERE k = $1 GROUP BY v", 40),
+    ("SELECT grams, consignee FROM manifests WHERE waybill = $1", 20),
 ]
 INDEXES = {"i_route": "parcels (route_id, customer)", "i_delay": "scans (delay, route_id)", "i_heavy": "v_heavy (customer)", "i_fuel": "trucks (fuel DESC)"}
 
@@ -146,6 +169,7 @@ SUBSCRIPTIONS = {
     "scans-a": _OF_SCANS, "scans-b": _OF_SCANS + ["v_trucks"], "total": ["v_total"], "stock": ["v_heavy", "v_stock"],
     "small": ["v_trucks", "v_tags", "v_ratio"], "swap": ["v_swap", "v_over_swap"], "final": ["v_final"], "bank": ["v_accounts", "v_transfers"],
     "ranks": ["v_oldest", "v_first_scans", "v_tied", "v_places", "v_choice"], "choice": ["v_choice"],
+    "journeys": list(JOURNEY_VIEWS), "lagging": list(LAGGING_VIEWS),
 }
 ARCHIVE_QUERY = "SELECT window_start, hub_id, n FROM archived"
 

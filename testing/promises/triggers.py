@@ -6,6 +6,7 @@ from record import NOT_SENT, UNKNOWN, now
 
 MISSING = ("undefined_table", "undefined_column", "not_found", "undefined_object")
 EXISTS = ("duplicate_object", "duplicate_table", "duplicate_column", "already_exists")
+RENAMED = (*MISSING, "duplicate_column")  # What a rename of a column may get when it is repeated.
 
 
 class Scenario(Client):
@@ -45,7 +46,7 @@ class Resender(Scenario):
         alter = f"ALTER TABLE {table} "
         alterations = [[(alter + "DROP CONSTRAINT IF EXISTS small", ())], [(alter + "ADD CONSTRAINT positive CHECK (id >= 0)", EXISTS)], [(f"TRUNCATE {table}", ())],
                        [(alter + "ADD COLUMN IF NOT EXISTS extra int", ())], [(alter + "ALTER COLUMN m DROP DEFAULT", ()), (alter + "ALTER COLUMN m SET DEFAULT 2", ())],
-                       [(alter + "RENAME COLUMN n TO n_r", MISSING), (alter + "RENAME COLUMN n_r TO n", MISSING)],
+                       [(alter + "RENAME COLUMN n TO n_r", RENAMED), (alter + "RENAME COLUMN n_r TO n", RENAMED)],
                        [(alter + f"RENAME TO {table}_r", MISSING), (f"ALTER TABLE {table}_r RENAME TO {table}", MISSING)]]
         self.random.shuffle(alterations)
         sent, held = [], []

@@ -7,6 +7,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
+use crate::step::root;
+
 const CHECK: &str = "Caught by: ";
 
 pub(crate) fn all_are_caught(filters: &[String]) -> bool {
@@ -78,10 +80,6 @@ fn name(patch: &Path) -> String {
 fn git(folder: &Path, arguments: &[&str]) {
     let status = Command::new("git").args(arguments).current_dir(folder).status().expect("git is installed");
     assert!(status.success(), "git {} failed", arguments.join(" "));
-}
-
-fn root() -> &'static Path {
-    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("this package is in a workspace")
 }
 
 #[test]

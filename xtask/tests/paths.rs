@@ -23,11 +23,12 @@ fn the_code_names_only_journal_entries_that_exist() {
 
 #[test]
 fn the_journals_index_lists_every_entry() {
-    let index = fs::read_to_string(root().join("journal/README.md")).unwrap();
-    let names =
-        fs::read_dir(root().join("journal")).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
-    let unlisted = Vec::from_iter(names.filter(|name| name != "README.md" && !index.contains(&format!("({name})"))));
-    assert_eq!(unlisted, [""; 0]);
+    for folder in ["journal", "journal/bugs"].map(|folder| root().join(folder)) {
+        let index = fs::read_to_string(folder.join("README.md")).unwrap();
+        let names = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        let entries = names.filter(|name| name.ends_with(".md") && name != "README.md");
+        assert_eq!(Vec::from_iter(entries.filter(|name| !index.contains(&format!("({name})")))), [""; 0]);
+    }
 }
 
 /// The paths in backquotes that no file's path ends with. A crate's paragraph may leave out the crate's own folder.

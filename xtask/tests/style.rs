@@ -50,7 +50,7 @@ const MAY_USE_RETIRED_WORDS: [&str; 7] = [
     "bench/workloads/independent",
     "testing/fuzz/corpus",
     // This file implements differential dataflow's `Merger` trait.
-    "crates/dataflow/src/arrangement/batch.rs",
+    "crates/state/src/trace/batch.rs",
 ];
 
 #[test]

@@ -8,6 +8,7 @@ mod growth;
 mod plans;
 mod script;
 mod shards;
+mod work;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -20,7 +21,7 @@ use deltaflow_dataflow::{MemoryBudget, WorkerStats};
 use deltaflow_ir::{Graph, Node, NodeId, Route, Sharding};
 use deltaflow_marrow::MarrowSchema;
 use deltaflow_model::CommitTime;
-use deltaflow_plan::{Migration, Planner};
+use deltaflow_plan::{Migration, NodeLabels, Planner};
 use itertools::{Either, Itertools};
 
 use self::growth::Sample;
@@ -28,7 +29,7 @@ use self::script::{START, Script, bind, decode};
 use self::shards::Shards;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: deltaflow_allocator::CachingAllocator = deltaflow_allocator::CachingAllocator;
 
 /// A whole number of the cycles in which Marrow's rarer events repeat.
 const SAMPLE_EVERY_MS: u64 = 40_000;
@@ -36,7 +37,7 @@ const SAMPLE_EVERY_MS: u64 = 40_000;
 #[derive(Parser)]
 struct Options {
     /// Play this file from bench/workloads/record.py, in place of Marrow's traffic
-    #[arg(long, conflicts_with_all = ["rate", "retention", "barcodes"])]
+    #[arg(long, conflicts_with_all = ["rate", "retention", "journey", "barcodes"])]
     recording: Option<PathBuf>,
     /// Scans in each second of commit time
     #[arg(long, default_value_t = 400_000)]
@@ -61,9 +62,15 @@ struct Options {
     /// Identify parcels by text in no order, in place of serial numbers
     #[arg(long)]
     barcodes: bool,
+    /// Send no rows after the warm-up, to measure what an empty tick costs
+    #[arg(long)]
+    empty_ticks: bool,
     /// In seconds
     #[arg(long, default_value_t = MarrowSchema::default().retention_s)]
     retention: u32,
+    /// For how many seconds each parcel is scanned. The longer that is, the more parcels are live at once
+    #[arg(long, default_value_t = MarrowSchema::default().journey_s)]
+    journey: u32,
     /// State that doesn't fit in this much goes to the temporary folder
     #[arg(long, default_value_t = ByteSize::pib(1))]
     memory: ByteSize,
@@ -90,7 +97,7 @@ fn main() {
     let seconds = options.warmup + options.seconds;
     let Script { sql, batches } = match &options.recording {
         Some(path) => Script::recorded(path),
-        None => Script::marrow(options.rate, options.retention, options.barcodes, seconds),
+        None => Script::marrow(options.rate, options.retention, options.journey, options.barcodes, seconds),
     };
     let catalog = bind(&sql, !options.no_hints);
     let sharding = Sharding { leaves: options.leaves, root_shards: options.root_shards };
@@ -111,6 +118,7 @@ fn main() {
     let mut latencies = Vec::new();
     let scans_table = catalog.get("scans").and_then(Item::as_table).map(|table| table.id);
     let mut scans = 0;
+    let mut measured_rows = 0;
     let mut samples = Vec::new();
     for (tick, batches) in &batches.chunk_by(|(due_ms, _)| (due_ms - START.0) / options.tick_ms) {
         now = now.next().max(CommitTime(START.0 + (tick + 1) * options.tick_ms));
@@ -118,8 +126,10 @@ fn main() {
             (before, latencies) = (Some(rig.stats()), Vec::new());
             rig.begin_measuring();
         }
-        let batches: Vec<_> = batches.map(|(_, batch)| batch).collect();
+        let is_empty = options.empty_ticks && before.is_some();
+        let batches: Vec<_> = batches.map(|(_, batch)| batch).filter(|_| !is_empty).collect();
         scans += batches.iter().filter(|batch| Some(batch.0) == scans_table).map(|batch| batch.2.len()).sum::<usize>();
+        measured_rows += batches.iter().filter(|_| before.is_some()).map(|batch| batch.2.len()).sum::<usize>();
         latencies.push(rig.tick(now, batches));
         if options.plot.is_some() && (tick * options.tick_ms).is_multiple_of(SAMPLE_EVERY_MS) {
             samples.push(Sample::new(scans, options.rate * u64::from(options.retention), &rig.stats()));
@@ -136,7 +146,9 @@ fn main() {
     if let Some(path) = &options.plans {
         std::fs::write(path, plans::draw(&catalog, &graph, &views, &costs)).expect("the plans can be written");
     }
-    print_costs(&deltaflow_plan::shard_graph(sharding, graph, []), &costs, options.top);
+    let graph = deltaflow_plan::shard_graph(sharding, graph, []);
+    work::print(&graph, &before, &after, measured_rows, options.top);
+    print_costs(&graph, &costs, options.top);
     print_balance(&before, &after, options.seconds as f64);
     latencies.sort();
     let [median, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
@@ -166,17 +178,15 @@ fn costs_between(before: &[WorkerStats], after: &[WorkerStats], seconds: f64) ->
 }
 
 fn print_costs(graph: &Graph, costs: &Costs, top: usize) {
-    let [all_cores, all_bytes] = [0, 3].map(|figure| costs.values().map(|cost| cost[figure]).sum::<f64>());
+    let [all_cores, all_updates, all_bytes] =
+        [0, 1, 3].map(|figure| costs.values().map(|cost| cost[figure]).sum::<f64>());
     let share = |cost: &[f64; 4]| cost[0] / all_cores + cost[3] / all_bytes;
-    let labels = deltaflow_plan::NodeLabels::new(graph, costs.keys().copied());
+    let labels = NodeLabels::new(graph, costs.keys().copied());
     println!("cores  updates/s       rows     MB  operator");
     for (&id, [cores, updates, rows, bytes]) in
         costs.iter().sorted_by(|(_, a), (_, b)| share(b).total_cmp(&share(a))).take(top)
     {
-        let mut name = labels.label(id);
-        for input in graph.node(id).inputs() {
-            name += &format!(" < {:.60}", labels.label(input));
-        }
+        let name = name_with_inputs(graph, &labels, id);
         println!("{cores:5.3} {updates:10.0} {rows:10.0} {:6.1}  {name:.150}", bytes / 1e6);
     }
     let by_kind = costs.iter().into_group_map_by(|&(&id, _)| kind(graph.node(id)));
@@ -185,7 +195,9 @@ fn print_costs(graph: &Graph, costs: &Costs, top: usize) {
         let [cores, updates] = [0, 1].map(|figure| nodes.iter().map(|(_, cost)| cost[figure]).sum::<f64>());
         println!("{cores:5.3} {updates:10.0} {:10}  {kind}", nodes.len());
     }
-    println!("{} operators take {all_cores:.2} cores and hold {:.0} MB", costs.len(), all_bytes / 1e6);
+    let nodes = costs.len();
+    let megabytes = all_bytes / 1e6;
+    println!("{nodes} operators take {all_cores:.2} cores for {all_updates:.0} updates/s, and hold {megabytes:.1} MB");
 }
 
 fn print_balance(before: &[WorkerStats], after: &[WorkerStats], seconds: f64) {
@@ -196,6 +208,11 @@ fn print_balance(before: &[WorkerStats], after: &[WorkerStats], seconds: f64) {
         "the workers take {total:.2} cores, the busiest {:.2} times the mean",
         busiest * after.len() as f64 / total
     );
+}
+
+fn name_with_inputs(graph: &Graph, labels: &NodeLabels, id: NodeId) -> String {
+    let inputs = graph.node(id).inputs().into_iter().map(|input| format!(" < {:.60}", labels.label(input))).join("");
+    labels.label(id) + &inputs
 }
 
 fn kind(node: &Node) -> String {

@@ -26,7 +26,7 @@ pub(crate) fn draw(catalog: &Catalog, graph: &Graph, views: &[(ViewId, ViewPlan)
             let [cores, updates, _, bytes] = costs.get(&node).copied().unwrap_or_default();
             added_cores += cores;
             lines +=
-                &format!("{cores:5.3} {updates:8.0} {:5.0} {:depth$}{node} {}\n", bytes / 1e6, "", labels.label(node));
+                &format!("{cores:5.3} {updates:8.0} {:5.1} {:depth$}{node} {}\n", bytes / 1e6, "", labels.label(node));
             unvisited.extend(graph.node(node).inputs().into_iter().rev().map(|input| (input, depth + 1)));
         }
         if !lines.is_empty() {

@@ -22,9 +22,9 @@ pub(crate) struct Script {
 }
 
 impl Script {
-    pub(crate) fn marrow(rate: u64, retention_s: u32, barcodes: bool, seconds: u64) -> Self {
+    pub(crate) fn marrow(rate: u64, retention_s: u32, journey_s: u32, barcodes: bool, seconds: u64) -> Self {
         let lateness_s = MarrowSchema::default().lateness_s.min(retention_s * 4 / 5);
-        let schema = MarrowSchema { retention_s, lateness_s, barcodes, ..MarrowSchema::default() };
+        let schema = MarrowSchema { retention_s, lateness_s, journey_s, barcodes, ..MarrowSchema::default() };
         let batches = rehearsal::batches(schema, rate, START.0, 1000 * seconds);
         Self { sql: schema.sql(), batches: Box::new(batches) }
     }

@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{ChangeSet, Command, Engine, EngineReport, Inbox, MemoryBudget, Opening, Shape, WorkerStats};
+use deltaflow_dataflow::{
+    ChangeSet, Command, Engine, EngineReport, Inbox, Install, MemoryBudget, Opening, Shape, WorkerStats,
+};
 use deltaflow_ir::{Graph, NodeId, Place, Sharding, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, ViewId};
 use rustix::time::{ClockId, clock_gettime};
@@ -64,7 +66,7 @@ impl Shards {
         for engine in &mut engines {
             let views = views.iter().map(|(id, plan)| (*id, plan.clone(), Opening::Content)).collect();
             engine.send(Command::Tick { time: START, batches: Vec::new() });
-            engine.send(Command::Install { graph: graph.clone(), tables: tables.to_vec(), views });
+            engine.send(Install { graph: graph.clone(), tables: tables.to_vec(), views, ..Install::default() }.into());
         }
         let mut shards = Self {
             engines,
@@ -103,7 +105,7 @@ impl Shards {
             [&self.network.messages, &self.network.bytes].map(|count| count.load(Ordering::Relaxed) / ticks);
         let cores = (used_by_other_threads() - self.used_before).as_secs_f64() / seconds as f64;
         println!(
-            "a tick sends {messages} parcels of {bytes} bytes in all; workers and collectors take {cores:.2} cores"
+            "a tick sends {messages} parcels of {bytes} bytes in all; workers and collectors take {cores:.3} cores"
         );
     }
 

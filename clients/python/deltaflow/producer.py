@@ -6,7 +6,7 @@ import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from .client import Client, Failure, to_json
 
@@ -36,23 +36,35 @@ class Producer:
 
     By default a producer has a new name. To carry on after a restart of your program, give the same `name` and the
     `next_sequence` of the first batch that had not been acknowledged, and send the same batches again.
+
+    A date such as `03.01.2027` is refused without a `date_order` of "dmy", "mdy" or "ymd". A number in a timestamp column
+    is refused without an `epoch_unit` of "seconds", "milliseconds", "microseconds" or "nanoseconds".
     """
 
-    def __init__(self, client: Client, name: str | None = None, next_sequence: int = 1) -> None:
+    def __init__(
+        self,
+        client: Client,
+        name: str | None = None,
+        next_sequence: int = 1,
+        *,
+        date_order: str | None = None,
+        epoch_unit: str | None = None,
+    ) -> None:
         # A token may use only producers whose names begin with its own. The server's own token has no name to give away.
         token = re.fullmatch(r"(.+)~[0-9a-f]{48}", client.token or "")
         self.name = name or f"{token[1] if token else 'producer'}/{uuid.uuid4()}"
         self.next_sequence = next_sequence
         self._client = client
+        self._options = {option: value for option, value in [("date_order", date_order), ("epoch_unit", epoch_unit)] if value}
         self._numbering = threading.Lock()
 
     def insert(self, table: str, rows: Iterable[Mapping[str, Any]]) -> Receipt:
         """Inserts up to 100,000 rows at one stamp. In a table with a key, each replaces the row that has its key."""
-        return self._send(table, "", "application/x-ndjson", _lines(rows))
+        return self._send(table, {}, "application/x-ndjson", _lines(rows))
 
     def delete(self, table: str, rows: Iterable[Mapping[str, Any]]) -> Receipt:
         """Deletes rows, each given by its key or, in a table without one, by all its columns."""
-        return self._send(table, "?op=delete", "application/x-ndjson", _lines(rows))
+        return self._send(table, {"op": "delete"}, "application/x-ndjson", _lines(rows))
 
     def insert_frame(self, table: str, frame: Any) -> list[Receipt]:
         """Inserts a data frame of pandas, Polars or Arrow, in as many batches as it takes. It needs `pyarrow`."""
@@ -65,16 +77,17 @@ class Producer:
             body = pyarrow.BufferOutputStream()
             with pyarrow.ipc.new_stream(body, batch.schema) as writer:
                 writer.write_table(batch)
-            receipts.append(self._send(table, "", "application/vnd.apache.arrow.stream", body.getvalue().to_pybytes()))
+            receipts.append(self._send(table, {}, "application/vnd.apache.arrow.stream", body.getvalue().to_pybytes()))
         return receipts
 
-    def _send(self, table: str, options: str, content_type: str, body: bytes) -> Receipt:
+    def _send(self, table: str, options: dict[str, str], content_type: str, body: bytes) -> Receipt:
         with self._numbering:
             sequence = self.next_sequence
             self.next_sequence += 1
         headers = {"Content-Type": content_type, "Deltaflow-Producer": self.name, "Deltaflow-Sequence": str(sequence)}
+        path = f"/v1/tables/{quote(table, safe='')}/rows?{urlencode(self._options | options)}".removesuffix("?")
         try:
-            answer = self._client.retry(f"/v1/tables/{quote(table, safe='')}/rows{options}", body, headers, GIVE_UP_AFTER_S)
+            answer = self._client.retry(path, body, headers, GIVE_UP_AFTER_S)
         except Failure as failure:
             if failure.code != "already_applied":
                 raise

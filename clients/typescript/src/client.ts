@@ -1,15 +1,28 @@
 // Sends requests to one of an engine's gateways, and moves on to the next when that one fails.
 
+import { fromJson } from "./json.js";
+
 /** The `Date` header counts whole seconds, so a smaller difference from this machine's clock says nothing. */
 const CLOCK_NOISE_MS = 2000;
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 2000;
 
-/** A row's values in the order of its columns. A `bigint` or a `numeric` is a string, so that no digit is lost. */
+/**
+ * A row's values in the order of its columns. So that no digit is lost, a `bigint` or a `numeric` is a string, and so is
+ * a number in a `json` or `jsonb` that JavaScript would round.
+ */
 export type Row = unknown[];
 export type Column = { name: string; type: string };
 /** The result of a query, as of the commit time `time`, which is in milliseconds since the Unix epoch. */
-export type Answer = { time: number; columns: Column[]; rows: Row[] };
+export type Answer = {
+  time: number;
+  columns: Column[];
+  rows: Row[];
+  notices?: { message: string; hint: string }[];
+  committed?: Committed;
+};
+/** What a script has committed: its statements that changed the catalog, and its rows by their table. */
+export type Committed = { definitions: number; tables: Record<string, { written: number; deleted: number }> };
 /** An error as the engine words it. `rows` lists the rows that a batch was refused for. */
 export type Problem = {
   code: string;
@@ -17,6 +30,7 @@ export type Problem = {
   detail?: string;
   hint?: string;
   rows?: { row: number; code: string; message: string }[];
+  committed?: Committed;
 };
 export type SignedToken = { token: string; expires_at: number };
 export type ClientOptions = {
@@ -71,9 +85,18 @@ export class Client {
     return Date.now() - this.clockErrorMs;
   }
 
-  /** Runs a script, and returns the result of its last statement. It is never retried, since it may not be safe to. */
-  async sql(script: string, signal?: AbortSignal): Promise<Answer> {
-    return (await this.request("/v1/sql?bigint=string", { method: "POST", body: script, signal })).json();
+  /**
+   * Runs a script, and returns the result of its last statement. It is never retried, since it may not be safe to.
+   * `SHOW SESSIONS` lists the request under the name `application`.
+   */
+  async sql(script: string, signal?: AbortSignal, application?: string): Promise<Answer> {
+    const path = `/v1/sql?bigint=string${application ? `&application=${encodeURIComponent(application)}` : ""}`;
+    return this.parse(await (await this.request(path, { method: "POST", body: script, signal })).text());
+  }
+
+  /** Parses a response or a line that may hold rows. */
+  parse<T>(text: string): T {
+    return fromJson(text, this.exactNumber);
   }
 
   /** Makes a token with which a web page can subscribe to `query` with these values, and do nothing else. */
@@ -103,7 +126,9 @@ export class Client {
   /** Sends one request. Anything but a success is thrown as a `Failure`. */
   async request(path: string, init: RequestInit, origin = this.origin) {
     const headers = new Headers(init.headers);
-    if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
+    // A header's value is bytes, and any character that is not one would make `set` throw.
+    if (this.token)
+      headers.set("Authorization", `Bearer ${String.fromCharCode(...new TextEncoder().encode(this.token))}`);
     try {
       const asked = Date.now();
       const response = await fetch(origin + path, { ...init, headers });
@@ -122,6 +147,11 @@ export class Client {
   /** Fails over from `origin` to the next gateway, unless another request has done so already. */
   leave(origin: string) {
     if (origin === this.origin) this.origin = this.origins[(this.place + 1) % this.origins.length];
+  }
+
+  /** The value that stands for a number which JavaScript would round. */
+  protected exactNumber(digits: string): unknown {
+    return digits;
   }
 
   /** Corrects `now()` by a gateway's `Date` header, if the two are far apart. */

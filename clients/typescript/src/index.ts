@@ -1,5 +1,5 @@
 export { asFailure, Client, Failure } from "./client.js";
-export type { Answer, ClientOptions, Column, Problem, Row, SignedToken } from "./client.js";
+export type { Answer, ClientOptions, Column, Committed, Problem, Row, SignedToken } from "./client.js";
 export { Copy, LiveQuery } from "./live.js";
 export { Producer } from "./producer.js";
 export type { Receipt } from "./producer.js";

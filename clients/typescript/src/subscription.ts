@@ -101,7 +101,7 @@ async function* lines(client: Client, path: string, stop: AbortSignal, timeoutMs
       const parts = next.value.split("\n");
       parts[0] = unread + parts[0];
       unread = parts.pop()!;
-      for (const part of parts) yield JSON.parse(part);
+      for (const part of parts) yield client.parse<Line>(part);
       watchdog = setTimeout(close, timeoutMs());
     }
   } finally {

@@ -1,6 +1,6 @@
 // The console's client. It learns the gateways from the engine, so the page outlives the gateway that served it.
 
-import { Client } from "deltaflow-client";
+import { Client, type Failure } from "deltaflow-client";
 import type { Head, Status } from "./types";
 
 export { asFailure, Failure } from "deltaflow-client";
@@ -19,8 +19,10 @@ class ConsoleClient extends Client {
     return sessionStorage.getItem("token");
   }
 
+  /** Whatever the tab has stored belongs to the last token's user, so it goes with that token. */
   override set token(token) {
-    token ? sessionStorage.setItem("token", token) : sessionStorage.removeItem("token");
+    sessionStorage.clear();
+    if (token) sessionStorage.setItem("token", token);
   }
 
   override get origins() {
@@ -54,7 +56,7 @@ class ConsoleClient extends Client {
   }
 
   async get<T>(path: string, signal = AbortSignal.timeout(TIMEOUT_MS), origin = this.origin): Promise<T> {
-    return (await this.request(path, { signal }, origin)).json();
+    return this.parse(await (await this.request(path, { signal }, origin)).text());
   }
 
   /** The age of an answer at the commit time `time`, which first arrived at `arrivedAt` by `performance.now()`. */
@@ -62,8 +64,18 @@ class ConsoleClient extends Client {
     return Math.max(this.now() - time, performance.now() - arrivedAt);
   }
 
+  /** `JSON.stringify` writes a raw value as it is. A browser that has none shows the digits in quotes. */
+  protected override exactNumber(digits: string): unknown {
+    return (JSON as { rawJSON?(text: string): unknown }).rawJSON?.(digits) ?? digits;
+  }
+
   /** The clock is set by `head`, which is far more precise than a `Date` header. */
   protected override noteClock() {}
 }
 
 export const client = new ConsoleClient({ urls: [location.origin] });
+
+/** Whether the role does not allow a request. Each such request is a line in the audit log, so it is not repeated. */
+export function isRefusal({ status }: Failure): boolean {
+  return status === 401 || status === 403;
+}

@@ -1,11 +1,13 @@
 // Keeps a local copy of some views or of a query, and redraws the components that show them.
 
-import { type Changes, Copy, follow, LiveQuery } from "deltaflow-client";
+import { type Changes, Copy, follow, LiveQuery, type Progress } from "deltaflow-client";
 import { useEffect, useState } from "preact/hooks";
-import { asFailure, client, type Failure } from "./client";
+import { asFailure, client, type Failure, isRefusal } from "./client";
 
 /** The shortest interval between redraws. People cannot read a number that changes more often. */
 const REDRAW_MS = 200;
+/** How long after a subscription has failed it is opened again. Its view may have been resumed or created anew. */
+const REOPEN_MS = 1000;
 
 export type Live = {
   /** The complete time of the copies, or undefined until the subscription has opened. */
@@ -35,7 +37,8 @@ export function useLive(names: string[], notice?: (changes: Changes, complete: n
   useEffect(() => {
     const stop = new AbortController();
     Object.assign(live, { views: undefined, failure: undefined });
-    follow(client, { views: names }, stop.signal, ({ complete, sealed, isOpening, changes }) => {
+    let timer = 0;
+    const advance = ({ complete, sealed, isOpening, changes }: Progress) => {
       if (isOpening) {
         live.views = Object.fromEntries(names.map((name) => [name, new Copy()]));
         live.openings += 1;
@@ -45,9 +48,15 @@ export function useLive(names: string[], notice?: (changes: Changes, complete: n
         live.views![change.view].apply(change);
         if (!isOpening) notice?.(change, complete);
       }
-      Object.assign(live, { complete, sealed });
-    }).catch((error) => (live.failure = asFailure(error)));
-    return () => stop.abort();
+      Object.assign(live, { complete, sealed, failure: undefined });
+    };
+    const open = (): Promise<void> =>
+      follow(client, { views: names }, stop.signal, advance).catch((error) => {
+        live.failure = asFailure(error);
+        if (!isRefusal(live.failure)) timer = setTimeout(open, REOPEN_MS);
+      });
+    open();
+    return () => (stop.abort(), clearTimeout(timer));
   }, [names.join()]);
   return live;
 }

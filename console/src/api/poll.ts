@@ -1,8 +1,8 @@
 // Polls an endpoint, and keeps an earlier response so that pages can compute rates.
 
 import { useEffect, useState } from "preact/hooks";
-import { asFailure, client, type Failure } from "./client";
-import type { Answer, ClusterNode, Input, Status } from "./types";
+import { asFailure, client, type Failure, isRefusal } from "./client";
+import type { ClusterNode, Input, Status } from "./types";
 
 /** In a large cluster some responses are slow. The console then polls less often, so that it adds little load. */
 const MAX_BUSY = 0.1;
@@ -53,14 +53,18 @@ export function usePoll<T>(ask: () => Promise<T>, everyMs: number, key?: unknown
         if (isStopped) return;
         const failure = asFailure(error);
         setPolled((old) => ({ ...old, failure }));
-        // Each request that the role does not allow is a line in the audit log, so it is not repeated.
-        if (failure.status !== 401 && failure.status !== 403) timer = setTimeout(poll, RETRY_MS);
+        if (!isRefusal(failure)) timer = setTimeout(poll, RETRY_MS);
       }
     }
     poll();
     return () => ((isStopped = true), clearTimeout(timer));
   }, [key]);
   return polled;
+}
+
+/** Whether the next response should have come by now, so that the latest may no longer be true. */
+export function isOverdue({ overdueAt = Infinity }: Polled<unknown>): boolean {
+  return performance.now() > overdueAt;
 }
 
 export function useStatus(): Polled<Status> {
@@ -81,17 +85,17 @@ export function useNodes(): Polled<ClusterNode[]> {
   );
 }
 
-/** Polls a `SHOW` statement, and returns its rows as objects. */
-export function useListing<T>(statement: string, everyMs: number): Polled<{ rows: T[]; notices: string[] }> {
-  async function ask() {
-    const answer: Answer & { notices?: { message: string }[] } = await client.sql(
-      statement,
-      AbortSignal.timeout(15_000),
-    );
-    const rows = answer.rows.map((row) => Object.fromEntries(answer.columns.map(({ name }, at) => [name, row[at]])));
-    return { rows: rows as T[], notices: answer.notices?.map((notice) => notice.message) ?? [] };
-  }
-  return usePoll(ask, everyMs, statement);
+/** The rows of a `SHOW` statement as objects, and its notices. */
+export type Listing<T> = { statement: string; rows: T[]; notices: string[] };
+
+export async function list<T>(statement: string): Promise<Listing<T>> {
+  const answer = await client.sql(statement, AbortSignal.timeout(15_000));
+  const rows = answer.rows.map((row) => Object.fromEntries(answer.columns.map(({ name }, at) => [name, row[at]])));
+  return { statement, rows: rows as T[], notices: answer.notices?.map((notice) => notice.message) ?? [] };
+}
+
+export function useListing<T>(statement: string, everyMs: number): Polled<Listing<T>> {
+  return usePoll(() => list<T>(statement), everyMs, statement);
 }
 
 /** Polls the input statistics of every gateway, since each knows only its own. */

@@ -2,7 +2,7 @@
 
 import type { Column } from "deltaflow-client";
 
-export type { Answer, Column, Problem, Row } from "deltaflow-client";
+export type { Answer, Column, Committed, Problem, Row } from "deltaflow-client";
 export type SortKey = { column: number; descending: boolean; nulls_first: boolean };
 
 export type Head = { time: number; catalog_version: number; gateways: string[] };
@@ -75,6 +75,7 @@ export type ClusterNode = {
   name: string;
   role: string;
   host: string;
+  zone: { name: string; shortfall: string | null } | null;
   state: "up" | "down" | "unresponsive";
   trouble: string | null;
   usage: {

@@ -1,6 +1,6 @@
 // The Audit page, which shows the latest logins, refusals and definitions at all gateways.
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { useListing } from "../api/poll";
 import type { AuditRecord } from "../api/types";
 import { count } from "../format";
@@ -8,30 +8,41 @@ import { Find, Notices, Panel, Switch } from "../parts/figures";
 import { Empty, PolledPage, Waiting } from "../parts/states";
 
 const LIMIT = 500;
+/** A search may read all the files of the audit log, so it waits for a pause in typing, and is repeated seldom. */
+const TYPING_PAUSE_MS = 300;
+const REREAD_MS = { listing: 5000, search: 30_000 };
 const KINDS = ["All", "Logins", "Refusals", "Definitions", "Actions"];
 const TONES: Record<string, string> = { login: "good", refusal: "bad", definition: "fix", action: "warn" };
 
 export function Audit() {
   const [kind, setKind] = useState("All");
   const [sought, setSought] = useState("");
+  const [searched, setSearched] = useState("");
+  useEffect(() => {
+    const timer = setTimeout(() => setSearched(sought), TYPING_PAUSE_MS);
+    return () => clearTimeout(timer);
+  }, [sought]);
   const only = kind === "All" ? "" : ` OF ${kind.toUpperCase()}`;
-  const listing = useListing<AuditRecord>(`SHOW AUDIT LOG${only} LIMIT ${LIMIT}`, 5000);
-  const { latest, failure } = listing;
-  if (!latest || failure) return <Waiting what="Asking the gateways" failure={failure} />;
-
-  const found = latest.rows.filter((record) => Object.values(record).join(" ").toLowerCase().includes(sought));
+  const containing = searched && ` CONTAINING '${searched.replaceAll("'", "''")}'`;
+  const statement = `SHOW AUDIT LOG${only}${containing} LIMIT ${LIMIT}`;
+  const listing = useListing<AuditRecord>(statement, searched ? REREAD_MS.search : REREAD_MS.listing);
+  const { failure } = listing;
+  const latest = listing.latest?.statement === statement && !failure ? listing.latest : undefined;
   const aside = (
     <>
+      {latest?.rows.length === LIMIT && <span class="quiet">the latest {LIMIT} records</span>}
       <Switch choices={KINDS} chosen={kind} onChange={setKind} />
-      <Find onChange={setSought} />
+      <Find sought={sought} onChange={setSought} />
     </>
   );
   return (
     <PolledPage class="stack" polled={[listing]}>
-      <Notices notices={latest.notices} />
+      <Notices notices={latest?.notices ?? []} />
       <Panel title="Audit log" aside={aside}>
-        {!found.length ? (
-          <Empty>{latest.rows.length ? "Nothing matches." : "Nothing of this kind has been recorded."}</Empty>
+        {!latest ? (
+          <Waiting what="Asking the gateways" failure={failure} />
+        ) : !latest.rows.length ? (
+          <Empty>{searched ? "Nothing matches." : "Nothing of this kind has been recorded."}</Empty>
         ) : (
           <table>
             <thead>
@@ -47,7 +58,7 @@ export function Audit() {
               </tr>
             </thead>
             <tbody>
-              {found.map((record) => (
+              {latest.rows.map((record) => (
                 <tr>
                   <td class="quiet">{record.time.slice(0, 19).replace("T", " ")}</td>
                   <td>

@@ -1,13 +1,15 @@
 // The Cluster page, which shows any problems with their remedies, the last hour, and the state of every node.
 
-import { type Polled, useInputs, useNodes, useStatus } from "../api/poll";
-import type { ClusterNode, Status, WorkerNode } from "../api/types";
+import { useRedraws } from "../api/live";
+import { isOverdue, type Polled, useInputs, useNodes, useStatus } from "../api/poll";
+import type { Catalog, ClusterNode, Status, WorkerNode } from "../api/types";
 import { bytes, count, percent, plural, span, sum } from "../format";
 import { Bar, Panel, STALE_MS } from "../parts/figures";
 import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
 import { Refused } from "../parts/Refused";
 import { PolledPage, Waiting } from "../parts/states";
+import { Zones } from "../parts/Zones";
 import { isDiskLow, isFaulty, isLogFaulty, type Problem, problemsOf } from "./problems";
 
 /** With more shards than this, each shard is shown as a line instead of a card, and only faulty workers are listed. */
@@ -16,7 +18,7 @@ const MAX_CARDS = 3;
 /** A worker, and how busy each of its threads is. */
 type Loaded = WorkerNode & { loads: number[] };
 
-export function Cluster() {
+export function Cluster({ catalog }: { catalog?: Catalog }) {
   const status = useStatus();
   const nodes = useNodes();
   const inputs = useInputs();
@@ -25,7 +27,9 @@ export function Cluster() {
 
   const shards = withLoads(status);
   const loads = shards.flat().flatMap((node) => node.loads);
-  const problems = status.failure ? [unreachable(status.failure.message)] : problemsOf(status.latest, nodes.latest);
+  const problems = status.failure
+    ? [unreachable(status.failure.message)]
+    : problemsOf(status.latest, nodes.latest, catalog);
   const facts = [
     `${count(nodes.latest.filter((node) => node.state === "up").length)} of ${plural(nodes.latest.length, "node")} up`,
     plural(status.latest.views.length, "view"),
@@ -35,16 +39,13 @@ export function Cluster() {
   ];
   return (
     <PolledPage class="cluster" polled={[status]}>
-      <div class={`verdict ${problems[0]?.tone ?? "good"}`} role="status">
-        <span class="dot" />
-        <strong>{problems.length ? "Needs attention" : "All is well"}</strong>
-        <span class="quiet">{facts.join(" · ")}</span>
-      </div>
+      <Verdict status={status} problems={problems} facts={facts} />
       <Problems problems={problems} />
       <History />
       <div class="halves">
         <Nodes nodes={nodes} shards={shards} />
         <div class="column">
+          <Zones nodes={nodes.latest} />
           <Panel title="Replicas" aside={<span class="quiet">Each block is a thread, filled by how busy it is.</span>}>
             <div class={`shards ${shards.length > MAX_CARDS ? "dense" : ""}`}>
               {shards.map((shard, number) => (
@@ -59,6 +60,19 @@ export function Cluster() {
   );
 }
 
+/** Sums up the cluster's health. Without a recent `status` that is unknown, unless something is known to be wrong. */
+function Verdict({ status, problems, facts }: { status: Polled<Status>; problems: Problem[]; facts: string[] }) {
+  useRedraws();
+  const isUnknown = isOverdue(status);
+  return (
+    <div class={`verdict ${problems[0]?.tone ?? (isUnknown ? "bad" : "good")}`} role="status">
+      <span class="dot" />
+      <strong>{problems.length ? "Needs attention" : isUnknown ? "Waiting for an answer" : "All is well"}</strong>
+      {!isUnknown && <span class="quiet">{facts.join(" · ")}</span>}
+    </div>
+  );
+}
+
 function unreachable(evidence: string): Problem {
   const advice = "The rest of this page is out of date. Check your own connection, and then that a gateway is running.";
   return { tone: "bad", title: "No gateway answers", evidence, advice };
@@ -69,7 +83,7 @@ function Nodes({ nodes: { latest, earlier }, shards }: { nodes: Polled<ClusterNo
   const workers = new Map(shards.flat().map((worker) => [worker.name, worker]));
   const listed = latest!.filter((node) => shards.length <= MAX_CARDS || node.role !== "worker" || isFaulty(node));
   const line = (node: ClusterNode) => {
-    const { name, host, usage } = node;
+    const { name, host, zone, usage } = node;
     const current = node.state === "up" ? usage : null;
     const [text, tone] = conditionOf(node, isLogFaulty(latest!), workers.get(name));
     const cpuBefore = before.get(name);
@@ -81,7 +95,7 @@ function Nodes({ nodes: { latest, earlier }, shards }: { nodes: Polled<ClusterNo
             {text}
           </span>
         </td>
-        <td class="quiet clipped">{host}</td>
+        <td class="quiet clipped">{zone ? `${zone.name} · ${host}` : host}</td>
         <td class="number">
           {current && cpuBefore ? (Math.max(current.cpu_s - cpuBefore, 0) / earlier!.seconds).toFixed(2) : "–"}
         </td>

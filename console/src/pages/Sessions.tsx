@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { useListing } from "../api/poll";
 import type { Session } from "../api/types";
-import { count, span } from "../format";
+import { count, matches, span } from "../format";
 import { Find, Notices, Panel, Tile } from "../parts/figures";
 import { Act } from "../parts/Problems";
 import { Empty, PolledPage, Waiting } from "../parts/states";
@@ -22,7 +22,7 @@ export function Sessions() {
   const sessions = latest.rows.filter(({ query }) => query !== LISTING);
   const rank = ({ state }: Session) => Object.keys(STATES).indexOf(state);
   const found = sessions
-    .filter((session) => Object.values(session).join(" ").toLowerCase().includes(sought))
+    .filter((session) => matches(Object.values(session).join(" "), sought))
     .sort((a, b) => rank(a) - rank(b) || Number(b.state_ms) - Number(a.state_ms));
   const tally = (state: string) => count(sessions.filter((session) => session.state === state).length);
   return (
@@ -34,7 +34,7 @@ export function Sessions() {
         <Tile label="Idle in a transaction">{tally("idle in transaction")}</Tile>
       </div>
       <Notices notices={latest.notices} />
-      <Panel title="Sessions at all gateways" aside={<Find onChange={setSought} />}>
+      <Panel title="Sessions at all gateways" aside={<Find sought={sought} onChange={setSought} />}>
         {!found.length ? (
           <Empty>{sessions.length ? "Nothing matches." : "Nobody else is connected."}</Empty>
         ) : (

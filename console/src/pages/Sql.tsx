@@ -1,11 +1,12 @@
 // The SQL page, which runs statements and watches views.
 
 import { useRef, useState } from "preact/hooks";
-import { asFailure, client } from "../api/client";
-import type { Answer, Catalog, Item, Problem } from "../api/types";
-import { clock, count, span } from "../format";
-import { Editor } from "../parts/Editor";
-import { Find, Panel } from "../parts/figures";
+import { asFailure, type Failure } from "../api/client";
+import { RunningScript } from "../api/script";
+import type { Answer, Catalog, Committed, Item, Problem } from "../api/types";
+import { clock, count, matches, plural, some, span } from "../format";
+import { Editor, type Script } from "../parts/Editor";
+import { Find, Notices, Panel } from "../parts/figures";
 import { Result, Watch } from "../parts/Result";
 import { Empty, Loading, Trouble } from "../parts/states";
 
@@ -15,47 +16,69 @@ CREATE MATERIALIZED VIEW busiest AS
   SELECT hub, count(*) AS scans FROM scans GROUP BY hub ORDER BY scans DESC;
 INSERT INTO scans VALUES (7, 1), (7, 2), (9, 3);`;
 
-type Outcome = { answer?: Answer; tookMs?: number; problem?: Problem };
+type Outcome = {
+  answer?: Answer;
+  tookMs?: number;
+  fault?: { problem: Problem; script: Script };
+  /** What the script has committed, in words. */
+  effect?: string;
+};
 
 export function Sql({ catalog, chosen }: { catalog: Catalog; chosen?: string }) {
-  const text = useRef(sessionStorage.getItem("sql") ?? suggestion(catalog));
-  const [running, setRunning] = useState<AbortController>();
+  const [text] = useState(() => sessionStorage.getItem("sql") ?? suggestion(catalog));
+  // The handlers read refs, since a second key or click may come before the page has been drawn again.
+  const script = useRef<Script>({ text, from: 0, isSelection: false });
+  const running = useRef<RunningScript>(null);
+  const [isSelection, setSelection] = useState(false);
+  const [phase, setPhase] = useState<"Running" | "Cancelling">();
   const [outcome, setOutcome] = useState<Outcome>({});
   const watched = catalog.items.find((item) => item.name === chosen && item.kind === "materialized view");
 
-  async function run() {
-    if (running) return;
-    const cancel = new AbortController();
-    const began = performance.now();
-    setRunning(cancel);
-    try {
-      const answer = await client.sql(text.current, cancel.signal);
-      setOutcome({ answer, tookMs: performance.now() - began });
-      if (answer.columns.length) location.hash = "#sql";
-    } catch (error) {
-      setOutcome(cancel.signal.aborted ? {} : { problem: asFailure(error).problem });
-    }
-    setRunning(undefined);
+  function edit(whole: string, toRun: Script) {
+    script.current = toRun;
+    setSelection(toRun.isSelection);
+    sessionStorage.setItem("sql", whole);
   }
 
-  const { answer, tookMs, problem } = outcome;
+  async function run() {
+    if (running.current) return;
+    const sent = script.current;
+    const began = performance.now();
+    running.current = new RunningScript(sent.text);
+    setPhase("Running");
+    setOutcome({});
+    try {
+      const answer = await running.current.answer;
+      setOutcome({ answer, tookMs: performance.now() - began, effect: answer.committed && inWords(answer.committed) });
+      if (answer.columns.length) location.hash = "#sql";
+    } catch (error) {
+      const failure = asFailure(error);
+      setOutcome({ fault: { problem: failure.problem, script: sent }, effect: effectOf(failure) });
+    }
+    running.current = null;
+    setPhase(undefined);
+  }
+
+  function cancel() {
+    if (phase === "Cancelling") return running.current?.abandon();
+    setPhase("Cancelling");
+    running.current?.cancel();
+  }
+
+  const { answer, tookMs, fault, effect } = outcome;
+  const problem = fault?.problem;
   const took = answer && <span class="quiet">{`at ${clock(answer.time)} UTC, in ${span(tookMs!)}`}</span>;
   return (
     <main class="sql">
       <Schema items={catalog.items} chosen={chosen} />
       <div class="column">
         <div class="panel">
-          <Editor
-            text={text.current}
-            catalog={catalog}
-            problem={problem}
-            onChange={(edited) => sessionStorage.setItem("sql", (text.current = edited))}
-            onRun={run}
-          />
+          <Editor text={text} catalog={catalog} fault={fault} onChange={edit} onRun={run} />
           <footer>
-            <button class="primary" onClick={running ? () => running.abort() : run}>
-              {running ? "Cancel" : "Run"}
+            <button class="primary" disabled={!!phase} onClick={once(run)}>
+              {isSelection ? "Run selection" : "Run"}
             </button>
+            {phase && <button onClick={once(cancel)}>{phase === "Running" ? "Cancel" : "Stop waiting"}</button>}
             <span class="quiet">
               <kbd>Ctrl</kbd> <kbd>Enter</kbd> runs, and <kbd>Ctrl</kbd> <kbd>Space</kbd> completes.
             </span>
@@ -63,10 +86,16 @@ export function Sql({ catalog, chosen }: { catalog: Catalog; chosen?: string }) 
           </footer>
         </div>
         {problem && <Trouble problem={problem} />}
+        {effect && (
+          <p class={`problem ${problem ? "warn" : "good"}`} role="status">
+            {effect}
+          </p>
+        )}
+        <Notices notices={answer?.notices?.map(({ message }) => message) ?? []} />
         {watched ? (
-          <Watch view={watched} />
-        ) : running ? (
-          <Loading what="Running" />
+          <Watch key={watched.name} view={watched} />
+        ) : phase ? (
+          <Loading what={phase} />
         ) : answer?.columns.length ? (
           <Result title="Answer" note={took} {...answer} />
         ) : (
@@ -77,10 +106,32 @@ export function Sql({ catalog, chosen }: { catalog: Catalog; chosen?: string }) 
   );
 }
 
+/** Makes a handler of clicks for which a double click counts as one. */
+function once(act: () => void): (event: MouseEvent) => void {
+  return ({ detail: clicks }) => clicks <= 1 && act();
+}
+
+function inWords({ definitions, tables }: Committed): string {
+  const rows = Object.entries(tables).flatMap(([name, { written, deleted }]) => [
+    written && `${plural(written, "row")} written to ${name}`,
+    deleted && `${plural(deleted, "row")} deleted from ${name}`,
+  ]);
+  const parts = [definitions && plural(definitions, "definition"), ...rows].filter((part) => typeof part === "string");
+  return `Committed: ${some(parts, MAX_LISTED)}.`;
+}
+
+/** Says what a script that has failed leaves behind. If the engine or its log did not answer, a commit may have gone through. */
+function effectOf({ problem: { committed }, status }: Failure): string {
+  const isInDoubt = status === 0 || status >= 500;
+  const advice = "Look before you run it again.";
+  if (!committed) return isInDoubt ? `The script may have committed changes. ${advice}` : "Nothing was committed.";
+  return `${inWords(committed)} ${isInDoubt ? `More may have been. ${advice}` : "That stays, although the script then stopped."}`;
+}
+
 function Schema({ items, chosen }: { items: Item[]; chosen?: string }) {
   const [sought, setSought] = useState("");
-  const found = items.filter(({ name }) => name.includes(sought));
-  const search = <Find onChange={setSought} />;
+  const found = items.filter(({ name }) => matches(name, sought));
+  const search = <Find sought={sought} onChange={setSought} />;
   const [watchable, others] = [true, false].map((is) =>
     found.filter(({ kind }) => (kind === "materialized view") === is),
   );

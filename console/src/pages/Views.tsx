@@ -4,12 +4,12 @@ import { useMemo, useState } from "preact/hooks";
 import { client } from "../api/client";
 import { type Polled, useInputs, usePoll, useStatus } from "../api/poll";
 import type { Catalog, Item, Plans, Status, ViewStatus } from "../api/types";
-import { byClause, bytes, count, link, percent, roughly, span, sum } from "../format";
+import { byClause, bytes, count, link, matches, percent, roughly, span, sum } from "../format";
 import { Bar, Find, Panel, STALE_MS, Tile } from "../parts/figures";
 import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
 import { Watch } from "../parts/Result";
-import { Empty, PolledPage, Waiting } from "../parts/states";
+import { Empty, PolledPage, Trouble, Waiting } from "../parts/states";
 import { type Cost, Sharing } from "./costs";
 import { LineageGraph } from "./Lineage";
 import { PlanGraph } from "./PlanGraph";
@@ -64,7 +64,8 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
       </div>
       <Ranking lines={lines} />
       <div class="column scrolling">
-        <Problems problems={viewProblems(views)} />
+        {chosen && <Trouble problem={{ message: `There is no materialized view "${chosen}".` }} />}
+        <Problems problems={viewProblems(views, catalog)} />
         <Backfills views={views} />
         <HotKeys />
         <History only={["freshness", "memory"]} />
@@ -77,10 +78,10 @@ function Ranking({ lines }: { lines: Line[] }) {
   const [order, setOrder] = useState("Cores");
   const [sought, setSought] = useState("");
   const urgency = (line: Line) => Number(line.standing.tone !== "good");
-  const found = lines.filter(({ name }) => name.includes(sought));
+  const found = lines.filter(({ name }) => matches(name, sought));
   found.sort((a, b) => urgency(b) - urgency(a) || ORDERS[order](b) - ORDERS[order](a) || a.name.localeCompare(b.name));
   const most = Math.max(...found.map(ORDERS[order]).filter(Number.isFinite));
-  const search = <Find onChange={setSought} />;
+  const search = <Find sought={sought} onChange={setSought} />;
   return (
     <Panel
       title="Which view is costing us?"
@@ -213,13 +214,8 @@ function Detail({ line, item, catalog, sharing, status }: DetailProps) {
       <LineageGraph catalog={catalog} status={status.latest!} focus={line.name} />
       <div class="column">
         <pre class="panel">{byClause(item.sql ?? "")}</pre>
-        {line.trouble ? (
-          <Problems problems={viewProblems([line])} />
-        ) : line.complete === null ? (
-          <Backfills views={[line]} />
-        ) : (
-          <Watch view={item} />
-        )}
+        <Problems problems={viewProblems(status.latest!.views, catalog, [line])} />
+        {!line.trouble && (line.complete === null ? <Backfills views={[line]} /> : <Watch view={item} />)}
       </div>
       {!line.trouble && <PlanGraph view={line.name} sharing={sharing} status={status} />}
     </PolledPage>

@@ -4,7 +4,7 @@
 // to fix.
 
 import { client } from "../api/client";
-import type { ClusterNode, Connector, Status, ViewStatus } from "../api/types";
+import type { Catalog, ClusterNode, Connector, Status, ViewStatus } from "../api/types";
 import { bytes, identifier, link, plural, roughly, some, span } from "../format";
 import { STALE_MS } from "../parts/figures";
 
@@ -41,7 +41,7 @@ const WHEN_FULL: Record<string, string> = {
   worker: "It cannot save checkpoints or spill state.",
 };
 
-export function problemsOf(status: Status, nodes: ClusterNode[]): Problem[] {
+export function problemsOf(status: Status, nodes: ClusterNode[], catalog?: Catalog): Problem[] {
   const faults = [...absentNodes(nodes), ...disks(nodes)];
   const isLogStalled = status.log_silence_ms > STALE_MS;
   const isWorkerFaulty = nodes.some((node) => node.role === "worker" && isFaulty(node));
@@ -52,7 +52,7 @@ export function problemsOf(status: Status, nodes: ClusterNode[]): Problem[] {
       ? []
       : catchingUp(nodes.filter((node) => !(status.wait && node.role === "gateway")))),
     ...(isLogStalled || isWorkerFaulty ? [] : replicas(status)),
-    ...viewProblems(status.views),
+    ...viewProblems(status.views, catalog),
     ...(isLogStalled || isWorkerFaulty ? [] : backfills(status.views)),
     ...(isLogStalled ? [] : status.connectors.flatMap((connector) => connectorProblem(connector) ?? [])),
     ...(isLogStalled ? [] : lateViews(status)),
@@ -79,28 +79,56 @@ export function backfillProgress({ absorbed_rows, backfill_percent }: ViewStatus
 export const BACKFILL_ADVICE =
   "A new view reads its tables' rows first, and its readers wait until it has. If its progress stands still, look for a join that matches too many rows. To stop it, drop the view.";
 
-export function viewProblems(views: ViewStatus[]): Problem[] {
-  return views.flatMap(({ name, trouble, is_suspended, is_broken }): Problem[] => {
-    const common = { tone: "bad" as const, evidence: trouble, href: link("views", name) };
-    const alter = `ALTER MATERIALIZED VIEW ${identifier(name)}`;
-    if (is_suspended) {
+/** The problems of the views that are `listed`, by default all. With a `catalog`, a broken view names those behind it. */
+export function viewProblems(views: ViewStatus[], catalog?: Catalog, listed = views): Problem[] {
+  const broken = new Set(views.filter((view) => view.is_broken).map((view) => view.name));
+  const reads = new Map(catalog?.items.map((item) => [item.name, item.reads ?? []]));
+  const causesOf = (name: string): string[] => {
+    const behind = new Set(reads.get(name));
+    // A set's loop also visits what is added during it.
+    for (const each of behind) reads.get(each)?.forEach((read) => behind.add(read));
+    return [...behind].filter((each) => broken.has(each));
+  };
+  const causes = new Map([...broken].map((name) => [name, causesOf(name)]));
+  const depth = ({ name }: ViewStatus) => causes.get(name)?.length ?? 0;
+  return listed
+    .toSorted((a, b) => depth(a) - depth(b))
+    .flatMap(({ name, trouble, is_suspended, is_broken }): Problem[] => {
+      const common = { tone: "bad" as const, evidence: trouble, href: link("views", name) };
+      const alter = `ALTER MATERIALIZED VIEW ${identifier(name)}`;
+      if (is_suspended) {
+        const advice =
+          "Neither it nor its readers give answers. Remove the cause and resume it, or else replace or drop it.";
+        return [
+          {
+            ...common,
+            title: `View ${name} is suspended`,
+            advice,
+            action: { label: "Resume", sql: `${alter} RESUME` },
+          },
+        ];
+      }
+      if (trouble) {
+        const advice =
+          "Keep the workers' logs and report this. To compute the view again, suspend it and then resume it.";
+        return [
+          {
+            ...common,
+            title: `View ${name} has stopped`,
+            advice,
+            action: { label: "Suspend", sql: `${alter} SUSPEND` },
+          },
+        ];
+      }
+      const cause = causes.get(name)?.find((each) => !causes.get(each)!.length);
+      if (cause) {
+        const advice = "Mend that view first. This one then recovers by itself, unless a row breaks it too.";
+        return [{ ...common, title: `View ${name} reads ${cause}, which a row breaks`, advice }];
+      }
       const advice =
-        "Neither it nor its readers give answers. Remove the cause and resume it, or else replace or drop it.";
-      return [
-        { ...common, title: `View ${name} is suspended`, advice, action: { label: "Resume", sql: `${alter} RESUME` } },
-      ];
-    }
-    if (trouble) {
-      const advice =
-        "Keep the workers' logs and report this. To compute the view again, suspend it and then resume it.";
-      return [
-        { ...common, title: `View ${name} has stopped`, advice, action: { label: "Suspend", sql: `${alter} SUSPEND` } },
-      ];
-    }
-    const advice =
-      "Its page shows the error and the query. Find the row with a SELECT, and correct or delete it. The view then recovers by itself.";
-    return is_broken ? [{ ...common, title: `A row breaks view ${name}`, advice }] : [];
-  });
+        "Its page shows the error and the query. Find the row with a SELECT, and correct or delete it. The view then recovers by itself.";
+      return is_broken ? [{ ...common, title: `A row breaks view ${name}`, advice }] : [];
+    });
 }
 
 export function connectorProblem(connector: Connector): Problem | undefined {

@@ -1,10 +1,11 @@
 // A SQL editor that completes the catalog's names, and underlines the location of an error.
 
+import { autocompletion } from "@codemirror/autocomplete";
 import { PostgreSQL, sql } from "@codemirror/lang-sql";
 import { HighlightStyle, syntaxHighlighting } from "@codemirror/language";
 import { setDiagnostics } from "@codemirror/lint";
-import { Compartment, Prec } from "@codemirror/state";
-import { EditorView, keymap } from "@codemirror/view";
+import { Compartment, type EditorState, Prec } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import { basicSetup } from "codemirror";
 import { useEffect, useRef } from "preact/hooks";
@@ -17,7 +18,17 @@ const colours = HighlightStyle.define([
   { tag: tags.comment, color: "var(--quiet)" },
 ]);
 
-type Props = { text: string; catalog: Catalog; problem?: Problem; onChange(text: string): void; onRun(): void };
+/** The text to run, which is the selection or else all of the editor's, and the offset at which it begins there. */
+export type Script = { text: string; from: number; isSelection: boolean };
+
+type Props = {
+  text: string;
+  catalog: Catalog;
+  /** An error, and the script that had it. */
+  fault?: { problem: Problem; script: Script };
+  onChange(text: string, script: Script): void;
+  onRun(): void;
+};
 
 export function Editor(props: Props) {
   const holder = useRef<HTMLDivElement>(null);
@@ -26,15 +37,23 @@ export function Editor(props: Props) {
   latest.current = props;
 
   useEffect(() => {
+    const keydown = ({ key, ctrlKey, metaKey, repeat }: KeyboardEvent) => {
+      const isRun = key === "Enter" && (ctrlKey || metaKey);
+      if (isRun && !repeat) latest.current.onRun();
+      return isRun;
+    };
     const extensions = [
-      Prec.highest(keymap.of([{ key: "Mod-Enter", run: () => (latest.current.onRun(), true) }])),
+      Prec.highest(EditorView.domEventHandlers({ keydown })),
       basicSetup,
+      // Enter begins a new line, unless a completion has been chosen with the arrow keys.
+      autocompletion({ selectOnOpen: false }),
       language.of([]),
       syntaxHighlighting(colours),
       EditorView.lineWrapping,
       EditorView.contentAttributes.of({ "aria-label": "SQL" }),
       EditorView.updateListener.of(
-        ({ docChanged, state }) => docChanged && latest.current.onChange(state.doc.toString()),
+        ({ docChanged, selectionSet, state }) =>
+          (docChanged || selectionSet) && latest.current.onChange(state.doc.toString(), scriptOf(state)),
       ),
     ];
     const view = (editor.current = new EditorView({ doc: props.text, extensions, parent: holder.current! }));
@@ -50,27 +69,46 @@ export function Editor(props: Props) {
 
   useEffect(() => {
     const view = editor.current!;
-    const problem = props.problem;
-    const marks = problem
-      ? [{ ...locate(problem.message, view), severity: "error" as const, message: problem.message }]
+    const { fault } = props;
+    // The text may have been edited while the script ran.
+    const isInPlace = fault && view.state.doc.toString().startsWith(fault.script.text, fault.script.from);
+    const marks = isInPlace
+      ? [
+          {
+            ...locate(fault.problem.message, fault.script, view),
+            severity: "error" as const,
+            message: fault.problem.message,
+          },
+        ]
       : [];
     view.dispatch(setDiagnostics(view.state, marks));
-  }, [props.problem]);
+  }, [props.fault]);
 
   return <div class="editor" ref={holder} />;
 }
 
+function scriptOf({ doc, selection: { main } }: EditorState): Script {
+  const isSelection = !main.empty;
+  return {
+    text: isSelection ? doc.sliceString(main.from, main.to) : doc.toString(),
+    from: isSelection ? main.from : 0,
+    isSelection,
+  };
+}
+
 /** Locates an error in the text. A syntax error gives its position, and most others quote the name at fault. */
-function locate(message: string, { state }: EditorView) {
+function locate(message: string, script: Script, { state }: EditorView) {
   const [, line, column] = message.match(/line:? (\d+), column:? (\d+)/i)?.map(Number) ?? [];
-  if (line && line <= state.doc.lines) {
-    const from = Math.min(state.doc.line(line).from + column - 1, state.doc.length);
+  const lines = state.toText(script.text);
+  if (line && line <= lines.lines) {
+    const from = script.from + Math.min(lines.line(line).from + column - 1, lines.length);
     return { from, to: state.wordAt(from)?.to ?? from };
   }
   const name = message
     .match(/"([\w.]+)"|([\w.]+)\(/)
     ?.slice(1)
     .find(Boolean);
-  const from = name ? state.doc.toString().search(new RegExp(`\\b${name}\\b`, "i")) : -1;
-  return from < 0 ? { from: 0, to: state.doc.length } : { from, to: from + name!.length };
+  const at = name ? script.text.search(new RegExp(`\\b${name}\\b`, "i")) : -1;
+  const from = script.from + Math.max(at, 0);
+  return { from, to: from + (at < 0 ? script.text : name!).length };
 }

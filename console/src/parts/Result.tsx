@@ -1,10 +1,11 @@
 // Shows a query's result or a view, a page at a time, with a switch between a table and a chart.
 
-import type { ComponentChildren } from "preact";
-import { useMemo, useState } from "preact/hooks";
+import { type ComponentChildren, createContext } from "preact";
+import { useContext, useMemo, useState } from "preact/hooks";
 import { client } from "../api/client";
 import { useLive, useRedraws } from "../api/live";
 import { usePoll } from "../api/poll";
+import { useSubscriptionSlot } from "../api/slots";
 import type { Answer, Catalog, Column, Item, Row } from "../api/types";
 import { clock, count, link, plural } from "../format";
 import { Freshness, Panel, STALE_MS, Switch } from "./figures";
@@ -22,8 +23,12 @@ type Paging = { page: number; hasNext: boolean; turnTo(page: number): void };
 /** With `paging`, `rows` are those of one page. Otherwise they are all the rows. */
 type Props = { title: string; note: ComponentChildren; columns: Column[]; rows: Row[]; paging?: Paging };
 
+/** The choice of a table or a chart, if it is to outlast a `Result`. */
+const ChosenShape = createContext<[string, (shape: string) => void] | undefined>(undefined);
+
 export function Result({ title, note, columns, rows, paging }: Props) {
-  const [shape, setShape] = useState("Table");
+  const ownShape = useState("Table");
+  const [shape, setShape] = useContext(ChosenShape) ?? ownShape;
   const [wanted, turnTo] = useState(0);
   const last = Math.max(0, Math.ceil(rows.length / PAGE_ROWS) - 1);
   const own = { page: Math.min(wanted, last), hasNext: wanted < last, turnTo };
@@ -62,12 +67,22 @@ function Pager({ page, hasNext, turnTo }: Paging) {
 
 /**
  * Shows a view as it changes: a small one by subscribing to it, and a large one by reading one page again and again. So
- * is one whose order only the engine knows.
+ * is one whose order only the engine knows, and one for which the browser has no connection to spare.
  */
 export function Watch({ view }: { view: Item }) {
-  const measure = async () => ({ name: view.name, isLarge: !!(await readPage(view.name, MAX_COPIED_ROWS)).next });
-  const { latest, failure } = usePoll(measure, Infinity, view.name);
-  if (latest?.name !== view.name) {
+  const shape = useState("Table");
+  // A new definition may have another order or size, although its subscription sees no change.
+  return (
+    <ChosenShape.Provider value={shape}>
+      <MeasuredView key={JSON.stringify(view)} view={view} />
+    </ChosenShape.Provider>
+  );
+}
+
+function MeasuredView({ view }: { view: Item }) {
+  const measure = async () => ({ isLarge: !!(await readPage(view.name, MAX_COPIED_ROWS)).next });
+  const { latest, failure } = usePoll(measure, Infinity);
+  if (!latest) {
     return (
       <div>
         <Waiting what={`Opening ${view.name}`} failure={failure} />
@@ -80,7 +95,15 @@ export function Watch({ view }: { view: Item }) {
       </div>
     );
   }
-  return latest.isLarge ? <PagedView key={view.name} view={view} /> : <CopiedView key={view.name} name={view.name} />;
+  // In a subscription's list of views, a comma parts two names and a star means all.
+  const isListable = !view.name.includes(",") && view.name !== "*";
+  return latest.isLarge || !isListable ? <PagedView view={view} /> : <SmallView view={view} />;
+}
+
+function SmallView({ view }: { view: Item }) {
+  const hasSlot = useSubscriptionSlot();
+  if (hasSlot === undefined) return <Waiting what={`Opening ${view.name}`} />;
+  return hasSlot ? <CopiedView name={view.name} /> : <PagedView view={view} />;
 }
 
 function readPage(name: string, limit: number, cursor?: string) {
@@ -95,8 +118,8 @@ function PagedView({ view: { name } }: { view: Item }) {
   const { latest, failure } = usePoll(read, REREAD_MS, cursors);
   const advancedAt = useMemo(() => performance.now(), [latest?.time]);
   useRedraws();
-  if (!latest || failure) return <Waiting what={`Opening ${name}`} failure={failure} />;
-  const isStale = client.ageOf(latest.time, advancedAt) > REREAD_MS + STALE_MS;
+  if (!latest || (failure && !failure.isRetryable)) return <Waiting what={`Opening ${name}`} failure={failure} />;
+  const isStale = !!failure || client.ageOf(latest.time, advancedAt) > REREAD_MS + STALE_MS;
   const paging = {
     page: latest.cursors.length,
     hasNext: !!latest.next,

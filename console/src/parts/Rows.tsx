@@ -4,7 +4,7 @@ import { useEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
 import type { Column, Item, Row, SortKey } from "../api/types";
-import { count, isNumeric, isTemporal, rem, roughly } from "../format";
+import { count, isNumeric, isTemporal, plural, rem, roughly } from "../format";
 import { Empty } from "./states";
 
 export const PAGE_ROWS = 500;
@@ -18,7 +18,6 @@ const EXACT_READERS: Record<string, (text: string) => bigint | string> = {
   text: (text) =>
     text.replace(/[\u{e000}-\u{10ffff}]/gu, (it) => `\uffff${it.codePointAt(0)!.toString(16).padStart(6, "0")}`),
 };
-const MAX_BARS = 60;
 const COLOURS = ["#3b7cf5", "#e8853a", "#1fa37a", "#b565d8"];
 
 type Props = { columns: Column[]; rows: Row[] };
@@ -79,7 +78,7 @@ export function RowChart({ columns, rows }: Props) {
 
   useEffect(() => {
     const dated = () => sorted(rows, columns, []).filter(([time]) => time !== null);
-    const shown = overTime ? dated() : rows.slice(0, MAX_BARS);
+    const shown = overTime ? dated() : rows;
     labels.current = shown.map(([label]) => text(label));
     const across = shown.map(([time], at) => (overTime ? Date.parse(time as string) / 1000 : at));
     plot.current?.setData([
@@ -88,7 +87,14 @@ export function RowChart({ columns, rows }: Props) {
     ]);
   });
 
-  return plotted.length ? <div class="chart" ref={holder} /> : <Empty>There is no column of numbers to draw.</Empty>;
+  if (!plotted.length) return <Empty>There is no column of numbers to draw.</Empty>;
+  const undated = overTime ? rows.filter(([time]) => time === null).length : 0;
+  return (
+    <>
+      <div class="chart" ref={holder} />
+      {undated > 0 && <Empty>The chart leaves out {plural(undated, "row")} with no time.</Empty>}
+    </>
+  );
 }
 
 /** Whether `sorted` puts the rows of a view in its `ORDER BY`. Only the engine knows the order of other types. */

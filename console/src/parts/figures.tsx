@@ -49,14 +49,15 @@ export function Panel(props: { title: ComponentChildren; aside?: ComponentChildr
   );
 }
 
-/** A search box. `onChange` gets its text in lower case. */
-export function Find({ onChange }: { onChange(sought: string): void }) {
+/** A search box, which shows the text that is `sought`. */
+export function Find({ sought, onChange }: { sought: string; onChange(sought: string): void }) {
   return (
     <input
       type="search"
       placeholder="Find"
       aria-label="Find"
-      onInput={(e) => onChange(e.currentTarget.value.toLowerCase())}
+      value={sought}
+      onInput={(e) => onChange(e.currentTarget.value)}
     />
   );
 }

@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useRedraws } from "../api/live";
-import type { Polled } from "../api/poll";
+import { isOverdue, type Polled } from "../api/poll";
 import type { Problem } from "../api/types";
 import { span } from "../format";
 
@@ -10,7 +10,7 @@ type PageProps = { class: string; polled: Polled<unknown>[]; children: Component
 
 /** A page of `polled` responses. It is greyed out while any of them is overdue, whatever the last one said. */
 export function PolledPage({ class: name, polled, children }: PageProps) {
-  const oldest = polled.find(({ overdueAt = Infinity }) => performance.now() > overdueAt);
+  const oldest = polled.find(isOverdue);
   useRedraws();
   return (
     <main class={`${name} ${oldest ? "stale" : ""}`}>

@@ -30,9 +30,11 @@ impl Catalog {
     }
 
     /// A copy for binding the SQL of `view` again. It lacks the columns that tables have gained since the view was
-    /// created, and names mean in it what they meant then.
+    /// created, names mean in it what they meant then, and nothing in it is suspended.
     pub fn known_to(&self, view: &View) -> Self {
-        let mut known = Self { resolution: Arc::new(view.resolution.clone()), ..self.clone() };
+        let resolution = Arc::new(view.resolution.clone());
+        let mut known = Self { resolution, suspensions: Arc::default(), ..self.clone() };
+        known.restore_types_of(view);
         for name in view.resolution.columns.keys().map(|(relation, _)| relation).collect::<BTreeSet<_>>() {
             let item = self.ids.get(name.as_str()).and_then(|id| Arc::make_mut(&mut known.items).get_mut(id));
             for field in item.into_iter().flat_map(Item::fields_mut) {
@@ -42,7 +44,10 @@ impl Catalog {
             }
         }
         for (id, &width) in &view.table_widths {
-            if let Some(Item::Table(table)) = Arc::make_mut(&mut known.items).get_mut(&id.0) {
+            // Changing an item copies the whole map, which is too slow to do for each of thousands of views.
+            if known.table(*id).is_some_and(|table| table.fields.len() > width)
+                && let Some(Item::Table(table)) = Arc::make_mut(&mut known.items).get_mut(&id.0)
+            {
                 Arc::make_mut(table).fields.truncate(width);
             }
         }
@@ -118,7 +123,7 @@ impl Catalog {
     /// Gives a new id to the view called `name`, if there is one, and to every view that depends on `name`, as if each
     /// had been replaced by itself. Returns the new ids by the old ones.
     ///
-    /// The renewed views are no longer suspended, unless they read another view that still is.
+    /// The renewed views are no longer suspended, unless they are in doubt or read another view that still is.
     pub(crate) fn renew_views(&mut self, name: &str) -> BTreeMap<ViewId, ViewId> {
         self.drop_live_queries_reading(name);
 
@@ -149,10 +154,7 @@ impl Catalog {
             new_ids.insert(old.id, id);
             let relation = with_new_ids(&old.relation, &new_ids);
             let view = self.on_whole_tables(View { id, relation, ..View::clone(&old) });
-            // A dependent that also reads another suspended view stays suspended.
-            if let Some(reason) = self.inherited_suspension(&view) {
-                Arc::make_mut(&mut self.suspensions).insert(id, reason);
-            }
+            self.suspend_unless_able(&view);
             Arc::make_mut(&mut self.origins).insert(id, origin);
             Arc::make_mut(&mut self.ids).insert(view.name.as_str().into(), id.0);
             Arc::make_mut(&mut self.items).insert(id.0, Item::View(Arc::new(view)));
@@ -162,10 +164,10 @@ impl Catalog {
 
     /// Like [`Self::renew_views`], but a suspended view stays suspended, since it may be one that crashes workers.
     pub(crate) fn renew_views_keeping_suspensions(&mut self, name: &str) {
-        let suspensions = self.suspensions.clone();
+        let before = self.clone();
         for (old, new) in self.renew_views(name) {
-            if let Some(reason) = suspensions.get(&old) {
-                Arc::make_mut(&mut self.suspensions).insert(new, reason.clone());
+            if let Some((cause, reason)) = before.suspension_cause(old).zip(before.suspension(old)) {
+                self.record_suspension(new, cause, reason.into());
             }
         }
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, AdHocQuery, Connector, DeclaredIndex, Item, LiveQuery, NameResolution, Namespace, Privilege, Purge, Role,
-    View,
+    SuspensionCause, View,
 };
 
 /// A snapshot of all definitions. It is cheap to clone.
@@ -30,10 +30,14 @@ pub struct Catalog {
     pub(crate) choices: Arc<Vec<Arc<Choice>>>,
     /// The reason for each suspended view.
     pub(crate) suspensions: Arc<BTreeMap<ViewId, String>>,
+    /// The cause of each suspension, other than those in a snapshot of 0.1.0 or 0.2.0.
+    pub(crate) suspension_causes: Arc<BTreeMap<ViewId, SuspensionCause>>,
     pub(crate) ad_hoc_queries: Arc<BTreeMap<ViewId, Arc<AdHocQuery>>>,
     pub(crate) queries_paused_until: CommitTime,
     /// The live queries. Their tables and views are among `items`, but have no entry in `ids`.
     pub(crate) live_queries: Arc<BTreeMap<ViewId, Arc<LiveQuery>>>,
+    /// The tables that have a [guard](crate::TableGuard). The guards are among `items`, but have no entry in `ids`.
+    pub(crate) guarded: Arc<BTreeSet<TableId>>,
     /// How many times every pool of workers has had to start again, for a purge or a restore.
     pub(crate) restarts: u64,
     /// For each pool of workers that has started again on its own account, how often it has and from which base.
@@ -107,10 +111,10 @@ impl Catalog {
         self.items.get(&id.0)?.as_view()
     }
 
-    /// All tables and views, oldest first, so each comes after those that it depends on. Those of live queries are left
-    /// out, here and in every list that is derived from this one.
+    /// All tables and views, oldest first, so each comes after those that it depends on. Guards and those of live queries
+    /// are left out, here and in every list that is derived from this one.
     pub fn items(&self) -> impl DoubleEndedIterator<Item = &Item> {
-        self.items.values().filter(|item| !self.is_of_live_query(item))
+        self.items.values().filter(|item| !self.is_of_live_query(item) && !self.is_guard(item.id()))
     }
 
     /// All tables, oldest first.
@@ -189,6 +193,7 @@ impl Catalog {
             items: Arc::new(ids.values().map(|id| (*id, self.items[id].clone())).collect()),
             all_items: self.items.clone(),
             suspensions: Arc::new(ids.values().filter_map(suspension).collect()),
+            suspension_causes: self.suspension_causes.clone(),
             ids: Arc::new(ids),
             namespace: self.namespace.clone(),
             table_origins: self.table_origins.clone(),
@@ -235,11 +240,6 @@ impl Catalog {
         self.maintained_views().filter(move |view| view.id.0 >= self.first_draft_id && !planned.contains(&view.id))
     }
 
-    /// The reason why the view is suspended, or `None` if it is being maintained.
-    pub fn suspension(&self, view: ViewId) -> Option<&str> {
-        self.suspensions.get(&view).map(String::as_str)
-    }
-
     /// Whether the view is being backfilled in slices. Its first time is that of the tick which ends this.
     pub fn is_backfilling(&self, view: ViewId) -> bool {
         self.backfilling.contains(&view)
@@ -263,21 +263,6 @@ impl Catalog {
             }
         }
         tables
-    }
-
-    /// The reason for a suspension that `ALTER MATERIALIZED VIEW ... SUSPEND` asked for.
-    pub const SUSPENDED_BY_ADMINISTRATOR: &str = "an administrator suspended it";
-
-    /// If `view` reads a suspended view, a sentence that says so. Such a view cannot run either.
-    pub fn inherited_suspension(&self, view: &View) -> Option<String> {
-        let is_suspended =
-            |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
-        view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
-    }
-
-    /// Whether the `reason` for a suspension is one that [`Self::inherited_suspension`] gave.
-    pub fn is_inherited(reason: &str) -> bool {
-        reason.starts_with("it reads \"") && reason.ends_with("\", which is suspended")
     }
 
     /// Adds a table or a view, whose id must be [`Self::next_id`].
@@ -309,12 +294,14 @@ impl Catalog {
         if let Some(item) = self.items.get(&id).filter(|item| !self.is_of_live_query(item)).cloned() {
             self.drop_live_queries_reading(item.name());
         }
+        self.remove_guard(id);
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
         Arc::make_mut(&mut self.origins).remove(&ViewId(id));
         Arc::make_mut(&mut self.table_origins).remove(&TableId(id));
         Arc::make_mut(&mut self.purges).retain(|_, purge| purge.table.id.0 != id);
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
+        Arc::make_mut(&mut self.suspension_causes).remove(&ViewId(id));
         Arc::make_mut(&mut self.backfilling).remove(&ViewId(id));
         Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|table| table.0 != id));
     }

@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use deltaflow_scalar::text::DateOrder;
 use serde::{Deserialize, Serialize};
 
 use crate::{Archive, PostgresInflow, split_name};
@@ -67,6 +68,14 @@ pub struct Inflow {
     pub starts_at_end: bool,
     /// The units per second of a number in a timestamp column, such as 1000 for milliseconds. `None` refuses numbers.
     pub epoch_unit: Option<u32>,
+    /// The order of the numbers in a date such as `03.01.2027`. `None` refuses a date that has several meanings.
+    pub date_order: Option<DateOrder>,
+    /// Whether the user has said that the table behind Debezium has `REPLICA IDENTITY FULL`.
+    pub has_full_identity: bool,
+    /// Whether the user has said that Debezium's converter sends a null as null, and not as its column's default.
+    pub keeps_nulls: bool,
+    /// Whether the source goes on, and only notes it among the refused records, when its table may have become wrong.
+    pub may_diverge: bool,
 }
 
 /// The format of a source record's value.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccessEdit, AdHocQuery, Archive, Build, Catalog, Connector, DeclaredIndex, Flow, Item, LiveQuery, NameEdit, Purge,
-    View,
+    SuspensionCause, View,
 };
 
 /// Edits that take effect together, in order.
@@ -38,6 +38,8 @@ pub enum Edit {
         view: ViewId,
         /// The explanation that the view's readers get.
         reason: String,
+        /// The cause, which 0.1.0 and 0.2.0 did not state.
+        cause: Option<SuspensionCause>,
     },
     /// Starts an ad-hoc query under an id that no view will ever have. It has no effect if the query reads a dropped
     /// table.
@@ -53,7 +55,7 @@ pub enum Edit {
     },
     /// Creates a connector if its id is [`Catalog::next_id`], and otherwise redefines the connector that has its id.
     Connect(Arc<Connector>),
-    /// Drops the connector with this name, and any staging tables that it has.
+    /// Drops the connector with this name, and any staging tables that it has, and lifts the guards of its tables.
     Disconnect(String),
     /// Changes the roles or the tokens.
     Access(AccessEdit),
@@ -140,6 +142,11 @@ pub enum Edit {
     },
     /// Has roles' new ad-hoc queries wait until this time at least.
     PauseQueries(CommitTime),
+    /// Gives the table that has just been created a [guard](crate::TableGuard).
+    Guard(TableId),
+    /// Drops the guard of the table with this name, if it has one. The views that depend on the table then get new ids, as
+    /// if each had been replaced by itself.
+    LiftGuard(String),
 }
 
 impl CatalogChange {
@@ -227,7 +234,7 @@ impl Catalog {
             Edit::Create(item) => self.create(item)?,
             Edit::Drop(name) => self.remove(name)?,
             Edit::Plan(choice) => Arc::make_mut(&mut self.choices).push(choice.clone()),
-            Edit::Suspend { view, reason } => self.suspend(*view, reason),
+            Edit::Suspend { view, reason, cause } => self.suspend(*view, *cause, reason),
             Edit::Resume(view) => self.resume(*view),
             Edit::BeginReplan(views) => self.begin_replan(views),
             Edit::FinishReplan => self.finish_replan(),
@@ -254,7 +261,10 @@ impl Catalog {
             Edit::Disconnect(name) => {
                 let connector = Arc::make_mut(&mut self.connectors).remove(name);
                 connector.iter().flat_map(|it| it.staging_tables()).try_for_each(|table| self.remove(table))?;
+                connector.iter().flat_map(|it| it.replicated_tables()).for_each(|table| self.lift_guard(&table.name));
             }
+            &Edit::Guard(table) => self.add_guard(table),
+            Edit::LiftGuard(name) => self.lift_guard(name),
             Edit::SwapIn { name, staging } => self.swap_in(name, staging)?,
             Edit::Names(edit) => self.edit_names(edit)?,
             Edit::SetRules(table) => self.set_rules(table),
@@ -288,27 +298,5 @@ impl Catalog {
         self.drop_indexes_on(self.origin(ViewId(id)).0);
         self.remove_item(id);
         Ok(())
-    }
-
-    /// Suspends a view and its dependents. Those have higher ids, so one pass in the order of ids finds them all.
-    fn suspend(&mut self, id: ViewId, reason: &str) {
-        // A suspension that would end by itself gives way to a later one, such as an administrator's.
-        // One that is inherited gives way only to that, which must outlast the suspension of the view that is read.
-        let gives_way = |before: &str| {
-            deltaflow_model::containment::retry_pause(before).is_some()
-                || (Self::is_inherited(before) && reason == Self::SUSPENDED_BY_ADMINISTRATOR)
-        };
-        if self.suspension(id).is_some_and(gives_way) {
-            Arc::make_mut(&mut self.suspensions).remove(&id);
-        }
-        for view in self.items.clone().range(id.0..).filter_map(|(_, item)| item.as_view()) {
-            let reason = if view.id == id { Some(reason.to_owned()) } else { self.inherited_suspension(view) };
-            if let Some(reason) = reason {
-                Arc::make_mut(&mut self.suspensions).entry(view.id).or_insert(reason);
-            }
-        }
-        if self.replanning.iter().flat_map(<[_; 2]>::from).any(|view| self.suspensions.contains_key(view)) {
-            self.cancel_replan();
-        }
     }
 }

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltaflow_ir::{Graph, Node, Relation, ViewPlan};
-use deltaflow_model::{CommitTime, Field, SortKey, Table, TableId, ViewId};
+use deltaflow_model::{BinderVersion, CommitTime, Field, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{NameResolution, ReplicatedTable};
+use crate::{Doubt, NameResolution, ReplicatedTable};
 
 /// Separates a view's name from its id in the name of a shadow view.
 const SHADOW_INFIX: &str = " (replacement ";
@@ -30,7 +30,7 @@ pub struct View {
     pub name: String,
     /// Whether workers maintain the result. A plain view is only a name for its query.
     pub materialized: bool,
-    /// The query's text.
+    /// The query's text. With `resolution` and `table_widths` it is the definition, from which `relation` is derived.
     pub sql: String,
     /// The bound query. It has a column for each of `fields`, followed by hidden columns that only `order` needs.
     pub relation: Relation,
@@ -44,6 +44,13 @@ pub struct View {
     pub table_widths: BTreeMap<TableId, usize>,
     /// What the names in `sql` mean.
     pub resolution: NameResolution,
+    /// Whether the binder found `EMIT FINAL` in `sql`.
+    pub emits_final: bool,
+    /// The binder that made `relation` from `sql`.
+    pub bound_by: BinderVersion,
+    /// Why `sql` could not be bound again, if it could not. `relation` then only fails, and the view stays suspended
+    /// until it is replaced.
+    pub doubt: Option<Doubt>,
 }
 
 /// An ad-hoc query that several shards must start at the same tick. It has no name, and carries its own plan.
@@ -67,7 +74,7 @@ impl View {
 
     /// Whether the query ends in `EMIT FINAL`.
     pub fn is_final(&self) -> bool {
-        self.sql.ends_with(" EMIT FINAL")
+        self.emits_final
     }
 
     /// Whether the view has a name that some shadow view or staging table might need.

@@ -11,15 +11,19 @@ mod archive;
 mod catalog;
 mod connector;
 mod edit;
+mod guard;
 mod index;
 mod inline;
 mod item;
+mod known_types;
 mod live_query;
 mod names;
 mod purge;
+mod rebinding;
 mod replan;
 mod replication;
 mod superseded;
+mod suspension;
 
 pub use access::{ADMIN, Access, AccessEdit, AccessToken, Limits, MONITOR, Privilege, Role, Verifier};
 pub use archive::{Archive, ArchivedWindows};
@@ -29,9 +33,12 @@ pub use connector::{
     SchemaRegistry, Secret, SinkFormat,
 };
 pub use edit::{CatalogChange, Edit};
+pub use guard::TableGuard;
 pub use index::DeclaredIndex;
 pub use item::{AdHocQuery, Item, View};
 pub use live_query::LiveQuery;
 pub use names::{Commented, NameEdit, NameResolution, Namespace, PUBLIC, full_name, split_name};
 pub use purge::Purge;
-pub use replication::{PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn, UpstreamTable};
+pub use rebinding::Doubt;
+pub use replication::{PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn, UpstreamEnum, UpstreamTable};
+pub use suspension::SuspensionCause;

@@ -63,7 +63,7 @@ impl Catalog {
         })
     }
 
-    /// All the tables that hold rows, oldest first: the named ones, and the leases of live queries.
+    /// All the tables that hold rows, oldest first: the named ones, their guards, and the leases of live queries.
     pub fn stored_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.items.values().filter_map(Item::as_table)
     }

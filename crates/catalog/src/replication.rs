@@ -24,6 +24,10 @@ pub struct PostgresInflow {
     pub snapshots_requested: u32,
     /// What the source itself records.
     pub state: ReplicationState,
+    /// Whether a table may be read while it lacks rows that were refused. Otherwise it has a [guard](crate::TableGuard).
+    pub sets_rows_aside: bool,
+    /// Whether a table that others inherit from has only its own rows.
+    pub omits_inherited_rows: bool,
 }
 
 /// What a PostgreSQL source has learnt about its publication, and how far it is with its snapshot.
@@ -39,6 +43,9 @@ pub struct ReplicationState {
     pub is_loaded: bool,
     /// The tables of the publication.
     pub tables: Vec<ReplicatedTable>,
+    /// Whether it is known that a user chose every `text` column which stands for a type that compares in another way.
+    /// Release 0.2.0 created such columns by itself.
+    pub is_text_confirmed: bool,
 }
 
 /// A table that a source keeps equal to a table in PostgreSQL.
@@ -54,6 +61,8 @@ pub struct ReplicatedTable {
     pub upstream: UpstreamTable,
     /// For each upstream column, the position of the column here that it fills, if any.
     pub targets: Vec<Option<usize>>,
+    /// The name of the plain view that adds the rows of the tables which inherit from this one.
+    pub union: Option<String>,
 }
 
 /// The definition of a published table.
@@ -73,6 +82,8 @@ pub struct UpstreamTable {
     pub filter: Option<String>,
     /// The published columns, in order.
     pub columns: Vec<UpstreamColumn>,
+    /// The ids of the tables that inherit from this one, at any depth. Partitions do not count.
+    pub descendants: Vec<u32>,
 }
 
 /// The definition of a published column.
@@ -86,10 +97,27 @@ pub struct UpstreamColumn {
     pub type_oid: u32,
     /// The type's modifier, such as a length, or -1.
     pub type_modifier: i32,
-    /// The SQL name of the built-in type that holds the values, or `None` for a type that a user has defined.
+    /// The SQL name of the built-in type that holds the values, or `None` if there is none that compares them alike.
     pub type_name: Option<String>,
     /// Whether the column is part of the key by which updates and deletes identify a row.
     pub is_key: bool,
+    /// The enum that the values or their elements belong to.
+    pub enum_type: Option<UpstreamEnum>,
+    /// Whether the values print the names of objects, as those of `regclass` do, so that their text may change.
+    pub names_objects: bool,
+}
+
+/// The definition of an enum type in PostgreSQL, as one column uses it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpstreamEnum {
+    /// The schema that holds the type.
+    pub schema: String,
+    /// The type's name in that schema.
+    pub name: String,
+    /// The labels, in the type's order.
+    pub labels: Vec<String>,
+    /// Whether the column holds arrays of the type.
+    pub is_array: bool,
 }
 
 impl Connector {
@@ -98,7 +126,7 @@ impl Connector {
         self.replicated_tables().iter().filter_map(|table| table.staging.as_deref())
     }
 
-    fn replicated_tables(&self) -> &[ReplicatedTable] {
+    pub(crate) fn replicated_tables(&self) -> &[ReplicatedTable] {
         if let Flow::PostgresSource(inflow) = &self.flow { &inflow.state.tables } else { &[] }
     }
 }
@@ -133,7 +161,10 @@ impl Catalog {
         let old = table(name).clone();
         let new = Arc::new(Table { name: name.into(), ..Table::clone(table(staging)) });
         assert!(new.fields.starts_with(&old.fields), "views of \"{name}\" would find other columns");
+        // The staging table loses only its name, and keeps its guard.
+        let is_guarded = Arc::make_mut(&mut self.guarded).remove(&new.id);
         self.remove(staging)?;
+        Arc::make_mut(&mut self.guarded).extend(is_guarded.then_some(new.id));
         self.remove_item(old.id.0);
         Arc::make_mut(&mut self.items).insert(new.id.0, Item::Table(new.clone()));
         Arc::make_mut(&mut self.ids).insert(name.into(), new.id.0);

@@ -65,7 +65,7 @@ pub struct AnswerColumn {
 #[derive(Deserialize)]
 struct CatalogEntry {
     id: u64,
-    /// The id that a table had before its constraints gave it new ones. Release 0.1.0 does not state it.
+    /// The id that a table had before its constraints gave it new ones. A view has none.
     origin: Option<u64>,
     name: String,
     columns: Vec<AnswerColumn>,

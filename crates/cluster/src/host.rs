@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use deltaflow_dataflow::{CrashRecord, MemoryBudget, Shape, WorkerStats};
+use deltaflow_dataflow::{CrashRecord, MemoryBudget, Shape, TableSizes, WorkerStats};
 use deltaflow_ir::Place;
 use deltaflow_log::{Clock, Log, SequencerLink, SystemClock};
 use deltaflow_model::Error;
@@ -36,6 +36,7 @@ pub struct Host {
     pub(crate) checkpoint_every: Duration,
     pub(crate) max_held_log_bytes: u64,
     pub(crate) memory: Arc<MemoryBudget>,
+    pub(crate) key_tables: TableSizes,
     data: PathBuf,
     crash_record: PathBuf,
     /// The file that counts the starts of a replica since the last one that lasted.
@@ -62,6 +63,7 @@ impl Host {
             checkpoint_every: CHECKPOINT_EVERY,
             max_held_log_bytes: MAX_HELD_LOG_BYTES,
             memory,
+            key_tables: TableSizes::USUAL,
             data: data.into(),
             crash_record,
             failed_starts: data.join("failed-starts"),
@@ -108,7 +110,14 @@ impl Host {
         // A slice takes a second at the usual interval between checkpoints. The ticks between two slices then idle a
         // backfill for about a fifth of the time, which is slack for a slower replica.
         let slice_work = self.checkpoint_every / 5;
-        Shape { place: self.place, memory: self.memory.clone(), crash_record, slice_work, ..Shape::alone(threads) }
+        Shape {
+            place: self.place,
+            memory: self.memory.clone(),
+            crash_record,
+            slice_work,
+            key_tables: self.key_tables,
+            ..Shape::alone(threads)
+        }
     }
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {

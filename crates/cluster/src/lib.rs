@@ -38,7 +38,7 @@ pub use protocol::{WorkerAddress, WorkerStatus};
 pub use reading::{no_replica, unreadable};
 pub use recompute::{recompute, recompute_windows};
 pub use replicas::{LOCAL_NODE, Replicas};
-pub use stats::ProcessStats;
+pub use stats::{ProcessStats, TickStages};
 pub use topology::Topology;
 
 #[cfg(test)]

@@ -8,10 +8,10 @@ use deltaflow_catalog::Build;
 use deltaflow_dataflow::{Changes, EncodedRows, TableSketch};
 use deltaflow_ir::Relation;
 use deltaflow_model::{CommitTime, Result, TableId};
+use deltaflow_state::Extent;
 use deltaflow_wire::{Client, ClusterId, Format, Protocol};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::manifest::Extent;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
 use crate::exchange::OutboxMessage;
 use crate::feed::Positions;
@@ -117,7 +117,7 @@ pub(crate) enum WorkerResponse {
     Sketches(Vec<TableSketch>),
     Probed(ProbeOutcome),
     StateVersion(u32),
-    /// This takes the place of a large [`Self::Answer`] from cluster version 2 on.
+    /// This takes the place of a large [`Self::Answer`].
     LargeAnswer(LargeAnswer),
     /// The next blocks of a [`LargeAnswer`].
     AnswerRows(Vec<EncodedRows>),

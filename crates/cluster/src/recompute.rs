@@ -2,14 +2,17 @@
 //! archive can get windows that the view has lost.
 //!
 //! Invariant: the recomputation uses no arrangement, checkpoint or change from any replica. It computes the view once
-//! from whole tables, whereas the replicas have maintained it incrementally. Only the plan is the same.
+//! from whole tables, whereas the replicas have maintained it incrementally.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Archive, Catalog, Edit, View};
-use deltaflow_dataflow::{ChangeSet, Command, Engine, EngineReport, MemoryBudget, Opening, RowSorter, RowStore, Shape};
+use deltaflow_dataflow::{
+    ChangeSet, Command, Engine, EngineReport, Install, MemoryBudget, Opening, RowSorter, RowStore, Shape,
+};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::{Replay, Write};
 use deltaflow_model::{Code, CommitTime, Diff, Error, EventTime, Result, Table, Value, ViewId};
@@ -26,21 +29,22 @@ use crate::threads::blocking;
 const STEPS_IN_FLIGHT: u64 = 4;
 
 /// Computes the content of a materialized view of `catalog` at `time`, a tick no earlier than the start of `replay`.
+/// `queries` are the view's and those of the views that it reads. They are planned anew, with `now()` as a constant.
 /// `report` is told how many rows have been loaded so far.
 pub async fn recompute(
     mut replay: Replay,
     catalog: Arc<Catalog>,
-    view: ViewId,
+    queries: BTreeMap<ViewId, Relation>,
     time: CommitTime,
     store: &RowStore,
     report: impl Fn(u64),
 ) -> Result<Content> {
     let planned = catalog.clone();
-    let Migration { graph, tables, views, .. } = blocking(move || Planner::alone(&planned, view)).await;
+    let Migration { graph, tables, views, .. } = blocking(move || Planner::alone_at(&planned, &queries, time)).await;
     let mut run = Recomputation::start(store);
     // Load the tables first, with no view installed.
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
-    run.send(Command::Install { graph: graph.clone(), tables: tables.clone(), views: Vec::new() });
+    run.send(Install { graph: graph.clone(), tables: tables.clone(), ..Install::default() }.into());
     let mut loaded_rows = 0;
     while let Some(batches) = replay.next(time, &catalog).await? {
         loaded_rows += batches.iter().map(|(_, _, rows)| rows.len() as u64).sum::<u64>();
@@ -51,7 +55,7 @@ pub async fn recompute(
     // Then install the view at `time`. Its first report is its whole content.
     run.send(Command::Tick { time, batches: Vec::new() });
     let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
-    run.send(Command::Install { graph, tables, views });
+    run.send(Install { graph, tables, views, ..Install::default() }.into());
     loop {
         if let EngineReport::Completed { mut views, .. } = run.next_report().await?
             && let Some((_, ChangeSet { rows, errors })) = views.pop()
@@ -85,7 +89,7 @@ pub async fn recompute_windows(
     let mut run = Recomputation::start(&store);
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
     let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
-    run.send(Command::Install { graph, tables, views });
+    run.send(Install { graph, tables, views, ..Install::default() }.into());
 
     // Feed it the rows of those windows, at times that are too early for any to expire, and add up the view's changes.
     let needed =

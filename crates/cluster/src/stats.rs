@@ -9,7 +9,7 @@ use deltaflow_model::{CommitTime, DiskSpace, TableId, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::replica::Condition;
+use crate::replica::trouble::Condition;
 
 /// A replica is caught up while it has completed all that the log held this long ago. That is more than the lag at
 /// which input is held back, so that overload alone doesn't make a replica unready.
@@ -37,6 +37,30 @@ pub struct ProcessStats {
     pub lag: Option<Duration>,
     /// The views that are backfilling, and the rows that each has taken in so far. Only a leader reports them.
     pub backfilling: Vec<(ViewId, u64)>,
+    /// Where the time of the replica's ticks has gone. Only a leader reports it.
+    pub tick_stages: TickStages,
+}
+
+/// The time that some ticks have spent in each stage. A tick goes through the stages in turn, but ticks may overlap.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TickStages {
+    /// How many ticks there were.
+    pub ticks: u64,
+    /// From a tick's stamp until the replica had read it from the log, by the replica's wall clock.
+    pub log: Duration,
+    /// Until its rows had been divided among the workers, and its change to the catalog had been planned.
+    pub routing: Duration,
+    /// Until the tables had applied it.
+    pub tables: Duration,
+    /// Until the views that input waits for had completed it.
+    pub views: Duration,
+}
+
+impl TickStages {
+    /// The name and the time of each stage, in order.
+    pub fn by_name(&self) -> [(&'static str, Duration); 4] {
+        [("log", self.log), ("routing", self.routing), ("tables", self.tables), ("views", self.views)]
+    }
 }
 
 impl ProcessStats {
@@ -49,6 +73,20 @@ impl ProcessStats {
     pub(crate) fn is_checkpoint_overdue(&self) -> bool {
         let uptime = self.workers.iter().map(|worker| worker.uptime).max();
         self.checkpoint_age.or(uptime).is_some_and(|age| age > CHECKPOINT_OVERDUE_AFTER)
+    }
+}
+
+/// The latest checkpoint of another replica of the same shard.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct OtherCheckpoint {
+    pub(crate) time: CommitTime,
+    /// Whether that replica keeps up with the log, and has trouble with no view.
+    pub(crate) can_serve: bool,
+}
+
+impl OtherCheckpoint {
+    pub(crate) fn of(other: &Condition) -> Option<Self> {
+        Some(Self { time: other.last_checkpoint?, can_serve: other.is_current && other.troubles.is_empty() })
     }
 }
 
@@ -125,7 +163,11 @@ pub(crate) struct HealthReadings {
     /// When another replica of the shard said that it has a recent checkpoint, unless a later answer has denied that.
     pub(crate) other_saves_as_of: Option<Instant>,
     pub(crate) lag: Option<Duration>,
+    /// The time that the replica's tables and all its named views that have begun have reached.
+    pub(crate) slowest_time: Option<CommitTime>,
+    pub(crate) other_checkpoint: Option<OtherCheckpoint>,
     pub(crate) backfilling: Vec<(ViewId, u64)>,
+    pub(crate) tick_stages: TickStages,
     /// In a leader, the names of the views that administrators had created at the driver's last periodic check.
     pub(crate) view_names: Arc<HashMap<ViewId, String>>,
     /// In a leader, the named views that the log did not count as backfilling at the driver's last periodic check.
@@ -166,6 +208,7 @@ impl HealthReadings {
             checkpoint_age: self.checkpoint_taken.map(|taken| taken.elapsed()),
             lag: self.lag,
             backfilling: self.backfilling.clone(),
+            tick_stages: self.tick_stages,
         }
     }
 

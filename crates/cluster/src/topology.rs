@@ -31,6 +31,8 @@ pub struct Topology {
     pub sharding: Sharding,
     /// All workers, which are assigned to the shards in turn. Those that a shard's two replicas do not need are spares.
     pub workers: Vec<WorkerAddress>,
+    /// The zone of each of the `workers`. It is empty in a cluster without zones.
+    pub zones: Vec<String>,
     /// How many workers at the end of the list are leaving, and so join no new replica.
     pub draining: usize,
     /// How many workers form one replica.

@@ -6,6 +6,7 @@
 //! Invariant: this crate does no I/O and starts no threads. Its callers choose where the work runs.
 
 pub mod avro;
+mod binary_decimal;
 pub mod decode;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;

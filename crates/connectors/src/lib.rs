@@ -21,6 +21,7 @@ mod context;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod lease;
+mod missed_windows;
 mod offsets;
 mod postgres;
 mod refused;

@@ -33,10 +33,9 @@ impl<'a> SourceCommitter<'a> {
         Self { context, id, revision: position.connector_records.revision(id), read_from: None }
     }
 
-    /// Commits nothing once `view` has been replaced, if the cluster's version lets the log check that.
+    /// Commits nothing once `view` has been replaced.
     pub(crate) fn reading(self, view: ViewId) -> Self {
-        let is_checked = self.context.writer.log().ticks.cluster_version() >= 2;
-        Self { read_from: is_checked.then_some(view), ..self }
+        Self { read_from: Some(view), ..self }
     }
 
     /// Prepares to commit the next revision of what `source` has recorded at `position` about the identity of the

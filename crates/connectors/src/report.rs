@@ -39,6 +39,9 @@ pub(crate) struct ConnectorReport {
     pub refused_rows: Option<u64>,
     /// For a sink, the time up to which it has delivered the view's changes.
     pub delivered: Option<CommitTime>,
+    /// For a keyed sink, what the view's checksum at that time has gained since the last record, as its windows expired.
+    #[serde(default)]
+    pub unsent_checksum: u64,
 }
 
 /// How far a source is from the end of what it reads.
@@ -100,7 +103,13 @@ impl StatusReporter {
 
     /// Reports that a sink is running, and has delivered all changes up to `time`.
     pub(crate) fn delivered(&self, time: CommitTime) {
-        self.progress(ConnectorReport { state: ConnectorState::Running, delivered: Some(time), ..Default::default() });
+        self.delivered_but_for(time, 0);
+    }
+
+    /// The same for a sink that has an [unsent checksum](ConnectorReport::unsent_checksum).
+    pub(crate) fn delivered_but_for(&self, time: CommitTime, unsent_checksum: u64) {
+        let state = ConnectorState::Running;
+        self.progress(ConnectorReport { state, delivered: Some(time), unsent_checksum, ..Default::default() });
     }
 
     /// Reports that the connector has reached the external system but has a long recovery ahead. It stops counting as

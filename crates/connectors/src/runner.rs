@@ -23,7 +23,14 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Stands by for every connector in the catalog, and runs those whose lease this node wins, until the future is
 /// dropped. `address` is how `SHOW SOURCES` and `SHOW SINKS` name this node.
-pub async fn serve(context: ConnectorContext, address: String) -> Infallible {
+///
+/// The future is boxed so that the connectors are compiled in this crate (`journal/a-quick-loop.md`).
+#[inline(never)]
+pub fn serve(context: ConnectorContext, address: String) -> futures::future::BoxFuture<'static, Infallible> {
+    Box::pin(follow_catalog(context, address))
+}
+
+async fn follow_catalog(context: ConnectorContext, address: String) -> Infallible {
     #[cfg(feature = "kafka")]
     crate::KafkaLimits::set_budget(context.replicas.row_store().budget_bytes());
     let mut tasks: HashMap<String, (Arc<Connector>, AbortOnDropHandle<Infallible>)> = HashMap::new();

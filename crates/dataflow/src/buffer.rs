@@ -18,12 +18,12 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use deltaflow_model::containment::escalate;
 use deltaflow_model::{Chunk, NARROW_ROW_BYTES};
+use deltaflow_state::Spilled;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::MemoryBudget;
-use crate::arrangement::Spilled;
 
 /// The pools of a process's workers share this fraction of its budget. Most of the rest is for arrangements.
 const WORKERS_FRACTION: usize = 8;

@@ -10,17 +10,25 @@ use deltaflow_ir::Place;
 use deltaflow_model::{CommitTime, ViewId, containment};
 
 use crate::operators::WorkingMemory;
-use crate::{CrashRecord, EngineReport, MemoryBudget, TableSketches, TableSnapshots, WorkerState, WorkerStats};
+use crate::wiring::LocalWorkers;
+use crate::worker::ProcessEvents;
+use crate::{
+    CrashRecord, EngineReport, MemoryBudget, TableSizes, TableSketches, TableSnapshots, WorkerState, WorkerStats,
+};
 
 /// The state that all of the engine's threads share.
 pub(crate) struct EngineContext {
     pub(crate) place: Place,
     /// The number of workers in this process.
     pub(crate) threads: usize,
+    pub(crate) local_workers: Arc<LocalWorkers>,
+    pub(crate) events: parking_lot::Mutex<ProcessEvents>,
     /// See [`Shape::slice_work`](crate::Shape::slice_work).
     pub(crate) slice_work: Duration,
     /// See [`Shape::scramble_seed`](crate::Shape::scramble_seed).
     pub(crate) scramble_seed: Option<u64>,
+    /// See [`Shape::key_tables`](crate::Shape::key_tables).
+    pub(crate) key_tables: TableSizes,
     pub(crate) stopping: AtomicBool,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) working_memory: Arc<WorkingMemory>,
@@ -28,8 +36,8 @@ pub(crate) struct EngineContext {
     pub(crate) stats: Mutex<BTreeMap<usize, WorkerStats>>,
     /// See [`Engine::sent_before`](crate::Engine::sent_before).
     pub(crate) sent_before: Mutex<BTreeMap<ViewId, CommitTime>>,
-    /// Each worker's part of a [`Command::Restore`](crate::Command::Restore), until the worker takes it.
-    pub(crate) restored: Mutex<BTreeMap<usize, WorkerState>>,
+    /// The state that an install restores, by the install's number and the worker's index, until the worker takes it.
+    pub(crate) restored: Mutex<BTreeMap<(u64, usize), WorkerState>>,
     pub(crate) sketches: TableSketches,
     pub(crate) snapshots: TableSnapshots,
     pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,

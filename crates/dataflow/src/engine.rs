@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
-use deltaflow_ir::{Among, Node, NodeId, Place, Route, TableIndex};
+use deltaflow_ir::{Node, NodeId, Place};
 use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId, ViewId};
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
@@ -20,11 +20,13 @@ use crate::collector::CollectorEvent;
 use crate::context::{EngineContext, lock};
 use crate::operators::WorkingMemory;
 use crate::peer::PeerStream;
-use crate::worker::{self, FirstWorkerLinks, Installation, WorkerCommand};
-use crate::worker_commands::WorkerCommands;
+use crate::table_input::TableInput;
+use crate::wiring::LocalWorkers;
+use crate::worker::{self, ProcessEvents, WorkerLinks};
+use crate::worker_commands::{Installation, WorkerCommand, WorkerCommands};
 use crate::{
-    Command, CrashRecord, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, SavedBackfills,
-    TableSketches, TableSnapshots, WorkerState, WorkerStats, collector,
+    Command, CrashRecord, EngineReport, HeldNodes, Inbox, Install, MemoryBudget, RescalingState, SavedBackfills,
+    TableSizes, TableSketches, TableSnapshots, WorkerState, WorkerStats, collector,
 };
 
 /// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
@@ -32,21 +34,21 @@ use crate::{
 /// The caller bounds the ticks that the tables have yet to apply. All that follows from those is bounded in here.
 pub struct Engine {
     shared: Arc<EngineContext>,
-    /// The channel to the first worker, if that worker is in this process.
+    /// The channels to the workers, if the first of them is in this process.
     commands: Option<WorkerCommands>,
     /// The channel to the collector, if the first worker is in this process.
     events: Option<Arc<mpsc::Sender<Vec<CollectorEvent>>>>,
     /// The number of workers in the whole replica.
     workers: usize,
-    tables: BTreeMap<TableId, Table>,
+    tables: BTreeMap<TableId, Arc<Table>>,
     /// The nodes that have state in a checkpoint from a different number of workers. The first install takes them.
     rescaled_nodes: Option<BTreeSet<NodeId>>,
     /// The sliced backfills of the checkpoint that was restored. The first install takes them.
     resumed: SavedBackfills,
-    /// The arguments of the last [`Command::Hold`].
-    held: (HeldNodes, Opening),
-    /// The argument of a [`Command::Index`] that the next install takes.
-    indexes: Option<BTreeMap<TableIndex, NodeId>>,
+    /// The nodes that the last install to name any has held.
+    held: HeldNodes,
+    /// The number of installs so far.
+    installs: u64,
     threads: Option<WorkerGuards<()>>,
     collector: Option<JoinHandle<()>>,
     sockets: Vec<TcpStream>,
@@ -71,6 +73,8 @@ pub struct Shape {
     pub slice_work: Duration,
     /// Tests set this to have every time reach each operator in small pieces, in an order that follows from the seed.
     pub scramble_seed: Option<u64>,
+    /// The sizes of the parts of key tables, which tests make tiny.
+    pub key_tables: TableSizes,
 }
 
 impl Shape {
@@ -85,6 +89,7 @@ impl Shape {
             crash_record: None,
             slice_work: Duration::ZERO,
             scramble_seed: None,
+            key_tables: TableSizes::USUAL,
         }
     }
 }
@@ -106,8 +111,11 @@ impl Engine {
             sent_before: Default::default(),
             place: shape.place,
             threads: shape.threads,
+            local_workers: Arc::new(LocalWorkers::new(first_worker..first_worker + shape.threads)),
+            events: ProcessEvents::new(shape.threads).into(),
             slice_work: shape.slice_work,
             scramble_seed: shape.scramble_seed,
+            key_tables: shape.key_tables,
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
             working_memory: WorkingMemory::new(&shape.memory),
@@ -115,7 +123,7 @@ impl Engine {
             stats: Mutex::default(),
             restored: Mutex::default(),
             sketches: TableSketches::default(),
-            snapshots: TableSnapshots::new(first_worker..first_worker + shape.threads, workers),
+            snapshots: TableSnapshots::new(first_worker..first_worker + shape.threads, shape.place.workers(workers)),
             report: Box::new(report),
         });
         let mut engine = Self {
@@ -126,8 +134,8 @@ impl Engine {
             tables: BTreeMap::new(),
             rescaled_nodes: restored.first().and_then(|state| state.rescaling.as_ref()).map(RescalingState::nodes),
             resumed: restored.first().map(|state| state.backfills.clone()).unwrap_or_default(),
-            held: (HeldNodes::default(), Opening::Content),
-            indexes: None,
+            held: HeldNodes::default(),
+            installs: 0,
             threads: None,
             collector: None,
             sockets: Vec::new(),
@@ -140,20 +148,16 @@ impl Engine {
             Vec::new()
         });
 
-        let leader = (first_worker == 0).then(|| engine.lead());
+        let links = Mutex::new(if first_worker == 0 { engine.lead() } else { BTreeMap::new() });
         let shared = Arc::clone(&engine.shared);
-        let leader = Mutex::new(leader);
-        let restored = Mutex::new((first_worker..).zip(restored).collect::<BTreeMap<_, _>>());
+        lock(&shared.restored).extend((first_worker..).map(|worker| (0, worker)).zip(restored));
         let work = move |allocator: Allocator| {
-            let leader = lock(&leader).take_if(|_| allocator.index() == 0);
-            let state = lock(&restored).remove(&allocator.index()).unwrap_or_default();
-            shared.guard(|| worker::run(allocator, leader, state, &shared));
+            let links = lock(&links).remove(&allocator.index());
+            shared.guard(|| worker::run(allocator, links, &shared));
         };
         engine.threads =
             Some(initialize_from(allocators, Box::new(()), work).expect("the system has threads to spare"));
-        if let (Some(commands), Some(first)) = (&engine.commands, engine.threads().next()) {
-            commands.first_worker.get_or_init(|| first.clone());
-        }
+        engine.shared.local_workers.threads.get_or_init(|| engine.threads().cloned().collect());
         engine
     }
 
@@ -161,45 +165,8 @@ impl Engine {
     pub fn send(&mut self, command: Command) {
         let commands = match command {
             Command::Tick { time, batches } => self.route_batches(time, batches),
-            Command::Install { graph, tables, mut views } => {
-                for &table in &tables {
-                    let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
-                    self.tables.insert(table.id, table.clone());
-                }
-                let mut graph = deltaflow_plan::shard_graph(
-                    self.shared.place.sharding,
-                    graph,
-                    views.iter_mut().map(|(_, plan, _)| plan),
-                );
-                let (held, held_opening) = &self.held;
-                graph.import(&held.graph, held.nodes.iter().copied().chain(held.sliced_roots()));
-                let opening = views.first().map_or(*held_opening, |&(.., opening)| opening);
-                let backfilling = held.backfilling.clone();
-                let sliced = held.sliced.clone();
-                let held = held.nodes.clone();
-                let resumed = std::mem::take(&mut self.resumed);
-                let rescaling_routes = |saved: BTreeSet<_>| {
-                    deltaflow_plan::rescaling_routes(&graph).into_iter().filter(move |(node, _)| saved.contains(node))
-                };
-                let rescaling_routes = self.rescaled_nodes.take().into_iter().flat_map(rescaling_routes).collect();
-                let graph = Arc::new(graph);
-                let installation = Installation {
-                    graph,
-                    tables,
-                    indexes: self.indexes.take(),
-                    views,
-                    held,
-                    backfilling,
-                    sliced,
-                    resumed,
-                    opening,
-                    rescaling_routes,
-                };
-                vec![WorkerCommand::Install(Box::new(installation)); self.workers]
-            }
+            Command::Install(install) => vec![WorkerCommand::Install(Box::new(self.prepare(*install))); self.workers],
             Command::Backfill(slices) => vec![WorkerCommand::Backfill(slices); self.workers],
-            Command::Hold { held, opening } => return self.held = (held, opening),
-            Command::Index(indexes) => return self.indexes = Some(indexes),
             Command::Drop { tables, views } => {
                 self.tables.retain(|table, _| !tables.contains(table));
                 vec![WorkerCommand::Drop { tables, views }; self.workers]
@@ -208,14 +175,6 @@ impl Engine {
                 vec![WorkerCommand::Checkpoint { views, fallback }; self.workers]
             }
             Command::PartialCheckpoint { views } => vec![WorkerCommand::PartialCheckpoint { views }; self.workers],
-            Command::Restore(states) => {
-                assert!(
-                    states.len() == self.workers && self.workers == self.shared.threads,
-                    "all the workers are here"
-                );
-                *lock(&self.shared.restored) = states.into_iter().enumerate().collect();
-                vec![WorkerCommand::Restore; self.workers]
-            }
         };
         self.commands.as_ref().expect("this is the replica's first process").send(commands);
     }
@@ -246,18 +205,52 @@ impl Engine {
         self.shared.snapshots.clone()
     }
 
+    /// Shards the graph of an install, and leaves the state that it restores for the workers to take.
+    fn prepare(&mut self, install: Install) -> Installation {
+        let Install { graph, tables, mut views, indexes, held, opening, restored } = install;
+        let number = self.installs;
+        self.installs += 1;
+        for &table in &tables {
+            let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
+            self.tables.insert(table.id, Arc::new(table.clone()));
+        }
+        let is_all_here = restored.len() == self.workers && self.workers == self.shared.threads;
+        assert!(restored.is_empty() || is_all_here, "only a replica of one process restores a partial checkpoint");
+        lock(&self.shared.restored).extend((0..).map(|worker| (number, worker)).zip(restored));
+
+        if let Some(held) = held {
+            self.held = held;
+        }
+        let plans = views.iter_mut().map(|(_, plan, _)| plan);
+        let mut graph = deltaflow_plan::shard_graph(self.shared.place.sharding, graph, plans);
+        graph.import(&self.held.graph, self.held.nodes.iter().copied().chain(self.held.sliced_roots()));
+        let rescaling_routes = |saved: BTreeSet<_>| {
+            deltaflow_plan::rescaling_routes(&graph).into_iter().filter(move |(node, _)| saved.contains(node))
+        };
+        Installation {
+            number,
+            tables,
+            indexes,
+            opening: views.first().map_or(opening, |&(.., opening)| opening),
+            views,
+            held: self.held.nodes.clone(),
+            backfilling: self.held.backfilling.clone(),
+            sliced: self.held.sliced.clone(),
+            resumed: std::mem::take(&mut self.resumed),
+            rescaling_routes: self.rescaled_nodes.take().into_iter().flat_map(rescaling_routes).collect(),
+            graph: Arc::new(graph),
+        }
+    }
+
     /// Gives each worker its rows of each table, in the order in which they were sent. Rows of other shards are left
     /// out.
     fn route_batches(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<WorkerCommand> {
         let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
-        let mut shares = vec![BTreeMap::new(); self.workers];
+        let mut shares = vec![Vec::new(); self.workers];
         for (id, batches) in batches.into_iter().map(signed).into_group_map() {
             let Some(table) = self.tables.get(&id) else { continue };
-            let own = batches.iter().map(|rows| self.shared.place.share_of_table(table, rows)).collect_vec();
-            let route = Route::Hash(table.placement());
-            for (worker, rows) in route.divide(&Chunk::concat(&own), Among::Workers(self.workers)) {
-                shares[worker].insert(id, rows);
-            }
+            let inputs = TableInput::divide(table, &batches, self.shared.place, self.workers);
+            shares.iter_mut().zip(inputs).for_each(|(share, input)| share.push((id, input)));
         }
         shares.into_iter().map(|rows| WorkerCommand::Tick { time, rows }).collect()
     }
@@ -279,18 +272,19 @@ impl Engine {
         Ok(allocators.into_iter().map(AllocatorBuilder::Tcp).collect())
     }
 
-    /// Starts the collector, and returns the first worker's channels to it and from this engine.
-    fn lead(&mut self) -> FirstWorkerLinks {
-        let (sender, inbox) = mpsc::channel();
+    /// Starts the collector, and returns each local worker's channels to it and from this engine.
+    fn lead(&mut self) -> BTreeMap<usize, WorkerLinks> {
+        let (senders, inboxes): (Vec<_>, Vec<_>) = (0..self.shared.threads).map(|_| mpsc::channel()).unzip();
         let (events, outbox) = mpsc::channel();
         let shared = Arc::clone(&self.shared);
         let workers = self.workers;
-        let commands = self.commands.insert(WorkerCommands { sender, first_worker: Arc::default() }).clone();
+        let commands = WorkerCommands { senders: Arc::new(senders.into()), workers: Arc::clone(&shared.local_workers) };
+        self.commands = Some(commands.clone());
         let collect = move || shared.guard(|| collector::run(&outbox, workers, commands, &shared));
         let collector = thread::Builder::new().name("collector".into()).spawn(collect);
         self.collector = Some(collector.expect("the system has threads to spare"));
         self.events = Some(Arc::new(events.clone()));
-        FirstWorkerLinks { inbox, events }
+        inboxes.into_iter().map(|inbox| WorkerLinks { inbox, events: events.clone() }).enumerate().collect()
     }
 
     fn threads(&self) -> impl Iterator<Item = &Thread> {

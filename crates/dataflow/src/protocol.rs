@@ -1,15 +1,17 @@
 //! The commands that an [`Engine`](crate::Engine) takes, and the reports that it makes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_ir::{Graph, NodeId, Sharding, Slice, SliceBound, TableIndex, ViewPlan};
+use deltaflow_model::work::WorkCounts;
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
 use deltaflow_plan::{Migration, shard_graph, staging_node};
+use deltaflow_state::StateImage;
 use serde::{Deserialize, Serialize};
 
-use crate::{ExchangeMessage, RowSet, Run};
+use crate::operators::StateRole;
+use crate::{ExchangeMessage, RowSet};
 
 /// An instruction to the engine. Commands take effect in order. The first must be a tick, and every other kind takes
 /// effect as of the last tick before it.
@@ -22,30 +24,8 @@ pub enum Command {
         /// Each batch with its table and its operation.
         batches: Vec<(TableId, Op, Chunk)>,
     },
-    /// Starts the nodes of `graph` that `tables` and `views` need and that are not running. Each node resumes from its
-    /// restored state if there is any, and otherwise backfills from its inputs in the background.
-    ///
-    /// All shards must have the same views at each time, and cannot drop a view and then install one at the same time.
-    /// Rows that shards exchange cannot be sent later, so either all the views open with their content in every shard,
-    /// or this shard has restored all the state that they need.
-    Install {
-        /// The nodes of the tables and views, and all that they read.
-        graph: Graph,
-        /// The nodes of `graph` that are tables to start.
-        tables: Vec<NodeId>,
-        /// Each view with its plan and what to report of it first.
-        views: Vec<(ViewId, ViewPlan, Opening)>,
-    },
-    /// From the next install on, runs these nodes too, in place of those of any earlier `Hold`.
-    Hold {
-        /// The nodes to run although no view reads them.
-        held: HeldNodes,
-        /// What the nodes that are not running yet first send to other shards. It must match the views of that install.
-        opening: Opening,
-    },
-    /// From the next install on, maintains these indexes of tables in place of any earlier ones, and publishes their
-    /// [snapshots](crate::TableSnapshots). The graph of that install must have their nodes.
-    Index(BTreeMap<TableIndex, NodeId>),
+    /// Starts tables, indexes and views.
+    Install(Box<Install>),
     /// Feeds these slices to the nodes of the views that are [backfilling](HeldNodes::backfilling).
     ///
     /// Neither this nor an install that needs such a node may follow a checkpoint before the next tick.
@@ -71,9 +51,39 @@ pub enum Command {
         /// The views whose state is saved.
         views: Vec<ViewId>,
     },
-    /// Gives the next install the state of each worker from a partial checkpoint, which must have been taken at the last
-    /// tick. The nodes that are running keep the state that they have. The replica must have only one process.
-    Restore(Vec<WorkerState>),
+}
+
+/// All that one [`Command::Install`] starts.
+///
+/// The nodes of `graph` that are needed and are not running are started. Each resumes from its restored state if there is
+/// any, and otherwise backfills from its inputs in the background.
+///
+/// All shards must have the same views at each time, and cannot drop a view and then install one at the same time. Rows
+/// that shards exchange cannot be sent later, so either all the views open with their content in every shard, or this
+/// shard has restored all the state that they need.
+#[derive(Default)]
+pub struct Install {
+    /// The nodes of the tables, indexes and views, and all that they read.
+    pub graph: Graph,
+    /// The nodes of `graph` that are tables to start.
+    pub tables: Vec<NodeId>,
+    /// Each view with its plan and what to report of it first.
+    pub views: Vec<(ViewId, ViewPlan, Opening)>,
+    /// All the indexes of tables, if they change. Their [snapshots](crate::TableSnapshots) are published.
+    pub indexes: Option<BTreeMap<TableIndex, NodeId>>,
+    /// All the nodes to run although no view reads them, if they change.
+    pub held: Option<HeldNodes>,
+    /// What the new nodes first send to other shards, if there are no `views` to say that.
+    pub opening: Opening,
+    /// The state of each worker from a partial checkpoint at the last tick, or none. The nodes that are running keep the
+    /// state that they have. The replica must have only one process.
+    pub restored: Vec<WorkerState>,
+}
+
+impl From<Install> for Command {
+    fn from(install: Install) -> Self {
+        Self::Install(Box::new(install))
+    }
 }
 
 /// Nodes that run although no view reads them yet: because they are being backfilled in slices, or because other shards
@@ -144,9 +154,10 @@ impl BackfillStatus {
 }
 
 /// What the first report of a view contains.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Opening {
     /// The view's whole content, as of the last tick.
+    #[default]
     Content,
     /// The view's changes at the next tick, for a caller that already has the content.
     Changes,
@@ -202,7 +213,7 @@ pub enum EngineReport {
         time: CommitTime,
         /// The worker's index in its replica.
         worker: usize,
-        /// The runs to save.
+        /// The state to save.
         state: WorkerState,
         /// What the [command](Command::Checkpoint) gave as its `fallback`.
         fallback: CommitTime,
@@ -213,7 +224,7 @@ pub enum EngineReport {
         time: CommitTime,
         /// The worker's index in its replica.
         worker: usize,
-        /// The runs to save.
+        /// The state to save.
         state: WorkerState,
     },
     /// A worker will not report its part of a checkpoint, because a node was dropped before it reached that time.
@@ -271,20 +282,20 @@ pub struct Changes {
 /// The version of the saved state. Raise it whenever a [`WorkerState`] that was saved earlier would be misread, or
 /// a catalog would yield other plans, or shards would send each other different rows. Workers of different versions share
 /// nothing but the log, from which the later ones compute their state again.
-pub const STATE_VERSION: u32 = 15;
+pub const STATE_VERSION: u32 = 16;
 
 /// All the state of one worker. To restore it with a different number of workers, see [`WorkerState::rescale`].
 #[derive(Clone, Default)]
 pub struct WorkerState {
-    /// The runs of each arrangement, oldest first.
-    pub traces: Vec<(TraceId, Vec<Arc<Run>>)>,
+    /// The content of each arrangement.
+    pub traces: Vec<(TraceId, StateImage)>,
     /// The former workers' state that this worker must redistribute, if the number of workers has changed.
     pub rescaling: Option<RescalingState>,
     /// How far the sliced backfills have got, which is the same on every worker.
     pub backfills: SavedBackfills,
 }
 
-/// What a checkpoint records of the sliced backfills, besides runs.
+/// What a checkpoint records of the sliced backfills, besides state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedBackfills {
     /// The nodes of the backfilling views that have been started.
@@ -341,7 +352,7 @@ impl RescalingState {
 pub struct TraceId {
     /// The node that keeps the trace.
     pub node: NodeId,
-    pub(crate) index: usize,
+    pub(crate) role: StateRole,
 }
 
 /// The resource use of one worker.
@@ -396,10 +407,14 @@ pub struct NodeStats {
     pub busy: Duration,
     /// The updates that the node has processed.
     pub updates: u64,
+    /// The work that has been done for the node, on the worker and on other threads.
+    pub work: WorkCounts,
     /// The rows in the node's arrangements, counting updates that will cancel when they are merged.
     pub rows: usize,
     /// The bytes of the node's arrangements that are in memory.
     pub bytes: usize,
+    /// How many of those bytes are in key tables, and not in sorted runs.
+    pub key_table_bytes: usize,
     /// The bytes of the node's arrangements that are only on disk.
     pub spilled_bytes: usize,
     /// The bytes of the input changes that the node has yet to process.

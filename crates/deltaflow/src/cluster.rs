@@ -6,7 +6,7 @@ use anstream::{print, println};
 use anyhow::ensure;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{
-    Address, ClusterShape, JoiningStore, LeavingStore, LocalCluster, NewWorkers, NodeName, Reshard, Resize,
+    Address, ClusterShape, ClusterZone, JoiningStore, LeavingStore, LocalCluster, NewWorkers, NodeName, Reshard, Resize,
 };
 
 /// The subcommands of `deltaflow cluster`.
@@ -85,6 +85,14 @@ pub enum ClusterCommand {
         /// Where the node listens from now on.
         #[arg(long, value_name = "HOST:PORT")]
         address: Address,
+    },
+    /// Puts machines in zones while the cluster serves. It is refused unless the cluster could then lose any zone.
+    SetZones {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+        /// A zone and machines that are in it. Machines that are not named keep their zones.
+        #[arg(long = "zone", value_name = "NAME=HOSTS", required = true)]
+        zones: Vec<ClusterZone>,
     },
     /// Has every node run this program while the cluster serves. To roll back, run it with the earlier program.
     Upgrade {
@@ -178,6 +186,11 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
         ClusterCommand::MoveEtcd { dir, name, address } => {
             LocalCluster::open(&dir)?.move_etcd(name, &address, announce_step).await?;
             println!("{name} has caught up");
+            Ok(())
+        }
+        ClusterCommand::SetZones { dir, zones } => {
+            LocalCluster::open(&dir)?.set_zones(&zones, announce_step).await?;
+            println!("the zones are set; once that is so on every machine, any one can be lost");
             Ok(())
         }
         ClusterCommand::Upgrade { dir, workers } => {

@@ -16,7 +16,7 @@ use deltaflow_client::{load, verify, watch};
 use deltaflow_marrow::bench;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: deltaflow_allocator::CachingAllocator = deltaflow_allocator::CachingAllocator;
 
 /// Keeps standing SQL queries exactly right, by passing along only changes.
 #[derive(Parser)]

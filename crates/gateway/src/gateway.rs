@@ -95,8 +95,23 @@ pub trait Neighbours: Send + Sync {
     /// Finds out whether each node answers, this one included. Unlike a check, a probe costs a node almost nothing.
     async fn probe_nodes(&self) -> Vec<NodeProbe>;
 
+    /// Finds out whether each of the cluster's zones could be lost, given the names of the nodes that seem `well`.
+    async fn check_zones(&self, _well: &[&str]) -> Vec<ZoneCheck> {
+        Vec::new()
+    }
+
     /// Returns the name of each other gateway, with what [`Gateway::answer_peer`] returned there, if it did in time.
     async fn ask_other_gateways(&self, request: &str) -> Vec<(String, Option<String>)>;
+}
+
+/// Whether the cluster could lose one of its zones now.
+pub struct ZoneCheck {
+    /// The zone's name.
+    pub name: String,
+    /// The zone's machines.
+    pub hosts: std::collections::BTreeSet<String>,
+    /// What the cluster would lack without the zone, if anything.
+    pub shortfall: Option<String>,
 }
 
 /// What a probe has found out about one node.

@@ -32,6 +32,7 @@ mod page;
 mod postgres;
 mod read;
 mod readiness;
+mod rebinding;
 mod recent_heads;
 mod replan;
 mod request_memory;
@@ -45,6 +46,6 @@ mod unauthenticated;
 mod verify;
 mod view_limit;
 
-pub use gateway::{Gateway, GatewayPlace, Neighbours, NodeProbe};
+pub use gateway::{Gateway, GatewayPlace, Neighbours, NodeProbe, ZoneCheck};
 pub use listener::Listener;
 pub use tls::Tls;

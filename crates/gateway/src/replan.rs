@@ -144,9 +144,7 @@ fn conclusion(gateway: &Gateway, head: &Position) -> Option<Vec<Edit>> {
         from = from.max(*compared.start());
         through = through.min(*compared.end());
     }
-    // The previous release cannot read this edit, and does without it.
-    let agreed = (gateway.writer.log().ticks.cluster_version() >= 2).then_some(Edit::PlansAgreed { from, through });
-    Some([Edit::FinishReplan].into_iter().chain(agreed).collect())
+    Some(vec![Edit::FinishReplan, Edit::PlansAgreed { from, through }])
 }
 
 /// Whether each figure is within a factor of two of the other measurement's.

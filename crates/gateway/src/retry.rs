@@ -1,15 +1,15 @@
 //! Resumes the views that were suspended because their node kept dying, since it may have been killed from outside.
 //!
-//! Every gateway does this. The pause is part of the suspension's reason, and the catalog's version lets only one gateway
+//! Every gateway does this. The pause is part of the suspension's cause, and the catalog's version lets only one gateway
 //! resume a view.
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, SuspensionCause};
 use deltaflow_log::Position;
-use deltaflow_model::containment::{contain, retry_pause};
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from};
 
@@ -27,7 +27,7 @@ impl Gateway {
             let head = self.writer.latest();
             let now = Instant::now();
             let due = |view| {
-                let pause = retry_pause(head.catalog.suspension(view)?)?;
+                let SuspensionCause::Deaths(pause) = head.catalog.suspension_cause(view)? else { return None };
                 Some((view, due_at.get(&view).copied().unwrap_or(now + pause)))
             };
             due_at = head.catalog.materialized_views().filter_map(|view| due(view.id)).collect();
@@ -49,11 +49,9 @@ impl Gateway {
 
         // That has also resumed the views that read these. Those that had a lasting reason of their own stay suspended.
         for view in before.materialized_views().filter(|view| draft.view(view.id).is_none()).collect::<Vec<_>>() {
-            let is_lasting = |reason: &&str| !Catalog::is_inherited(reason) && retry_pause(reason).is_none();
-            if let Some(reason) = before.suspension(view.id).filter(is_lasting)
-                && let Some(renewed) = draft.successor(&view.name, before.origin(view.id))
+            if let Some(renewed) = draft.successor(&view.name, before.origin(view.id))
+                && let Some(edit) = before.carry_suspension(view.id, renewed.id, |cause| !cause.ends_by_itself())
             {
-                let edit = Edit::Suspend { view: renewed.id, reason: reason.into() };
                 draft.edit(&edit)?;
                 edits.push(edit);
             }

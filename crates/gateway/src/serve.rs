@@ -4,13 +4,22 @@
 use std::convert::Infallible;
 
 use deltaflow_connectors::ConnectorContext;
+use futures::future::BoxFuture;
 
 use crate::{Gateway, Listener, http, postgres};
 
 impl Gateway {
     /// Serves both protocols and runs this node's share of the connectors, until the future is dropped. Dropping it
     /// also closes every connection.
-    pub async fn serve(self, http: Listener, postgres: Listener) -> Infallible {
+    ///
+    /// The future is boxed so that it is compiled here. An `async fn` is compiled again, with all that it awaits, in
+    /// each crate that polls it (`journal/a-quick-loop.md`).
+    #[inline(never)]
+    pub fn serve(self, http: Listener, postgres: Listener) -> BoxFuture<'static, Infallible> {
+        Box::pin(self.serve_all(http, postgres))
+    }
+
+    async fn serve_all(self, http: Listener, postgres: Listener) -> Infallible {
         let address = http.address().map(|address| address.to_string()).unwrap_or_default();
         let context = ConnectorContext {
             writer: self.writer.clone(),
@@ -23,6 +32,7 @@ impl Gateway {
             http,
             postgres,
             deltaflow_connectors::serve(context, address),
+            self.rebind_definitions(),
             self.watch_access(),
             self.keep_monitoring(),
             self.audit.keep_recording_repeats(),

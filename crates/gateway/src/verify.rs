@@ -1,14 +1,16 @@
-//! `VERIFY`: compares a view, as its readers get it, with the same view recomputed from the log.
+//! `VERIFY`: compares a view, as its readers get it, with its text bound again and computed from the log.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use deltaflow_catalog::{Item, View};
-use deltaflow_cluster::{ChangeSet, recompute, unreadable};
+use deltaflow_catalog::{Catalog, View};
+use deltaflow_cluster::{ChangeSet, Content, RowStore, recompute, unreadable};
+use deltaflow_ir::Relation;
 use deltaflow_log::Position;
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, CommitTime, Field, Result, Value, ValueRef, ViewId, diffs};
 use deltaflow_scalar::text;
-use deltaflow_sql::Statement;
+use deltaflow_sql::{Statement, bind_stored_text};
 
 use crate::Gateway;
 use crate::offload::offload;
@@ -24,10 +26,10 @@ impl Gateway {
         let view = head.catalog.view(id).expect("it was just bound").clone();
         session.report_progress("waiting for another VERIFY at this gateway".into());
         let _alone = self.verifying.lock().await;
+        let catalog = head.catalog.clone();
+        let queries = offload(move || bind_texts(&catalog, id)).await?;
         session.report_progress("reading the view".into());
-        let names = head.catalog.tables_under(&view.relation);
-        let tables = names.iter().filter_map(|name| head.catalog.get(name).and_then(Item::as_table));
-        let tables = Vec::from_iter(tables.map(|table| table.id));
+        let tables = Vec::from_iter(head.catalog.stored_tables_under(&view.relation).iter().map(|table| table.id));
         let statistics = self.replicas.statistics(tables.clone(), CommitTime::default()).await;
         let held_rows: u64 = tables.iter().filter_map(|table| statistics.get(table)).map(|table| table.rows).sum();
         let replay = self.writer.replay(tables).await?;
@@ -42,11 +44,11 @@ impl Gateway {
             ));
         };
         let store = self.replicas.row_store().clone();
-        let expected = recompute(replay, head.catalog, id, held.time, &store, report).await?;
+        let expected = recompute(replay, head.catalog, queries, held.time, &store, report).await?;
 
         let compare = move || {
             let count: i64 = expected.rows.stream().map(|rows| diffs::sum(rows.diffs())).sum();
-            let surplus = held.less(expected, view.fields.len(), &store);
+            let surplus = differences(held, expected, view.fields.len(), &store);
             let of_rows = surplus.rows.stream().map(|rows| diffs::volume(rows.diffs()));
             let differences: i64 = of_rows.chain(surplus.errors.iter().map(|(diff, _)| diff.abs())).sum();
             [time.0.cast_signed().into(), count.into(), differences.into(), Value::from(&*examples(&view, &surplus))]
@@ -56,6 +58,22 @@ impl Gateway {
         let layouts = Vec::from_iter(fields.iter().map(|field| field.ty.layout()));
         Ok(Answer { time, rows: Chunk::from_rows(&layouts, [(row, 1)]).into(), fields })
     }
+}
+
+/// Binds the text of a view, and that of each materialized view that it reads.
+fn bind_texts(catalog: &Catalog, id: ViewId) -> Result<BTreeMap<ViewId, Relation>> {
+    let view = |id| catalog.view(id).expect("whatever a view reads exists");
+    let ids = catalog.views_under(&view(id).relation).into_keys().chain([id]);
+    ids.map(|id| Ok((id, bind_stored_text(catalog, view(id))?))).collect()
+}
+
+/// What the view has beyond what is `expected`. If both fail they agree, since two plans may meet a failing row at
+/// different steps, and a view that fails shows no rows.
+fn differences(held: Content, expected: Content, width: usize, store: &RowStore) -> ChangeSet {
+    if held.errors.is_empty() || expected.errors.is_empty() {
+        return held.less(expected, width, store);
+    }
+    ChangeSet { rows: held.rows.chunk().filter(|_| false).into(), errors: Vec::new() }
 }
 
 /// Returns a line for each of the first few rows of which the view has too many copies, or too few.
@@ -83,8 +101,7 @@ fn examples(view: &View, ChangeSet { rows, errors }: &ChangeSet) -> String {
 
 #[cfg(test)]
 mod tests {
-    use deltaflow_catalog::{Catalog, Edit};
-    use deltaflow_cluster::{Content, RowStore};
+    use deltaflow_catalog::{Edit, Item};
     use deltaflow_model::{Code, Error, Layout};
 
     use super::*;
@@ -103,7 +120,7 @@ mod tests {
         let held = content([(1, 1), (2, 3)], Vec::new());
         let expected = content([(2, 1), (3, 1)], vec![(1, Error::new(Code::DivisionByZero, "division by zero"))]);
         assert_eq!(
-            examples(view, &held.less(expected, 1, &RowStore::unbounded())),
+            examples(view, &differences(held, expected, 1, &RowStore::unbounded())),
             "1 too few: error: division by zero\n1 too many: (1)\n2 too many: (2)\n1 too few: (3)\n"
         );
     }

@@ -22,6 +22,8 @@ pub struct Choice {
     pub windows: BTreeMap<NodeId, WindowChoice>,
     /// Whether each grouping runs on one assigned worker, instead of being partitioned among all workers.
     pub places_per_query: bool,
+    /// Whether the groupings that look light run on a third of the workers, unless each runs on one.
+    pub narrows_light_groupings: bool,
     /// The digest of the parameterized query. Later choices count equal queries once.
     pub query: u128,
     /// The nodes that the query could have shared. Later choices add these up to decide which are worth building.

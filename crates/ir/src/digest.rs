@@ -9,9 +9,3 @@ use sha2::{Digest, Sha256};
 pub fn digest(content: &[u8]) -> u128 {
     u128::from_be_bytes(*Sha256::digest(content).first_chunk().expect("SHA-256 gives 32 bytes"))
 }
-
-/// The hash that release 0.1.0 used instead. It can be inverted, so it serves only to find the planning decisions which
-/// that release recorded. A collision can then change how much a plan shares, but never what it computes.
-pub(crate) fn legacy_digest(content: &[u8]) -> u128 {
-    xxhash_rust::xxh3::xxh3_128(content)
-}

@@ -112,6 +112,26 @@ impl Framing {
         })
     }
 
+    /// How many rows the frames reach before their own row and after it, if that is few. The values are then computed from
+    /// a row's neighbours whenever they are needed, and are not stored.
+    pub fn reach(&self) -> Option<[usize; 2]> {
+        /// The rows around one change must be a small part of a piece of output.
+        const MAX_ROWS: u64 = 256;
+        let mut reach = [0; 2];
+        for call in &self.calls {
+            for edge in [call.start, call.end] {
+                match edge {
+                    Edge::Rows(by) if by.unsigned_abs() <= MAX_ROWS && call.fold != Fold::DensePlace => {
+                        let side = &mut reach[usize::from(by > 0)];
+                        *side = (by.unsigned_abs() as usize).max(*side);
+                    }
+                    _ => return None,
+                }
+            }
+        }
+        Some(reach)
+    }
+
     /// The layouts of the appended columns, given those of the input.
     pub(crate) fn layouts<'a>(&'a self, input: &'a [Layout]) -> impl Iterator<Item = Layout> + 'a {
         self.calls.iter().map(|call| call.fold.argument().map_or(Layout::Word, |column| input[column]))

@@ -24,28 +24,6 @@ struct Entry {
     round: usize,
 }
 
-/// Works out the ids that release 0.1.0 gave to nodes, by which the [`Choice`](crate::Choice)s that it recorded name them.
-#[derive(Default)]
-pub struct LegacyIds(BTreeMap<NodeId, NodeId>);
-
-impl LegacyIds {
-    /// The legacy id of the node of `graph` that has this `id`.
-    pub fn of(&mut self, graph: &Graph, id: NodeId) -> NodeId {
-        let mut waiting = vec![id];
-        while let Some(&next) = waiting.last() {
-            let node = graph.node(next);
-            match node.inputs().into_iter().find(|input| !self.0.contains_key(input)) {
-                Some(input) => waiting.push(input),
-                None => {
-                    self.0.insert(next, node.with_inputs(|input| self.0[&input]).legacy_id());
-                    waiting.pop();
-                }
-            }
-        }
-        self.0[&id]
-    }
-}
-
 impl Graph {
     /// Adds a node, unless the graph has it already, and returns its id. The node's inputs must be in the graph.
     pub fn add(&mut self, node: Node) -> NodeId {
@@ -97,6 +75,7 @@ impl Graph {
     pub fn arranged_by(&self, id: NodeId) -> Option<Vec<usize>> {
         match self.node(id) {
             Node::Table(table) if !table.key.is_empty() => Some(table.key.clone()),
+            Node::Table(table) => table.stream_key().map(<[usize]>::to_vec),
             Node::Arrange { key, .. } => Some(key.clone()),
             Node::List { .. } => Some((0..self.layouts(id).len() - 1).collect()),
             Node::Percentiles { input, .. } => Some((0..self.layouts(input.node).len() - 1).collect()),
@@ -201,12 +180,16 @@ impl Graph {
                 let (keys, summed) = columns.split_at(*keys);
                 [keys, &[Layout::Word], summed, &vec![Layout::Bytes; *widened]].concat()
             }
-            Node::Window { input, framing } => {
+            Node::Window { input, framing, .. } => {
                 let layouts = self.layouts(input.node);
                 layouts.iter().copied().chain(framing.layouts(layouts)).collect()
             }
             Node::Recursion { input, recursion } => {
                 [&self.layouts(input.node)[..recursion.step.project.len()], &[Layout::Word, Layout::Bytes]].concat()
+            }
+            Node::Derive { derivation, .. } => {
+                let (graph, storing) = derivation.storing_node();
+                graph.layouts(storing).to_vec()
             }
             Node::Number { input, .. } => [self.layouts(input.node), &[Layout::Word]].concat(),
         }

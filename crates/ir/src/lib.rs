@@ -11,12 +11,14 @@
 
 mod aggregate;
 mod choice;
+mod derivation;
 mod digest;
 mod frames;
 mod graph;
 mod index;
 mod node;
 mod ordered;
+mod partition;
 mod readers;
 mod relation;
 mod route;
@@ -28,12 +30,14 @@ mod top;
 
 pub use aggregate::{Aggregate, AggregateFunction};
 pub use choice::{Choice, Parameters, QueryTemplate, SharedThresholds, SharingCandidates, WindowChoice};
+pub use derivation::{Derivation, KeyFunction};
 pub use digest::digest;
 pub use frames::{Edge, Fold, Framed, Framing};
-pub use graph::{Graph, LegacyIds};
+pub use graph::Graph;
 pub use index::{IndexShape, Probe, ProbeBound, ProbeLimit, TableIndex};
 pub use node::{JoinKind, Node, NodeId, Recursion, RoutedInput, Selection, ViewPlan};
 pub use ordered::{Band, BandEdge, Percentile, PercentileRounding};
+pub use partition::Partition;
 pub use relation::{JoinType, Operator, Relation, Window};
 pub use route::{Among, AssignedWorker, Route};
 pub use sharding::{Place, Sharding};

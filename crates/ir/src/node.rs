@@ -14,8 +14,8 @@ use deltaflow_model::{Layout, SortKey, Table, Value};
 use deltaflow_scalar::{Expr, Map, work};
 use serde::{Deserialize, Serialize};
 
-use crate::digest::{digest, legacy_digest};
-use crate::{AssignedWorker, Band, Expiry, Framing, Percentile, Ranking, Route, Top};
+use crate::digest::digest;
+use crate::{AssignedWorker, Band, Derivation, Expiry, Framing, Percentile, Ranking, Route, Top};
 
 /// One operator of a physical plan. Each variant's comment describes the rows that it outputs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +79,8 @@ pub enum Node {
         input: NodeId,
         /// The time is rounded down to a multiple of this many milliseconds.
         grain_ms: u64,
+        /// Whether only rows with extreme values reach the clock, so that it usually has none.
+        is_for_rare_rows: bool,
     },
     /// The input's rows, stored in an index.
     Arrange {
@@ -88,6 +90,8 @@ pub enum Node {
         key: Vec<usize>,
         /// The time by which each row is certain to be retracted, if there is one. Those retractions are not stored.
         expiry: Option<Expiry>,
+        /// Whether a key's rows are walked in the order of their columns, as a band join does. That rules out some layouts.
+        is_ordered: bool,
     },
     /// Matches the rows that two [arranged](crate::Graph::arranged_by) nodes hold on the same worker. It has no state.
     Join {
@@ -145,6 +149,9 @@ pub enum Node {
         input: RoutedInput,
         /// The window and its functions.
         framing: Framing,
+        /// A time by which each row is surely retracted. If the frames have a short [reach](Framing::reach), the state
+        /// then stores no retraction for a row that expires.
+        expiry: Option<Expiry>,
     },
     /// Each row once for each number from 1 up to one of its columns, followed by that number.
     Series {
@@ -193,6 +200,14 @@ pub enum Node {
         input: RoutedInput,
         /// The percentiles to compute.
         percentiles: Vec<Percentile>,
+    },
+    /// The rows of a `Map` followed by a `Distinct`, a `Top` or a `Window`. It looks each changed key's rows up in its
+    /// source, and has state only for the keys that have many.
+    Derive {
+        /// An [arranged](crate::Graph::arranged_by) node that has all the rows of a key on one worker.
+        source: NodeId,
+        /// What is computed from each key's rows.
+        derivation: Derivation,
     },
 }
 
@@ -279,11 +294,6 @@ impl Node {
         NodeId(digest(&content))
     }
 
-    /// The id that release 0.1.0 gave to the node, whose inputs must have such ids as well.
-    pub(crate) fn legacy_id(&self) -> NodeId {
-        NodeId(legacy_digest(&self.identity()))
-    }
-
     /// The bytes that say what the node computes.
     fn identity(&self) -> Vec<u8> {
         match self {
@@ -300,6 +310,7 @@ impl Node {
             Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![*input],
             Self::SharedTemporal { input, longer, .. } => vec![*input, *longer],
             Self::Union(inputs) => inputs.clone(),
+            Self::Derive { source, .. } => vec![*source],
             Self::Join { left, right, .. } | Self::BandJoin { points: left, intervals: right, .. } => {
                 vec![*left, *right]
             }
@@ -332,6 +343,13 @@ impl Node {
         }
     }
 
+    /// The node itself or, for a [`Node::Derive`], the operator that it stands for, whose input is in no graph.
+    pub fn as_stored(&self) -> Self {
+        let Self::Derive { derivation, .. } = self else { return self.clone() };
+        let (graph, id) = derivation.storing_node();
+        graph.node(id).clone()
+    }
+
     /// A copy of the node in which `replace` has mapped each input's id.
     pub fn with_inputs(&self, mut replace: impl FnMut(NodeId) -> NodeId) -> Self {
         let mut node = self.clone();
@@ -341,6 +359,7 @@ impl Node {
             Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![input],
             Self::SharedTemporal { input, longer, .. } => vec![input, longer],
             Self::Union(inputs) => inputs.iter_mut().collect(),
+            Self::Derive { source, .. } => vec![source],
             Self::Join { left, right, .. } | Self::BandJoin { points: left, intervals: right, .. } => vec![left, right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],
             Self::Top { input, .. } | Self::Number { input, .. } | Self::Percentiles { input, .. } => {
@@ -376,7 +395,7 @@ impl Selection {
 impl NodeId {
     /// A worker chosen by the id's low bits, which spreads different nodes evenly and is the same in every process.
     pub fn assigned_worker(self) -> AssignedWorker {
-        AssignedWorker(self.0 as u16)
+        AssignedWorker::of_hash(self.0 as u16)
     }
 }
 

@@ -14,7 +14,7 @@ use deltaflow_scalar::{Expr, work};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::digest::{digest, legacy_digest};
+use crate::digest::digest;
 use crate::{Aggregate, Framing, Ranking};
 
 /// The units of [work] charged for visiting one operator of a relation, which takes a few lookups in hash tables.
@@ -272,17 +272,6 @@ impl Relation {
     /// left out, so a view keeps its plan when they change.
     pub fn digest(&self) -> u128 {
         self.0.digest
-    }
-
-    /// The digest that release 0.1.0 gave to the relation, and recorded in its [`Choice`](crate::Choice)s. A client can
-    /// forge it, so it must not be used to tell whether two relations are equal.
-    pub fn legacy_digest(&self) -> u128 {
-        let mut digests: HashMap<&Self, u128> = HashMap::new();
-        for part in self.parts() {
-            let content = part.operator().identity(|input| digests[input]);
-            digests.insert(part, legacy_digest(&content));
-        }
-        digests[self]
     }
 
     /// Rebuilds the relation from the leaves up. `rewriter` gets each original part together with that part's operator

@@ -8,6 +8,7 @@ use deltaflow_model::Chunk;
 use serde::{Deserialize, Serialize};
 
 use crate::Tier;
+use crate::partition::Partition;
 
 /// A rule that gives each row one or more destinations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,11 +17,11 @@ pub enum Route {
     Stay,
     /// Rows are partitioned by a hash of these columns, in this order. With no columns, all rows go to one worker.
     Hash(Vec<usize>),
-    /// Within a shard, all rows go to one worker. Among shards, rows are partitioned by hash.
+    /// Rows are partitioned by hash, but within a shard they go to only one worker or a few.
     Assigned {
-        /// The worker of each shard that receives the rows.
+        /// The workers of each shard that receive the rows.
         worker: AssignedWorker,
-        /// The columns whose hash chooses the shard.
+        /// The columns whose hash chooses the shard, and one of those workers.
         by: Vec<usize>,
     },
     /// A hash of these columns chooses a few neighbouring workers, and a hash of the whole row chooses one of those.
@@ -39,15 +40,20 @@ pub enum Route {
     },
 }
 
-/// One worker in each shard, identified in a way that does not depend on how many workers a shard has.
+/// One worker in each shard, or a few neighbours, identified in a way that does not depend on how many a shard has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AssignedWorker(pub(crate) u16);
+pub struct AssignedWorker(u16);
 
-/// The destinations that a route chooses from. The choice of a worker is independent of the choice of a shard.
+/// The destinations that a route chooses from. Each has one [`Partition`] of the keys.
 #[derive(Clone, Copy)]
 pub enum Among {
-    /// This many workers of one shard.
-    Workers(usize),
+    /// The workers of one shard. [`Place::workers`](crate::Place::workers) gives them.
+    Workers {
+        /// How many workers the shard has.
+        workers: usize,
+        /// How many shards its tier has.
+        shards: usize,
+    },
     /// This many shards of one tier.
     Shards(usize),
 }
@@ -61,14 +67,35 @@ enum Places {
 }
 
 impl AssignedWorker {
-    /// The worker's index in a shard with this many `workers`.
-    pub fn among(self, workers: usize) -> usize {
-        usize::from(self.0) % workers
+    /// The bit that assigns the neighbours too. The other bits choose the first worker.
+    const HAS_NEIGHBOURS: u16 = 1 << 15;
+
+    /// The one worker that a `hash` chooses.
+    pub(crate) fn of_hash(hash: u16) -> Self {
+        Self(hash & !Self::HAS_NEIGHBOURS)
+    }
+
+    /// This worker and those that follow it, which together are a third of their shard's.
+    pub fn with_neighbours(self) -> Self {
+        Self(self.0 | Self::HAS_NEIGHBOURS)
+    }
+
+    /// Whether the `worker` with this index is assigned, in a shard with this many `workers`.
+    pub fn includes(self, worker: usize, workers: usize) -> bool {
+        (worker + workers - self.first_among(workers)) % workers < self.count_among(workers)
+    }
+
+    fn first_among(self, workers: usize) -> usize {
+        usize::from(self.0 & !Self::HAS_NEIGHBOURS) % workers
+    }
+
+    fn count_among(self, workers: usize) -> usize {
+        if self == self.with_neighbours() { workers.div_ceil(3) } else { 1 }
     }
 }
 
 impl Route {
-    /// Partitions by a hash of the columns `by`. If a `worker` is given, it receives all the rows of its shard.
+    /// Partitions by a hash of the columns `by`. If a `worker` is assigned, no others receive rows.
     pub fn by(by: Vec<usize>, worker: Option<AssignedWorker>) -> Self {
         match worker {
             Some(worker) => Self::Assigned { worker, by },
@@ -76,7 +103,7 @@ impl Route {
         }
     }
 
-    /// The only worker of each shard that receives rows, if the route names one.
+    /// The only workers of each shard that receive rows, if the route names any.
     pub fn assigned_worker(&self) -> Option<AssignedWorker> {
         match self {
             Self::Assigned { worker, .. } => Some(*worker),
@@ -154,20 +181,28 @@ impl Route {
         let count = among.count() as u64;
         let hashed = |columns: &[usize]| {
             let hashes = rows.hashes(columns.iter().copied()).into_iter();
-            hashes.map(move |hash| among.pick(hash, count))
+            hashes.map(move |hash| among.place_of(hash))
         };
         match self {
             Self::Stay => unreachable!("rows that stay have no place to choose"),
             _ if count == 1 => Places::All(0),
             Self::All => Places::All(0),
-            Self::Assigned { worker, .. } if matches!(among, Among::Workers(_)) => {
-                Places::All(worker.among(among.count()))
+            Self::Assigned { worker, by } if matches!(among, Among::Workers { .. }) => {
+                let first = worker.first_among(among.count());
+                match (among, worker.count_among(among.count())) {
+                    (Among::Workers { shards, .. }, workers @ 2..) if !by.is_empty() => {
+                        let place = |hash| first as u64 + Among::Workers { workers, shards }.place_of(hash);
+                        let places = rows.hashes(by.iter().copied()).into_iter().map(place);
+                        Places::Each(places.map(|place| place.checked_sub(count).unwrap_or(place)).collect())
+                    }
+                    _ => Places::All(first),
+                }
             }
             Self::Hash(by) | Self::Assigned { by, .. } if by.is_empty() => Places::All(0),
             Self::Hash(by) | Self::Assigned { by, .. } | Self::Cover(by) => Places::Each(hashed(by).collect()),
             Self::Scatter(columns) => {
-                let ways = among.scatter_ways() as u64;
-                let steps = rows.hashes(0..rows.width()).into_iter().map(|hash| among.pick(hash.swap_bytes(), ways));
+                let ways = among.scatter_ways();
+                let steps = rows.hashes(0..rows.width()).into_iter().map(|hash| among.scatter_step(hash, ways));
                 Places::Each(hashed(columns).zip(steps).map(|(first, step)| (first + step) % count).collect())
             }
             Self::Across { route, .. } => route.first_places(rows, among),
@@ -176,8 +211,9 @@ impl Route {
 }
 
 impl Among {
-    fn count(self) -> usize {
-        let (Self::Workers(count) | Self::Shards(count)) = self;
+    /// The number of destinations.
+    pub fn count(self) -> usize {
+        let (Self::Workers { workers: count, .. } | Self::Shards(count)) = self;
         count
     }
 
@@ -186,14 +222,26 @@ impl Among {
         (3 * self.count()).div_ceil(8).clamp(2, 8).min(self.count())
     }
 
-    /// Maps `hash` to a number below `count`. Workers are chosen by the hash's low 16 bits. Its other bits are used
-    /// elsewhere, so shards are chosen by a remixed hash.
-    fn pick(self, hash: u64, count: u64) -> u64 {
+    /// The destination of a key that has this `hash`.
+    #[inline]
+    fn place_of(self, hash: u64) -> u64 {
+        let slot = Partition::slot_of(hash);
+        match self {
+            // The product wraps once for each shard, which leaves the slot's position within its shard's range.
+            Self::Workers { workers, shards } => Partition::index_of(slot.wrapping_mul(shards as u16), workers),
+            Self::Shards(shards) => Partition::index_of(slot, shards),
+        }
+    }
+
+    /// How far beyond its key's destination a scattered row with this `hash` goes. The rows that reach one shard agree
+    /// in the bits that chose it, so workers are chosen by others.
+    #[inline]
+    fn scatter_step(self, hash: u64, ways: usize) -> u64 {
         let bits = match self {
-            Self::Workers(_) => hash & 0xffff,
-            Self::Shards(_) => hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48,
+            Self::Workers { .. } => hash.swap_bytes() as u16,
+            Self::Shards(_) => Partition::slot_of(hash.swap_bytes()),
         };
-        (bits * count) >> 16
+        Partition::index_of(bits, ways)
     }
 }
 

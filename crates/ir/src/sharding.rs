@@ -17,7 +17,7 @@ use std::ops::Range;
 use deltaflow_model::{Chunk, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Among, Route, Tier};
+use crate::{Among, Partition, Route, Tier};
 
 /// How many shards a cluster has, however many replicas each has. Shards are numbered from 0, leaves first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -101,6 +101,23 @@ impl Place {
     /// Whether this shard is the view's [owner](Sharding::owner_of).
     pub fn is_owner_of(self, view: ViewId) -> bool {
         self.sharding.owner_of(view) == self.shard
+    }
+
+    /// The destinations of rows within this shard, if it has this many `workers`. For a number of processes with equal
+    /// numbers of workers, it gives the process whose worker would get each row.
+    pub fn workers(self, workers: usize) -> Among {
+        Among::Workers { workers, shards: self.tier_shards().len() }
+    }
+
+    /// The keys that one `worker` of this shard's `workers` holds, of the rows that are partitioned among its tier.
+    pub fn partition(self, worker: usize, workers: usize) -> Partition {
+        let shards = self.tier_shards();
+        Partition::nth((self.shard - shards.start) * workers + worker, shards.len() * workers)
+    }
+
+    /// The shards among which this one divides the slots: the leaves, or else the roots.
+    fn tier_shards(self) -> Range<usize> {
+        self.sharding.shards_of(if self.is_in(Tier::Leaves) { Tier::Leaves } else { Tier::Roots })
     }
 
     /// The rows that [`Sharding::divide`] would give to this shard.

@@ -79,8 +79,14 @@ impl Expiry {
     }
 
     /// The first time at which a row with this value in the column is gone.
+    #[inline]
     pub fn of(self, micros: i64) -> CommitTime {
         EventTime(micros).saturating_add(self.retention).reached_at()
+    }
+
+    /// The greatest value in the column for which a row is gone at `now`.
+    pub fn last_expired_micros(self, now: CommitTime) -> i64 {
+        EventTime(i64::try_from(now.0).unwrap_or(i64::MAX).saturating_mul(1000)).saturating_sub(self.retention).0
     }
 
     /// The time at which each of the `rows` expires.

@@ -12,7 +12,7 @@ use deltaflow_wire::release::CLUSTER_VERSION;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, NodeName, NodeRole, Security, WorkerPool};
+use crate::{Address, ClusterZone, NodeName, NodeRole, Security, WorkerPool};
 
 /// A cluster's configuration, from a TOML file or from flags that have the same names as the file's keys. The keys
 /// that record a change of the cluster's shape have no flags, since running nodes must see them change.
@@ -68,6 +68,10 @@ pub struct ClusterConfig {
     /// The time between ticks. Each costs every worker something, however few rows it brings [default: 50].
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<u64>,
+    /// A zone and its machines, which may all be lost at once. Give it for each of three or more zones, or not at all.
+    #[arg(long = "zone", value_name = "NAME=HOSTS")]
+    #[serde(with = "crate::zones", skip_serializing_if = "Vec::is_empty")]
+    pub zones: Vec<ClusterZone>,
     /// The version of the keys that the log records. Raising it asks the cluster to change them.
     #[arg(skip)]
     pub layout_version: Option<u64>,
@@ -132,7 +136,7 @@ impl ClusterConfig {
         }
         ensure!(self.tick_ms.is_none_or(|tick| TICKS_MS.contains(&tick)), "`tick-ms` must be in {TICKS_MS:?}");
         ensure!(self.nodes().map(|(_, address)| address).all_unique(), "two nodes have the same address");
-        Ok(())
+        self.check_zones()
     }
 
     /// Fails if traffic between nodes would be exposed to the network, unless the operator has allowed that.
@@ -198,6 +202,7 @@ impl ClusterConfig {
             root_shards: self.root_shards.unwrap_or(0),
             first_worker: self.first_worker.unwrap_or(0),
             stores: listed(&self.stores),
+            store_zones: self.store_zones(),
             retiring_store: self.retiring_store,
             retired_stores: self.retired_stores.clone(),
             bucket: self.bucket.clone(),

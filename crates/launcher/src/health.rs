@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use deltaflow_model::{NodeLiveness, NodeUsage};
 use deltaflow_quorum::{ClusterLayout, CurrentLayout, Witnesses};
+use deltaflow_wire::release::OLDEST_PEER_VERSION;
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies, WireError};
 use futures::future::{BoxFuture, join_all, ready};
 use futures::stream::FuturesUnordered;
@@ -202,12 +203,45 @@ pub async fn ask_for_program(config: &ClusterConfig, node: NodeName) -> Result<P
     }
 }
 
+/// Fails if one of `nodes` runs a release that this one cannot run beside. None can once the `recorded` layout is of a
+/// later version. Safety does not depend on this, since such nodes refuse each other's connections.
+pub async fn check_no_old_node(
+    config: &ClusterConfig,
+    recorded: &ClusterLayout,
+    nodes: impl Iterator<Item = NodeName>,
+) -> anyhow::Result<()> {
+    if recorded.cluster_version >= OLDEST_PEER_VERSION {
+        return Ok(());
+    }
+    let ask = async |node| Some((node, timeout(LAYOUT_TIMEOUT, ask_for_program(config, node)).await.ok()?.ok()?));
+    let answers = join_all(nodes.filter(|node| node.role != NodeRole::Etcd).map(ask)).await;
+    match answers.into_iter().flatten().find(|(_, program)| program.cluster_version < OLDEST_PEER_VERSION) {
+        Some((node, program)) => anyhow::bail!(
+            "{node} runs {program}, which cannot run beside this release\n\
+             hint: this upgrade needs a full stop. Take a backup, stop every node on every machine, as with \
+             `deltaflow cluster down`, and then start them all with this program."
+        ),
+        None => Ok(()),
+    }
+}
+
 /// The configuration that `node` has, if it answers with one that this release can read.
 pub(crate) async fn ask_for_config(config: &ClusterConfig, node: NodeName) -> Option<ClusterConfig> {
     match call(config, node, HealthRequest::Config, drop).await {
         Ok(HealthResponse::Config(text)) => toml::from_str(&text?).ok(),
         _ => None,
     }
+}
+
+/// Fails if `node` is a worker whose file does not put the workers in the zones that `config` does. Its replicas may
+/// then be in any zones, although it has caught up.
+pub async fn check_zones(config: &ClusterConfig, node: NodeName, limit: Duration) -> CaughtUp {
+    if config.zones.is_empty() || node.role != NodeRole::Worker {
+        return Ok(());
+    }
+    let its = timeout(limit, ask_for_config(config, node)).await.ok().flatten().ok_or(NO_PROGRESS_HEARD)?;
+    let agrees = config.workers.iter().all(|worker| its.zone_of(&worker.host) == config.zone_of(&worker.host));
+    if agrees { Ok(()) } else { Err("it has other zones; run `deltaflow cluster set-zones` on its machine".into()) }
 }
 
 /// Asks whether `node` has caught up, and waits for the answer however long that takes.
@@ -313,3 +347,7 @@ fn greeting(config: &ClusterConfig, node: NodeName) -> ClusterId {
     let cluster = ClusterId::named(&config.name);
     if node.role == NodeRole::Worker { cluster.qualified(node.to_string().as_bytes()) } else { cluster }
 }
+
+#[cfg(test)]
+#[path = "health_tests.rs"]
+mod tests;

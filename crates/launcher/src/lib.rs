@@ -22,6 +22,7 @@ mod security;
 mod shape;
 mod sizing;
 mod status;
+mod zones;
 
 pub use certificate_watch::CertificateWatch;
 pub use certificates::{Certificates, USUAL_VALIDITY};
@@ -37,6 +38,7 @@ pub use reshape::{JoiningStore, LeavingStore, NewWorkers, Reshard};
 pub use security::Security;
 pub use shape::{ClusterShape, Resize};
 pub use status::Status;
+pub use zones::{ClusterZone, Shortfall};
 
 #[cfg(test)]
 mod tests;

@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use itertools::Itertools;
 
 use crate::sizing::{self, PAIR};
-use crate::{Address, ClusterConfig, NodeName, NodeRole, WorkerPool};
+use crate::{Address, ClusterConfig, ClusterZone, NodeName, NodeRole, WorkerPool};
 
 /// The shards that a cluster is to have, and the new workers that will form them.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -22,6 +22,9 @@ pub struct Reshard {
     /// How many of them are root shards [default: a fifth, if over 16].
     #[arg(long, value_name = "N")]
     pub root_shards: Option<usize>,
+    /// A zone and its machines, by which to place the new workers of a cluster that is about to gain zones.
+    #[arg(long = "zone", value_name = "NAME=HOSTS")]
+    pub zones: Vec<ClusterZone>,
     /// The workers that will form the shards.
     #[command(flatten)]
     pub workers: NewWorkers,
@@ -79,10 +82,23 @@ impl Reshard {
         let others = config.nodes().filter(|(name, _)| name.role != NodeRole::Worker).count();
         let hosts = HashSet::<&String>::from_iter(pool.workers.iter().map(|worker| &worker.host));
         let asked_host = |worker| sizing::machine_of(worker, self.shards, worker_machines);
+        let Ok(zoned) = config.with_zones(&self.zones) else { return false };
+        let is_in_place = || {
+            if zoned.zones.is_empty() {
+                return worker_machines.is_empty() || hosts == (0..pool.workers.len()).map(asked_host).collect();
+            }
+            let mut asked = pool.clone();
+            if !worker_machines.is_empty()
+                && zoned.clone().place_in_zones(&mut asked, 0, worker_machines, |_| None).is_err()
+            {
+                return false;
+            }
+            zoned.is_spread(pool) && hosts == asked.workers.iter().map(|worker| &worker.host).collect()
+        };
         pool.shards() == self.shards
             && self.root_shards.is_none_or(|asked| asked == pool.root_shards())
             && nodes.is_none_or(|asked| asked == others + pool.workers.len())
-            && (worker_machines.is_empty() || hosts == (0..pool.workers.len()).map(asked_host).collect())
+            && is_in_place()
             && processes_per_replica.is_none_or(|asked| asked == pool.processes_per_replica())
             && threads.is_none_or(|asked| Some(asked) == pool.threads)
             && memory.is_none_or(|asked| Some(asked) == pool.memory)
@@ -105,12 +121,13 @@ impl Reshard {
             [] => serving.workers.iter().map(|worker| worker.host.clone()).unique().collect(),
             machines => machines.to_vec(),
         };
-        let host = |worker| host(worker).unwrap_or_else(|| sizing::machine_of(worker, self.shards, &machines).clone());
+        let usual_host =
+            |worker| host(worker).unwrap_or_else(|| sizing::machine_of(worker, self.shards, &machines).clone());
         // The lowest numbers that are free are used, so that they do not grow with every change.
         let first_worker = if count <= serving.first_worker { 0 } else { serving.first_worker + serving.workers.len() };
-        let standby = WorkerPool {
+        let mut standby = WorkerPool {
             first_worker,
-            workers: old.free_addresses(count, host)?,
+            workers: old.free_addresses(count, usual_host)?,
             shards: Some(self.shards),
             root_shards: self.root_shards.or_else(|| sizing::root_shards(self.shards)),
             draining: None,
@@ -118,7 +135,16 @@ impl Reshard {
             threads: self.workers.threads.or(serving.threads),
             memory: self.workers.memory.or(serving.memory),
         };
-        Ok(ClusterConfig { standby: Some(standby), ..old.clone() })
+        let mut zoned = old.with_zones(&self.zones)?;
+        ensure!(
+            old.zones.is_empty() || zoned == *old,
+            "to change this cluster's zones, run `deltaflow cluster set-zones`"
+        );
+        zoned.place_in_zones(&mut standby, 0, &self.workers.worker_machines, host)?;
+        ensure!(zoned.zones.is_empty() || zoned.is_spread(&standby), "give --worker-machines in at least two zones");
+        // A cluster gains zones only once all its roles are spread.
+        let next = if old.zones.is_empty() { old.clone() } else { zoned };
+        Ok(ClusterConfig { standby: Some(standby), ..next })
     }
 }
 
@@ -227,11 +253,16 @@ impl ClusterConfig {
         self.retired_stores.insert(number);
     }
 
-    /// If the store with this `number` runs a witness, gives that to the newest store that stays and has none.
+    /// If the store with this `number` runs a witness, gives that to the newest store that stays and has none, in a
+    /// zone that has no other.
     fn move_witness_from(&mut self, number: usize) -> Result<()> {
         let mut witnesses = self.witness_numbers();
         let stays = |store: &usize| Some(*store) != self.retiring_store && !self.retired_stores.contains(store);
-        let successor = (0..self.stores.len()).filter(stays).rfind(|store| !witnesses.contains(store));
+        let zones = self.store_zones();
+        let taken =
+            Vec::from_iter(witnesses.iter().filter(|&&other| other != number).filter_map(|other| zones.get(other)));
+        let candidates = (0..self.stores.len()).filter(stays).filter(|store| !witnesses.contains(store));
+        let successor = candidates.max_by_key(|store| zones.get(store).is_some_and(|zone| !taken.contains(&zone)));
         if let Some(witness) = witnesses.iter_mut().find(|witness| **witness == number) {
             *witness =
                 successor.context("three stores must stay\nhint: `deltaflow cluster replace-store` adds one.")?;
@@ -241,7 +272,7 @@ impl ClusterConfig {
     }
 
     /// Gives `next` the next version of the layout, if its layout differs from this one.
-    fn followed_by(&self, next: Self) -> Self {
+    pub(crate) fn followed_by(&self, next: Self) -> Self {
         if next.layout() == self.layout() {
             return next;
         }

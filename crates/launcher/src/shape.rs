@@ -11,7 +11,8 @@ use itertools::Itertools;
 use crate::config::MAX_PROCESSES_PER_REPLICA;
 use crate::machine::usual_memory;
 use crate::sizing::{self, PAIR};
-use crate::{Address, ClusterConfig, Security};
+use crate::zones::Placer;
+use crate::{Address, ClusterConfig, ClusterZone, Security, WorkerPool};
 
 const ETCD_MEMBERS: usize = 3;
 const STORES: usize = 3;
@@ -34,6 +35,10 @@ pub struct ClusterShape {
     /// Puts the workers on these machines instead.
     #[arg(long, value_delimiter = ',', value_name = "HOSTS", requires = "machines")]
     pub worker_machines: Vec<String>,
+    /// A zone and its machines. Give it for each of three or more zones, and the nodes are placed so that any one can be
+    /// lost. Names alone make zones on this machine, for trying that out.
+    #[arg(long = "zone", value_name = "NAME=HOSTS")]
+    pub zones: Vec<ClusterZone>,
     /// Tells this cluster's nodes and data from any other's. Never use a name twice [default: a random one].
     #[arg(long)]
     pub name: Option<String>,
@@ -106,6 +111,22 @@ impl ClusterShape {
         }
     }
 
+    /// Whether the flags name the machines, so that there may be others than this one.
+    pub(crate) fn names_machines(&self) -> bool {
+        !self.machines.is_empty() || self.zones.iter().any(|zone| !zone.hosts.is_empty())
+    }
+
+    /// A configuration that has only the zones. On one machine, each has a loopback address.
+    fn zoned(&self) -> Result<ClusterConfig> {
+        let mut zones = self.zones.clone();
+        if self.names_machines() {
+            ensure!(self.name.is_some() && !self.isolate, "zones with machines need --name, and rule out --isolate");
+        } else {
+            (2..).zip(&mut zones).for_each(|(number, zone)| zone.hosts = [format!("127.0.0.{number}")].into());
+        }
+        ClusterConfig::default().with_zones(&zones)
+    }
+
     /// Builds the configuration of a new cluster. Unless there are `machines`, `host` gives the address of each node in
     /// turn, gateways first.
     pub(crate) fn config(&self, name: String, cores: usize, host: impl Fn(usize) -> String) -> Result<ClusterConfig> {
@@ -114,8 +135,11 @@ impl ClusterShape {
         let (stores, sequencers) = if self.bucket.is_none() { (self.stores, PAIR) } else { (0, Witnesses::COUNT) };
         let gateways = self.gateways;
         ensure!(gateways >= PAIR, "with fewer than {PAIR} gateways the cluster could not lose one");
-        let worker_machines = if self.worker_machines.is_empty() { &self.machines } else { &self.worker_machines };
-        if !self.machines.is_empty() {
+        let mut zoned = self.zoned()?;
+        let in_zones = Vec::from_iter(zoned.zones.iter().flat_map(|zone| zone.hosts.clone()));
+        let hosts = if self.machines.is_empty() { &in_zones } else { &self.machines };
+        let worker_machines = if self.worker_machines.is_empty() { hosts } else { &self.worker_machines };
+        if !self.machines.is_empty() && self.zones.is_empty() {
             let min_count = etcd.max(stores).max(sequencers);
             ensure!(
                 self.machines.iter().unique().count() >= min_count,
@@ -139,18 +163,41 @@ impl ClusterShape {
              hint: `deltaflow serve` runs everything in one process."
         );
         let workers = nodes - others;
-        let machines = worker_machines.len().max(1);
+        let machines = if self.names_machines() { worker_machines.len() } else { 1 };
         let shards = self.shards.unwrap_or_else(|| sizing::shards(workers, self.processes_per_replica)).max(1);
         let per_replica =
             self.processes_per_replica.unwrap_or_else(|| sizing::processes_per_replica(workers / shards, machines));
-        let active = (PAIR * per_replica.max(1) * shards).div_ceil(machines);
+        let mut active = (PAIR * per_replica.max(1) * shards).div_ceil(machines);
 
-        let host = |node: usize| match node.checked_sub(others) {
+        let usual_host = |node: usize| match node.checked_sub(others) {
             _ if self.machines.is_empty() => host(node),
             None => self.machines[node % self.machines.len()].clone(),
             Some(worker) => sizing::machine_of(worker, shards, worker_machines).clone(),
         };
-        let mut addresses = addresses(0..nodes, self.base_port, host)?.into_iter();
+        let mut addresses = addresses(0..nodes, self.base_port, usual_host)?;
+        if !self.zones.is_empty() {
+            let mut placer = Placer::new(&zoned, hosts)?;
+            let mut first = 0;
+            for count in [gateways, etcd, stores, sequencers] {
+                placer.spread(&mut addresses[first..first + count]);
+                first += count;
+            }
+            let mut pool = WorkerPool {
+                workers: addresses.split_off(others),
+                shards: Some(shards),
+                processes_per_replica: Some(per_replica),
+                ..WorkerPool::default()
+            };
+            Placer::new(&zoned, worker_machines)?.spread_workers(&mut pool, 0);
+            if self.names_machines() {
+                // The replicas of a few shards leave some machines to the spares.
+                let in_replicas = pool.workers.iter().take(PAIR * per_replica * shards);
+                active = in_replicas.counts_by(|worker| &worker.host).into_values().fold(active, usize::max);
+            }
+            addresses.append(&mut pool.workers);
+            zoned.isolate_in_zones(&mut addresses, |node| self.isolate.then(|| host(node)));
+        }
+        let mut addresses = addresses.into_iter();
         let mut take = |count| addresses.by_ref().take(count).collect();
         let config = ClusterConfig {
             name,
@@ -175,7 +222,7 @@ impl ClusterShape {
             threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, active, machines, shards))),
             memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / active as u64))),
             tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, active, shards)),
-            ..ClusterConfig::default()
+            ..zoned
         };
         config.check().map(|()| config)
     }
@@ -200,16 +247,19 @@ impl Resize {
             self.nodes
         );
 
-        let host = |new: usize| match old.workers.len() + new {
+        let usual_host = |new: usize| match old.workers.len() + new {
             worker if !self.worker_machines.is_empty() => {
                 sizing::machine_of(worker, shards, &self.worker_machines).clone()
             }
             worker => host(new).unwrap_or_else(|| old.workers[worker % before.min(PAIR * shards)].host.clone()),
         };
         let mut config = old.clone();
-        config.workers.extend(old.free_addresses(self.nodes.saturating_sub(nodes), host)?);
-        config.draining = Some(config.workers.len() - after).filter(|&draining| draining > 0);
         config.processes_per_replica = Some(per_replica);
+        let mut pool = config.serving_pool();
+        pool.workers.extend(old.free_addresses(self.nodes.saturating_sub(nodes), usual_host)?);
+        config.place_in_zones(&mut pool, old.workers.len(), &self.worker_machines, host)?;
+        config.workers = pool.workers;
+        config.draining = Some(config.workers.len() - after).filter(|&draining| draining > 0);
         old.check_change(&config).map(|()| config)
     }
 }

@@ -1,11 +1,12 @@
 //! Prints the health of a cluster's nodes on one screen, however many there are.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use itertools::Itertools;
 
 use crate::health::CaughtUp;
-use crate::{Address, ClusterConfig, NodeName};
+use crate::{Address, ClusterConfig, ClusterZone, NodeName};
 
 /// With more nodes than this, they are summarized by role, and at most this many unhealthy ones are listed.
 const MAX_LINES: usize = 24;
@@ -44,10 +45,21 @@ impl Status {
         let Some(standby) = &self.config.standby else { return Ok(()) };
         writeln!(f, "{} of them are a standby pool of {} shards.", standby.workers.len(), standby.shards())
     }
-}
 
-impl fmt::Display for Status {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    fn list_zones(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let well = HashSet::<NodeName>::from_iter(self.nodes.iter().filter(|it| it.state.is_ok()).map(|it| it.name));
+        writeln!(f, "\n{:<14}{:>8}{:>11}  COULD BE LOST", "ZONE", "NODES", "CAUGHT UP")?;
+        for ClusterZone { name, hosts } in &self.config.zones {
+            let nodes = Vec::from_iter(self.nodes.iter().filter(|node| hosts.contains(&node.address.host)));
+            let caught_up = nodes.iter().filter(|node| node.state.is_ok()).count();
+            let shortfall = self.config.shortfall_without(name, |node| well.contains(&node));
+            let verdict = shortfall.map_or_else(|| "yes".into(), |shortfall| format!("no: {shortfall}"));
+            writeln!(f, "{name:<14}{:>8}{caught_up:>11}  {verdict}", nodes.len())?;
+        }
+        Ok(())
+    }
+
+    fn list_nodes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut listed = Vec::from_iter(&self.nodes);
         if listed.len() > MAX_LINES {
             self.sum_up(f)?;
@@ -71,5 +83,12 @@ impl fmt::Display for Status {
             0 => Ok(()),
             more => writeln!(f, "and {more} more"),
         }
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.list_nodes(f)?;
+        if self.config.zones.is_empty() { Ok(()) } else { self.list_zones(f) }
     }
 }

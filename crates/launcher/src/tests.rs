@@ -9,7 +9,7 @@ struct Flags {
     shape: ClusterShape,
 }
 
-fn config(flags: &str) -> anyhow::Result<ClusterConfig> {
+pub(crate) fn config(flags: &str) -> anyhow::Result<ClusterConfig> {
     let Flags { shape } = Flags::parse_from(["up"].into_iter().chain(flags.split_whitespace()));
     shape.config("test".into(), 32, |_| "127.0.0.1".into())
 }

@@ -23,7 +23,7 @@ pub struct ConnectorRecord {
     /// The value, which is opaque to the log. It is stored in a tick, so it should be short.
     pub note: Bytes,
     /// The view that the rows which come with the record were read from. The revision applies only while a view has
-    /// this id, which it loses when its tables are purged or truncated. It needs cluster version 2.
+    /// this id, which it loses when its tables are purged or truncated.
     pub read_from: Option<ViewId>,
 }
 

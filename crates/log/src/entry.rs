@@ -4,6 +4,7 @@
 //! batches. A refusal is not recorded at all, since a segment's writer can tell when no tick will ever admit it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::CatalogChange;
 use deltaflow_model::CommitTime;
@@ -98,6 +99,16 @@ pub(crate) struct CompactionState {
     pub manifest: Option<BlobName>,
     /// The first tick that may still be read.
     pub oldest: TickIndex,
+    /// The running time that the last snapshot has reached. Releases before 0.3.0 did not record it.
+    pub running: Option<Duration>,
+}
+
+impl CompactionState {
+    /// How far the last snapshot trails a tick at this `running` time. It is zero if an earlier release took that snapshot.
+    pub(crate) fn lag(&self, running: Duration) -> Duration {
+        let unrecorded = if self.generation == 0 { Duration::ZERO } else { running };
+        running.saturating_sub(self.running.unwrap_or(unrecorded))
+    }
 }
 
 impl TickEntry {

@@ -65,7 +65,7 @@ pub(crate) enum SegmentPayload {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BatchHeader {
     /// The [weight](deltaflow_model::weight) of the rows that were accepted. A batch with none is here only to learn
-    /// whether it is a duplicate.
+    /// whether it is a duplicate. A mark has no rows but weighs 1, so that its sequence is recorded.
     pub weight: usize,
     pub origin: Option<Origin>,
     pub record: Option<Arc<ConnectorRecord>>,
@@ -84,6 +84,8 @@ pub(crate) struct Guard {
     /// The ids of the tables and views whose definitions the rows rely on. Cluster version 1 lacks this, and its rows
     /// are taken to rely on every definition.
     pub definitions: Option<Vec<u64>>,
+    /// The time at which a row that the transaction relies on expires. Its stamp must be earlier.
+    pub expires: Option<CommitTime>,
 }
 
 /// A request for a lease that keeps other writers' rows out of these tables, for at most `length` from the tick that

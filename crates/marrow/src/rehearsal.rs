@@ -20,9 +20,9 @@ pub struct RehearsalBatch {
 }
 
 /// Returns the initial rows, all due at `start_ms`, and then `rate` scans a second for `length_ms`, in order of due
-/// time.
+/// time. Each parcel is scanned for as long as `schema` says.
 pub fn batches(schema: MarrowSchema, rate: u64, start_ms: u64, length_ms: u64) -> impl Iterator<Item = RehearsalBatch> {
-    let traffic = ParcelTraffic::new(rate, schema);
+    let traffic = ParcelTraffic::new(rate, schema).with_whole_journeys();
     let batch = move |dispatch: Dispatch| {
         let rows = traffic.rows(&dispatch);
         let deletes = matches!(rows, GeneratedRows::Cancellations(_));

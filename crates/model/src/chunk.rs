@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use foldhash::quality::RandomState;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::work::{self, Work};
 use crate::{Column, ColumnBuilder, Layout, Packed, RowOrder, SortKey, Value, ValueRef, diffs};
 
 /// How many copies of a row are added, or if negative, removed. Add and multiply them through [`diffs`].
@@ -46,12 +47,17 @@ impl Chunk {
 
     /// Concatenates a range of rows from each of `parts`, of which there must be at least one.
     pub fn concat_slices<'a>(parts: impl Iterator<Item = (&'a Self, Range<usize>)> + Clone) -> Self {
-        let (first, first_rows) = parts.clone().next().expect("there is a chunk to take a layout from");
+        let first = parts.clone().find(|(_, rows)| !rows.is_empty()).or_else(|| parts.clone().next());
+        let (first, first_rows) = first.expect("there is a chunk to take a layout from");
         let len = parts.clone().map(|(_, rows)| rows.len()).sum();
         if len == first.len() && len == first_rows.len() {
             return first.clone();
         }
+        work::count(Work::RowsCopied, len);
         let join = |pick: &dyn Fn(&Self) -> &Column| {
+            if len == first_rows.len() {
+                return pick(first).slice(first_rows.clone());
+            }
             let mut builder = ColumnBuilder::new(pick(first).layout(), len);
             parts.clone().for_each(|(part, rows)| builder.extend_from_slice(pick(part), rows));
             builder.finish()
@@ -66,16 +72,19 @@ impl Chunk {
     }
 
     /// The number of rows, whatever their diffs.
+    #[inline]
     pub fn len(&self) -> usize {
         self.diffs.len()
     }
 
     /// Whether the chunk has no rows.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.diffs.is_empty()
     }
 
     /// The number of columns, not counting the diffs.
+    #[inline]
     pub fn width(&self) -> usize {
         self.columns.len()
     }
@@ -86,6 +95,7 @@ impl Chunk {
     }
 
     /// All the columns, without the diffs.
+    #[inline]
     pub fn columns(&self) -> &[Column] {
         &self.columns
     }
@@ -124,7 +134,7 @@ impl Chunk {
 
     /// Turns insertions into retractions, and retractions into insertions.
     pub fn negate(&self) -> Self {
-        self.with_diffs(self.diffs().iter().map(|diff| diff.wrapping_neg()).collect())
+        Self::from_parts(self.columns.clone(), Column::from_words(self.diffs().iter().map(|diff| diff.wrapping_neg())))
     }
 
     /// The rows that have a positive diff, each repeated that many times with a diff of 1, as a batch lists them.
@@ -141,6 +151,7 @@ impl Chunk {
 
     /// Like [`gather`](Self::gather), but returns only the columns.
     pub fn gather_columns(&self, rows: &[u32]) -> Vec<Column> {
+        work::count(Work::RowsCopied, rows.len());
         self.columns.iter().map(|column| column.gather(rows)).collect()
     }
 
@@ -165,12 +176,6 @@ impl Chunk {
     pub fn append(&mut self, more: &Self) {
         let columns = self.columns.iter_mut().zip(&more.columns).chain([(&mut self.diffs, &more.diffs)]);
         columns.for_each(|(column, more)| column.make_mut().extend_from_slice(more, 0..more.len()));
-    }
-
-    /// Overwrites the rows at `positions` with the rows of `source`, in their diffs and in the given `columns`.
-    pub fn overwrite(&mut self, positions: &[u32], source: &Self, columns: impl IntoIterator<Item = usize>) {
-        self.diffs.make_mut().overwrite(positions, &source.diffs);
-        columns.into_iter().for_each(|index| self.columns[index].make_mut().overwrite(positions, source.column(index)));
     }
 
     /// A hash of each row's values in `columns`, the same on every machine and in every version.
@@ -208,7 +213,7 @@ impl Chunk {
 
     /// Merges equal rows into the first of them, with the sum of their diffs, and drops the rows whose sum is zero.
     pub fn consolidate(&self) -> Self {
-        let (firsts, groups) = self.group(0..self.width());
+        let (mut firsts, groups) = self.group(0..self.width());
         if firsts.len() == self.len() {
             return self.filter(|row| self.diffs()[row] != 0);
         }
@@ -216,25 +221,18 @@ impl Chunk {
         for (&group, &diff) in groups.iter().zip(self.diffs()) {
             sums[group as usize] = diffs::add(sums[group as usize], diff);
         }
-        let (rows, diffs): (Vec<u32>, Vec<Diff>) = firsts.into_iter().zip(sums).filter(|&(_, sum)| sum != 0).unzip();
-        Self::new(self.gather_columns(&rows), diffs)
-    }
-
-    /// Groups the rows that agree on `columns`. Returns the first row of each group, and the group of each row.
-    pub fn group(&self, columns: impl IntoIterator<Item = usize> + Clone) -> (Vec<u32>, Vec<u32>) {
-        let hashes = self.seeded_hashes(columns.clone());
-        // Hash collisions are rare, so group by hash alone and then verify the result one column at a time.
-        let (firsts, groups) = group(&hashes, |_, _| true);
-        let leaders: Vec<u32> = groups.iter().map(|&group| firsts[group as usize]).collect();
-        let agrees = |at: usize| self.column(at).equals_gathered(self.column(at), &leaders);
-        if firsts.len() == self.len() || columns.clone().into_iter().all(agrees) {
-            return (firsts, groups);
+        let mut kept = 0;
+        for group in 0..sums.len() {
+            firsts[kept] = firsts[group];
+            sums[kept] = sums[group];
+            kept += usize::from(sums[group] != 0);
         }
-        let order = RowOrder::by_columns(self, self, columns);
-        group(&hashes, |this, that| order.equal(this, that))
+        sums.truncate(kept);
+        Self::new(self.gather_columns(&firsts[..kept]), sums)
     }
 
     /// The position of each row.
+    #[inline]
     pub fn positions(&self) -> Range<u32> {
         0..u32::try_from(self.len()).expect("a chunk has fewer than 2^32 rows")
     }
@@ -243,30 +241,6 @@ impl Chunk {
     pub fn heap_bytes(&self) -> usize {
         self.columns.iter().chain([&self.diffs]).map(Column::heap_bytes).sum()
     }
-}
-
-/// See [`Chunk::group`]. Rows are of one group if their `hashes` agree and they are `equal`.
-fn group(hashes: &[u64], equal: impl Fn(usize, usize) -> bool) -> (Vec<u32>, Vec<u32>) {
-    const VACANT: u32 = u32::MAX;
-    let mask = (2 * hashes.len()).next_power_of_two() - 1;
-    let mut slots = vec![VACANT; mask + 1];
-    let mut firsts = Vec::with_capacity(hashes.len());
-    let groups = (0..).zip(hashes).map(|(row, &hash)| {
-        let mut slot = hash as usize & mask;
-        loop {
-            let Some(&first) = firsts.get(slots[slot] as usize) else {
-                slots[slot] = firsts.len() as u32;
-                firsts.push(row);
-                return slots[slot];
-            };
-            if hashes[first as usize] == hash && equal(first as usize, row as usize) {
-                return slots[slot];
-            }
-            slot = (slot + 1) & mask;
-        }
-    });
-    let groups = groups.collect();
-    (firsts, groups)
 }
 
 impl Serialize for Chunk {

@@ -9,7 +9,21 @@ use crate::{Layout, Strings, ValueRef};
 
 /// An immutable column of values. Cloning one is cheap.
 #[derive(Clone, Debug)]
-pub struct Column(Arc<ColumnBuilder>);
+pub struct Column(ColumnBody);
+
+#[derive(Clone, Debug)]
+enum ColumnBody {
+    /// Words without nulls, as most columns are. They take one allocation, and their length is known without reading it.
+    Plain(Arc<[i64]>),
+    Built(Arc<ColumnBuilder>),
+}
+
+/// The values of a column, whatever holds them.
+#[derive(Clone, Copy)]
+pub(crate) enum ValueSlice<'a> {
+    Words(&'a [i64]),
+    Strings(&'a Strings),
+}
 
 /// A column that is still growing.
 #[derive(Clone, Debug)]
@@ -34,20 +48,29 @@ impl Column {
         builder.finish()
     }
 
+    /// Builds a column without nulls. It takes one allocation if `words` maps or zips slices and ranges.
+    #[inline]
+    pub fn from_words(words: impl Iterator<Item = i64>) -> Self {
+        Self(ColumnBody::Plain(words.collect()))
+    }
+
     /// Builds a column of `len` copies of `value`.
     pub fn repeat(layout: Layout, value: ValueRef<'_>, len: usize) -> Self {
+        if let (Layout::Word, ValueRef::Word(word)) = (layout, value) {
+            return Self::from_words(std::iter::repeat_n(word, len));
+        }
         let mut builder = ColumnBuilder::new(layout, len);
         builder.extend_from(&Self::from_values(layout, [value]), std::iter::repeat_n(0, len));
         builder.finish()
     }
 
     /// Returns this column with additional nulls wherever the mask `nulls` is true.
-    pub fn with_nulls(self, nulls: &[bool]) -> Self {
+    pub fn with_nulls(mut self, nulls: &[bool]) -> Self {
         assert_eq!(nulls.len(), self.len(), "a mask is as long as its column");
         if !nulls.contains(&true) {
             return self;
         }
-        let mut builder = Arc::unwrap_or_clone(self.0);
+        let builder = self.make_mut();
         match &mut builder.values {
             Values::Words(words) => words.iter_mut().zip(nulls).for_each(|(word, &null)| *word *= i64::from(!null)),
             Values::Strings(strings) => {
@@ -56,20 +79,29 @@ impl Column {
         }
         builder.nulls.resize(nulls.len(), false);
         builder.nulls.iter_mut().zip(nulls).for_each(|(null, more)| *null |= more);
-        builder.finish()
+        self
     }
 
     /// How the column's values are stored.
+    #[inline]
     pub fn layout(&self) -> Layout {
-        self.0.layout()
+        match self.values() {
+            ValueSlice::Words(_) => Layout::Word,
+            ValueSlice::Strings(_) => Layout::Bytes,
+        }
     }
 
     /// The number of values, including nulls.
+    #[inline]
     pub fn len(&self) -> usize {
-        self.0.len()
+        match self.values() {
+            ValueSlice::Words(words) => words.len(),
+            ValueSlice::Strings(strings) => strings.len(),
+        }
     }
 
     /// Whether the column has no values.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
@@ -78,8 +110,8 @@ impl Column {
     #[inline]
     pub fn words(&self) -> &[i64] {
         match self.values() {
-            Values::Words(words) => words,
-            Values::Strings(_) => panic!("a column of bytes was read as words"),
+            ValueSlice::Words(words) => words,
+            ValueSlice::Strings(_) => panic!("a column of bytes was read as words"),
         }
     }
 
@@ -87,21 +119,24 @@ impl Column {
     #[inline]
     pub fn strings(&self) -> &Strings {
         match self.values() {
-            Values::Strings(strings) => strings,
-            Values::Words(_) => panic!("a column of words was read as bytes"),
+            ValueSlice::Strings(strings) => strings,
+            ValueSlice::Words(_) => panic!("a column of words was read as bytes"),
         }
     }
 
     /// The null mask, or `None` if no value is null.
     #[inline]
     pub fn nulls(&self) -> Option<&[bool]> {
-        (!self.0.nulls.is_empty()).then_some(&self.0.nulls)
+        match &self.0 {
+            ColumnBody::Built(built) if !built.nulls.is_empty() => Some(&built.nulls),
+            _ => None,
+        }
     }
 
     /// Whether the value at `row` is null.
     #[inline]
     pub fn is_null(&self, row: usize) -> bool {
-        self.0.nulls.get(row).is_some_and(|&null| null)
+        matches!(&self.0, ColumnBody::Built(built) if built.nulls.get(row) == Some(&true))
     }
 
     /// Borrows the value at `row`.
@@ -109,8 +144,8 @@ impl Column {
     pub fn get(&self, row: usize) -> ValueRef<'_> {
         match self.values() {
             _ if self.is_null(row) => ValueRef::Null,
-            Values::Words(words) => ValueRef::Word(words[row]),
-            Values::Strings(strings) => ValueRef::Bytes(strings.get(row)),
+            ValueSlice::Words(words) => ValueRef::Word(words[row]),
+            ValueSlice::Strings(strings) => ValueRef::Bytes(strings.get(row)),
         }
     }
 
@@ -121,8 +156,21 @@ impl Column {
 
     /// The values at `rows`, in that order.
     pub fn gather(&self, rows: &[u32]) -> Self {
+        if let (ValueSlice::Words(words), None) = (self.values(), self.nulls()) {
+            return Self::from_words(rows.iter().map(move |&row| words[row as usize]));
+        }
         let mut builder = ColumnBuilder::new(self.layout(), rows.len());
         builder.extend_from(self, rows.iter().map(|&row| row as usize));
+        builder.finish()
+    }
+
+    /// A copy of the values in a range of `rows`.
+    pub(crate) fn slice(&self, rows: Range<usize>) -> Self {
+        if let (ValueSlice::Words(words), None) = (self.values(), self.nulls()) {
+            return Self(ColumnBody::Plain(words[rows].into()));
+        }
+        let mut builder = ColumnBuilder::new(self.layout(), rows.len());
+        builder.extend_from_slice(self, rows);
         builder.finish()
     }
 
@@ -135,11 +183,11 @@ impl Column {
         let has_nulls = self.nulls().or(source.nulls()).is_some();
         (!has_nulls || all(rows, |this, that| self.is_null(this) == source.is_null(that)))
             && match self.values() {
-                Values::Words(words) => {
+                ValueSlice::Words(words) => {
                     let others = source.words();
                     all(rows, |this, that| words[this] == others[that])
                 }
-                Values::Strings(strings) => {
+                ValueSlice::Strings(strings) => {
                     let others = source.strings();
                     all(rows, |this, that| strings.is_equal(this, others, that))
                 }
@@ -154,8 +202,8 @@ impl Column {
     /// Like [`mix_into`](Self::mix_into), but with the given hash function for the strings that are not stored inline.
     pub(crate) fn mix_with(&self, hashes: &mut [u64], hash_string: impl Fn(&[u8]) -> u64) {
         match self.values() {
-            Values::Words(words) => hashes.iter_mut().zip(words).for_each(|(hash, &word)| mix(hash, word as u64)),
-            Values::Strings(strings) => {
+            ValueSlice::Words(words) => hashes.iter_mut().zip(words).for_each(|(hash, &word)| mix(hash, word as u64)),
+            ValueSlice::Strings(strings) => {
                 for (row, hash) in hashes.iter_mut().enumerate() {
                     match strings.inline(row) {
                         Some(short) => [short >> 64, short].into_iter().for_each(|half| mix(hash, half as u64)),
@@ -164,27 +212,37 @@ impl Column {
                 }
             }
         }
-        for (hash, _) in hashes.iter_mut().zip(&self.0.nulls).filter(|&(_, &null)| null) {
+        for (hash, _) in hashes.iter_mut().zip(self.nulls().unwrap_or_default()).filter(|&(_, &null)| null) {
             *hash = !*hash;
         }
     }
 
     /// The memory that the column keeps alive, including any that it shares with other columns.
     pub fn heap_bytes(&self) -> usize {
-        self.0.nulls.len()
+        self.nulls().map_or(0, <[bool]>::len)
             + match self.values() {
-                Values::Words(words) => size_of_val(&**words),
-                Values::Strings(strings) => strings.heap_bytes(),
+                ValueSlice::Words(words) => size_of_val(words),
+                ValueSlice::Strings(strings) => strings.heap_bytes(),
             }
     }
 
     pub(crate) fn make_mut(&mut self) -> &mut ColumnBuilder {
-        Arc::make_mut(&mut self.0)
+        if let ColumnBody::Plain(words) = &self.0 {
+            *self = words.to_vec().into();
+        }
+        let ColumnBody::Built(built) = &mut self.0 else { unreachable!("it was just made so") };
+        Arc::make_mut(built)
     }
 
     #[inline]
-    pub(crate) fn values(&self) -> &Values {
-        &self.0.values
+    pub(crate) fn values(&self) -> ValueSlice<'_> {
+        match &self.0 {
+            ColumnBody::Plain(words) => ValueSlice::Words(words),
+            ColumnBody::Built(built) => match &built.values {
+                Values::Words(words) => ValueSlice::Words(words),
+                Values::Strings(strings) => ValueSlice::Strings(strings),
+            },
+        }
     }
 }
 
@@ -258,19 +316,6 @@ impl ColumnBuilder {
         self.extend_nulls(start, source.nulls().map(|nulls| nulls[rows].iter().copied()));
     }
 
-    /// Puts the values of `source` at `positions`.
-    pub(crate) fn overwrite(&mut self, positions: &[u32], source: &Column) {
-        let places = || positions.iter().map(|&at| at as usize).enumerate();
-        match &mut self.values {
-            Values::Words(words) => places().zip(source.words()).for_each(|((_, at), &word)| words[at] = word),
-            Values::Strings(strings) => places().for_each(|(row, at)| strings.set_from(at, source.strings(), row)),
-        }
-        if source.nulls().is_some() || !self.nulls.is_empty() {
-            self.nulls.resize(self.len(), false);
-            places().for_each(|(row, at)| self.nulls[at] = source.is_null(row));
-        }
-    }
-
     /// Freezes the column, so that it can be shared.
     pub fn finish(mut self) -> Column {
         if !self.nulls.contains(&true) {
@@ -279,7 +324,7 @@ impl ColumnBuilder {
         if let Values::Strings(strings) = &mut self.values {
             *strings = std::mem::take(strings).shared();
         }
-        Column(Arc::new(self))
+        Column(ColumnBody::Built(Arc::new(self)))
     }
 
     /// Brings the mask up to date with the values that were appended from `start` on.

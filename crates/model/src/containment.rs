@@ -59,7 +59,7 @@ pub fn reason_for_deaths(earlier: usize) -> String {
     )
 }
 
-/// How long a view that was suspended for this `reason` waits to be resumed, or `None` if only a user may resume it.
+/// How long a view that has just failed for this `reason` waits to be resumed, or `None` if only a user may resume it.
 pub fn retry_pause(reason: &str) -> Option<std::time::Duration> {
     let earlier = (0..RETRY_PAUSES.len()).find(|&earlier| reason.contains(&reason_for_deaths(earlier)))?;
     Some(std::time::Duration::from_secs(RETRY_PAUSES[earlier].0))

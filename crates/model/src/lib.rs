@@ -4,6 +4,7 @@
 //! [`Layout`]s whose natural order is the SQL order, so the code that sorts, hashes, merges and packs rows knows
 //! nothing of types.
 
+mod binder_version;
 mod blanks;
 mod chunk;
 mod column;
@@ -11,9 +12,11 @@ pub mod containment;
 pub mod diffs;
 mod enum_type;
 mod error;
+mod grouping;
 mod order;
 mod packed;
 mod prefetch;
+mod records;
 mod resources;
 mod size;
 mod strings;
@@ -22,7 +25,9 @@ mod time;
 mod time_limits;
 mod types;
 mod value;
+pub mod work;
 
+pub use binder_version::BinderVersion;
 pub use blanks::Blanks;
 pub use chunk::{Chunk, Diff};
 pub use column::{Column, ColumnBuilder};
@@ -31,6 +36,7 @@ pub use error::{Code, Error, Result};
 pub use order::{RowOrder, SortKey};
 pub use packed::{Packed, PackedWords, Unpacker, bounds};
 pub use prefetch::{prefetch, prefetch_at};
+pub use records::KeyedRecords;
 pub use resources::{DiskSpace, NodeLiveness, NodeUsage, ProcessResources};
 pub use size::{NARROW_ROW_BYTES, ranges_within, weight};
 pub use strings::Strings;

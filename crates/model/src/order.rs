@@ -4,8 +4,12 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::column::Values;
+use crate::column::ValueSlice;
+use crate::strings::common_prefix;
 use crate::{Chunk, Strings};
+
+/// Fewer strings than this are compared as they are, since making a number of each would cost more than it saves.
+const MIN_ROWS_FOR_HEADS: usize = 12;
 
 /// One term of an `ORDER BY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -65,8 +69,8 @@ impl<'a> RowOrder<'a> {
             let left = left.column(key.column);
             let right = right.column(key.column);
             let values = match left.values() {
-                Values::Words(words) => Pair::Words(words, right.words()),
-                Values::Strings(strings) => Pair::Strings(strings, right.strings()),
+                ValueSlice::Words(words) => Pair::Words(words, right.words()),
+                ValueSlice::Strings(strings) => Pair::Strings(strings, right.strings()),
             };
             let nulls = left.nulls().or(right.nulls()).map(|_| [left, right].map(|side| side.nulls().unwrap_or(&[])));
             Term { values, nulls, key }
@@ -107,37 +111,58 @@ impl<'a> RowOrder<'a> {
 
 fn sort(terms: &[Term<'_>], rows: &mut [u32], visit: &mut impl FnMut(&[u32])) {
     let alike = |term: &&Term<'_>| rows.iter().skip(1).all(|&row| term.is_equal(rows[0] as usize, row as usize));
-    match terms[terms.iter().take_while(alike).count()..].split_first() {
+    let terms = &terms[terms.iter().take_while(alike).count()..];
+    match terms.split_first() {
         None => visit(rows),
         Some((Term { values: Pair::Words(words, _), nulls: None, key }, rest)) => {
             let flip = -i64::from(key.descending);
             sort_by(rows, rest, visit, |left, right| (words[left] ^ flip).cmp(&(words[right] ^ flip)));
         }
-        Some((Term { values: Pair::Strings(strings, _), nulls: None, key }, rest))
-            if let Some(mut numbers) = as_numbers(strings, rows, key.descending) =>
-        {
-            numbers.sort_by_key(|&(number, _)| number);
-            rows.iter_mut().zip(&numbers).for_each(|(row, &(_, sorted))| *row = sorted);
-            let mut done = 0;
-            for len in numbers.chunk_by(|left, right| left.0 == right.0).map(<[_]>::len) {
-                sort(if len == 1 { &[] } else { rest }, &mut rows[done..done + len], visit);
-                done += len;
-            }
+        Some((Term { values: Pair::Strings(strings, _), nulls: None, .. }, _)) if rows.len() >= MIN_ROWS_FOR_HEADS => {
+            sort_by_heads(terms, heads(strings, rows), rows, visit);
         }
         Some((term, rest)) => sort_by(rows, rest, visit, |left, right| term.compare(left, right)),
     }
 }
 
-/// Pairs each of `rows` with a number that orders as its string does, if all the strings are short. Returns `None` for
-/// so few rows that the list would cost more than it saves.
-fn as_numbers(strings: &Strings, rows: &[u32], descending: bool) -> Option<Vec<(u128, u32)>> {
-    const MIN_ROWS: usize = 24;
-    let flip = if descending { u128::MAX } else { 0 };
-    let mut numbers = (rows.len() >= MIN_ROWS).then(|| Vec::with_capacity(rows.len()))?;
-    for &row in rows {
-        numbers.push((strings.inline(row as usize)? ^ flip, row));
+/// For each of `rows`, the 64 bits of its string that follow the prefix which they all share. If two such numbers differ,
+/// they order as their strings do.
+fn heads(strings: &Strings, rows: &[u32]) -> Vec<u64> {
+    let short = |row: &u32| strings.inline(*row as usize);
+    let first_short = short(&rows[0]);
+    if let Some(differing) = rows.iter().try_fold(1_u128, |bits, row| Some(bits | (short(row)? ^ first_short?))) {
+        return rows.iter().map(|row| (short(row).unwrap_or(0) << differing.leading_zeros() >> 64) as u64).collect();
     }
-    Some(numbers)
+    let all = rows.iter().map(|&row| strings.get(row as usize));
+    let first = strings.get(rows[0] as usize);
+    let shared = all.clone().fold(first.len(), |shared, string| common_prefix(&first[..shared], string));
+    let head = |string: &[u8]| match string[shared..].first_chunk() {
+        Some(&bytes) => u64::from_be_bytes(bytes),
+        None => string[shared..].iter().rev().fold(0, |head, &byte| head >> 8 | u64::from(byte) << 56),
+    };
+    all.map(head).collect()
+}
+
+/// Sorts `rows` by `terms`, given their `heads` under the first term.
+fn sort_by_heads(terms: &[Term<'_>], mut heads: Vec<u64>, rows: &mut [u32], visit: &mut impl FnMut(&[u32])) {
+    // A row's position takes the place of the last bits of its head, which also makes the sort stable.
+    let positions = rows.len().next_power_of_two() as u64 - 1;
+    let flip = if terms[0].key.descending { u64::MAX } else { 0 };
+    heads.iter_mut().zip(0..).for_each(|(head, position)| *head = (*head ^ flip) & !positions | position);
+    heads.sort();
+    let unsorted = rows.to_vec();
+    rows.iter_mut().zip(&heads).for_each(|(row, head)| *row = unsorted[(head & positions) as usize]);
+    let mut done = 0;
+    for len in heads.chunk_by(|left, right| left ^ right <= positions).map(<[_]>::len) {
+        let ties = &mut rows[done..done + len];
+        done += len;
+        // Ties get new heads only if they are at most half of the rows, which bounds the depth of the recursion.
+        match len {
+            1 => visit(ties),
+            _ if 2 * len <= heads.len() => sort(terms, ties, visit),
+            _ => sort_by(ties, &terms[1..], visit, |left, right| terms[0].compare(left, right)),
+        }
+    }
 }
 
 #[inline]

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::column::Values;
+use crate::column::ValueSlice;
 use crate::{Chunk, Diff, Layout, Strings, Table};
 
 /// Rows of up to this many bytes weigh one each. The limits on weights were tuned as numbers of rows, on rows of some
@@ -90,7 +90,7 @@ impl Chunk {
     /// The columns that may have long strings.
     fn long_strings(&self) -> impl Iterator<Item = &Strings> {
         self.columns().iter().filter_map(|column| match column.values() {
-            Values::Strings(strings) if strings.may_be_long() => Some(strings),
+            ValueSlice::Strings(strings) if strings.may_be_long() => Some(strings),
             _ => None,
         })
     }

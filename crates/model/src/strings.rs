@@ -97,12 +97,6 @@ impl Strings {
         }
     }
 
-    /// Replaces the string `at` with the one at `index` in `source`. The heap space of a replaced string is not reused.
-    pub(crate) fn set_from(&mut self, at: usize, source: &Self, index: usize) {
-        self.push_from(source, index);
-        self.views.swap_remove(at);
-    }
-
     /// Appends the strings at `indices` in `source`.
     pub fn extend_from(&mut self, source: &Self, indices: impl Iterator<Item = usize>) {
         let start = self.len();
@@ -165,7 +159,8 @@ impl Strings {
     }
 
     /// Appends the strings that have these [numbers](Self::inline).
-    pub(crate) fn extend_inline(&mut self, numbers: impl Iterator<Item = u128>) {
+    #[inline]
+    pub fn extend_inline(&mut self, numbers: impl Iterator<Item = u128>) {
         self.views.extend(numbers.map(u128::to_be_bytes));
     }
 
@@ -213,16 +208,15 @@ impl Strings {
 
     /// The length of each string that is too long for its view, and zero for each of the others.
     pub(crate) fn long_lengths(&self) -> impl Iterator<Item = usize> {
-        self.views.iter().map(|view| if view[INLINE] == IN_HEAP { place(view).len() } else { 0 })
+        self.views.iter().map(long_length)
     }
 
     /// Fixes up the views from `start` on, which were copied from another list and still point into its heap, `source`.
     fn adopt(&mut self, start: usize, source: &Heap) {
         let len = self.views.len();
         let capacity = self.views.capacity();
+        let bytes: usize = self.views[start..].iter().map(long_length).sum();
         let long = self.views[start..].iter_mut().filter(|view| view[INLINE] == IN_HEAP);
-        let mut long: Vec<&mut StringView> = long.collect();
-        let bytes: usize = long.iter().map(|view| place(view).len()).sum();
         match (&self.heap, source) {
             _ if bytes == 0 => {}
             (Heap::Shared(own), Heap::Shared(theirs)) if Arc::ptr_eq(own, theirs) => {}
@@ -233,7 +227,7 @@ impl Strings {
             // The views repeat strings, so copying the whole heap is cheaper than copying each string.
             _ if bytes >= source.len() => {
                 let heap = self.heap.with_room_for(source.len(), len, capacity);
-                long.iter_mut().for_each(|view| **view = view_of(heap.len() + place(view).start, place(view).len()));
+                long.for_each(|view| *view = view_of(heap.len() + place(view).start, place(view).len()));
                 heap.extend_from_slice(source);
             }
             _ => {
@@ -311,6 +305,26 @@ fn inline_view([head, rest]: [&[u8]; 2]) -> StringView {
 fn view_of(start: usize, len: usize) -> StringView {
     let len = u32::try_from(len).expect("a value is smaller than 4 GiB");
     (start as u128 | u128::from(len) << 64 | u128::from(IN_HEAP) << 120).to_le_bytes()
+}
+
+/// The length of a string that is too long for its view, or else zero.
+#[inline]
+fn long_length(view: &StringView) -> usize {
+    if view[INLINE] == IN_HEAP { place(view).len() } else { 0 }
+}
+
+/// The length of the prefix that two strings share.
+#[inline]
+pub(crate) fn common_prefix(left: &[u8], right: &[u8]) -> usize {
+    let mut shared = 0;
+    for (&left, &right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
+        let differences = u64::from_le_bytes(left) ^ u64::from_le_bytes(right);
+        if differences != 0 {
+            return shared + differences.trailing_zeros() as usize / 8;
+        }
+        shared += 8;
+    }
+    shared + left[shared..].iter().zip(&right[shared..]).take_while(|(left, right)| left == right).count()
 }
 
 /// Where in the heap a long string lies.

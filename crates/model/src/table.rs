@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Code, Column, Error, Field, Layout, Result, TimeLimits, Type, ValueRef, round_time};
+use crate::{BinderVersion, Chunk, Code, Column, Error, Field, Layout, Result, TimeLimits, Type, ValueRef, round_time};
 
 /// The permanent id of a table. A table that is dropped and created again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,10 +63,12 @@ pub struct Table {
 /// An expression in a table's definition.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoredExpr {
-    /// The text that was written, which tools are shown.
+    /// A print of the expression, with the names that its columns had then. It is the definition, and tools are shown it.
     pub sql: String,
     /// The bound expression, serialized by the crate that defines and evaluates expressions.
     pub encoded: Vec<u8>,
+    /// The binder that made `encoded` from `sql`.
+    pub bound_by: BinderVersion,
 }
 
 /// What a batch does to a table.
@@ -201,6 +203,11 @@ impl Table {
         }
         let message = format!("table \"{}\" was altered while the query was being prepared", self.name);
         Err(Error::new(Code::UndefinedTable, message).with_hint("Send it again."))
+    }
+
+    /// The columns by which a table without a primary key keeps its rows, so that joins and lookups need no copy of them.
+    pub fn stream_key(&self) -> Option<&[usize]> {
+        (self.only_grows() && !self.partition_by.is_empty() && !self.is_streamed).then_some(&self.partition_by)
     }
 
     /// Whether rows only ever leave by expiring.

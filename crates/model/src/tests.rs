@@ -100,3 +100,69 @@ fn floats_order_as_in_postgresql() {
     assert_eq!(float_to_word(-0.0), float_to_word(0.0));
     assert_eq!(word_to_float(float_to_word(-1.5)), -1.5);
 }
+
+#[test]
+fn groups_are_numbered_by_their_first_rows_whatever_the_range_of_their_keys() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..500 {
+        let len = random.usize(..200);
+        let columns = (0..random.usize(..4)).map(|_| {
+            let least = [i64::MIN, -3, i64::MAX - 1000][random.usize(..3)];
+            let greatest = [least, least + 3, least + 40, i64::MAX][random.usize(..4)];
+            Column::from_words((0..len).map(|_| random.i64(least..=greatest)))
+        });
+        let chunk = Chunk::new(columns.collect(), vec![1; len]);
+        let (firsts, groups) = chunk.group(0..chunk.width());
+        let first_like = |row: usize| (0..len).position(|other| chunk.row(other).eq(chunk.row(row))).unwrap() as u32;
+        assert!((0..len).all(|row| firsts[groups[row] as usize] == first_like(row)));
+        assert_eq!(firsts, Vec::from_iter(chunk.positions().filter(|&row| first_like(row as usize) == row)));
+    }
+}
+
+#[test]
+fn records_of_any_width_keep_their_keys_and_values_through_growth_and_compaction() {
+    for keys in [2, 40] {
+        let rows = awkward_chunk().project((0..keys + 2).map(|column| column % 2));
+        let reversed = Vec::from_iter(rows.positions().rev());
+        let mut records = KeyedRecords::new(&rows.layouts(), keys);
+        let ids = Vec::from_iter(rows.pieces(5).flat_map(|piece| records.ids(&piece)));
+        assert_eq!(records.ids(&rows.gather(&reversed)), reversed);
+        for order in [&reversed, &ids] {
+            (keys..keys + 2).for_each(|column| records.set(column, order, rows.column(column)));
+        }
+        ids.iter().for_each(|&id| records.set_mark(id, u32::MAX - id % 3));
+        assert_eq!(records.columns(keys + 2, &ids), rows.columns());
+        assert!(records.replaced_bytes() > 0);
+
+        records.retain(|mark| mark != u32::MAX);
+        let kept = rows.filter(|row| row % 3 != 0);
+        let ids = records.ids(&kept);
+        assert_eq!(ids, Vec::from_iter(kept.positions()));
+        assert_eq!(records.columns(keys + 2, &ids), kept.columns());
+    }
+}
+
+#[test]
+fn strings_that_share_prefixes_sort_stably_as_their_bytes_do() {
+    let mut random = fastrand::Rng::with_seed(2);
+    for _ in 0..500 {
+        let prefixes = [(); 3].map(|()| vec![7; [0, 0, 5, 13, 30][random.usize(..5)]]);
+        let max_len = [2, 12][random.usize(..2)];
+        let strings = Vec::from_iter((0..random.usize(1..200)).map(|_| {
+            let rest = Vec::from_iter((0..random.usize(..=max_len)).map(|_| [0, 0, 7, 255][random.usize(..4)]));
+            [&prefixes[random.usize(..3)][..], &rest].concat()
+        }));
+        let chunk = Chunk::new(vec![Strings::from_iter(&strings).into()], vec![1; strings.len()]);
+        let key = SortKey { descending: random.bool(), ..SortKey::ascending(0) };
+        let mut ties = Vec::new();
+        RowOrder::new(&chunk, &chunk, &[key])
+            .sort(&mut Vec::from_iter(chunk.positions()), &mut |tie| ties.push(tie.to_vec()));
+
+        let mut expected = std::collections::BTreeMap::<_, Vec<u32>>::new();
+        strings.iter().zip(0..).for_each(|(string, row)| expected.entry(string).or_default().push(row));
+        if key.descending {
+            ties.reverse();
+        }
+        assert_eq!(ties, Vec::from_iter(expected.into_values()));
+    }
+}

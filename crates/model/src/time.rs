@@ -49,6 +49,7 @@ impl CommitTime {
 
 impl EventTime {
     /// The time `span` later, or the latest possible time on overflow.
+    #[inline]
     pub fn saturating_add(self, span: Duration) -> Self {
         Self(self.0.saturating_add(micros(span)))
     }
@@ -59,6 +60,7 @@ impl EventTime {
     }
 
     /// The first commit time at which `now() >= self`.
+    #[inline]
     pub fn reached_at(self) -> CommitTime {
         CommitTime(u64::try_from(self.0).unwrap_or(0).div_ceil(1000))
     }
@@ -74,6 +76,7 @@ fn millis(span: Duration) -> u64 {
     span.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
+#[inline]
 fn micros(span: Duration) -> i64 {
     span.as_micros().try_into().unwrap_or(i64::MAX)
 }

@@ -26,6 +26,7 @@ pub enum ValueRef<'a> {
 
 impl Value {
     /// Borrows the value.
+    #[inline]
     pub fn as_ref(&self) -> ValueRef<'_> {
         match self {
             Self::Word(word) => ValueRef::Word(*word),
@@ -37,6 +38,7 @@ impl Value {
 
 impl ValueRef<'_> {
     /// Makes an owned copy of the value.
+    #[inline]
     pub fn to_value(self) -> Value {
         match self {
             Self::Word(word) => Value::Word(word),

@@ -40,7 +40,7 @@ pub fn choose_backfills(draft: &Catalog, views: &[ViewId], measured: &Statistics
 pub fn staging_node(graph: &Graph, root: NodeId) -> Option<Node> {
     let key = (0..graph.layouts(root).len()).collect();
     let input = RoutedInput { node: root, route: Route::Stay };
-    drops_rows(graph, root).then_some(Node::Arrange { input, key, expiry: None })
+    drops_rows(graph, root).then_some(Node::Arrange { input, key, expiry: None, is_ordered: false })
 }
 
 /// Whether reading the content of a node may take many more rows of arrangements than it yields.
@@ -48,7 +48,7 @@ fn drops_rows(graph: &Graph, id: NodeId) -> bool {
     match graph.node(id) {
         Node::Map { input, map } => !map.filter.is_empty() || drops_rows(graph, *input),
         Node::Failures { .. } | Node::Join { .. } | Node::BandJoin { .. } | Node::Repeat { .. } => true,
-        Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Series { .. } => true,
+        Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Series { .. } | Node::Derive { .. } => true,
         node @ (Node::Union(_) | Node::Broadcast { .. } | Node::OnWorker { .. }) => {
             node.inputs().into_iter().any(|input| drops_rows(graph, input))
         }

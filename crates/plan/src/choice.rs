@@ -22,6 +22,9 @@ use crate::windows::{choose_schedules, windows_of};
 
 /// From this many different queries on, new plans use per-query placement. See `journal/a-crowd-of-queries.md`.
 const PLACEMENT_THRESHOLD: usize = 200;
+/// From this fraction of as many on, light groupings run on a third of the workers. Each worker then has a part in about
+/// a dozen queries, which is enough to even out their load. See `journal/light-groupings.md`.
+const NARROWING_FRACTION: usize = 6;
 
 /// The margin by which separate plans must be cheaper than a parameterized one, for the views to get them. The factor
 /// is large because later views of the same shape use a parameterized plan for nothing.
@@ -78,16 +81,19 @@ fn choose(
 ) -> Vec<Choice> {
     let mut plans = with_statistics(catalog, planner, views, group_by_shape(catalog, views), measured);
     let older = catalog.choices().map(|choice| choice.query);
-    let places_per_query =
-        BTreeSet::from_iter(older.chain(plans.iter().map(|(_, choice)| choice.query))).len() >= threshold;
+    let queries = BTreeSet::from_iter(older.chain(plans.iter().map(|(_, choice)| choice.query))).len();
+    let places_per_query = queries >= threshold;
     let mut demand = demand_of(catalog, &plans);
 
-    // Survey the sharing candidates. With per-query placement, a query's candidates depend on which joins the other
-    // queries get built, so the survey runs twice.
-    for _ in 0..=u8::from(places_per_query) {
-        for (plan, choice) in &mut plans {
+    // Survey the sharing candidates. A query is surveyed twice if its candidates depend on those of the others, as they
+    // do with per-query placement or a temporal filter.
+    let mut is_due = vec![true; plans.len()];
+    for _ in 0..2 {
+        for ((plan, choice), is_due) in plans.iter_mut().zip(&mut is_due).filter(|(_, is_due)| **is_due) {
             let context = planner.context(Sharing::By(&demand), places_per_query, &choice.statistics);
-            choice.candidates = lower(&plan.relation, LoweringContext { is_survey: true, ..context }).candidates;
+            let survey = lower(&plan.relation, LoweringContext { is_survey: true, ..context });
+            *is_due = places_per_query || survey.depends_on_demand || mentions_now(&plan.relation);
+            choice.candidates = survey.candidates;
         }
         demand = demand_of(catalog, &plans);
     }
@@ -98,6 +104,11 @@ fn choose(
     let mut plans = VecDeque::from(plans);
     while let Some((plan, choice)) = plans.pop_front() {
         let context = planner.context(Sharing::By(&demand), places_per_query, &choice.statistics);
+        // Another view of an older query must get the same nodes.
+        let older = catalog.choices().find(|older| older.query == choice.query);
+        let narrows_light_groupings =
+            older.map_or(queries >= threshold / NARROWING_FRACTION, |older| older.narrows_light_groupings);
+        let context = LoweringContext { narrows_light_groupings, ..context };
         let lowered = lower(&plan.relation, context);
 
         // Views that could harm each other get plans of their own.
@@ -119,11 +130,15 @@ fn choose(
         }
         demand.fulfil(&shared);
         let windows = windows_of(&lowered.graph, lowered.root, &planner.nodes_read_by(&plan.relation));
-        choices.push(Choice { shared, windows, places_per_query, ..choice });
+        choices.push(Choice { shared, windows, places_per_query, narrows_light_groupings, ..choice });
     }
     let older = catalog.choices().flat_map(|choice| &choice.windows);
     choose_schedules(older, choices.iter_mut().flat_map(|choice| &mut choice.windows).collect());
     choices
+}
+
+fn mentions_now(relation: &Relation) -> bool {
+    relation.parts().into_iter().flat_map(|part| part.operator().exprs()).any(|expr| expr.mentions_now())
 }
 
 /// Gives each plan of `views` the figures that it is to be made from.
@@ -236,6 +251,7 @@ fn parameterize(views: &[&NewView], parameters: Parameters) -> Option<(Parameter
             shared: BTreeSet::new(),
             windows: BTreeMap::new(),
             places_per_query: false,
+            narrows_light_groupings: false,
             query,
             candidates: SharingCandidates::new(),
             statistics: Statistics::new(),

@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use deltaflow_ir::{Graph, JoinKind, Node, NodeId, Route, Statistics, TableStatistics};
+use deltaflow_ir::{Graph, JoinKind, KeyFunction, Node, NodeId, Route, Statistics, TableStatistics, Top};
 use deltaflow_model::Table;
 use deltaflow_scalar::{Expr, Function, Map};
 
@@ -71,9 +71,14 @@ impl Estimate {
             Node::Distinct { .. } => inputs[0].grouped(inputs[0].distinct.len()),
             Node::Sum { keys, .. } => inputs[0].grouped(*keys),
             Node::List { .. } | Node::Percentiles { .. } => inputs[0].grouped(inputs[0].distinct.len() - 1),
-            Node::Top { top, .. } => {
-                let groups = inputs[0].combinations(&top.group).unwrap_or(inputs[0].rows);
-                Self { rows: inputs[0].rows.min(groups * top.limit.max(1) as f64), ..inputs[0].clone() }
+            Node::Top { top, .. } => inputs[0].after_top(top),
+            Node::Derive { derivation, .. } => {
+                let input = inputs[0].mapped(&derivation.map);
+                match &derivation.function {
+                    KeyFunction::Distinct => input.grouped(input.distinct.len()),
+                    KeyFunction::Top(top) => input.after_top(top),
+                    KeyFunction::Window(_) => input,
+                }
             }
             Node::Recursion { .. } => Self { distinct: Vec::new(), ..inputs[0].clone() },
             // The other operators pass on their input's rows, and at most add or remove columns at the end.
@@ -175,6 +180,11 @@ impl Estimate {
         }
     }
 
+    fn after_top(&self, top: &Top) -> Self {
+        let groups = self.combinations(&top.group).unwrap_or(self.rows);
+        Self { rows: self.rows.min(groups * top.limit.max(1) as f64), ..self.clone() }
+    }
+
     /// The estimate after grouping by the first `keys` columns.
     fn grouped(&self, keys: usize) -> Self {
         /// The rows that are assumed to fall in one group if the keys were not measured, and in one group and tick.
@@ -255,7 +265,9 @@ pub(crate) fn work_by_node(
         let units = match (node, node.route()) {
             (Node::Join { .. } | Node::BandJoin { .. }, _) => taken + given,
             (Node::Sum { .. } | Node::Distinct { .. }, _) => taken * EVALUATE + given * STORE,
-            (Node::Temporal { .. } | Node::Clock { .. }, _) | (_, Some(Route::Stay)) => taken * STORE,
+            (Node::Temporal { .. } | Node::Clock { .. } | Node::Derive { .. }, _) | (_, Some(Route::Stay)) => {
+                taken * STORE
+            }
             (_, Some(Route::All)) => taken * STORE * WORKERS,
             (_, Some(_)) => taken * (STORE + 1.0),
             (_, None) => taken * EVALUATE,

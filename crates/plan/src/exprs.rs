@@ -42,13 +42,25 @@ fn factor(term: Expr) -> Vec<Expr> {
 }
 
 /// Folds constants in `expr`, and removes null tests and `coalesce` where `nullable` shows that a value cannot be null.
-pub(crate) fn simplify(mut expr: Expr, nullable: &impl Fn(usize) -> bool) -> Expr {
+///
+/// A test of a value that can fail may be all that reports the failure. So it stays, unless the value is among those
+/// that are `computed` for the same rows anyway.
+pub(crate) fn simplify(mut expr: Expr, nullable: &impl Fn(usize) -> bool, computed: &[Expr]) -> Expr {
+    let is_needless = |tested: &Expr| {
+        !tested.nullable(nullable) && (!tested.can_fail() || computed.iter().any(|value| is_or_converts(value, tested)))
+    };
     expr.rewrite(&mut |part| match part {
-        Expr::Call(Function::IsNull, operands, _) if !operands[0].nullable(nullable) => *part = Expr::boolean(false),
+        Expr::Call(Function::IsNull, operands, _) if is_needless(&operands[0]) => *part = Expr::boolean(false),
         Expr::Coalesce(choices) if !choices[0].nullable(nullable) => *part = choices.swap_remove(0),
         _ => {}
     });
     expr.fold()
+}
+
+/// Whether `value` is `source`, perhaps converted to another type.
+fn is_or_converts(value: &Expr, source: &Expr) -> bool {
+    value == source
+        || matches!(value, Expr::Call(Function::Cast | Function::Relabel, from, _) if is_or_converts(&from[0], source))
 }
 
 /// `expr` with each column replaced by its definition.
@@ -108,6 +120,13 @@ pub(crate) fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
 /// Whether any expression in `relation` or below it can fail.
 pub(crate) fn can_fail(relation: &Relation) -> bool {
     relation.parts().into_iter().any(|part| part.operator().exprs().into_iter().any(Expr::can_fail))
+}
+
+/// Whether the outermost call of `expr` can fail for operands that do not.
+pub(crate) fn fails_itself(expr: &Expr) -> bool {
+    let mut outermost = expr.clone();
+    outermost.children_mut().for_each(|operand| *operand = operand.clone().or_null());
+    outermost.can_fail()
 }
 
 /// Whether `expr` is a call that matches a regular expression, which for one long text may exceed a view's budget.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deltaflow_ir::{
-    AssignedWorker, Band, Expiry, Graph, JoinKind, Node, NodeId, Ranking, Route, RoutedInput, Statistics,
+    AssignedWorker, Band, Expiry, Graph, JoinKind, KeyFunction, Node, NodeId, Ranking, Route, RoutedInput, Statistics,
     TableStatistics, Top,
 };
 use deltaflow_model::{Table, Value};
@@ -21,8 +21,7 @@ use crate::exprs::as_column;
 pub(crate) struct Facts {
     /// How the rows are partitioned.
     pub(crate) placement: Placement,
-    /// The only worker of each shard that has rows, if there is one. In that case `placement` describes only the
-    /// shards.
+    /// The only workers of each shard that have rows, if some are assigned. `placement` is then among those.
     pub(crate) worker: Option<AssignedWorker>,
     /// Sets of columns on which no two rows agree.
     pub(crate) keys: Vec<BTreeSet<usize>>,
@@ -114,6 +113,16 @@ impl Facts {
             Node::Top { input, top } => routed(input).after_top(top),
             Node::Number { input, .. } => routed(input).extended(width, false),
             Node::Window { input, .. } => routed(input).extended(width, true),
+            Node::Derive { source, derivation } => {
+                let input = facts(*source).mapped(&derivation.map);
+                let output = match &derivation.function {
+                    KeyFunction::Distinct => input.grouped(width, width),
+                    KeyFunction::Top(top) => input.after_top(top),
+                    KeyFunction::Window(_) => input.extended(width, true),
+                };
+                // A key that comes to have many rows has its output retracted and added again.
+                Self { only_expires: false, ..output }
+            }
             Node::Series { input, .. } => {
                 Self { keys: Vec::new(), small: false, ..facts(*input).clone().extended(width, false) }
             }
@@ -210,7 +219,8 @@ impl Facts {
         self.nullable[column] && !filter.iter().any(|term| term.rejects_null(&|other| other == column))
     }
 
-    fn mapped(&self, map: &Map) -> Self {
+    /// The facts after a filter and a projection.
+    pub(crate) fn mapped(&self, map: &Map) -> Self {
         let nullable = |column| self.is_nullable_after(&map.filter, column);
         Self {
             nullable: map.project.iter().map(|expr| expr.nullable(&nullable)).collect(),

@@ -90,8 +90,15 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
             let group = graph.arranged_by(id).unwrap_or_default();
             vec![(input.node, moved(&|column| group.contains(&column).then_some(column)))]
         }
-        Node::Window { input, framing } => {
+        Node::Window { input, framing, .. } => {
             vec![(input.node, moved(&|column| framing.group.contains(&column).then_some(column)))]
+        }
+        Node::Derive { source, derivation } => {
+            let (storing, node) = derivation.storing_node();
+            let (_, of_input) = blame_inputs(&storing, node, blame).remove(0);
+            let inlined =
+                of_input.into_iter().map(|(parameter, key)| (parameter, inline(&key, &derivation.map.project)));
+            vec![(*source, inlined.collect())]
         }
         Node::Recursion { input, .. } => vec![(input.node, Blame::new())],
         Node::Clock { input, .. } | Node::Series { input, .. } => {
@@ -131,5 +138,5 @@ fn add_failed_steps(graph: &mut Graph, recursion: NodeId) -> Source {
 }
 
 fn arranged(graph: &mut Graph, input: RoutedInput) -> NodeId {
-    graph.add(Node::Arrange { input, key: Vec::new(), expiry: None })
+    graph.add(Node::Arrange { input, key: Vec::new(), expiry: None, is_ordered: false })
 }

@@ -64,7 +64,7 @@ pub(crate) fn add_index(graph: &mut Graph, table: NodeId, index: &TableIndex) ->
     } else if graph.arranged_by(table).as_ref() == Some(&key) {
         return table;
     }
-    graph.add(Node::Arrange { input: RoutedInput { node, route: Route::Stay }, key, expiry })
+    graph.add(Node::Arrange { input: RoutedInput { node, route: Route::Stay }, key, expiry, is_ordered: false })
 }
 
 /// The indexes that a materialized view may have, the preferred ones first: the declared ones, and then those by its

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_ir::{JoinKind, Node, NodeId, Operator, Relation};
+use deltaflow_ir::{JoinKind, KeyFunction, Node, NodeId, Operator, Relation};
 
 use crate::Planner;
 use crate::exprs::matches_pattern;
@@ -47,6 +47,11 @@ fn is_unbounded(plan: &Lowered, id: NodeId, has_series: bool) -> bool {
         Node::Map { map, .. } => map.filter.iter().chain(&map.project).any(|expr| expr.any(&matches_pattern)),
         Node::Join { left, right, kind: JoinKind::Inner } => !is_lookup(left) && !is_lookup(right),
         Node::Top { top, .. } => top.limit > MAX_SHARED_LIMIT,
+        Node::Derive { derivation, .. } => match &derivation.function {
+            KeyFunction::Distinct => false,
+            KeyFunction::Top(top) => top.limit > MAX_SHARED_LIMIT,
+            KeyFunction::Window(_) => true,
+        },
         Node::Series { .. } => has_series,
         Node::BandJoin { .. }
         | Node::Clock { .. }

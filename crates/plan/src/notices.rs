@@ -53,7 +53,7 @@ pub fn cost_notices(relation: &Relation) -> BTreeSet<CostNotice> {
         let own = Facts::of(id, &graph, &Statistics::new(), |input| &facts[&input]);
         // A node has a row for each row of a large table unless a grouping, or a limit of all rows, lies in between.
         let node = graph.node(id);
-        let has_every_row = match node {
+        let has_every_row = match &node.as_stored() {
             Node::Table(_) => true,
             // The planner may count equal rows before a join, and nearly all of them may differ.
             Node::Sum { input, keys: 1.., .. } if !has_group_by => ungrouped.contains(&input.node),
@@ -75,14 +75,14 @@ pub fn cost_notices(relation: &Relation) -> BTreeSet<CostNotice> {
             let shifts = matches!(call.fold, Fold::Place | Fold::DensePlace | Fold::Sum(_));
             shifts && call.start == Edge::Unbounded && call.end != Edge::Unbounded
         };
-        notices.extend(match node {
+        notices.extend(match &node.as_stored() {
             Node::Window { framing, .. }
                 if is_large && reduced.contains(&id) && framing.calls.iter().any(is_running) =>
             {
                 Some(SHIFTING_RANKS)
             }
             Node::Top { top, .. } if top.limit > MAX_CHEAP_LIMIT => Some(LARGE_OFFSET),
-            Node::Clock { grain_ms: 1, .. } if is_large => Some(EVERY_TICK),
+            Node::Clock { grain_ms: 1, is_for_rare_rows: false, .. } if is_large => Some(EVERY_TICK),
             Node::Join { left, right, .. }
                 if is_large && graph.arranged_by(*left).is_some_and(|key| key.is_empty()) =>
             {
@@ -95,7 +95,10 @@ pub fn cost_notices(relation: &Relation) -> BTreeSet<CostNotice> {
         });
         let reduces = match node {
             Node::Map { map, .. } => !map.filter.is_empty(),
-            _ => matches!(node, Node::Sum { .. } | Node::Distinct { .. } | Node::Top { .. } | Node::Percentiles { .. }),
+            _ => matches!(
+                node.as_stored(),
+                Node::Sum { .. } | Node::Distinct { .. } | Node::Top { .. } | Node::Percentiles { .. }
+            ),
         };
         if reduces || reduced.contains(&id) {
             reduced.extend(node.inputs());

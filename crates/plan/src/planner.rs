@@ -125,20 +125,44 @@ impl Planner {
 
     /// Like [`Self::alone`], with each table as `adapt` returns it. That must not change the id of the table's node.
     pub fn alone_over(catalog: &Catalog, view: ViewId, adapt: impl Fn(&Table) -> Table) -> Migration {
+        let relation = &catalog.view(view).expect("the view exists").relation;
+        let (mut planner, tables) = Self::of_tables_under(catalog, relation, adapt);
+        planner.add_views(catalog, [view].into_iter());
+        planner.installation(tables, vec![view])
+    }
+
+    /// Like [`Self::alone`], for the last of `queries`, which are a view and all the views that it reads. Each is planned
+    /// as an ad-hoc query at the time `now` is, so only the statistics come from its usual plan.
+    pub fn alone_at(catalog: &Catalog, queries: &BTreeMap<ViewId, Relation>, now: CommitTime) -> Migration {
+        let (&view, relation) = queries.last_key_value().expect("there is a view");
+        let (mut planner, tables) = Self::of_tables_under(catalog, relation, Table::clone);
+        let nothing_shared = BTreeSet::new();
+        for (&id, relation) in queries {
+            let choice = catalog.choices().find(|choice| choice.views().any(|chosen| chosen == id));
+            let statistics = choice.map(|choice| choice.statistics.clone()).unwrap_or_default();
+            let context = planner.context(Sharing::These(&nothing_shared), false, &statistics);
+            let alone = ParameterizedPlan::alone(prepare(relation, Some(now)));
+            let (graph, mut plans) = planner.plan_parameterized(&alone, context);
+            planner.graph.import(&graph, plans[0].nodes());
+            planner.add_guards(catalog, relation, &mut plans);
+            planner.plans.insert(id, plans.remove(0));
+        }
+        planner.installation(tables, vec![view])
+    }
+
+    /// A planner with only the tables that `relation` reads, each as `adapt` returns it, and the nodes of those tables.
+    fn of_tables_under(catalog: &Catalog, relation: &Relation, adapt: impl Fn(&Table) -> Table) -> (Self, Vec<NodeId>) {
         // The tables come first, since the view's own copies of them may lack their former limits.
         let mut planner = Self::default();
-        let relation = &catalog.view(view).expect("the view exists").relation;
-        let names = catalog.tables_under(relation);
-        let tables = catalog.stored_tables().filter(|table| names.contains(&table.name));
-        let tables = tables.map(|table| planner.graph.add(Node::Table(adapt(table)))).collect();
+        let tables = catalog.stored_tables_under(relation);
+        let tables = tables.iter().map(|table| planner.graph.add(Node::Table(adapt(table)))).collect();
         // The view may read a version of a table from before it gained columns, which is a node of its own.
         for part in catalog.without_views(relation).parts() {
             if let Operator::Table(read) = part.operator() {
                 planner.graph.add(Node::Table(adapt(read)));
             }
         }
-        planner.add_views(catalog, [view].into_iter());
-        planner.installation(tables, vec![view])
+        (planner, tables)
     }
 
     /// The ids of the views and ad-hoc queries that have a plan.
@@ -196,27 +220,11 @@ impl Planner {
                 Some((choice, parameterized)) => {
                     let sharing = Sharing::These(&choice.shared);
                     let context = self.context(sharing, choice.places_per_query, &choice.statistics);
-
-                    // Release 0.1.0 let views share a plan even if they could harm each other.
-                    let hazards = match parameterized.relation == relation {
-                        true => BTreeSet::new(),
-                        false => {
-                            let parameters = parameterized.instances[0].len();
-                            self.hazards(&lower(&parameterized.relation, context), parameters, &relation)
-                        }
-                    };
-                    let is_safe = |view: &ViewId| {
-                        let has_them = |query: &&Relation| self.has_alone(&prepare(query, None), &hazards, context);
-                        hazards.is_empty() || wanted.get(view).is_some_and(has_them)
-                    };
-                    if is_safe(&id) {
-                        let instances = choice.views().map(|view| Some(view).filter(is_safe)).collect();
-                        (instances, self.plan_parameterized(&parameterized, context))
-                    } else {
-                        (vec![Some(id)], self.plan_parameterized(&ParameterizedPlan::alone(relation), context))
-                    }
+                    let context =
+                        LoweringContext { narrows_light_groupings: choice.narrows_light_groupings, ..context };
+                    (choice.views().collect(), self.plan_parameterized(&parameterized, context))
                 }
-                None => (vec![Some(id)], self.plan_unshared(relation)),
+                None => (vec![id], self.plan_unshared(relation)),
             };
             if let Some(query) = catalog.live_queries().get(&id) {
                 let reads = Vec::from_iter(query.view.relation.views().map(|view| &self.plans[&view]));
@@ -224,8 +232,22 @@ impl Planner {
                 plans[0] = with_errors_as_rows(&mut graph, &plans[0], query.parameters().len(), &reads, &ends);
             }
             self.graph.import(&graph, plans[0].nodes());
-            let plans = instances.into_iter().zip(plans).filter_map(|(instance, plan)| Some((instance?, plan)));
+            // All the instances read the same tables.
+            self.add_guards(catalog, &catalog.view(id).expect("it is wanted").relation, &mut plans);
+            let plans = instances.into_iter().zip(plans);
             self.plans.extend(plans.filter(|(instance, _)| wanted.remove(instance).is_some()));
+        }
+    }
+
+    /// Makes `plans` fail while one of the tables that `relation` reads lacks rows.
+    fn add_guards(&mut self, catalog: &Catalog, relation: &Relation, plans: &mut [ViewPlan]) {
+        for guard in catalog.guards_of(relation) {
+            let (graph, checks) = self.plan_unshared(prepare(&guard.check(&[]), None));
+            self.graph.import(&graph, checks[0].errors.iter().map(|errors| errors.node));
+            for plan in &mut *plans {
+                let errors = BTreeSet::from_iter(plan.errors.iter().chain(&checks[0].errors).cloned());
+                plan.errors = errors.into_iter().collect();
+            }
         }
     }
 
@@ -242,6 +264,7 @@ impl Planner {
             sharing,
             is_survey: false,
             places_per_query,
+            narrows_light_groupings: false,
             statistics,
         }
     }
@@ -298,7 +321,8 @@ impl Planner {
     /// purge has none, so that no lookup sees it.
     fn add_indexes(&mut self, catalog: &Catalog) -> BTreeMap<TableIndex, NodeId> {
         let mut indexes = BTreeMap::new();
-        for table in catalog.tables().filter(|table| !catalog.awaits_purge(table.id)) {
+        let guards = catalog.stored_tables().filter(|table| catalog.is_guard(table.id.0));
+        for table in catalog.tables().chain(guards).filter(|table| !catalog.awaits_purge(table.id)) {
             for shape in table_indexes(catalog, table) {
                 let index = TableIndex { table: table.id, shape };
                 let node = add_index(&mut self.graph, self.tables[&table.id], &index);

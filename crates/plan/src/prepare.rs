@@ -10,13 +10,12 @@ use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
 use crate::exprs::{as_column, conjuncts};
-use crate::old_frames::with_corrected_frames;
 use crate::shortcuts::{aggregate_before_clock, limit_early};
 use crate::ties::postpone_columns;
 
 /// Puts `relation` in normal form. If `now` is given, it replaces every `now()`.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
-    postpone_columns(&with_corrected_frames(relation)).rewrite(|_, mut operator| {
+    postpone_columns(relation).rewrite(|_, mut operator| {
         for expr in operator.exprs_mut() {
             *expr = solve_for_now(stop_clock(expr.clone(), now).fold());
         }

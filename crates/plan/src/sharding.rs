@@ -98,7 +98,8 @@ impl Rewriting<'_> {
         let key = self.old.arranged_by(id).unwrap_or_else(|| by.clone());
         let route = Route::Across { to: tier, route: Box::new(Route::by(by, self.facts[&id].worker)) };
         let input = RoutedInput { node: self.rewritten[&id], route };
-        self.new.add(Node::Arrange { input, key, expiry: self.facts[&id].expiry })
+        let is_ordered = matches!(self.old.node(id), Node::Arrange { is_ordered: true, .. });
+        self.new.add(Node::Arrange { input, key, expiry: self.facts[&id].expiry, is_ordered })
     }
 
     /// The new form of the old node `id`. If that node routes its input, the route now leads to `tier`.

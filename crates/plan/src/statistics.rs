@@ -97,7 +97,7 @@ pub fn tables_to_measure(catalog: &Catalog, relation: &Relation) -> BTreeSet<Tab
 }
 
 /// The latest figures that any view was planned from, for each table that has some.
-pub(crate) fn recorded_statistics(catalog: &Catalog) -> Statistics {
+pub fn recorded_statistics(catalog: &Catalog) -> Statistics {
     catalog.choices().flat_map(|choice| choice.statistics.clone()).collect()
 }
 

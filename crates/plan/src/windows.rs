@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use deltaflow_ir::{Graph, LegacyIds, Node, NodeId, WindowChoice};
+use deltaflow_ir::{Graph, Node, NodeId, WindowChoice};
 use deltaflow_scalar::{Expr, Map};
 
 use crate::clock::split_offset;
@@ -67,11 +67,10 @@ pub(crate) fn share_schedules(
         return root;
     }
     let mut replaced: HashMap<NodeId, NodeId> = HashMap::new();
-    let mut legacy_ids = LegacyIds::default();
     for id in graph.reachable([root]) {
         let node = graph.node(id).with_inputs(|input| replaced[&input]);
         let longer = SlidingWindow::of(graph, id).filter(|_| !foreign.contains(&id)).and_then(|window| {
-            let choice = choices.get(&id).or_else(|| choices.get(&legacy_ids.of(graph, id)))?;
+            let choice = choices.get(&id)?;
             let sooner_micros =
                 choice.schedule_micros.checked_sub(window.length_micros).filter(|&micros| micros > 0)?;
             let dated = window.dated(choice.schedule_micros).with_inputs(|input| replaced[&input]);

@@ -53,8 +53,8 @@ pub fn sum_integers(integers: &[i64], diffs: &[Diff], groups: &[u32], group_coun
     encode_all(sums.into_iter(), |sum, out| Decimal::new(sum, 0).encode(out))
 }
 
-/// For each of `ranges`, returns `base` plus the `numerics` in that range, in the same form as [`sum_numerics`].
-pub fn sum_numeric_ranges(numerics: &Column, base: ValueRef<'_>, ranges: impl Iterator<Item = Range<usize>>) -> Column {
+/// For each of `ranges`, returns the base that comes with it plus the `numerics` in that range, in the same form as [`sum_numerics`].
+pub fn sum_numeric_ranges<'a>(numerics: &Column, ranges: impl Iterator<Item = (Range<usize>, ValueRef<'a>)>) -> Column {
     let decode =
         |value| if let ValueRef::Bytes(encoded) = value { Numeric::decode(encoded) } else { Numeric::default() };
     // `before[i]` is the sum of the first `i` rows, so the sum of a range takes one subtraction.
@@ -62,7 +62,8 @@ pub fn sum_numeric_ranges(numerics: &Column, base: ValueRef<'_>, ranges: impl It
     for (row, value) in numerics.iter().enumerate() {
         before.push(before[row].clone().plus(decode(value)));
     }
-    let sums = ranges.map(|range| before[range.end].clone().minus(before[range.start].clone()).plus(decode(base)));
+    let sums =
+        ranges.map(|(range, base)| before[range.end].clone().minus(before[range.start].clone()).plus(decode(base)));
     encode_all(sums, |sum, out| sum.trim().encode(out))
 }
 

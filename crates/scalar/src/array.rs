@@ -84,14 +84,19 @@ pub(crate) fn push(element: ValueRef<'_>, array: &mut Vec<u8>) {
 }
 
 /// Parses an array literal such as `{1,"a b",NULL}`, or `1 2` for an `int2vector`, and appends it to `array`.
-pub(crate) fn parse_text(literal: &str, ty: Type, array: &mut Vec<u8>) -> Result<()> {
+pub(crate) fn parse_text(
+    literal: &str,
+    ty: Type,
+    array: &mut Vec<u8>,
+    parse_element: impl for<'a> Fn(&'a str, Type, &'a mut Vec<u8>) -> Result<ValueRef<'a>>,
+) -> Result<()> {
     let items = match ty {
         Type::Int2Vector => literal.split_ascii_whitespace().map(|item| Some(item.into())).collect(),
         _ => items(literal).ok_or_else(|| malformed(literal, ty))?,
     };
     for item in items {
         match item {
-            Some(item) => push(text::parse(&item, element_type(ty), &mut Vec::new())?, array),
+            Some(item) => push(parse_element(&item, element_type(ty), &mut Vec::new())?, array),
             None => array.push(NULL),
         }
     }

@@ -19,7 +19,8 @@ pub(crate) const DAY: i64 = 24 * HOUR;
 
 /// The accepted dates, in days since 1970: from 4714 BC, as in PostgreSQL, to the year 200,000.
 pub(crate) const DATES: Range<i64> = -2_440_588..72_328_972;
-pub(crate) const TIMESTAMPS: Range<i64> = DATES.start * DAY..DATES.end * DAY;
+/// The accepted timestamps, in microseconds since the Unix epoch.
+pub const TIMESTAMPS: Range<i64> = DATES.start * DAY..DATES.end * DAY;
 /// The longest [ordinary](is_ordinary) number of days, which is a little over a century.
 pub(crate) const MAX_ORDINARY_DAYS: i64 = 40_000;
 

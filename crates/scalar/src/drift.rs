@@ -3,7 +3,7 @@
 //! An ordinary addition (`calendar::is_ordinary`) does not check its result, which may therefore lie outside the
 //! accepted dates. How far outside a value can lie is called its *drift*. The calendar ends 62,000 years after
 //! those dates, so an addition that might exceed [`MAX_DRIFT_DAYS`] is given a check. So is one in a recursion, and a
-//! write checks what it stores. See `journal/bug-found-510-timestamps-beyond-the-year-262142.md`.
+//! write checks what it stores. See `journal/bugs/bug-found-510-timestamps-beyond-the-year-262142.md`.
 
 use deltaflow_model::{Chunk, Code, Error, Field, Result, Table, Type, Value, ValueRef};
 
@@ -16,7 +16,6 @@ pub const MAX_DRIFT_DAYS: i64 = 7_300_000;
 /// The furthest that a time zone is from UTC, and that a cast to a date then rounds down, in days.
 const MAX_ZONE_DAYS: i64 = 8;
 /// An interval of no length that is not ordinary. Adding it changes nothing, but fails outside the accepted dates.
-/// Unlike a new function, it can be in a plan that release 0.1.0 reads.
 const RANGE_CHECK: Interval = Interval { months: 0, days: 50_000, micros: -50_000 * DAY };
 
 impl Expr {

@@ -73,3 +73,9 @@ pub(crate) fn quoted(text: &str) -> String {
         None => format!("\"{text}\""),
     }
 }
+
+pub(crate) fn array_from_zero() -> Error {
+    Error::new(Code::NotSupported, "an array that counts from 0 is not supported")
+        .with_detail("An int2vector counts from 0, and so would an array that is made from it.")
+        .with_hint("Leave out the cast, or take a slice such as indkey[0:], which counts from 1.")
+}

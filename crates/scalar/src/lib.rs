@@ -37,7 +37,7 @@ pub mod work;
 mod zones;
 
 pub use aggregate::{INTEGER_SUM_TYPE, sum_integers, sum_numeric_ranges, sum_numerics};
-pub use calendar::Unit;
+pub use calendar::{TIMESTAMPS, Unit};
 pub use cost::Cost;
 pub use eval::{fit_patterns_to, with_fresh_patterns};
 pub use expr::Expr;

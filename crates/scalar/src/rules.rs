@@ -4,7 +4,7 @@
 //! and every replica finds its value in the log. See `journal/ordinary-types.md`.
 
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, Code, Error, Result, StoredExpr, Table, Type};
+use deltaflow_model::{BinderVersion, Chunk, Code, Error, Result, StoredExpr, Table, Type};
 use deltaflow_tagged::UnknownFields;
 
 use crate::{BytesFunction, Expr, Function, Map, TextFunction, meter, preemption, work};
@@ -34,7 +34,7 @@ impl Expr {
             let message = format!("a default or a constraint may take at most {} KiB", MAX_BYTES >> 10);
             return Err(Error::new(Code::TooLarge, message));
         }
-        Ok(StoredExpr { sql, encoded })
+        Ok(StoredExpr { sql, encoded, bound_by: BinderVersion::CURRENT })
     }
 
     /// The expression that [`Self::stored`] serialized.

@@ -74,6 +74,7 @@ pub(crate) fn range(ty: Type) -> RangeInclusive<i64> {
 /// Whether every value of `from` is a value of `to` just as it is stored.
 pub(crate) fn is_subtype(from: Type, to: Type) -> bool {
     match (from, to) {
+        (Type::Int2Vector, Type::Array(_)) => false,
         (Type::Numeric(Some((precision, scale))), Type::Numeric(Some((to_precision, to_scale)))) => {
             scale == to_scale && precision <= to_precision
         }

@@ -254,7 +254,7 @@ impl Syntax {
             &Syntax::ListConnectors(kind) => {
                 Ok(Statement::ListConnectors { kind, fields: show::connector_fields(kind) })
             }
-            &Syntax::Operate(command) => Ok(Statement::Operate(command)),
+            Syntax::Operate(command) => Ok(Statement::Operate(command.clone())),
             Syntax::ListBackfills => Ok(Statement::ListBackfills(show::backfill_fields())),
             Syntax::List(listing) => select(show::list(catalog, listing)?, false, Vec::new()),
             Syntax::Session(session) => Ok(Statement::Session(session.clone())),

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, LiveQuery, View};
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type, ViewId};
+use deltaflow_model::{BinderVersion, Code, Error, Field, Result, Table, TableId, Type, ViewId};
 use deltaflow_plan::check_cost;
 use deltaflow_scalar::Expr;
 use sqlparser::ast;
@@ -34,22 +34,6 @@ const MAX_NAMES_BYTES: usize = 128 << 10;
 /// Binds the query in `text` for subscribers of `role`, under the next two ids of `catalog`. The types of parameters
 /// that `declared` leaves open are inferred.
 pub fn bind_live_query(text: &str, declared: &[Option<Type>], role: &str, catalog: &Catalog) -> Result<LiveQuery> {
-    bind_live_query_beside(text, declared, role, catalog, catalog, false)
-}
-
-/// Like [`bind_live_query`], where `catalog` shows only a part of the `whole`. The result's digest is for looking it up
-/// in `whole`, or adding it there, and is good for no later version.
-///
-/// Subscribers must be able to resume at gateways of either release during an upgrade. So the query has the digest of
-/// release 0.1.0 if it runs under that already, or if it is new and the cluster `may_roll_back`.
-pub fn bind_live_query_beside(
-    text: &str,
-    declared: &[Option<Type>],
-    role: &str,
-    catalog: &Catalog,
-    whole: &Catalog,
-    may_roll_back: bool,
-) -> Result<LiveQuery> {
     if text.len() > MAX_TEXT_BYTES {
         let message = format!("the query of a subscription may have at most {} kB", MAX_TEXT_BYTES >> 10);
         return Err(Error::new(Code::TooLarge, message).with_hint("Put most of it in a materialized view."));
@@ -59,11 +43,7 @@ pub fn bind_live_query_beside(
     parsed.with_syntax(0, |statement| match statement {
         Syntax::Standard(statement) if let ast::Statement::Query(query) = &**statement => {
             let parameters = describe(query, catalog, declared)?.parameters;
-            let (bound, digest) = bind(query, text, &parameters, role, catalog)?;
-            let legacy = LiveQuery { digest, ..bound.clone() };
-            // That digest can be forged, so the queries themselves are compared.
-            let is_shared = whole.live_query_like(&legacy).map_or(may_roll_back, |other| means_the_same(other, &bound));
-            Ok(if is_shared && whole.live_query_like(&bound).is_none() { legacy } else { bound })
+            bind(query, text, &parameters, role, catalog)
         }
         _ => Err(not_a_query()),
     })
@@ -77,14 +57,7 @@ pub(crate) fn describe(query: &ast::Query, catalog: &Catalog, declared: &[Option
     Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields: Some(fields) })
 }
 
-/// Returns the live query, and the digest that release 0.1.0 gave it.
-fn bind(
-    query: &ast::Query,
-    text: &str,
-    parameters: &[Type],
-    role: &str,
-    catalog: &Catalog,
-) -> Result<(LiveQuery, u128)> {
+fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog: &Catalog) -> Result<LiveQuery> {
     if parameters.len() > LiveQuery::MAX_PARAMETERS {
         let message = format!("a subscription may have at most {} parameters", LiveQuery::MAX_PARAMETERS);
         return Err(Error::new(Code::TooLarge, message).with_hint("Pass several values as one array."));
@@ -121,22 +94,12 @@ fn bind(
         dependencies: binder.mentions.values().cloned().collect(),
         resolution: Default::default(),
         table_widths: Default::default(),
+        emits_final: false,
+        bound_by: BinderVersion::CURRENT,
+        doubt: None,
     };
-    let meaning = meaning_of(&correlated);
-    let [digest, legacy] =
-        [Relation::digest, Relation::legacy_digest].map(|hash| hash(&meaning) ^ hash(&signature).rotate_left(1));
-    Ok((LiveQuery { leases, view: Arc::new(view), digest, role: role.into() }, legacy))
-}
-
-/// Whether two live queries would have the same rows and errors, given the same leases.
-fn means_the_same(this: &LiveQuery, that: &LiveQuery) -> bool {
-    let over_same_leases = || {
-        this.view.relation.rewrite(|_, operator| match operator {
-            Operator::Table(table) if table.id == this.leases.id => Operator::Table(that.leases.clone()).into(),
-            other => other.into(),
-        })
-    };
-    this.parameters().eq(that.parameters()) && meaning_of(&over_same_leases()) == meaning_of(&that.view.relation)
+    let digest = meaning_of(&correlated).digest() ^ signature.digest().rotate_left(1);
+    Ok(LiveQuery { leases, view: Arc::new(view), digest, role: role.into() })
 }
 
 /// The table of leases. It has no key, so that a renewal only adds a copy, and changes nothing above the `DISTINCT`.

@@ -10,7 +10,7 @@ use deltaflow_model::{Field, Type};
 pub const SESSION_IDS: RangeInclusive<u32> = 1_000_000_000..=i32::MAX as u32;
 
 /// A statement about the sessions or the audit logs of all gateways.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum OperatorCommand {
     /// `SHOW SESSIONS`.
     ListSessions,
@@ -18,6 +18,8 @@ pub enum OperatorCommand {
     ListAudit {
         /// The kind of record to list, or `None` for all kinds.
         kind: Option<AuditKind>,
+        /// The text that a record must contain, in any case. The empty text is in every record.
+        containing: String,
         /// How many of the latest records to list.
         limit: usize,
     },
@@ -45,7 +47,7 @@ pub enum AuditKind {
 
 impl OperatorCommand {
     /// The columns of the result, if there is one.
-    pub fn fields(self) -> Option<Vec<Field>> {
+    pub fn fields(&self) -> Option<Vec<Field>> {
         let columns: &[_] = match self {
             Self::ListSessions => &[
                 ("id", Type::Int4),

@@ -69,7 +69,7 @@ impl WriteStatement {
         let width = self.table.fields.len();
         let rest = width + self.returning.as_ref().map_or(0, Vec::len);
         let rows = answer.project(0..width);
-        let old = || answer.project(rest..rest + width);
+        let old = || self.old_rows(answer).expect("the statement is an update");
         match self.verb {
             Verb::Insert | Verb::Merge { .. } => check_stored(&self.table, &rows, None)?,
             Verb::Update { .. } => check_stored(&self.table, &rows, Some(&old()))?,
@@ -91,6 +91,17 @@ impl WriteStatement {
             }
         };
         Ok(WriteEffect { changes, returned: answer.project(width..rest) })
+    }
+
+    /// The rows that an `UPDATE` or a `DELETE` has found, one for each row of `answer`.
+    pub fn old_rows(&self, answer: &Chunk) -> Option<Chunk> {
+        let width = self.table.fields.len();
+        let first = match self.verb {
+            Verb::Insert | Verb::Merge { .. } => return None,
+            Verb::Update { .. } => width + self.returning.as_ref().map_or(0, Vec::len),
+            Verb::Delete => 0,
+        };
+        Some(answer.project(first..first + width))
     }
 
     /// Fails if an update would give two rows the same key. A row may take a key that another row gives up in the same

@@ -55,11 +55,17 @@ disruptionBudget: cluster
 # Only the cluster's own pods may connect to any port other than the two that gateways serve clients on.
 networkPolicy: true
 
+# Three or more zones, of which the cluster can then lose any one. For a new cluster, give each a storage class whose
+# volumes are in that zone. For one that has its volumes already, list the nodes that each zone has instead.
+#   - { name: east-1a, storageClass: ssd-east-1a }
+#   - { name: east-1a, nodes: [gateway-0, etcd-2, sequencer-0, store-1, worker-0] }
+zones: []
+
 # These settings apply to each role that does not override them.
 defaults:
   # Whether two pods of one role must be on different machines (`required`) or only should be (`preferred`).
   spread: required
-  # What counts as one machine. Use topology.kubernetes.io/zone to survive the loss of a zone.
+  # What counts as one machine.
   topologyKey: kubernetes.io/hostname
   storageClass: ""
   nodeSelector: {}

@@ -4,15 +4,19 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit, Item, View};
 use deltaflow_model::{CommitTime, Result, Type, Value};
-use deltaflow_sql::{Control, SelectSource, Statement, Subscribed, WriteStatement, parse};
+use deltaflow_sql::{Control, SelectSource, Statement, Subscribed, WriteStatement, parse, rebind};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id int PRIMARY KEY, name varchar(9), price numeric(6, 2), seen timestamptz);
     CREATE MATERIALIZED VIEW v AS SELECT id FROM t ORDER BY price";
 
 fn catalog() -> Catalog {
+    catalog_of(SCHEMA)
+}
+
+fn catalog_of(script: &str) -> Catalog {
     let mut catalog = Catalog::default();
-    for parsed in parse(SCHEMA).unwrap() {
+    for parsed in parse(script).unwrap() {
         let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
         edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
     }
@@ -118,6 +122,54 @@ fn a_view_keeps_its_query_as_it_was_written() {
 }
 
 #[test]
+fn a_rule_is_bound_again_by_the_names_that_it_was_written_with() {
+    let table = "CREATE SCHEMA dev; CREATE TYPE dev.mood AS ENUM ('up', 'down');
+        CREATE TABLE r (a int, b int, m dev.mood DEFAULT 'up'::dev.mood, CHECK (r.a < b + 1))";
+    let rename = |from, to| format!("ALTER TABLE r RENAME COLUMN {from} TO {to};");
+    for (changes, is_sound) in [
+        (String::new(), true),
+        (rename("a", "x") + &rename("b", "y"), true),
+        (rename("a", "x") + &rename("m", "a") + "ALTER TABLE r RENAME TO s", true),
+        (rename("a", "x") + &rename("b", "a") + &rename("x", "b"), true),
+    ] {
+        let catalog = catalog_of(&format!("{table}; {changes}"));
+        let rebinding = rebind(&catalog);
+        assert_eq!(rebinding.draft.tables().eq(catalog.tables()), is_sound, "{changes}: {:?}", rebinding.warnings);
+        assert_eq!(rebinding.warnings.is_empty(), is_sound, "{changes}");
+    }
+}
+
+#[test]
+fn the_name_of_a_type_keeps_its_meaning_when_a_text_is_bound_again() {
+    let definitions = "CREATE SCHEMA dev; CREATE TYPE mood AS ENUM ('a', 'b');
+        CREATE TABLE notes (s text CHECK (s::mood < 'b')); CREATE VIEW w AS SELECT s::mood < 'b' AS low FROM notes";
+    for changes in [
+        "CREATE TYPE dev.mood AS ENUM ('b', 'a')",
+        "DROP TYPE mood",
+        "DROP TYPE mood; CREATE TYPE mood AS ENUM ('b', 'a')",
+    ] {
+        let mut catalog = Catalog::default();
+        for parsed in parse(&format!("{definitions}; {changes}")).unwrap() {
+            let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
+            for mut edit in edits {
+                if let Edit::Create(Item::View(view)) = &mut edit {
+                    std::sync::Arc::make_mut(view).resolution.search_path = Some(vec!["dev".into(), "public".into()]);
+                }
+                catalog.edit(&edit).unwrap();
+            }
+        }
+        let relation = |catalog: &Catalog| catalog.get("w").and_then(Item::as_view).unwrap().relation.clone();
+
+        // The view has a later id than the new type the second time.
+        let once = rebind(&catalog).draft;
+        for rebound in [&rebind(&once).draft, &once] {
+            assert_eq!(relation(rebound), relation(&catalog), "{changes}");
+            assert!(rebound.tables().eq(catalog.tables()), "{changes}");
+        }
+    }
+}
+
+#[test]
 fn a_view_whose_text_was_misprinted_by_the_first_release_is_not_bound_again() {
     for (query, printed) in [
         (
@@ -129,11 +181,15 @@ fn a_view_whose_text_was_misprinted_by_the_first_release_is_not_bound_again() {
         ("SELECT id FROM v", "SELECT id FROM t"),
     ] {
         for (sql, is_faithful) in [(query, true), (printed, false)] {
-            let view = View { sql: sql.into(), ..View::clone(&view_of(&format!("CREATE VIEW w AS {query}"))) };
+            let created = view_of(&format!("CREATE VIEW w AS {query}"));
+            let view = View { sql: sql.into(), bound_by: Default::default(), ..View::clone(&created) };
             let mut catalog = catalog();
             catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
-            let replace = parse("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id FROM t").unwrap();
-            assert_eq!(replace[0].bind(&catalog, &[], CommitTime(0)).is_ok(), is_faithful, "{sql}");
+            let rebound = rebind(&catalog).draft;
+            let view = rebound.get("w").and_then(Item::as_view).unwrap();
+            assert_eq!(view.doubt.is_none(), is_faithful, "{sql}");
+            assert_eq!(rebound.is_running(view.id), is_faithful, "{sql}");
+            assert!(catalog.needs_rebinding() && !rebound.needs_rebinding());
         }
     }
 }

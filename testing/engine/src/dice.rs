@@ -12,6 +12,11 @@ impl Dice {
         Self(fastrand::Rng::with_seed(seed).into())
     }
 
+    /// A seed for other dice, which follows from the rolls so far and changes none to come.
+    pub fn seed(&self) -> u64 {
+        self.0.borrow().get_seed()
+    }
+
     /// One of `0..sides`.
     pub fn roll(&self, sides: usize) -> usize {
         self.0.borrow_mut().u64(..sides as u64) as usize

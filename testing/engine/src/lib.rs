@@ -4,5 +4,6 @@ pub mod dice;
 pub mod postgres;
 pub mod rig;
 pub mod server;
+pub mod skipping;
 pub mod suites;
 pub mod tools;

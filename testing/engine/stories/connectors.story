@@ -56,7 +56,7 @@ ERROR:  options "sasl_mechanism", "username" and "password" go together [invalid
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', "plugin.library.paths" = '/tmp/evil.so')
 ---
 ERROR:  unrecognized option "plugin.library.paths" [invalid_definition]
-HINT:   The options are topic, format, start, epoch_unit, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password.
+HINT:   The options are topic, format, start, epoch_unit, date_order, replica_identity, nulls, on_divergence, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', tls = true, tls_authority = '/etc/passwd')
 ---
@@ -66,7 +66,7 @@ ERROR:  option "tls_authority" must be the text of certificates in PEM, with no 
 ALTER SOURCE trucks SET (topic = 'other')
 ---
 ERROR:  option "topic" cannot be altered [invalid_definition]
-HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, epoch_unit.
+HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, epoch_unit, date_order, replica_identity, nulls, on_divergence.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', format = 'debezium')
 ---
@@ -153,7 +153,7 @@ ERROR:  option "publication" is required [invalid_definition]
 ALTER SOURCE erp SET (publication = 'other')
 ---
 ERROR:  option "publication" cannot be altered [invalid_definition]
-HINT:   Those that can are host, tls, tls_authority, tls_certificate, tls_key, username, password.
+HINT:   Those that can are host, tls, tls_authority, tls_certificate, tls_key, username, password, on_refused, inherited_rows.
 
 ALTER SINK live RESNAPSHOT
 ---

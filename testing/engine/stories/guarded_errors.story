@@ -109,3 +109,24 @@ SELECT count(*) FROM events, generate_series(1, 100 / n) WHERE version::int = 2
 ---
 count bigint
 (2)
+
+# A bound that fails is an error, even if it cannot be null. So is any other value that is only tested for null.
+CREATE TABLE trips (id int, due text NOT NULL); INSERT INTO trips VALUES (1, 'unknown');
+CREATE MATERIALIZED VIEW overdue AS SELECT id FROM trips WHERE due::timestamptz < now();
+CREATE MATERIALIZED VIEW today AS SELECT id FROM trips WHERE due::date = current_date;
+CREATE MATERIALIZED VIEW dated AS SELECT count(due::date) FROM trips
+---
+09:45 dated +1 (0)
+09:45 dated +1 error: invalid input syntax for type date: "unknown"
+09:45 overdue +1 error: invalid input syntax for type timestamp with time zone: "unknown"
+09:45 today +1 error: invalid input syntax for type date: "unknown"
+
+UPDATE trips SET due = '2027-01-01'
+---
+09:45 dated -1 (0)
+09:45 dated -1 error: invalid input syntax for type date: "unknown"
+09:45 dated +1 (1)
+09:45 overdue -1 error: invalid input syntax for type timestamp with time zone: "unknown"
+09:45 overdue +1 (1)
+09:45 today -1 error: invalid input syntax for type date: "unknown"
+09:45 today +1 (1)

@@ -90,6 +90,41 @@ fn windows_of_several_lengths_store_their_rows_once() {
 }
 
 #[test]
+fn a_join_keeps_no_copy_of_rows_that_are_already_arranged_by_its_key() {
+    const PARCELS: u32 = 5000;
+    let rows_stored = |query: &str| {
+        let mut rig = Rig::start(Size::one_process(2), NOON);
+        rig.define(&format!(
+            "CREATE TABLE scans (parcel bigint NOT NULL, hub int NOT NULL, at timestamptz NOT NULL)
+                 WITH (append_only = true, partition_by = 'parcel', event_time = 'at', retention = '8 hours');
+             CREATE TABLE parcels (parcel bigint PRIMARY KEY, route int NOT NULL, due timestamptz NOT NULL);
+             CREATE TABLE routes (route int PRIMARY KEY) WITH (replicated = true);
+             CREATE VIEW latest AS SELECT DISTINCT ON (parcel) * FROM scans ORDER BY parcel, at DESC, hub;
+             CREATE MATERIALIZED VIEW stock AS SELECT hub, count(*) FROM latest GROUP BY 1;
+             CREATE MATERIALIZED VIEW answer AS {query}"
+        ))
+        .unwrap();
+        let parcel = |parcel: u32| [parcel.to_string(), (parcel % 7).to_string(), "2027-01-01 11:00".into()];
+        let routes = batch("routes", 0..7, |route| [route.to_string()]);
+        rig.tick(NOON.next(), &[routes, batch("parcels", 0..PARCELS, parcel), scans(0..PARCELS, "11:30")]);
+        rig.stats().iter().flat_map(|worker| &worker.nodes).map(|node| node.rows).sum::<usize>()
+    };
+    let without_join = rows_stored("SELECT count(*) FROM parcels");
+    for rows in [
+        "latest JOIN parcels USING (parcel) WHERE hub < 9",
+        "parcels p WHERE route < 9 AND EXISTS (SELECT FROM latest l WHERE l.parcel = p.parcel)",
+        "parcels p WHERE EXISTS (SELECT FROM latest l WHERE l.parcel = p.parcel AND hub < 9)",
+        "parcels p WHERE NOT EXISTS (SELECT FROM latest l WHERE l.parcel = p.parcel AND hub < 9)",
+        "parcels p LEFT JOIN latest l ON l.parcel = p.parcel AND hub < 9 GROUP BY hub",
+        "parcels p WHERE due < now() AND NOT EXISTS (SELECT FROM latest l WHERE l.parcel = p.parcel)",
+        "latest JOIN parcels USING (parcel) JOIN routes USING (route) GROUP BY hub",
+    ] {
+        let added = rows_stored(&format!("SELECT count(*) FROM {rows}")).saturating_sub(without_join);
+        assert!(added < PARCELS as usize / 10, "counting {rows} stores {added} rows");
+    }
+}
+
+#[test]
 fn a_route_that_moves_to_another_region_meets_its_sums_and_not_its_scans() {
     let mut rig = Rig::start(Size::one_process(2), NOON);
     rig.define(SCHEMA).unwrap();

@@ -27,7 +27,7 @@ use crate::restart::launch_within;
 const SCHEMA: &str = "CREATE TABLE t (n bigint, note text);
     CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS rows, count(DISTINCT n) AS kinds FROM t";
 
-fn deltaflow(engine: &Engine, arguments: &[&str]) -> Command {
+pub(crate) fn deltaflow(engine: &Engine, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
     command.args(arguments).args(["--http", &engine.server.http.to_string()]).env_remove("DELTAFLOW_TOKEN");
     command.kill_on_drop(true);
@@ -453,6 +453,20 @@ async fn a_view_is_verified_against_the_log_while_rows_expire() {
     let output = deltaflow(&engine, &["verify", "Total"]).output().await.unwrap();
     assert!(output.status.success() && output.stdout.starts_with(b"Total is right at time "), "{output:?}");
     assert!(!deltaflow(&engine, &["verify", "t"]).output().await.unwrap().status.success());
+}
+
+#[tokio::test]
+async fn a_view_that_fails_agrees_with_its_query_that_fails() {
+    let engine = Engine::with(
+        "CREATE TABLE t (due text NOT NULL); INSERT INTO t VALUES ('unknown'), ('2020-01-01');
+         CREATE MATERIALIZED VIEW late AS SELECT * FROM t WHERE due::date < current_date",
+    )
+    .await;
+    for is_mended in [false, true] {
+        assert_eq!(engine.sql("SELECT * FROM late").await.status == 200, is_mended);
+        assert_eq!(engine.sql("VERIFY late").await.expect(200)["rows"][0][2], 0);
+        engine.sql("DELETE FROM t WHERE due = 'unknown'").await.expect(200);
+    }
 }
 
 #[test]

@@ -318,7 +318,13 @@ async fn no_listing_lease_or_cursor_tells_her_of_other_customers() {
         assert_hidden("a cursor", &String::from_utf8_lossy(&URL_SAFE_NO_PAD.decode(cursor).unwrap()));
         path = format!("/v1/views/by_note?limit=1&cursor={cursor}");
     }
-    let forged = postcard::to_stdvec(&(1_u64, vec![deltaflow_model::Value::from("s")], 0_u32)).unwrap();
+    // A cursor ends in a hash of its view's id and its order, which a client can work out.
+    let listed = depot.owner.get("/v1/catalog").await.expect(200);
+    let view = listed["items"].as_array().unwrap().iter().find(|item| item["name"] == "by_note").unwrap();
+    let hidden_term = deltaflow_model::SortKey::ascending(view["columns"].as_array().unwrap().len());
+    let order = postcard::to_stdvec(&(view["id"].as_u64().unwrap(), vec![(hidden_term, None::<()>)])).unwrap();
+    let mut forged = postcard::to_stdvec(&(1_u64, vec![deltaflow_model::Value::from("s")], 0_u32)).unwrap();
+    forged.extend(&aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &order).as_ref()[..8]);
     for options in ["where.note=gte.s", "order=note", &format!("limit=1&cursor={}", URL_SAFE_NO_PAD.encode(forged))] {
         ada.get(&format!("/v1/views/by_note?{options}")).await.fails(400, "bad_request");
     }

@@ -80,6 +80,29 @@ async fn metrics_tell_of_each_worker() {
 }
 
 #[tokio::test]
+async fn metrics_count_each_operators_work_and_time_the_stages_of_ticks() {
+    let engine = Engine::with("CREATE TABLE t (k int PRIMARY KEY, n int)").await;
+    engine.csv("t", "k,n\n1,10\n2,20\n3,30").await.expect(200);
+    let total = |page: &str, name: &str| {
+        let samples = page.lines().filter(|line| line.starts_with(&format!("deltaflow_{name}{{")));
+        samples.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum::<f64>()
+    };
+    // The checkpoint that saves the rows comes last.
+    let page = loop {
+        let page = engine.get("/metrics").await.text;
+        if total(&page, "operator_disk_written_bytes_total") > 0.0 {
+            break page;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    };
+    assert_eq!(total(&page, "operator_keys_probed_total"), 3.0, "{page}");
+    assert_eq!(total(&page, "operator_rows_written_total"), 3.0, "{page}");
+    assert_eq!(total(&page, "operator_disk_read_bytes_total"), 0.0, "{page}");
+    assert!(total(&page, "ticks_total") > 0.0 && total(&page, "tick_stage_seconds_total") > 0.0, "{page}");
+    assert_eq!(page.matches("\ndeltaflow_tick_stage_seconds_total{").count(), 4, "{page}");
+}
+
+#[tokio::test]
 async fn metrics_tell_of_a_worker_that_has_no_checkpoint() {
     // With a file in the place of their folder, no checkpoint can be saved.
     let data = tempfile::tempdir().unwrap();

@@ -29,7 +29,7 @@ async fn a_command_may_be_killed_before_it_has_listed_the_nodes_that_it_started(
 async fn a_command_may_be_killed_while_it_connects_a_namespace() {
     let trial = Command::new("unshare").args(["--net", "ip", "link", "add", "trial", "type", "bridge"]).output();
     if !trial.is_ok_and(|trial| trial.status.success()) {
-        return eprintln!("skipped: isolating nodes needs root");
+        return deltaflow_tests::skipping::skip("isolating nodes needs root");
     }
     let cluster = Cluster::up("--nodes 12 --isolate", &[]).await;
     cluster.run("down", &[]).await;

@@ -14,6 +14,10 @@ const SUM = "SELECT count(*)::int, sum(amount)::int AS total FROM payments WHERE
 await assert.rejects(producer.insert("payments", [{ payer: "node", amount: "much" }]), { status: 422 });
 await assert.rejects(new LiveQuery(page, { signedToken: () => "forged" }).ended, { status: 401 });
 
+const json = `{"id": 1234567890123456789, "as text": "[1234567890123456789\\"", "near": 0.30000000000000004}`;
+const exact = { id: "1234567890123456789", "as text": '[1234567890123456789"', near: 0.1 + 0.2 };
+assert.deepEqual(backend.parse(`[${json}, 9.999999999999999e+22]`), [exact, 1e23]);
+
 let tokens = 0;
 const signedToken = async () => (tokens++, (await backend.signToken(SUM, ["node"], 5)).token);
 const live = new LiveQuery(page, { signedToken });

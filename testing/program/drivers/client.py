@@ -15,6 +15,11 @@ try:
     raise AssertionError("a malformed row was accepted")
 except Failure as failure:
     assert (failure.status, failure.code) == (422, "bad_row")
+try:
+    Producer(client, date_order="dmy", epoch_unit="days").insert("payments", [{"payer": "python"}])
+    raise AssertionError("an unknown unit was accepted")
+except Failure as failure:
+    assert "epoch_unit must be one of" in str(failure)
 assert client.sign_token(SUM, ["python"]).count(".") == 2
 
 with LiveQuery(client, SUM, ["python"]) as live:

@@ -98,11 +98,11 @@ pub(crate) async fn placement_settles(cluster: &Cluster) {
     }
 }
 
-/// Whether some replica that has caught up does without this machine.
-pub(crate) fn a_replica_does_without(cluster: &Cluster, machine: &Machine) -> bool {
-    let does_without = |replica: &Replica| replica.caught_up && !replica.members.contains(&machine.number);
-    machine.role != Role::Worker
-        || cluster.workers().iter().any(|worker| worker.leading.lock().iter().any(does_without))
+/// Whether some replica that has caught up does without these machines.
+pub(crate) fn a_replica_does_without(cluster: &Cluster, machines: &[Arc<Machine>]) -> bool {
+    let lost = Vec::from_iter(machines.iter().filter(|it| it.role == Role::Worker).map(|worker| worker.number));
+    let does_without = |replica: &Replica| replica.caught_up && !lost.iter().any(|it| replica.members.contains(it));
+    lost.is_empty() || cluster.workers().iter().any(|worker| worker.leading.lock().iter().any(does_without))
 }
 
 fn stamp_scans(tick: &Tick, stamps: &mut BTreeMap<i64, CommitTime>) {

@@ -220,7 +220,14 @@ impl Clients {
                     if one_in(2) { Some(writer.lease_tables(vec![ACCOUNTS], millis(1..1_000)).await?) } else { None };
                 let time = writer.head().await?.time;
                 sleep(millis(..any(&[5, 100, 2_000]))).await;
-                writer.transact_if(writes(time), Vec::new(), Some(Reading { tables: vec![ACCOUNTS], time }), turn).await
+                writer
+                    .transact_if(
+                        writes(time),
+                        Vec::new(),
+                        Some(Reading { tables: vec![ACCOUNTS], time, expires: None }),
+                        turn,
+                    )
+                    .await
             };
             if let Ok(stamp) = self.call(write).await {
                 self.record.lock().accounts.push((id, stamp));

@@ -28,6 +28,7 @@ use crate::history::History;
 use crate::machine::{Machine, Process, Role, any, millis, one_in};
 use crate::network::{Listener, Network};
 use crate::worker::Worker;
+use crate::zones;
 
 const NAME: &str = "simulated";
 /// How many stores wait to be added, in a cluster whose layout changes.
@@ -38,6 +39,8 @@ pub(crate) struct Cluster {
     pub(crate) etcd: Arc<Etcd>,
     pub(crate) history: Arc<History>,
     pub(crate) processes_per_replica: usize,
+    /// The zone of each machine, by its name. It is empty in a cluster without zones.
+    pub(crate) zones: BTreeMap<String, &'static str>,
     /// Whether an operator changes the layout.
     pub(crate) is_reshaped: bool,
     /// The layout in the configuration file.
@@ -60,20 +63,24 @@ pub(crate) enum Node {
 }
 
 impl Cluster {
-    pub(crate) fn new(scratch: &Path, is_reshaped: bool) -> Arc<Self> {
-        let stores = any(&[3, 3, 3, 4]);
+    pub(crate) fn new(scratch: &Path, is_reshaped: bool, has_zones: bool) -> Arc<Self> {
+        let stores = if has_zones { fastrand::usize(3..=9) } else { any(&[3, 3, 3, 4]) };
         let sequencers = any(&[2, 2, 3]);
-        let layout = ClusterLayout {
+        let mut layout = ClusterLayout {
             stores: (0..stores).map(|number| format!("store-{number}")).collect(),
             witnesses: std::array::from_fn(|number| format!("witness-{number}")),
             etcd: (0..3).map(|number| format!("etcd-{number}")).collect(),
             ..ClusterLayout::default()
         };
-        let stores = if is_reshaped { stores + SPARE_STORES } else { stores };
+        let stores = if is_reshaped && !has_zones { stores + SPARE_STORES } else { stores };
         let roles = [(Role::Store, stores), (Role::Etcd, 3), (Role::Sequencer, sequencers), (Role::Gateway, 2)];
         let processes_per_replica = fastrand::usize(1..=3);
         // Their chatter is costly, and has no bearing on the log.
-        let workers = if one_in(6) { 2 * processes_per_replica + fastrand::usize(..=processes_per_replica) } else { 0 };
+        let workers = if one_in(if has_zones { 2 } else { 6 }) {
+            2 * processes_per_replica + fastrand::usize(..=processes_per_replica)
+        } else {
+            0
+        };
         let machine = |role, number| {
             let name = format!("{role:?}-{number}").to_lowercase();
             let disk = Disk::empty(scratch.join(&name));
@@ -83,6 +90,10 @@ impl Cluster {
         let machines: Vec<_> = (roles.into_iter().chain([(Role::Replica, 2), (Role::Worker, workers)]))
             .flat_map(|(role, count)| (0..count).map(move |number| machine(role, number)))
             .collect();
+        let zones = if has_zones { zones::of_machines(&machines, processes_per_replica) } else { BTreeMap::new() };
+        if has_zones && !is_reshaped {
+            layout.store_zones = layout.stores.iter().map(|store| zones[store].into()).enumerate().collect();
+        }
         let members = machines.iter().filter(|machine| machine.role == Role::Etcd).cloned().collect();
         let etcd = Arc::new(Etcd { members, keys: Mutex::default() });
         Arc::new(Self {
@@ -90,6 +101,7 @@ impl Cluster {
             etcd,
             history: Arc::default(),
             processes_per_replica,
+            zones,
             is_reshaped,
             configured: Mutex::new(layout.clone()),
             stated: Mutex::new(vec![layout]),
@@ -287,7 +299,15 @@ impl<'a> Wiring<'a> {
     async fn run_worker(&self) {
         let peers = self.addresses(Role::Worker, "worker");
         let machines = Vec::from_iter(peers.iter().map(String::as_str));
-        let slots = Slots::new(&machines, peers.len(), self.cluster.processes_per_replica, Duration::from_millis(200));
+        let workers = self.cluster.those(Role::Worker);
+        let zones = Vec::from_iter(workers.iter().filter_map(|worker| self.cluster.zones.get(&worker.name).copied()));
+        let size = self.cluster.processes_per_replica;
+        let poll_every = Duration::from_millis(200);
+        let slots = if zones.is_empty() {
+            Slots::new(&machines, peers.len(), size, poll_every)
+        } else {
+            Slots::in_zones(&zones, peers.len(), size, poll_every)
+        };
         let worker = Worker::new(SlotAssignment::new(self.process.machine.number), slots, peers, id());
         self.offer(Node::Worker(worker.clone()));
         worker.run(self.listen("worker"), id()).await;
@@ -310,7 +330,8 @@ impl<'a> Wiring<'a> {
     }
 
     fn stores(&self) -> Stores {
-        Stores::connect(&self.layout)
+        let zone = self.cluster.zones.get(&self.process.machine.name).map(|&zone| zone.to_owned());
+        Stores::connect(&self.layout).in_zone(watch::channel(zone).1)
     }
 
     fn witnesses(&self) -> Witnesses {

@@ -172,6 +172,20 @@ impl Striker {
         }
     }
 
+    /// Injects `fault` into all the machines of a `zone` at once. If they are cut off, they still reach each other.
+    pub(crate) fn strike_together(self: &Arc<Self>, fault: Fault, zone: &[Arc<Machine>], span: Duration) {
+        tracing::info!("FAULT: {fault:?} in the zone of {} for {span:?}", zone[0].name);
+        match fault {
+            Fault::CutOff => self.split(|machine| zone.iter().any(|lost| lost.name == machine.name), span),
+            Fault::EmptyDisk => {
+                self.strike_together(Fault::PowerLoss, zone, span);
+                zone.iter().for_each(|machine| machine.disk.replace(Image::new()));
+                self.state.lock().bad_disks += 1;
+            }
+            _ => zone.iter().for_each(|machine| self.strike(fault, machine, span)),
+        }
+    }
+
     /// Has one host lag, and then rolls back the disk of a second while the third is away. Chance alone seldom does that.
     pub(crate) async fn outvote_a_host(self: &Arc<Self>) {
         let mut stores = self.cluster.those(Role::Store)[..3].to_vec();

@@ -23,6 +23,7 @@ mod operator;
 mod schedule;
 mod system;
 mod worker;
+mod zones;
 
 use std::ops::Range;
 use std::process::ExitCode;
@@ -49,6 +50,9 @@ struct Options {
     /// Has the nodes of one host share a disk and a clock, so that they forget together and are wrong together.
     #[arg(long)]
     hosts: bool,
+    /// Puts the machines in three zones, and loses each in turn. With --reshape, the operator keeps changing the zones.
+    #[arg(long, conflicts_with = "hosts")]
+    zones: bool,
     /// Gives up on the range after this many failures.
     #[arg(long, default_value_t = 8)]
     failures: usize,
@@ -65,13 +69,17 @@ fn main() -> ExitCode {
     match options.seeds {
         Seeds::One(seed) => {
             let summary = system::run_alone(seed, !options.quiet, async |scratch| {
-                schedule::run(scratch, options.reshape, options.hosts).await
+                schedule::run(scratch, options.reshape, options.hosts, options.zones).await
             });
             println!("{}", serde_json::json!(summary));
             ExitCode::SUCCESS
         }
         Seeds::Many(seeds) => {
-            let flags = [options.reshape.then_some("--reshape"), options.hosts.then_some("--hosts")];
+            let flags = [
+                options.reshape.then_some("--reshape"),
+                options.hosts.then_some("--hosts"),
+                options.zones.then_some("--zones"),
+            ];
             batch::run(seeds, &Vec::from_iter(flags.into_iter().flatten()), options.twice, options.failures)
         }
     }

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::Cluster;
 use crate::faults::Striker;
 use crate::machine::{Machine, Role, any, millis, one_in};
+use crate::zones;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -30,6 +31,7 @@ impl Operator {
             let can_add = layout.stores.len() < self.cluster.those(Role::Store).len();
             let can_retire = active_stores(&layout).len() > 3;
             match fastrand::u8(..7) {
+                _ if !self.cluster.zones.is_empty() => self.set_zones().await,
                 0 if can_add => self.change_stores(true, false).await,
                 1 | 2 if can_retire => self.change_stores(false, true).await,
                 3 => self.change_other_keys().await,
@@ -38,6 +40,21 @@ impl Operator {
                 _ => {}
             }
         }
+    }
+
+    /// Moves a witness to a store that has none, if there is one, and then gives the stores other zones. The old witness's
+    /// store stays, and may get a witness again.
+    async fn set_zones(&self) {
+        let mut layout = self.cluster.configured.lock().clone();
+        let successor = format!("witness-{}", any(&active_stores(&layout)));
+        if !layout.witnesses.contains(&successor) {
+            layout.witnesses[fastrand::usize(..3)] = successor;
+            self.put_in_force(layout.clone()).await;
+        }
+        let mut zones = zones::draw(layout.stores.len());
+        fastrand::shuffle(&mut zones);
+        layout.store_zones = zones.into_iter().map(String::from).enumerate().collect();
+        self.put_in_force(layout).await;
     }
 
     /// Has another pool of workers take over, or moves an etcd node. Neither affects a simulated node, except that the

@@ -11,18 +11,18 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::check;
 use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::faults::{Fault, Striker};
 use crate::machine::{Role, any, millis, one_in};
 use crate::operator::Operator;
 use crate::system::elapsed;
+use crate::{check, zones};
 
 /// How long recovery may take. It is longer than any fault lasts, and than any client waits before it resends.
-const RECOVERY_LIMIT: Duration = Duration::from_secs(400);
+pub(crate) const RECOVERY_LIMIT: Duration = Duration::from_secs(400);
 /// For a batch to be acknowledged, while one node is out.
-const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
+pub(crate) const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Summary {
@@ -36,12 +36,13 @@ pub(crate) struct Summary {
 }
 
 /// Runs one schedule. If the cluster `is_reshaped`, an operator changes its layout while the faults overlap. If
-/// nodes `share_hosts`, the faults strike all the nodes of a host at once.
-pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool, share_hosts: bool) -> Summary {
+/// nodes `share_hosts`, the faults strike all the nodes of a host at once. If it `has_zones`, those are what is lost
+/// or changed.
+pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool, share_hosts: bool, has_zones: bool) -> Summary {
     // The log is compacted every 10 s, but nothing is deleted for 80 s. Few runs can afford to see that.
     let is_long = one_in(40);
     let length = if is_long { millis(100_000..200_000) } else { millis(2_000..any(&[6_000, 6_000, 25_000])) };
-    let cluster = Cluster::new(&scratch, is_reshaped);
+    let cluster = Cluster::new(&scratch, is_reshaped, has_zones);
     let striker = Striker::new(cluster.clone());
     cluster.machines.iter().for_each(|machine| cluster.start(machine));
     let clients = Clients::new(cluster.clone(), length);
@@ -49,7 +50,9 @@ pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool, share_hosts: bool) 
     let operator = Operator { cluster: cluster.clone(), striker: striker.clone() };
     let changes = is_reshaped.then(|| tokio::spawn(operator.work(clients.until)));
 
-    if !is_reshaped && !share_hosts && one_in(5) {
+    if has_zones && !is_reshaped {
+        zones::lose_in_turn(&striker, &clients).await
+    } else if !is_reshaped && !share_hosts && one_in(5) {
         strike_singly(&striker, &clients).await
     } else {
         strike_freely(&striker, &clients, length, share_hosts).await
@@ -113,7 +116,7 @@ async fn strike_singly(striker: &Arc<Striker>, clients: &Clients) {
             let outcome = timeout(FAILOVER_LIMIT, clients.probe(&gateway)).await;
             assert!(matches!(outcome, Ok(Ok(()))), "{fault:?} on {} alone stopped input: {outcome:?}", victim.name);
             assert!(
-                check::a_replica_does_without(cluster, &victim),
+                check::a_replica_does_without(cluster, std::slice::from_ref(&victim)),
                 "{fault:?} on {} alone left no replica",
                 victim.name
             );

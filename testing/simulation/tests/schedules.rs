@@ -23,6 +23,16 @@ fn promises_hold_when_the_nodes_of_a_host_share_a_disk_and_a_clock() {
 }
 
 #[test]
+fn any_one_zone_can_be_lost() {
+    simulate(&[if std::env::var_os("CI").is_some() { "0..100" } else { "0..20" }, "--zones"]);
+}
+
+#[test]
+fn promises_hold_while_zones_are_changed_under_faults() {
+    simulate(&[if std::env::var_os("CI").is_some() { "0..50" } else { "0..10" }, "--zones", "--reshape"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     simulate(&["0..40", "--twice"]);
 }

@@ -1,7 +1,7 @@
 //! Compares the types that are stored and sent with those of the last release, which `crates/wire/formats.txt` records.
 //!
 //! The program holds that record too, and by it keeps what is new out of the log until an upgrade is finalized.
-//! `cargo xtask fixtures` writes it anew.
+//! `cargo xtask fixtures` writes it anew when a release is made.
 
 mod source;
 
@@ -63,14 +63,13 @@ fn the_last_release_and_this_one_can_read_each_others_data() {
     let current = current_types(&definitions);
     let added = Vec::from_iter(current.iter().filter(|(tag, _)| !recorded.contains_key(*tag)));
 
-    // Additions cost nothing until the next release is made. That one must then tell itself apart from the last.
+    // A release that stores anything new must tell itself apart from the last by its cluster version.
     let version = cluster_version(root);
     let is_next_release = !text.is_empty() && !text.starts_with(&format!("{HEADING}{RELEASE}\n"));
     let is_raised = recorded.values().all(|&(since, _)| since < version);
     assert!(
         !is_next_release || added.is_empty() || is_raised,
-        "The formats have grown since the last release. Raise CLUSTER_VERSION in crates/wire/src/release.rs to {}, and \
-         run `cargo xtask fixtures`.",
+        "The formats have grown since the last release. Raise CLUSTER_VERSION in crates/wire/src/release.rs to {}.",
         version + 1
     );
     if env::var_os("RECORD_FIXTURES").is_some() {
@@ -78,7 +77,6 @@ fn the_last_release_and_this_one_can_read_each_others_data() {
         let lines = String::from_iter(current.iter().map(|(tag, ty)| format!("{} {tag} {ty}\n", since(tag))));
         return fs::write(file, format!("{HEADING}{RELEASE}\n{lines}")).unwrap();
     }
-    assert!(!is_next_release, "Run `cargo xtask fixtures` to record the formats and the data of release {RELEASE}.");
 
     let changed = recorded.iter().filter(|(tag, (_, ty))| current.get(*tag) != Some(ty));
     let (positional, tagged): (Vec<_>, Vec<_>) = changed.partition(|(tag, _)| tag.starts_with(WHOLE));

@@ -3,18 +3,24 @@
 //! Invariant: where a batch ends depends only on the bytes before that point, so correcting a later row changes no
 //! earlier batch.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::BufRead;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arrow_array::{RecordBatch, RecordBatchReader};
+use arrow_schema::Fields;
 use bytes::Bytes;
 use clap::ValueEnum;
 use csv_core::ReadRecordResult;
+use deltaflow_codec::decode::folded_name;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::basic::Compression;
+use parquet::file::metadata::ParquetMetaData;
 
+use super::exact::{ExactReader, ParquetRows};
 use super::inputs::{InputProgress, LoadInput, OpenInput};
 use super::oversized::{ParquetRange, is_overflow};
 use crate::arrow_stream;
@@ -27,6 +33,9 @@ pub(super) const NDJSON: &str = "application/x-ndjson";
 pub(super) const MAX_BATCH_ROWS: usize = 20_000;
 /// A batch of text ends with the row that takes it past this size.
 const ENOUGH_BYTES: usize = 8 << 20;
+/// The length of a text is not known in advance. It counts as never loaded if none of this many batches has been applied,
+/// which is wrong only if a million rows in a row were refused.
+const TEXT_BATCHES_TO_ASK_ABOUT: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(super) enum FileFormat {
@@ -39,15 +48,18 @@ pub(super) enum FileFormat {
 pub(super) struct FileBatch {
     pub body: Bytes,
     /// The same rows, if they are from a Parquet file.
-    pub columns: Option<RecordBatch>,
+    pub columns: Option<ParquetRows>,
     /// If the rows are text, where in the body the header ends, and then where each row does.
     pub ends: Vec<usize>,
-    /// In the first batch of a Parquet file of which some columns are not read, the body that all the columns make.
+    /// In the first batch of a Parquet file, the body that all its columns make in their default reading, if that is not `body`.
     pub whole_body: Option<Bytes>,
     /// The rows, if they are too large to read at once. The body then has just their schema.
     pub oversized: Option<ParquetRange>,
-    /// In the first batch of a Parquet file, its rows with all their columns, if those cannot be read at once.
+    /// In the first batch of a Parquet file, its rows with all their columns, if this release or an earlier one cannot
+    /// read those at once.
     pub unreadable_whole: Option<ParquetRange>,
+    /// In a file's first batch, how many batches must be unused to show that the file has not been loaded.
+    pub batches_to_ask_about: u64,
     pub content_type: &'static str,
     pub rows: usize,
     /// The fraction of the file that has been read once this batch is sent, from 0 to 1.
@@ -101,23 +113,23 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
     let length_rows = usize::try_from(contents.metadata().file_metadata().num_rows())?;
     let first = ParquetRange { file: Arc::new(file), columns: Vec::new(), rows: 0..MAX_BATCH_ROWS };
     // The engine cannot read every type that Parquet has, even to ignore it. If no column is wanted, it says so.
-    let kept = Vec::from_iter(fields.iter().positions(|field| wanted.contains(field.name())));
+    let kept = positions_of(fields, wanted, folded_name);
     // A file is known by all its columns, since the table may gain some. One that cannot be read must not stop the load.
     let whole = (1..fields.len()).contains(&kept.len()).then(|| first.read(Vec::new()));
-    let is_whole_unreadable = matches!(whole, Some(Err(_)));
+    let is_whole_unreadable = matches!(whole, Some(Err(_))) || was_readable_in_part(contents.metadata());
     let mut whole_body = whole.and_then(Result::ok).map(|rows| arrow_stream(&rows));
 
     let mut next = ParquetRange { columns: kept, ..first.clone() };
-    let mut reader = Some(next.reader_from_start(MAX_BATCH_ROWS)?.build()?);
+    let mut reader = Some(ExactReader::new(&next, MAX_BATCH_ROWS, None)?);
     let mut read_batch = move || {
         let current = match &mut reader {
             Some(reader) => reader,
-            None => reader.insert(next.reader_from_start(MAX_BATCH_ROWS)?.build()?),
+            None => reader.insert(ExactReader::new(&next, MAX_BATCH_ROWS, None)?),
         };
         let start = next.rows.start;
         next.rows.end = length_rows.min(start + MAX_BATCH_ROWS);
-        let schema = current.schema();
-        let (columns, oversized) = match current.next().transpose().map_err(anyhow::Error::from) {
+        let schema = current.plain.schema();
+        let (columns, oversized) = match current.next().transpose() {
             Ok(None) => return Ok(None),
             Ok(Some(columns)) => (Some(columns), None),
             Err(error) if is_overflow(&error) && !next.rows.is_empty() => {
@@ -127,11 +139,13 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
             }
             Err(error) => return Err(error),
         };
-        let rows = columns.as_ref().map_or(next.rows.len(), RecordBatch::num_rows);
+        let rows = columns.as_ref().map_or(next.rows.len(), |rows| rows.plain.num_rows());
+        let plain = columns.as_ref().filter(|rows| start == 0 && rows.corrected.is_some()).map(|rows| &rows.plain);
         next.rows.start += rows;
         Ok(Some(FileBatch {
-            body: arrow_stream(columns.as_ref().unwrap_or(&RecordBatch::new_empty(schema))),
-            whole_body: whole_body.take(),
+            body: arrow_stream(columns.as_ref().map_or(&RecordBatch::new_empty(schema), ParquetRows::exact)),
+            whole_body: whole_body.take().or_else(|| plain.map(arrow_stream)),
+            batches_to_ask_about: length_rows.div_ceil(MAX_BATCH_ROWS) as u64,
             unreadable_whole: (start == 0 && (is_whole_unreadable || oversized.is_some())).then(|| first.clone()),
             oversized,
             content_type: ARROW,
@@ -144,19 +158,45 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
     Ok(Box::new(std::iter::from_fn(move || read_batch().transpose())))
 }
 
+/// The positions of the `fields` that are among the `wanted` names, once both are in the same `form`.
+fn positions_of(fields: &Fields, wanted: &[String], form: fn(&str) -> String) -> Vec<usize> {
+    let wanted: HashSet<String> = wanted.iter().map(|name| form(name)).collect();
+    fields.iter().positions(|field| wanted.contains(&form(field.name()))).collect()
+}
+
+/// Whether release 0.2.0 could decompress some of a file's columns, but not all.
+fn was_readable_in_part(file: &ParquetMetaData) -> bool {
+    use Compression::{SNAPPY, UNCOMPRESSED, ZSTD};
+    let columns = file.row_groups().iter().flat_map(|group| group.columns());
+    !columns.map(|column| matches!(column.compression(), UNCOMPRESSED | SNAPPY | ZSTD(_))).all_equal()
+}
+
 impl FileBatch {
-    /// The bodies that these rows made when the table had only the first few of the `wanted` columns, widest first.
-    pub(super) fn narrower_bodies<'a>(&'a self, wanted: &'a [String]) -> impl Iterator<Item = Bytes> + 'a {
+    /// The other bodies that these rows may have made: when the table had only the first few of the `wanted` columns, and
+    /// in release 0.2.0, which sent the default reading of the columns whose names were exact.
+    pub(super) fn former_bodies<'a>(&'a self, wanted: &'a [String]) -> impl Iterator<Item = Bytes> + 'a {
         self.columns.iter().flat_map(move |rows| {
-            let kept = move |width| {
-                Vec::from_iter(
-                    rows.schema_ref().fields().iter().positions(|field| wanted[..width].contains(field.name())),
-                )
-            };
-            let narrower = (1..wanted.len()).rev().map(kept).dedup();
-            let narrower = narrower.filter(|kept| (1..rows.num_columns()).contains(&kept.len()));
-            narrower.map(|kept| arrow_stream(&rows.project(&kept).expect("the columns are the batch's own")))
+            let fields = rows.plain.schema_ref().fields();
+            let all = Vec::from_iter(0..fields.len());
+            let is_corrected = rows.corrected.is_some();
+            // Each form says whether its rows are corrected, and which columns it has. The first is that of `body`.
+            let narrower = (1..=wanted.len()).rev().flat_map(move |width| {
+                let kept = |form| positions_of(fields, &wanted[..width], form);
+                [(false, kept(str::to_owned)), (is_corrected, kept(folded_name))]
+            });
+            let forms = [(is_corrected, all.clone()), (false, all)].into_iter().chain(narrower).unique().skip(1);
+            forms.filter(|(_, kept)| !kept.is_empty()).map(|(is_corrected, kept)| {
+                let rows = if is_corrected { rows.exact() } else { &rows.plain };
+                arrow_stream(&rows.project(&kept).expect("the columns are the batch's own"))
+            })
         })
+    }
+
+    /// The body that release 0.2.0 made of the `wanted` columns of these rows, if they have any.
+    pub(super) fn exactly_named_body(&self, wanted: &[String]) -> Option<Bytes> {
+        let rows = &self.columns.as_ref()?.plain;
+        let kept = positions_of(rows.schema_ref().fields(), wanted, str::to_owned);
+        (!kept.is_empty()).then(|| arrow_stream(&rows.project(&kept).expect("the columns are the batch's own")))
     }
 }
 
@@ -171,6 +211,7 @@ impl TextFile {
         }
         let content_type = if self.csv.is_some() { CSV } else { NDJSON };
         let progress = self.progress.fraction();
+        let is_last = rows < MAX_BATCH_ROWS && body.len() < ENOUGH_BYTES;
         Ok((rows > 0).then(|| FileBatch {
             body: body.into(),
             columns: None,
@@ -178,6 +219,7 @@ impl TextFile {
             whole_body: None,
             oversized: None,
             unreadable_whole: None,
+            batches_to_ask_about: if is_last { 1 } else { TEXT_BATCHES_TO_ASK_ABOUT },
             content_type,
             rows,
             progress,

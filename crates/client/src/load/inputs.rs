@@ -8,15 +8,18 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use flate2::bufread::MultiGzDecoder;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tokio::runtime::Handle;
 use walkdir::WalkDir;
+
+use super::layouts::{self, PartitionValues, TABLE_LOGS, check_not_table_log};
 
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 const ZSTD_MAGIC: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
@@ -51,9 +54,11 @@ pub(super) struct InputProgress {
 }
 
 /// Lists what `location` stands for: standard input for `-`, or a file, or the files under a folder in the order of
-/// their names. Names that begin with a dot or an underscore are left out, as Spark's `_SUCCESS` must be.
+/// their names. Names that begin with a dot or an underscore are left out, as Spark's `_SUCCESS` must be. Fails if
+/// the folder holds a table that has a log of its files, or is a part of one.
 pub(super) async fn list(location: &Path) -> Result<Vec<LoadInput>> {
-    let is_data = |name: &str| !name.starts_with(['.', '_']);
+    // A partition column's name may begin with an underscore too.
+    let is_data = |name: &str| !name.starts_with('.') && (!name.starts_with('_') || name.contains('='));
     let inputs = match location.to_str() {
         Some("-") => vec![LoadInput::Stdin],
         Some(url) if let Some(path) = url.strip_prefix("s3://") => {
@@ -61,6 +66,11 @@ pub(super) async fn list(location: &Path) -> Result<Vec<LoadInput>> {
             let store = Arc::new(AmazonS3Builder::from_env().with_bucket_name(bucket).build()?);
             let key = object_store::path::Path::parse(key)?;
             let mut objects: Vec<ObjectMeta> = store.list(Some(&key)).try_collect().await?;
+            let names = objects.iter().flat_map(|it| it.location.parts());
+            names.into_iter().try_for_each(|name| check_not_table_log(name.as_ref()))?;
+            if !objects.is_empty() {
+                check_prefixes_above(&store, key.as_ref()).await?;
+            }
             objects.retain(|it| {
                 it.size > 0
                     && it.location.prefix_match(&key).is_some_and(|mut parts| parts.all(|part| is_data(part.as_ref())))
@@ -73,18 +83,90 @@ pub(super) async fn list(location: &Path) -> Result<Vec<LoadInput>> {
             objects.into_iter().map(input).collect()
         }
         _ => {
-            let entries = WalkDir::new(location).follow_links(true).sort_by_file_name().into_iter();
-            let entries =
-                entries.filter_entry(|entry| entry.depth() == 0 || is_data(&entry.file_name().to_string_lossy()));
-            let files = entries.filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.file_type().is_dir()));
-            files.map(|entry| Ok(LoadInput::File(entry?.into_path()))).collect::<Result<_>>()?
+            if location.is_dir() {
+                check_folders_above(&location.canonicalize()?)?;
+            }
+            let mut files = Vec::new();
+            let mut entries = WalkDir::new(location).follow_links(true).sort_by_file_name().into_iter();
+            while let Some(entry) = entries.next().transpose()? {
+                let name = entry.file_name().to_string_lossy();
+                if entry.depth() > 0 {
+                    check_not_table_log(&name)?;
+                }
+                match (entry.file_type().is_dir(), entry.depth() == 0 || is_data(&name)) {
+                    (false, true) => files.push(LoadInput::File(entry.into_path())),
+                    (true, false) => entries.skip_current_dir(),
+                    _ => {}
+                }
+            }
+            files
         }
     };
     ensure!(!inputs.is_empty(), "it holds no files");
     Ok(inputs)
 }
 
+/// Fails if `folder` is a partition of a table that has a log of its files, or is the `data` of an Iceberg table.
+fn check_folders_above(folder: &Path) -> Result<()> {
+    let is_part = |folder: &&Path| folder.file_name().is_some_and(|name| is_part_of_table(&name.to_string_lossy()));
+    for table in folder.ancestors().take_while(is_part).filter_map(Path::parent) {
+        let logs = TABLE_LOGS.into_iter().map(|(log, _)| log).filter(|log| table.join(log).exists());
+        logs.into_iter().try_for_each(check_not_table_log)?;
+        for entry in table.join("metadata").read_dir().into_iter().flatten() {
+            check_not_table_log(&entry?.file_name().to_string_lossy())?;
+        }
+    }
+    Ok(())
+}
+
+/// The same for a folder in a bucket. What the user may not list is taken to be absent.
+async fn check_prefixes_above(store: &AmazonS3, mut key: &str) -> Result<()> {
+    loop {
+        let (table, name) = key.rsplit_once('/').unwrap_or(("", key));
+        if !is_part_of_table(name) {
+            return Ok(());
+        }
+        for log in TABLE_LOGS.into_iter().map(|(log, _)| log).chain(["metadata"]) {
+            let mut objects = store.list(Some(&object_store::path::Path::parse(format!("{table}/{log}"))?));
+            while let Some(Ok(object)) = objects.next().await {
+                object.location.parts().try_for_each(|name| check_not_table_log(name.as_ref()))?;
+            }
+        }
+        key = table;
+    }
+}
+
+fn is_part_of_table(folder: &str) -> bool {
+    folder.contains('=') || folder == "data"
+}
+
 impl LoadInput {
+    /// The values that the folders above the input give to partition columns.
+    pub(super) fn partition_values(&self) -> Result<PartitionValues> {
+        let path = match self {
+            Self::Stdin => return Ok(PartitionValues::new()),
+            Self::File(path) => std::path::absolute(path)?,
+            Self::Object { object, .. } => object.location.as_ref().into(),
+        };
+        let mut folders = Vec::new();
+        for folder in path.parent().into_iter().flatten().map(|folder| folder.to_string_lossy()) {
+            if folder == ".." { drop(folders.pop()) } else { folders.push(folder) }
+        }
+        layouts::partition_values(folders.iter().map(|folder| &**folder))
+    }
+
+    /// Where the input is and when it was written, which tell it from another that has the same content.
+    pub(super) fn identity(&self) -> Result<String> {
+        Ok(match self {
+            Self::File(path) if path.is_file() => {
+                let written = path.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+                format!("{} {}", path.canonicalize().as_ref().unwrap_or(path).display(), written.as_nanos())
+            }
+            Self::Object { object, .. } => format!("{self} {}", object.last_modified.timestamp()),
+            Self::Stdin | Self::File(_) => self.to_string(),
+        })
+    }
+
     /// Opens the input. Whether it is compressed, by gzip or by zstd, is seen from its first bytes.
     pub(super) fn open(&self) -> Result<OpenInput> {
         let (raw, length_bytes): (Box<dyn Read + Send>, u64) = match self {

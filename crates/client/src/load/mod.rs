@@ -1,49 +1,43 @@
 //! `deltaflow load`: sends files to a table, so that running it again carries on where it stopped.
 //!
-//! The command keeps no state. The producer's name is derived from the table's origin and the file's first batch, and each
-//! batch's sequence number from its position in the file, so the engine recognises a batch that is sent again. A file
-//! with a different first batch counts as another file. `--again` adds a label to the producer's name, so that the same
-//! file counts as a new one. So does a number, for each file of one command that begins as an earlier one did. The engine
-//! recognises these names whichever token sends them.
+//! The command keeps no state. The producer's name is derived from the file's first batch, and each batch's
+//! sequence number from its position in the file, so the engine recognises a batch that is sent again. A file with a
+//! different first batch counts as another file, and a new file with an older one's content is refused.
 
 mod batches;
+mod copies;
+mod exact;
 mod inputs;
+mod layouts;
+mod naming;
 mod oversized;
 mod parts;
+mod queries;
 mod suggest;
 
-use std::collections::HashMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use deltaflow_codec::decode::folded_name;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use itertools::Itertools;
 use tokio::task::{block_in_place, spawn_blocking};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::batches::{Batches, FileBatch, FileFormat, MAX_BATCH_ROWS, NDJSON};
+use self::batches::{Batches, FileBatch, FileFormat, MAX_BATCH_ROWS};
+use self::copies::FinishedFile;
 use self::inputs::LoadInput;
-use self::oversized::ParquetRange;
+use self::layouts::PartitionValues;
+use self::naming::{FileName, FileNamer, FilePlace, LOADED_OTHERWISE};
+use self::queries::BatchQuery;
 use crate::producer::{Refused, UploadOutcome};
-use crate::{ApiClient, BatchProducer, BatchUpload, ConnectOptions, Problem};
+use crate::{BatchProducer, BatchUpload, ConnectOptions, Problem};
 
 const MAX_REFUSALS_SHOWN: u64 = 10;
 /// No gateway accepts a larger body, under any budget.
 const MAX_BODY_BYTES: usize = 64 << 20;
-/// Each question about a sequence waits for a tick, so several are asked at once.
-const CONCURRENT_QUESTIONS: usize = 16;
-const LOADED_OTHERWISE: &str = "this file has been loaded before, wholly or in part, with another token, other options or \
-    other columns. Use the same ones to carry on, or add --again to load all of it once more";
-/// Only a new label makes it certain that no run is loading such a file, or has loaded it, under another name.
-const NEEDS_NEW_LABEL: &str = "a column has over 2 GiB in the first 20,000 rows, so this command cannot find out whether \
-    the file has been loaded before. If it has not, load it by itself with --again";
-
-/// The number of digits after the tilde in a token that `CREATE TOKEN` made.
-const SECRET_DIGITS: usize = 48;
 
 /// The arguments of `deltaflow load`.
 #[derive(Clone, Debug, clap::Args)]
@@ -51,7 +45,8 @@ pub struct LoadOptions {
     /// A table that exists.
     table: String,
     /// A file, a folder of files, `s3://BUCKET/KEY` of either, or `-` for standard input. Files may be compressed with
-    /// gzip or zstd. Their columns are matched with the table's by name.
+    /// gzip or zstd. Their columns are matched with the table's by name, and a folder such as `region=north` fills a column
+    /// that its files lack.
     file: PathBuf,
     /// The file's format. By default it is taken from the file's extension.
     #[arg(long)]
@@ -59,6 +54,12 @@ pub struct LoadOptions {
     /// The text that stands for a null in CSV when it is not quoted, as an empty field does.
     #[arg(long, value_name = "TEXT")]
     null: Option<String>,
+    /// The order of the day, the month and the year in a date such as 03.01.2027. Without it, such a date is refused.
+    #[arg(long, value_name = "ORDER", value_parser = ["dmy", "mdy", "ymd"], ignore_case = true)]
+    date_order: Option<String>,
+    /// What a number in a timestamp column counts since 1970. Without it, such a number is refused.
+    #[arg(long, value_name = "UNIT", value_parser = ["seconds", "milliseconds", "microseconds", "nanoseconds"])]
+    epoch_unit: Option<String>,
     /// Ignores the file's columns that the table lacks.
     #[arg(long)]
     ignore_extra_columns: bool,
@@ -72,27 +73,23 @@ pub struct LoadOptions {
     /// Loads the file even if it was loaded before. To carry on after an interruption, give the label that this prints.
     #[arg(long, value_name = "LABEL", require_equals = true)]
     again: Option<Option<u64>>,
+    /// Takes a file that has the content of one loaded before for that file, even if it has been moved or written anew.
+    #[arg(long, conflicts_with = "again")]
+    skip_copies: bool,
     #[command(flatten)]
     target: ConnectOptions,
 }
 
 /// Sends the files of one command.
 struct Loader {
-    client: ApiClient,
-    table_origin: u64,
-    /// The path and the query that batches are posted to.
-    path: String,
-    /// The same with the other options that an earlier run may have had.
-    former_paths: Vec<String>,
+    namer: FileNamer,
+    /// The options of the file that is being sent.
+    query: BatchQuery,
+    format: Option<FileFormat>,
+    /// The [folded names](folded_name) of the table's columns.
+    columns: Vec<String>,
     /// The table's columns in order, if the file's other columns are ignored.
     wanted: Vec<String>,
-    /// How many of the files so far have had each hash.
-    files_by_hash: HashMap<u64, usize>,
-    /// What comes before and after the hash in the name of a file's producer.
-    producer_affixes: [String; 2],
-    /// Whether this run made up the label in those names, so that no earlier run has used any of them.
-    has_new_label: bool,
-    skip_bad_rows: bool,
 }
 
 /// Counts of rows, by what happened to them.
@@ -105,89 +102,123 @@ struct LoadTally {
     unchecked: u64,
 }
 
-/// Loads the files. Fails if rows were refused without `--skip-bad-rows`, or if nothing was loaded.
+/// Loads the files. Fails if rows were refused without `--skip-bad-rows`, if a new file has the content of an older one, or
+/// if nothing was loaded.
 pub async fn run(options: LoadOptions) -> Result<()> {
-    let LoadOptions { table, file, format, null, ignore_extra_columns, suggest_table, skip_bad_rows, again, target } =
-        options;
+    let LoadOptions { table, file, format, null, date_order, epoch_unit, again, target, .. } = options;
     let inputs = inputs::list(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
-    if suggest_table {
-        let suggest = || suggest::create_table(&table, batches::read(&inputs[0], format, &[])?, null.as_deref());
+    if options.suggest_table {
+        let partitions: Vec<_> = inputs.iter().map(LoadInput::partition_values).try_collect()?;
+        let suggest =
+            || suggest::create_table(&table, batches::read(&inputs[0], format, &[])?, &partitions, null.as_deref());
         println!("{}", block_in_place(suggest).with_context(|| format!("cannot read {}", inputs[0]))?);
         return Ok(());
     }
 
     let client = target.connect().await?;
     let definition = client.definition(&table).await?;
-    let wanted = Vec::from_iter(definition.columns.into_iter().map(|it| it.name).filter(|_| ignore_extra_columns));
-    let mut url = reqwest::Url::parse("http://gateway/v1/tables")?;
-    url.path_segments_mut().expect("an HTTP URL has a path").extend([&*table, "rows"]);
-    let path_with = |(null, ignore_extra_columns): (Option<&str>, bool)| {
-        let query = [
-            skip_bad_rows.then_some(("on_error", "skip")),
-            ignore_extra_columns.then_some(("extra_columns", "ignore")),
-            null.map(|null| ("null", null)),
-        ];
-        let mut url = url.clone();
-        url.query_pairs_mut().extend_pairs(query.into_iter().flatten());
-        format!("{}?{}", url.path(), url.query().unwrap_or_default())
+    let columns = Vec::from_iter(definition.columns.into_iter().map(|it| it.name));
+    let mut namer = FileNamer::new(client, &table, definition.origin.unwrap_or(definition.id), columns.len());
+    namer.label = again.map(|label| label.unwrap_or_else(new_label));
+    namer.has_new_label = again == Some(None);
+    namer.skips_copies = options.skip_copies;
+    let query = BatchQuery {
+        table,
+        skips_bad_rows: options.skip_bad_rows,
+        ignores_extra_columns: options.ignore_extra_columns,
+        null,
+        date_order,
+        epoch_unit,
+        defaults: PartitionValues::new(),
     };
-    let path = path_with((null.as_deref(), ignore_extra_columns));
-    let options = [null.as_deref(), None].into_iter().dedup().cartesian_product([false, true]);
-    let former_paths = options.map(path_with).filter(|former| *former != path).collect();
-    // A role's token may use only producers that begin with its own name.
-    let owner = client.token().and_then(|token| token.split_once('~')).filter(|(_, it)| it.len() == SECRET_DIGITS);
-    let owner = owner.map(|(name, _)| format!("{name}/")).unwrap_or_default();
-    let label = again.map(|label| label.unwrap_or_else(new_label));
     let mut loader = Loader {
-        client,
-        table_origin: definition.origin.unwrap_or(definition.id),
-        path,
-        former_paths,
-        wanted,
-        files_by_hash: HashMap::new(),
-        producer_affixes: [owner, label.map_or(String::new(), |label| format!("-{label}"))],
-        has_new_label: again == Some(None),
-        skip_bad_rows,
+        namer,
+        query,
+        format,
+        columns: columns.iter().map(|name| folded_name(name)).collect(),
+        wanted: if options.ignore_extra_columns { columns } else { Vec::new() },
     };
 
-    let advise = |_: &anyhow::Error| {
-        if let Some(label) = label.filter(|_| again == Some(None)) {
-            eprintln!("To carry on, use --again={label} in place of --again, which would begin once more.");
-        }
-    };
-    let mut total = LoadTally::default();
-    for input in &inputs {
-        let batches = block_in_place(|| batches::read(input, format, &loader.wanted));
-        let batches = batches.with_context(|| format!("cannot read {input}")).inspect_err(advise)?;
-        let tally = loader.send(input, batches).await.inspect_err(advise);
-        if inputs.len() == 1 {
-            total = tally?;
-        } else {
-            let tally = tally.with_context(|| format!("in {input}"))?;
-            println!("{input}: {tally}");
+    let mut finished = Vec::new();
+    let total = loader.send_all(&inputs, &mut finished).await;
+    if let Some(label) = loader.namer.label.filter(|_| total.is_err() && loader.namer.has_new_label) {
+        eprintln!("To carry on, use --again={label} in place of --again, which would begin once more.");
+    }
+    let copies = copies::mark_or_find(&loader.namer, &finished).await;
+    let outcome = total?.conclude(options.skip_bad_rows);
+    let copies = copies.context("the rows are loaded, but the files could not be recorded; run this again")?;
+    // A single file that is a copy has been reported already, since nothing was loaded.
+    ensure!(
+        copies.is_empty() || inputs.len() == 1,
+        "these files are not loaded, because an older file had the same content: {}. Load each that is new by itself with \
+         --again. If they are the older files, moved or written anew, add --skip-copies",
+        copies.iter().format(", ")
+    );
+    outcome
+}
+
+impl Loader {
+    /// Sends one file after another, and notes those that are `finished` even if a later one fails.
+    async fn send_all<'a>(
+        &mut self,
+        inputs: &'a [LoadInput],
+        finished: &mut Vec<FinishedFile<'a>>,
+    ) -> Result<LoadTally> {
+        let mut total = LoadTally::default();
+        for input in inputs {
+            let mut open =
+                || -> Result<_> { Ok((self.enter(input)?, batches::read(input, self.format, &self.wanted)?)) };
+            let (place, batches) = block_in_place(&mut open).with_context(|| format!("cannot read {input}"))?;
+            let sent = self.send(input, &place, batches).await;
+            let (tally, name) = if inputs.len() == 1 { sent? } else { sent.with_context(|| format!("in {input}"))? };
+            if inputs.len() > 1 {
+                println!("{input}: {tally}");
+            }
+            let name = name.filter(|_| tally.passed > tally.refused);
+            finished.extend(name.map(|name| FinishedFile {
+                input,
+                name,
+                mark: place.mark,
+                was_applied: tally.loaded > 0,
+            }));
             total.passed += tally.passed;
             total.loaded += tally.loaded;
             total.refused += tally.refused;
             total.unchecked += tally.unchecked;
         }
+        Ok(total)
     }
-    total.conclude(skip_bad_rows)
-}
 
-impl Loader {
-    /// Sends the batches of one file.
-    async fn send(&mut self, input: &LoadInput, batches: Batches) -> Result<LoadTally> {
+    /// Reads the path of `input`, and has the batches that follow carry the values of its partitions.
+    fn enter(&mut self, input: &LoadInput) -> Result<FilePlace> {
+        let partitions = input.partition_values()?;
+        let of_columns = partitions.iter().filter(|(name, _)| self.columns.contains(&folded_name(name)));
+        let unless_null = |value: &Option<String>| value.clone().filter(|_| *value != self.query.null);
+        self.query.defaults = of_columns.map(|(name, value)| (name.clone(), unless_null(value))).collect();
+        Ok(FilePlace { mark: copies::mark_of(input)?, partitions, fills_columns: !self.query.defaults.is_empty() })
+    }
+
+    /// Sends the batches of one file, which has a name if it has a row.
+    async fn send(
+        &mut self,
+        input: &LoadInput,
+        place: &FilePlace,
+        batches: Batches,
+    ) -> Result<(LoadTally, Option<FileName>)> {
         let read_next = |mut batches: Batches| spawn_blocking(move || (batches.next(), batches));
         let style = ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?;
         let bar = ProgressBar::new(1000).with_style(style);
         let mut tally = LoadTally::default();
-        let mut producer = None;
+        let mut named = None;
         let mut reading = read_next(batches);
         while let (Some(batch), rest) = reading.await? {
             let batch = batch.with_context(|| format!("{}, but the rest of {input} cannot be read", tally.so_far()))?;
-            let producer = match &mut producer {
-                Some(producer) => producer,
-                None => producer.insert(self.producer_for(&batch).await?),
+            let (_, producer) = match &mut named {
+                Some(named) => named,
+                None => {
+                    let name = self.namer.name(&batch, &self.wanted, place).await?;
+                    named.insert((name, self.namer.producer(name, self.namer.label, 0)))
+                }
             };
             if batch.oversized.is_some() {
                 // This batch is read as it is sent, and a file can have only one reader at a time.
@@ -202,7 +233,7 @@ impl Loader {
             bar.set_position((1000.0 * batch.progress) as u64);
         }
         bar.finish_and_clear();
-        Ok(tally)
+        Ok((tally, named.map(|(name, _)| name)))
     }
 
     /// Sends a batch, in parts if it is too large or an earlier run has found it so.
@@ -225,7 +256,7 @@ impl Loader {
                 return self.count(whole, batch.rows, tally, bar);
             }
         }
-        let upload = |body| BatchUpload { path: self.path.clone(), content_type: batch.content_type, body };
+        let upload = |body| BatchUpload { path: self.query.path(), content_type: batch.content_type, body };
         let names_the_file = tally.passed == 0;
         let mut parts = parts::of(batch)?;
         let mut part_producer = producer.for_parts(MAX_BATCH_ROWS);
@@ -314,88 +345,21 @@ impl Loader {
     }
 
     fn stops_at(&self, problem: &Problem) -> bool {
-        problem.code == "bad_row" && !self.skip_bad_rows
-    }
-
-    /// The producer for the file that begins with this batch.
-    async fn producer_for(&mut self, first: &FileBatch) -> Result<BatchProducer> {
-        ensure!(first.oversized.is_none() || self.has_label(), NEEDS_NEW_LABEL);
-        let hash = match &first.unreadable_whole {
-            Some(whole) if first.oversized.is_some() => block_in_place(|| whole.hash_of_slices(self.table_origin))?,
-            _ => xxh3_64_with_seed(first.whole_body.as_ref().unwrap_or(&first.body), self.table_origin),
-        };
-        let files = *self.files_by_hash.entry(hash).and_modify(|files| *files += 1).or_insert(1);
-        let copy = if files > 1 { format!("-copy{files}") } else { String::new() };
-        let name = self.producer_name(hash) + &copy;
-        if let Some(whole) = first.unreadable_whole.as_ref().filter(|_| !self.has_new_label)
-            && !self.has_loaded(std::slice::from_ref(&name), whole).await?
-        {
-            ensure!(first.oversized.is_none(), NEEDS_NEW_LABEL);
-            self.check_other_names(first, whole, hash).await?;
-        }
-        Ok(BatchProducer::new(self.client.clone(), name))
-    }
-
-    fn has_label(&self) -> bool {
-        let [_, label] = &self.producer_affixes;
-        !label.is_empty()
-    }
-
-    fn producer_name(&self, hash: u64) -> String {
-        let [owner, label] = &self.producer_affixes;
-        format!("{owner}load-{hash:016x}{label}")
-    }
-
-    /// Fails if a file may have been loaded under another hash than its `own_hash`.
-    ///
-    /// If the `whole` of its `first` batch cannot be read at once, its hash depends on which of its columns the table has.
-    /// So it can change when a column is added or renamed.
-    async fn check_other_names(&self, first: &FileBatch, whole: &ParquetRange, own_hash: u64) -> Result<()> {
-        let seed = self.table_origin;
-        let mut hashes = match block_in_place(|| whole.hashes_of_other_columns(seed))? {
-            Some(hashes) => hashes,
-            None => first.narrower_bodies(&self.wanted).map(|body| xxh3_64_with_seed(&body, seed)).collect(),
-        };
-        if self.has_label() {
-            // A file is loaded in slices only under a label. If it cannot be read so, it has not been loaded so either.
-            hashes.extend(block_in_place(|| whole.hash_of_slices(seed)).ok());
-        }
-        let names = hashes.into_iter().filter(|&hash| hash != own_hash).map(|hash| self.producer_name(hash));
-        ensure!(!self.has_loaded(&names.collect_vec(), whole).await?, LOADED_OTHERWISE);
-        Ok(())
-    }
-
-    /// Whether a producer with one of these `names` has applied any batch of the file that `range` is from. Its first
-    /// batch is not enough to ask about, since every row of that may have been refused.
-    async fn has_loaded(&self, names: &[String], range: &ParquetRange) -> Result<bool> {
-        // A batch of no rows uses up no sequence, but conflicts with one that is used.
-        let empty = &BatchUpload { path: self.path.clone(), content_type: NDJSON, body: Default::default() };
-        let is_used = |(name, sequence): (&String, u64)| {
-            let producer = BatchProducer::at(self.client.clone(), name.clone(), sequence);
-            async move {
-                match producer.offer_again(empty).await? {
-                    UploadOutcome::Conflict | UploadOutcome::AppliedLongAgo => Ok(true),
-                    UploadOutcome::Applied(receipt) => Ok(receipt.duplicate),
-                    UploadOutcome::Refused(problem) => bail!(problem.message),
-                    UploadOutcome::TooLarge(refusal) => Err(refusal),
-                }
-            }
-        };
-        let sequences = 1..=range.file_rows()?.div_ceil(MAX_BATCH_ROWS as u64);
-        let answers = stream::iter(names.iter().cartesian_product(sequences)).map(is_used);
-        answers.buffer_unordered(CONCURRENT_QUESTIONS).try_any(std::future::ready).await
+        problem.code == "bad_row" && !self.query.skips_bad_rows
     }
 
     /// Sends a batch. If its sequence has been used for other content, finds out whether that was the same part of the
-    /// file, sent with other options or before the table gained a column.
+    /// file, sent with other options, by an earlier release, or before the table gained a column.
     async fn offer(&self, producer: &mut BatchProducer, batch: &FileBatch) -> Result<UploadOutcome> {
-        let upload = |path: &String, body| BatchUpload { path: path.clone(), content_type: batch.content_type, body };
-        let outcome = producer.offer(&upload(&self.path, batch.body.clone())).await?;
+        let upload = |path, body| BatchUpload { path, content_type: batch.content_type, body };
+        let outcome = producer.offer(&upload(self.query.path(), batch.body.clone())).await?;
         if let UploadOutcome::Conflict = outcome {
             // The sequence is used up, so none of these can be applied.
-            let other_options = self.former_paths.iter().map(|path| upload(path, batch.body.clone()));
-            let fewer_columns = batch.narrower_bodies(&self.wanted).map(|body| upload(&self.path, body));
-            for former in other_options.chain(fewer_columns) {
+            let other_options = self.query.former_paths().into_iter().map(|path| upload(path, batch.body.clone()));
+            let paths =
+                Vec::from_iter([self.query.path_without_later_options(), self.query.path()].into_iter().dedup());
+            let other_bodies = batch.former_bodies(&self.wanted).cartesian_product(paths);
+            for former in other_options.chain(other_bodies.map(|(body, path)| upload(path, body))) {
                 if let Ok(repeated @ UploadOutcome::Applied(_)) = producer.offer_again(&former).await {
                     return Ok(repeated);
                 }

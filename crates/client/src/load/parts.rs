@@ -32,10 +32,10 @@ pub(super) fn of(batch: &FileBatch) -> Result<impl Iterator<Item = Result<(usize
         let slices = std::iter::from_fn(move || block_in_place(|| slices.next()));
         let parts_of =
             |slice: RecordBatch| split(slice.num_rows(), move |first, rows| encode_marked(&slice.slice(first, rows)));
-        return Ok(Either::Left(slices.map(move |slice| Ok(parts_of(slice?))).flatten_ok()));
+        return Ok(Either::Left(slices.map(move |slice| Ok(parts_of(slice?.exact().clone()))).flatten_ok()));
     }
     let parts = split(batch.rows, |first, rows| match &batch.columns {
-        Some(columns) => arrow_stream(&detached(&columns.slice(first, rows))),
+        Some(columns) => arrow_stream(&detached(&columns.exact().slice(first, rows))),
         None => {
             [&batch.body[..batch.ends[0]], &batch.body[batch.ends[first]..batch.ends[first + rows]]].concat().into()
         }

@@ -9,11 +9,13 @@ use anyhow::{Result, ensure};
 use arrow_ipc::reader::StreamReader;
 use arrow_schema::DataType;
 use csv_core::ReadFieldResult;
+use deltaflow_codec::decode::folded_name;
 use itertools::Itertools;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::batches::{CSV, FileBatch, NDJSON};
+use super::layouts::PartitionValues;
 
 /// How many rows are looked at, at least. Reading that many takes well under a second.
 const SAMPLE_ROWS: usize = 200_000;
@@ -27,10 +29,12 @@ const WIDENINGS: [[&str; 3]; 2] = [["bigint", "numeric", "double precision"], ["
 #[derive(Default)]
 struct SeenColumns(Vec<(String, Option<String>)>);
 
-/// Returns the statement that creates `table` for the rows of `batches`. In CSV, the text `null` stands for a null.
+/// Returns the statement that creates `table` for the rows of `batches`, and for the `partitions` of all the files. In
+/// CSV, the text `null` stands for a null.
 pub(super) fn create_table(
     table: &str,
     batches: impl Iterator<Item = Result<FileBatch>>,
+    partitions: &[PartitionValues],
     null: Option<&str>,
 ) -> Result<String> {
     let mut columns = SeenColumns::default();
@@ -57,6 +61,10 @@ pub(super) fn create_table(
         }
     }
     ensure!(!columns.0.is_empty(), "it has no rows");
+    let in_file = Vec::from_iter(columns.0.iter().map(|(name, _)| folded_name(name)));
+    for (name, value) in partitions.iter().flatten().filter(|(name, _)| !in_file.contains(&folded_name(name))) {
+        columns.see(name, value.as_deref().filter(|&value| Some(value) != null).map(scalar_type));
+    }
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let lines = columns.0.iter().map(|(name, ty)| format!("    {} {}", quoted(name), ty.as_deref().unwrap_or(TEXT)));
     Ok(format!("CREATE TABLE {} (\n{}\n);", table.splitn(2, '.').map(quoted).join("."), lines.format(",\n")))

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_dataflow::{Lease, PageFile};
+use deltaflow_state::{Extent, FileId, Lease, Leases, PageFile};
 use futures::stream::{self, BoxStream, StreamExt};
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
@@ -20,8 +20,7 @@ use tokio::sync::mpsc;
 
 use super::PartId;
 use super::disk_watch::DiskWatch;
-use super::leases::Leases;
-use super::manifest::{CheckpointManifest, Extent, FileId, MANIFEST};
+use super::manifest::{CheckpointManifest, MANIFEST};
 use crate::threads::blocking;
 
 /// A data file is synced after this many bytes, so that no long sync delays the log's own syncs on the same disk.
@@ -231,6 +230,7 @@ impl DataFile {
         // Checkpoints can be recomputed and the log cannot, so the last free space on the disk is left to the log.
         deltaflow_log::local::check_room(&self.folder, bytes.len() as u64)?;
         self.disk.time(|| self.file.handle.write_all_at(bytes, offset))?;
+        work::count(Work::DiskWrittenBytes, bytes.len());
         self.end = offset + bytes.len() as u64;
         self.unsynced_bytes += bytes.len() as u64;
         if self.unsynced_bytes >= SYNC_EVERY_BYTES { self.sync() } else { Ok(()) }
@@ -256,3 +256,5 @@ pub(super) fn read_range(file: &PageFile, range: Range<u64>) -> io::Result<Bytes
     file.uncache(range);
     Ok(bytes.into())
 }
+
+use deltaflow_model::work::{self, Work};

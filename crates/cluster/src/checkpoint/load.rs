@@ -1,31 +1,24 @@
 //! Loads a checkpoint part, checking and decoding its pieces on several threads.
 //!
-//! Of a run, only the headers of its pages are read, and what finds its ranks. Both stay in memory, so loading takes a
-//! time that the budget bounds. A part that is on another node is first copied to this one's folder.
+//! A part that is on another node is first copied to this one's folder.
 
-use std::collections::HashMap;
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{
-    BufferPool, DirectoryLoader, MemoryBudget, Page, RowStore, Run, STATE_VERSION, SortedRun, SortedRunBuilder,
-    WorkerState,
-};
+use deltaflow_dataflow::{BufferPool, MemoryBudget, RowStore, STATE_VERSION, SortedRun, SortedRunBuilder, WorkerState};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
 use deltaflow_model::containment::contain;
+use deltaflow_state::{Stored, cut_short};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
 use super::folder::{CheckpointFolder, PieceStream};
-use super::manifest::{
-    CheckpointManifest, CheckpointPiece, Extent, MANIFEST, PIECE, Stored, StoredHead, StoredRun, StoredView,
-};
+use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, PIECE, StoredHead, StoredView};
 use super::transfer::Download;
 use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
 use crate::exchange::{ChunkMessages, OutboxChunk, OutboxSnapshot};
@@ -55,10 +48,6 @@ enum PieceSource {
 
 /// Builds a checkpoint part from its decoded pieces, which arrive in the order of [`CheckpointManifest::extents`].
 struct Assembly {
-    /// The pages of each piece so far, since an arrangement shares some with a backfill that has pinned its runs.
-    pages: HashMap<Extent, Vec<Arc<Page>>>,
-    /// The manifest's directories, in which its runs are listed.
-    directories: Vec<DirectoryLoader>,
     /// The decoder threads' outputs, rotated so that the first always has the next piece.
     lanes: VecDeque<DecoderLane>,
     memory: Arc<MemoryBudget>,
@@ -118,14 +107,7 @@ impl PartLoader {
                 }
             }
         };
-        let assembly = Assembly {
-            lanes,
-            memory,
-            folder,
-            ledger: CheckpointLedger::default(),
-            pages: HashMap::new(),
-            directories: Vec::new(),
-        };
+        let assembly = Assembly { lanes, memory, folder, ledger: CheckpointLedger::default() };
         tokio::join!(dealing, blocking(move || assembly.part(manifest))).1
     }
 }
@@ -133,14 +115,13 @@ impl PartLoader {
 impl Assembly {
     fn part(mut self, manifest: CheckpointManifest) -> io::Result<(CheckpointPart, CheckpointLedger)> {
         self.ledger.note_files(&manifest);
-        self.directories =
-            manifest.directories.iter().map(|stripes| self.directory(stripes)).collect::<io::Result<_>>()?;
-        let mut workers = Vec::new();
-        for stored_traces in manifest.traces {
-            let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, self.runs(&stored)?)));
-            let traces = traces.collect::<io::Result<_>>()?;
-            workers.push(WorkerState { traces, rescaling: None, backfills: manifest.backfills.clone() });
-        }
+        let next_piece = || match next_piece(&mut self.lanes)? {
+            CheckpointPiece::State(piece) => Ok(piece),
+            _ => Err(cut_short()),
+        };
+        let workers = manifest.state.load(next_piece, &self.memory, &self.folder.leases, &mut self.ledger.pieces)?;
+        let worker = |traces| WorkerState { traces, rescaling: None, backfills: manifest.backfills.clone() };
+        let workers = workers.into_iter().map(worker).collect();
         let head = manifest.head.map(|head| self.head(head)).transpose()?;
         Ok((CheckpointPart { workers, head }, self.ledger))
     }
@@ -158,54 +139,8 @@ impl Assembly {
     fn messages(&mut self, stored: &Stored, pool: &Arc<BufferPool<ChunkMessages>>) -> io::Result<Arc<OutboxChunk>> {
         let CheckpointPiece::Messages(messages) = self.piece()? else { return Err(cut_short()) };
         let chunk = OutboxChunk::new(messages, pool);
-        self.ledger.note(&chunk, stored);
+        self.ledger.pieces.note(&chunk, stored);
         Ok(chunk)
-    }
-
-    fn directory(&mut self, stripes: &[Stored]) -> io::Result<DirectoryLoader> {
-        let mut directory = DirectoryLoader::new(&self.memory, stripes.len());
-        for stored in stripes {
-            let CheckpointPiece::Stripe(stripe) = self.piece()? else { return Err(cut_short()) };
-            self.ledger.note(&directory.push(stripe), stored);
-        }
-        Ok(directory)
-    }
-
-    fn runs(&mut self, stored: &[StoredRun]) -> io::Result<Vec<Arc<Run>>> {
-        let mut runs = Vec::with_capacity(stored.len());
-        for run in stored {
-            runs.push(self.run(run)?);
-            Run::make_room_for_loading(&mut runs);
-        }
-        Ok(runs)
-    }
-
-    fn run(&mut self, stored: &StoredRun) -> io::Result<Arc<Run>> {
-        let pages = self.pages(&stored.pages)?;
-        let mut indexes = Vec::new();
-        for _ in &stored.indexes {
-            let CheckpointPiece::Indexes(piece) = self.piece()? else { return Err(cut_short()) };
-            indexes.push(piece);
-        }
-        let run = Arc::new(match stored.listed_in {
-            Some((directory, id)) => Run::listed(&self.memory, pages, self.directories[directory].member(id)),
-            None => Run::indexed(&self.memory, pages, indexes).ok_or_else(cut_short)?,
-        });
-        self.ledger.note(&run, &stored.indexes);
-        Ok(run)
-    }
-
-    fn pages(&mut self, stored: &Stored) -> io::Result<Vec<Arc<Page>>> {
-        let mut pages = Vec::new();
-        for &extent in stored {
-            let CheckpointPiece::Pages(headers) = self.piece()? else { return Err(cut_short()) };
-            if let Entry::Vacant(unopened) = self.pages.entry(extent) {
-                let lease = self.folder.leases.renew(extent).ok_or_else(cut_short)?;
-                self.ledger.note_pages(unopened.insert(headers.open(&lease)), extent, lease);
-            }
-            pages.extend_from_slice(&self.pages[&extent]);
-        }
-        Ok(pages)
     }
 
     fn view(&mut self, view: StoredView) -> io::Result<(ViewId, History)> {
@@ -225,7 +160,7 @@ impl Assembly {
             contain(|| blocks.into_iter().for_each(|block| run.push_encoded(block))).map_err(io::Error::other)?;
         }
         let run = run.finish();
-        self.ledger.note(&run, stored);
+        self.ledger.pieces.note(&run, stored);
         Ok(run)
     }
 
@@ -237,10 +172,14 @@ impl Assembly {
     }
 
     fn piece(&mut self) -> io::Result<CheckpointPiece> {
-        let piece = self.lanes[0].blocking_recv();
-        self.lanes.rotate_left(1);
-        piece.ok_or_else(cut_short)?
+        next_piece(&mut self.lanes)
     }
+}
+
+fn next_piece(lanes: &mut VecDeque<DecoderLane>) -> io::Result<CheckpointPiece> {
+    let piece = lanes[0].blocking_recv();
+    lanes.rotate_left(1);
+    piece.ok_or_else(cut_short)?
 }
 
 /// Starts a thread that decodes pieces in order, until its input or its output is dropped.
@@ -254,8 +193,4 @@ fn open_lane() -> (mpsc::Sender<io::Result<Bytes>>, DecoderLane) {
         {}
     });
     (inlet, lane)
-}
-
-fn cut_short() -> io::Error {
-    io::Error::other("it lacks a piece that its manifest lists")
 }

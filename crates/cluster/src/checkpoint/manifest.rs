@@ -2,14 +2,14 @@
 
 use std::collections::HashSet;
 use std::fmt;
-use std::ops::Range;
 use std::sync::Arc;
 
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{EncodedRows, PageHeaders, PageIndexes, SavedBackfills, SavedStripe, TraceId};
+use deltaflow_dataflow::{EncodedRows, SavedBackfills, TraceId};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_state::{Extent, FileId, StatePiece, Stored, StoredState};
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use super::{CheckpointId, Incarnation, PartId};
 use crate::exchange::ChunkMessages;
 use crate::feed::{Outline, Update};
 
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 9);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 10);
 pub(super) const MANIFEST: Format = Format::tagged("checkpoint manifest");
 
 /// Describes one process's part of a checkpoint, and says where in the data files each piece of it lies.
@@ -25,23 +25,11 @@ pub(super) const MANIFEST: Format = Format::tagged("checkpoint manifest");
 pub(crate) struct CheckpointManifest {
     pub(super) state_version: u32,
     pub(super) part: PartId,
-    /// For each directory in which runs are listed, where each of its stripes is stored.
-    pub(super) directories: Vec<Vec<Stored>>,
-    /// For each worker thread, the runs of each of its traces.
-    pub(super) traces: Vec<Vec<(TraceId, Vec<StoredRun>)>>,
+    /// The state of each worker thread.
+    pub(super) state: StoredState<TraceId>,
     /// How far the sliced backfills have got, which is the same for every worker.
     pub(super) backfills: SavedBackfills,
     pub(super) head: Option<StoredHead>,
-}
-
-/// The stored form of one of an arrangement's runs.
-#[derive(Serialize, Deserialize)]
-pub(super) struct StoredRun {
-    pub(super) pages: Stored,
-    /// The indexes of the pages, if the run is not listed.
-    pub(super) indexes: Stored,
-    /// If the run is listed, the position of its directory in the manifest, and its id in that directory.
-    pub(super) listed_in: Option<(usize, u64)>,
 }
 
 /// The stored form of a [`CheckpointHead`](super::CheckpointHead).
@@ -69,31 +57,10 @@ pub(super) struct StoredView {
     pub(super) runs: Vec<Stored>,
 }
 
-/// Where the pieces of one thing are stored, such as a run's pages, a view's base or an outbox chunk.
-pub(super) type Stored = Vec<Extent>;
-
-/// The range of bytes that one piece takes in a data file.
-/// Bytes are written once, so on any node an equal extent holds the same piece.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Extent {
-    pub(super) file: FileId,
-    pub(super) offset: u64,
-    pub(super) bytes: usize,
-    /// How many of those bytes, at their end, are the bodies of pages. Loading a part does not read them.
-    pub(super) body_bytes: usize,
-}
-
-/// The random number after which a data file is named.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct FileId(pub(super) u64);
-
 /// The unit in which a checkpoint is checksummed, sent to another node, and decoded.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CheckpointPiece {
-    /// The headers of a block of pages. Their bodies follow it in the file, outside its envelope.
-    Pages(PageHeaders),
-    Indexes(PageIndexes),
-    Stripe(SavedStripe),
+    State(StatePiece),
     Updates(Vec<Arc<Update>>),
     Messages(ChunkMessages),
     /// Consecutive blocks of one of a view's runs.
@@ -101,16 +68,15 @@ pub(crate) enum CheckpointPiece {
 }
 
 impl CheckpointManifest {
-    /// The extents of all pieces, in the order in which loading needs them: directories, runs, views and outbox chunks.
+    /// The extents of all pieces, in the order in which loading needs them: state, views and outbox chunks.
     pub(super) fn extents(&self) -> impl Iterator<Item = &Extent> {
         let views = self
             .head
             .iter()
             .flat_map(|head| &head.views)
             .flat_map(|view| std::iter::once(&view.base).chain(&view.stretches).chain(&view.runs));
-        let runs = self.traces.iter().flatten().flat_map(|(_, runs)| runs).flat_map(|run| [&run.pages, &run.indexes]);
         let messages = self.head.iter().flat_map(|head| &head.messages);
-        self.directories.iter().flatten().chain(runs).chain(views).chain(messages).flatten()
+        self.state.extents().chain(views.chain(messages).flatten())
     }
 
     /// The names of the manifest and of the data files that it points into.
@@ -120,38 +86,14 @@ impl CheckpointManifest {
     }
 }
 
-impl Extent {
-    /// The range of the whole piece.
-    pub(super) fn whole(self) -> Range<u64> {
-        self.offset..self.offset + self.bytes as u64
+/// Whether `piece`, which is all the bytes of an `extent`, passes every checksum.
+pub(super) fn is_intact(extent: Extent, piece: &[u8]) -> bool {
+    if piece.len() != extent.bytes {
+        return false;
     }
-
-    /// The range of the piece without the bodies of its pages.
-    pub(super) fn envelope(self) -> Range<u64> {
-        self.offset..self.offset + (self.bytes - self.body_bytes) as u64
-    }
-
-    /// Whether `piece`, which is all the bytes of this extent, passes every checksum.
-    pub(super) fn is_intact(self, piece: &[u8]) -> bool {
-        if piece.len() != self.bytes {
-            return false;
-        }
-        match piece.split_at(self.bytes - self.body_bytes) {
-            (envelope, []) => PIECE.open(envelope).is_ok(),
-            (envelope, bodies) => {
-                matches!(PIECE.decode(envelope), Ok(CheckpointPiece::Pages(headers)) if headers.matches(bodies))
-            }
-        }
-    }
-}
-
-impl FileId {
-    pub(super) fn name(self) -> String {
-        format!("{:016x}.data", self.0)
-    }
-
-    pub(super) fn from_name(name: &str) -> Option<Self> {
-        u64::from_str_radix(name.strip_suffix(".data")?, 16).ok().map(Self)
+    match piece.split_at(extent.bytes - extent.body_bytes) {
+        (envelope, []) => PIECE.open(envelope).is_ok(),
+        (envelope, bodies) => matches!(PIECE.decode(envelope), Ok(CheckpointPiece::State(it)) if it.matches(bodies)),
     }
 }
 

@@ -12,7 +12,6 @@
 mod choice;
 mod disk_watch;
 mod folder;
-mod leases;
 mod load;
 pub(crate) mod manifest;
 mod save;

@@ -1,50 +1,35 @@
 //! Saves a checkpoint part incrementally, writing only what no earlier part has written.
 //!
-//! Reuse is tracked for ranges of pages rather than whole runs, since a merge of large runs keeps most of their pages
-//! unchanged. Data with a similar lifetime shares a file: large runs, small runs, indexes, view updates and outbox chunks each
-//! have one. Holes are punched where pages are no longer needed, and if half of a file is garbage all the same, its
-//! live data is written again. So the folder is little larger than the state.
+//! Data with a similar lifetime shares a file. Holes are punched where pages are no longer needed, and if half of a file
+//! is garbage all the same, its live data is written again. So the folder is little larger than the state.
 
-use std::any::Any;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use deltaflow_dataflow::{
-    BlockContents, Lease, Page, PageBlock, Run, RunDirectory, STATE_VERSION, SortedRun, TraceId, WorkerState,
-};
+use deltaflow_dataflow::{STATE_VERSION, SortedRun};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{CommitTime, ViewId, ranges_within};
+use deltaflow_state::{
+    DataFiles, Extent, FileClass, FileId, Lease, PIECE_BYTES, PieceLedger, PieceSaver, StatePiece, Stored,
+};
 use itertools::Itertools;
 use rustix::process::{Resource, getrlimit};
 
 use super::folder::{CheckpointFolder, DataFile};
-use super::manifest::{
-    CheckpointManifest, CheckpointPiece, Extent, FileId, PIECE, Stored, StoredHead, StoredRun, StoredView,
-};
+use super::manifest::{CheckpointManifest, CheckpointPiece, PIECE, StoredHead, StoredView};
 use super::{CheckpointHead, CheckpointPart, PartId};
 use crate::exchange::OutboxChunk;
 use crate::feed::{History, Update};
 
-const LARGE_BYTES: usize = 4 << 20;
-const PAGES_IN_PIECE: usize = 64;
-/// A piece is encoded, sent and decoded whole, and dozens are read ahead, so it ends at this size unless it is a single
-/// page or update. `PAGES_IN_PIECE` pages of narrow rows usually take less.
-const PIECE_BYTES: usize = 4 << 20;
-
 /// Records where the contents of the last saved or loaded part are stored, so that the next save can reuse them.
 #[derive(Default)]
 pub(crate) struct CheckpointLedger {
-    /// Where everything but pages is stored, by the address of the object (for a group of updates, of its last, and for
-    /// indexes, of their run). The `Weak` keeps the allocator from reusing that address.
-    stored: HashMap<usize, (Weak<dyn Any + Send + Sync>, Stored)>,
-    /// What each group of updates in `stored` holds, by the same address.
+    /// Where the objects and the pages of the part are stored. A group of updates goes by its last.
+    pub(super) pieces: PieceLedger,
+    /// What each group of updates holds, by the address of its last.
     groups: HashMap<usize, SavedUpdates>,
-    /// The ranges of pages that have been written, by the address of their first page.
-    stretches: HashMap<usize, Arc<SavedPages>>,
-    /// The leases on all the part's pages. Two ranges may begin with the same page, and only one is in `stretches`.
-    leases: Vec<Arc<Lease>>,
     file_names: Vec<String>,
     /// Whether the last part is a partial checkpoint, which is of use only beside a whole one.
     is_partial: bool,
@@ -55,13 +40,6 @@ pub(crate) struct CheckpointLedger {
     /// The files of an earlier part, which is kept in case the last turns out to be damaged or of no use.
     older_file_names: Vec<String>,
     older_leases: Vec<Arc<Lease>>,
-}
-
-/// Consecutive pages of a run that were written as one piece.
-struct SavedPages {
-    pages: Vec<Weak<Page>>,
-    extent: Extent,
-    lease: Arc<Lease>,
 }
 
 /// Consecutive updates of a view that were written as one piece.
@@ -75,25 +53,15 @@ struct SavedUpdates {
 
 /// The state of one save that is in progress.
 struct Saving<'a> {
-    folder: &'a CheckpointFolder,
     old: &'a CheckpointLedger,
-    new: CheckpointLedger,
-    reusable: HashSet<FileId>,
-    open_files: HashMap<FileClass, DataFile>,
-    /// The pages written so far, with their leases. Pages may refer to these files only once the part is committed, or
-    /// they would keep the files of a failed save from being deleted.
-    page_blocks: Vec<(BlockContents, Arc<Lease>)>,
+    pieces: PieceSaver<'a, OpenFiles<'a>>,
+    groups: HashMap<usize, SavedUpdates>,
 }
 
-/// Which of a save's data files a piece goes to. The pieces of one class tend to become garbage at the same time.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum FileClass {
-    Large,
-    Small,
-    /// The indexes of large runs, and directories. Both are replaced long before the pages are.
-    Indexes,
-    Updates,
-    Messages,
+/// The data files that one save has begun.
+struct OpenFiles<'a> {
+    folder: &'a CheckpointFolder,
+    by_class: HashMap<FileClass, DataFile>,
 }
 
 impl CheckpointLedger {
@@ -102,20 +70,15 @@ impl CheckpointLedger {
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
-        let saving = Saving {
-            folder,
-            old: self,
-            new: Self::default(),
-            reusable,
-            open_files: HashMap::new(),
-            page_blocks: Vec::new(),
-        };
+        let files = OpenFiles { folder, by_class: HashMap::new() };
+        let saving =
+            Saving { old: self, pieces: PieceSaver::new(files, &self.pieces, reusable), groups: HashMap::new() };
         let saved = saving.write(id, part).map(|new| {
             let old = std::mem::take(self);
             let (older_file_names, older_leases) = if old.is_partial || old.is_orphan {
                 (old.older_file_names, old.older_leases)
             } else {
-                (old.file_names, old.leases)
+                (old.file_names, old.pieces.into_leases())
             };
             *self = Self { is_partial: id.is_partial(), older_file_names, older_leases, ..new };
         });
@@ -133,33 +96,20 @@ impl CheckpointLedger {
         self.is_orphan = self.time > time;
     }
 
-    pub(super) fn note<T: Any + Send + Sync>(&mut self, anchor: &Arc<T>, stored: &Stored) {
-        self.stored.insert(address(anchor), (Arc::downgrade(anchor) as _, stored.clone()));
-    }
-
     /// Notes a group of `updates`, of which there must be some.
     pub(super) fn note_updates(&mut self, updates: &[Arc<Update>], stored: &Stored) {
         let last = updates.last().expect("a group has an update");
-        self.note(last, stored);
-        let group = SavedUpdates { first: updates[0].time(), in_runs: times_in_runs(updates).collect() };
-        self.groups.insert(address(last), group);
+        self.pieces.note(last, stored);
+        self.groups.insert(address(last), SavedUpdates::of(updates));
     }
 
-    /// Where just these `updates` are stored, as they are now. If they are the `oldest` of their history, the piece may
+    /// Whether just these `updates` are stored, as they are now. If they are the `oldest` of their history, the piece may
     /// begin with others that have been trimmed.
-    fn find_updates(&self, updates: &[Arc<Update>], are_oldest: bool) -> Option<&Stored> {
-        let first = updates.first()?.time();
-        let last = address(updates.last()?);
-        let group = self.groups.get(&last)?;
+    fn has_updates(&self, updates: &[Arc<Update>], are_oldest: bool) -> bool {
+        let Some(group) = updates.last().and_then(|last| self.groups.get(&address(last))) else { return false };
+        let first = updates[0].time();
         let has_same_times = group.first == first || are_oldest && group.first < first;
-        let has_same_runs = group.in_runs.iter().copied().filter(|&time| time >= first).eq(times_in_runs(updates));
-        self.stored.get(&last).filter(|_| has_same_times && has_same_runs).map(|(_, stored)| stored)
-    }
-
-    pub(super) fn note_pages(&mut self, pages: &[Arc<Page>], extent: Extent, lease: Arc<Lease>) {
-        self.leases.push(Arc::clone(&lease));
-        let stretch = SavedPages { pages: pages.iter().map(Arc::downgrade).collect(), extent, lease };
-        self.stretches.extend(pages.first().map(|first| (address(first), Arc::new(stretch))));
+        has_same_times && group.in_runs.iter().copied().filter(|&time| time >= first).eq(times_in_runs(updates))
     }
 
     pub(super) fn note_files(&mut self, manifest: &CheckpointManifest) {
@@ -169,11 +119,7 @@ impl CheckpointLedger {
 
     /// The data files that the next part may refer to: those that are on this disk and at least half live.
     fn files_worth_keeping(&self, folder: &CheckpointFolder) -> HashSet<FileId> {
-        let mut live_bytes = HashMap::<FileId, u64>::new();
-        let pages = self.stretches.values().map(|stretch| &stretch.extent);
-        for extent in self.stored.values().flat_map(|(_, stored)| stored).chain(pages) {
-            *live_bytes.entry(extent.file).or_default() += extent.bytes as u64;
-        }
+        let live_bytes = self.pieces.live_bytes();
         let worth_keeping = |(file, bytes): &(FileId, u64)| live_bytes.get(file).is_some_and(|live| 2 * live >= *bytes);
         let files = folder.data_file_bytes().into_iter().filter(worth_keeping);
         files.k_largest_by_key(max_files(), |&(_, bytes)| bytes).map(|(file, _)| file).collect()
@@ -182,23 +128,21 @@ impl CheckpointLedger {
 
 impl Saving<'_> {
     fn write(mut self, id: PartId, part: CheckpointPart) -> io::Result<CheckpointLedger> {
-        // The directories come first, since they keep a run's entries only until the run is dropped.
-        let runs = part.workers.iter().flat_map(|state| &state.traces).flat_map(|(_, runs)| runs);
-        let directories = runs.filter_map(|run| Some(&run.membership()?.directory)).unique_by(|it| Arc::as_ptr(it));
-        let directories = Vec::from_iter(directories.cloned());
+        let backfills = part.workers.first().map(|state| state.backfills.clone()).unwrap_or_default();
         let manifest = CheckpointManifest {
             state_version: STATE_VERSION,
             part: id,
-            backfills: part.workers.first().map(|state| state.backfills.clone()).unwrap_or_default(),
-            directories: directories.iter().map(|directory| self.directory(directory)).try_collect()?,
-            traces: part.workers.into_iter().map(|state| self.worker(state, &directories)).try_collect()?,
+            backfills,
+            state: self.pieces.state(part.workers.into_iter().map(|state| state.traces).collect())?,
             head: part.head.map(|head| self.head(head)).transpose()?,
         };
-        self.open_files.into_values().try_for_each(DataFile::finish)?;
-        self.folder.commit(&manifest)?;
-        self.new.note_files(&manifest);
-        self.page_blocks.into_iter().for_each(|(contents, lease)| contents.refer_to(&lease));
-        Ok(self.new)
+        let pieces = self.pieces.finish(|OpenFiles { folder, by_class }| {
+            by_class.into_values().try_for_each(DataFile::finish)?;
+            folder.commit(&manifest)
+        })?;
+        let mut ledger = CheckpointLedger { pieces, groups: self.groups, ..CheckpointLedger::default() };
+        ledger.note_files(&manifest);
+        Ok(ledger)
     }
 
     fn head(
@@ -207,90 +151,12 @@ impl Saving<'_> {
     ) -> io::Result<StoredHead> {
         let views = views.into_iter().map(|(id, history)| self.view(id, history)).collect::<io::Result<_>>()?;
         let store = |chunk: &Arc<OutboxChunk>| {
-            self.store(chunk, FileClass::Messages, || CheckpointPiece::Messages(chunk.read()))
+            self.pieces.store(chunk, |files| {
+                Ok(vec![files.write(FileClass::Messages, &CheckpointPiece::Messages(chunk.read()), &[])?])
+            })
         };
         let stored = messages.chunks.iter().map(store).collect::<io::Result<_>>()?;
         Ok(StoredHead { place, pool, build, position, views, released: messages.released, messages: stored })
-    }
-
-    /// Saves those stripes of a `directory` that have changed.
-    fn directory(&mut self, directory: &RunDirectory) -> io::Result<Vec<Stored>> {
-        let stripes = (0..directory.stripe_count()).map(|stripe| directory.save_stripe(stripe));
-        stripes
-            .map(|(version, stripe)| self.store(&version, FileClass::Indexes, || CheckpointPiece::Stripe(stripe)))
-            .collect()
-    }
-
-    /// Saves one worker's runs. Each is dropped once it is written, since the worker may have merged it away by now.
-    fn worker(
-        &mut self,
-        state: WorkerState,
-        directories: &[Arc<RunDirectory>],
-    ) -> io::Result<Vec<(TraceId, Vec<StoredRun>)>> {
-        let mut runs =
-            |runs: Vec<Arc<Run>>| runs.into_iter().map(|run| self.run(&run, directories)).collect::<io::Result<_>>();
-        state.traces.into_iter().map(|(trace, its_runs)| Ok((trace, runs(its_runs)?))).collect()
-    }
-
-    /// Saves a run, which may be listed in one of `directories`.
-    fn run(&mut self, run: &Arc<Run>, directories: &[Arc<RunDirectory>]) -> io::Result<StoredRun> {
-        let listed_in = run.membership().map(|member| {
-            let position = directories.iter().position(|directory| Arc::ptr_eq(directory, &member.directory));
-            (position.expect("every run's directory has been saved"), member.id)
-        });
-        let pages = self.pages_of(run)?;
-        let class = if run.bytes() < LARGE_BYTES { FileClass::Small } else { FileClass::Indexes };
-        let indexes = self.store_with(run, |saving| {
-            let pieces = run.indexes(PIECE_BYTES).into_iter();
-            pieces.map(|indexes| saving.append(class, &CheckpointPiece::Indexes(indexes), &[])).collect()
-        })?;
-        Ok(StoredRun { pages, indexes, listed_in })
-    }
-
-    /// Saves a run's pages as a sequence of pieces, reusing each range of them that an earlier part wrote.
-    ///
-    /// For example, if pages `a b c` were saved as one piece and a merge produced the run `x a b c y`, then `x` and `y`
-    /// are written as new pieces, and the manifest points to the old piece between them.
-    fn pages_of(&mut self, run: &Run) -> io::Result<Stored> {
-        let mut rest = run.pages();
-        let mut stored = Stored::new();
-        while !rest.is_empty() {
-            let (len, extent) = if let Some(stretch) = self.written_already(rest).cloned() {
-                self.new.leases.push(Arc::clone(&stretch.lease));
-                self.new.stretches.insert(address(&rest[0]), Arc::clone(&stretch));
-                (stretch.pages.len(), stretch.extent)
-            } else {
-                // A new piece ends at the size limit, or just before the next range that can be reused.
-                let sizes = rest.iter().take(PAGES_IN_PIECE).map(|page| page.body_bytes());
-                let most = ranges_within(PIECE_BYTES, sizes)[0].end;
-                let pages = &rest[..(1..most).find(|&at| self.written_already(&rest[at..]).is_some()).unwrap_or(most)];
-                (pages.len(), self.pages(pages, FileClass::for_size(run.bytes()))?)
-            };
-            debug_assert!(len > 0, "every piece holds at least one page");
-            stored.push(extent);
-            rest = &rest[len..];
-        }
-        Ok(stored)
-    }
-
-    fn pages(&mut self, pages: &[Arc<Page>], class: FileClass) -> io::Result<Extent> {
-        let PageBlock { headers, bodies } = PageBlock::new(pages)?;
-        let contents = headers.contents();
-        let extent = self.append(class, &CheckpointPiece::Pages(headers), &bodies)?;
-        let lease = self.folder.leases.grant(&self.open_files[&class].file, extent);
-        self.new.note_pages(pages, extent, Arc::clone(&lease));
-        self.page_blocks.push((contents, lease));
-        Ok(extent)
-    }
-
-    /// The saved range of pages that `pages` begins with, if there is one and its file is being kept.
-    fn written_already(&self, pages: &[Arc<Page>]) -> Option<&Arc<SavedPages>> {
-        // A run that a backfill has pinned may be in two traces, and is then written for the first of them.
-        let written_now = self.new.stretches.get(&address(&pages[0]));
-        let stretch = written_now.or_else(|| self.old.stretches.get(&address(&pages[0])))?;
-        let is_same =
-            pages.iter().take(stretch.pages.len()).map(Arc::as_ptr).eq(stretch.pages.iter().map(Weak::as_ptr));
-        (is_same && (written_now.is_some() || self.reusable.contains(&stretch.extent.file))).then_some(stretch)
     }
 
     fn view(&mut self, id: ViewId, history: History) -> io::Result<StoredView> {
@@ -302,7 +168,7 @@ impl Saving<'_> {
         let updates = Vec::from(updates);
         // Splitting after each update that ended a saved group reproduces the old groups, which are then reused
         // unless some of their updates have spilled since.
-        let stretches = updates.split_inclusive(|update| old.stored.contains_key(&address(update)));
+        let stretches = updates.split_inclusive(|update| old.pieces.has(update));
         let stretches = stretches.flat_map(|stretch| {
             let pieces = ranges_within(PIECE_BYTES, stretch.iter().map(|update| update.bytes_without_runs()));
             pieces.into_iter().map(|piece| &stretch[piece])
@@ -313,10 +179,10 @@ impl Saving<'_> {
 
     /// Saves one of a view's runs a piece at a time, unless the last part stored it.
     fn sorted_run(&mut self, run: &Arc<SortedRun>) -> io::Result<Stored> {
-        self.store_with(run, |saving| {
+        self.pieces.store(run, |files| {
             let append = |part| {
                 let blocks = contain(|| run.encode(part)).map_err(io::Error::other)?;
-                saving.append(FileClass::for_size(run.packed_bytes()), &CheckpointPiece::Rows(blocks), &[])
+                files.write(FileClass::for_size(run.packed_bytes()), &CheckpointPiece::Rows(blocks), &[])
             };
             run.parts(PIECE_BYTES).into_iter().map(append).collect()
         })
@@ -324,40 +190,21 @@ impl Saving<'_> {
 
     /// Writes `updates` as one piece, unless the last part stored the same in a file that is being kept.
     fn updates(&mut self, updates: &[Arc<Update>], are_oldest: bool, class: FileClass) -> io::Result<Stored> {
-        let stored = match self.old.find_updates(updates, are_oldest) {
-            Some(stored) if stored.iter().all(|extent| self.reusable.contains(&extent.file)) => stored.clone(),
-            _ => vec![self.append(class, &CheckpointPiece::Updates(updates.to_vec()), &[])?],
+        let last = updates.last().expect("a group has an update");
+        let write = |files: &mut OpenFiles<'_>| {
+            Ok(vec![files.write(class, &CheckpointPiece::Updates(updates.to_vec()), &[])?])
         };
-        self.new.note_updates(updates, &stored);
-        Ok(stored)
+        self.groups.insert(address(last), SavedUpdates::of(updates));
+        match self.old.has_updates(updates, are_oldest) {
+            true => self.pieces.store(last, write),
+            false => self.pieces.store_anew(last, write),
+        }
     }
+}
 
-    /// Writes `piece`, unless the last part stored it under the address of `anchor` in a file that is being kept.
-    fn store<T: Any + Send + Sync>(
-        &mut self,
-        anchor: &Arc<T>,
-        class: FileClass,
-        piece: impl FnOnce() -> CheckpointPiece,
-    ) -> io::Result<Stored> {
-        self.store_with(anchor, |saving| Ok(vec![saving.append(class, &piece(), &[])?]))
-    }
-
-    /// Like [`Self::store`], for an object that `write` stores in any number of pieces.
-    fn store_with<T: Any + Send + Sync>(
-        &mut self,
-        anchor: &Arc<T>,
-        write: impl FnOnce(&mut Self) -> io::Result<Stored>,
-    ) -> io::Result<Stored> {
-        let stored = match self.old.stored.get(&address(anchor)) {
-            Some((_, stored)) if stored.iter().all(|extent| self.reusable.contains(&extent.file)) => stored.clone(),
-            _ => write(self)?,
-        };
-        self.new.note(anchor, &stored);
-        Ok(stored)
-    }
-
-    fn append(&mut self, class: FileClass, piece: &CheckpointPiece, bodies: &[u8]) -> io::Result<Extent> {
-        let file = match self.open_files.entry(class) {
+impl OpenFiles<'_> {
+    fn write(&mut self, class: FileClass, piece: &CheckpointPiece, bodies: &[u8]) -> io::Result<Extent> {
+        let file = match self.by_class.entry(class) {
             Entry::Occupied(open) => open.into_mut(),
             Entry::Vacant(none) => none.insert(self.folder.create()?),
         };
@@ -365,9 +212,19 @@ impl Saving<'_> {
     }
 }
 
-impl FileClass {
-    fn for_size(bytes: usize) -> Self {
-        if bytes < LARGE_BYTES { Self::Small } else { Self::Large }
+impl DataFiles for OpenFiles<'_> {
+    fn append(&mut self, class: FileClass, piece: StatePiece, bodies: &[u8]) -> io::Result<Extent> {
+        self.write(class, &CheckpointPiece::State(piece), bodies)
+    }
+
+    fn lease(&self, class: FileClass, extent: Extent) -> Arc<Lease> {
+        self.folder.leases.grant(&self.by_class[&class].file, extent)
+    }
+}
+
+impl SavedUpdates {
+    fn of(updates: &[Arc<Update>]) -> Self {
+        Self { first: updates[0].time(), in_runs: times_in_runs(updates).collect() }
     }
 }
 

@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Page, PageBlock, RowStore, Run, Shape, TraceId};
+use deltaflow_dataflow::{Command, Engine, EngineReport, Install, MemoryBudget, RowStore, Shape, TraceId};
 use deltaflow_ir::{Graph, Node};
 use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
+use deltaflow_state::{Page, PageBlock, Run, StateImage};
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 
@@ -69,7 +70,7 @@ impl Bench {
     ) -> io::Result<Arc<Run>> {
         let (part, ledger) = PartLoader::begin(&self.folder, id, download).await?.finish(memory.clone()).await?;
         self.ledger = ledger;
-        Ok(part.workers[0].traces[0].1[0].clone())
+        Ok(part.workers[0].traces[0].1.clone().into_runs().remove(0))
     }
 
     /// Copies a part from `sender`, and returns its run and the bytes that were sent.
@@ -85,7 +86,10 @@ impl Bench {
         let mut run = Run::new(&MemoryBudget::unbounded());
         let id = part(time, REPLICA, 0);
         pages.iter().for_each(|page| run.push_page(page.clone()));
-        let workers = vec![WorkerState { traces: vec![(trace, vec![Arc::new(run)])], ..WorkerState::default() }];
+        let workers = vec![WorkerState {
+            traces: vec![(trace, StateImage::from(vec![Arc::new(run)]))],
+            ..WorkerState::default()
+        }];
         self.ledger.save(&self.folder, id, CheckpointPart { workers, head: None }).unwrap();
         id
     }
@@ -210,14 +214,15 @@ fn pages_keyed_by(column: usize) -> (TraceId, Vec<Arc<Page>>) {
     let rows = Vec::from_iter(0..ROWS as i64);
     let mut engine = Engine::start(Shape::alone(1), Vec::new(), move |report| drop(sender.send(report)));
     engine.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
-    engine.send(Command::Install { graph, tables, views: Vec::new() });
+    engine.send(Install { graph, tables, ..Install::default() }.into());
     let noise = Vec::from_iter(rows.iter().map(|row| row.wrapping_mul(0x5851_f42d_4c95_7f2d)));
     let batches = vec![(TableId(1), Op::Upsert, Chunk::new(vec![rows.into(), noise.into()], vec![1; ROWS]))];
     engine.send(Command::Tick { time: CommitTime(2), batches });
     engine.send(Command::Checkpoint { views: Vec::new(), fallback: CommitTime::default() });
     let state =
         reports.iter().find_map(|it| if let EngineReport::Checkpoint { state, .. } = it { Some(state) } else { None });
-    let (trace, runs) = state.unwrap().traces.remove(0);
+    let (trace, image) = state.unwrap().traces.remove(0);
+    let runs = image.into_runs();
     (trace, runs.iter().flat_map(|run| run.pages()).cloned().collect())
 }
 
@@ -242,7 +247,7 @@ async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_agai
 
         let loading = PartLoader::begin(&bench.folder, id, None).await.unwrap();
         let (loaded, ledger) = loading.finish(MemoryBudget::unbounded()).await.unwrap();
-        let loaded = loaded.workers[0].traces[0].1[0].pages().to_vec();
+        let loaded = loaded.workers[0].traces[0].1.clone().into_runs()[0].pages().to_vec();
         assert!(encoded(&loaded) == encoded(&pages));
         if time == 2 {
             pages = loaded;
@@ -271,14 +276,14 @@ async fn listed_runs_are_opened_from_their_directory_and_it_is_written_only_once
     let mut written = Vec::new();
     for id in [1, 2].map(|time| part(time, REPLICA, 0)) {
         let before = bench.data_bytes();
-        let workers = vec![WorkerState { traces: vec![(trace, runs)], ..WorkerState::default() }];
+        let workers = vec![WorkerState { traces: vec![(trace, StateImage::from(runs))], ..WorkerState::default() }];
         bench.ledger.save(&bench.folder, id, CheckpointPart { workers, head: None }).unwrap();
         written.push(bench.data_bytes() - before);
 
         let loading = PartLoader::begin(&bench.folder, id, None).await.unwrap();
         let (mut loaded, ledger) = loading.finish(MemoryBudget::unbounded()).await.unwrap();
         bench.ledger = ledger;
-        runs = loaded.workers.remove(0).traces.remove(0).1;
+        runs = loaded.workers.remove(0).traces.remove(0).1.into_runs();
         assert_eq!(ids(&runs), saved_ids);
     }
     assert!(written[0] > 0 && written[1] == 0, "{written:?}");
@@ -314,7 +319,8 @@ async fn two_runs_that_begin_with_the_same_page_both_stay_in_the_older_checkpoin
     let expected = encoded(runs[0].pages());
     drop(pages);
     let older = part(1, REPLICA, 0);
-    let workers = vec![WorkerState { traces: vec![(trace, runs.into())], ..WorkerState::default() }];
+    let workers =
+        vec![WorkerState { traces: vec![(trace, StateImage::from(Vec::from(runs)))], ..WorkerState::default() }];
     bench.ledger.save(&bench.folder, older, CheckpointPart { workers, head: None }).unwrap();
     bench.save_pages(2, trace, &[]);
     let run = bench.load_run(older, None, &MemoryBudget::unbounded()).await.unwrap();

@@ -12,13 +12,14 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use deltaflow_log::local::check_room;
+use deltaflow_state::Extent;
 use futures::StreamExt;
 use itertools::Itertools;
 use tokio::sync::mpsc;
 
 use super::PartId;
 use super::folder::{CheckpointFolder, PieceStream, read_range};
-use super::manifest::{CheckpointManifest, Extent};
+use super::manifest::{CheckpointManifest, is_intact};
 use crate::threads::blocking;
 
 /// How many pieces may wait to be written, which lets the network carry on during a sync.
@@ -58,7 +59,7 @@ impl CheckpointFolder {
             let (file, extent) = &extents[at];
             let piece = read_range(file, extent.whole())?;
             // Without the file, the next checkpoint writes its pages again, or finds that they are lost.
-            if extent.is_intact(&piece) { Ok(piece) } else { Err(file.discard("a checksum does not match")) }
+            if is_intact(*extent, &piece) { Ok(piece) } else { Err(file.discard("a checksum does not match")) }
         }))
     }
 
@@ -102,7 +103,7 @@ impl CheckpointFolder {
             let mut file = self.open_for_writing(extents[0].file)?;
             for extent in extents {
                 let piece = pieces.blocking_recv().ok_or_else(|| io::Error::other("its transfer ended early"))??;
-                if !extent.is_intact(&piece) {
+                if !is_intact(*extent, &piece) {
                     return Err(io::Error::other("a piece of it arrived damaged"));
                 }
                 file.write_at(extent.offset, &piece)?;

@@ -89,6 +89,11 @@ impl History {
         self.updates.range(self.count_through(after).min(end)..end)
     }
 
+    /// The update at exactly `time`, if there is one.
+    pub(super) fn update_at(&self, time: CommitTime) -> Option<&Arc<Update>> {
+        self.updates.get(self.count_through(time).checked_sub(1)?).filter(|update| update.time() == time)
+    }
+
     /// The changes whose sum is the errors that the view holds at its complete time.
     pub(crate) fn changes_to_errors(&self) -> impl Iterator<Item = Vec<(Diff, Error)>> {
         let since_base = self.between(self.base.time(), self.outline.complete);

@@ -39,6 +39,8 @@ pub(crate) fn gain_many_rows(view: &ViewFeed) {
 }
 
 pub(crate) fn spill_through(view: &ViewFeed, time: CommitTime) {
+    // As in the feed, only what has been listed is spilled.
+    view.spillable_updates();
     view.spill_through(time);
 }
 

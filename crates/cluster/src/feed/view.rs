@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::content::{Content, DeferredContent};
-use super::history::History;
+use super::history::{History, Outline};
 use super::pin::HistoryPins;
 use super::update::Update;
 use crate::reading::unreadable;
@@ -41,6 +41,15 @@ pub struct ViewFeed {
     moved: Notify,
     pub(super) store: RowStore,
     pub(super) pins: Mutex<HistoryPins>,
+    spillable: Mutex<SpillableUpdates>,
+}
+
+/// The updates that could be spilled, among those that have been looked at. Few of a minute's updates are large enough.
+#[derive(Default)]
+struct SpillableUpdates {
+    seen_through: CommitTime,
+    /// The time and the size of each, in order.
+    sizes: Vec<(CommitTime, usize)>,
 }
 
 enum ViewFeedState {
@@ -73,6 +82,7 @@ impl ViewFeed {
             moved: Notify::new(),
             store,
             pins: Mutex::default(),
+            spillable: Mutex::default(),
         }
     }
 
@@ -329,8 +339,12 @@ impl ViewFeed {
     /// The time and the size of each update that could be [spilled](Self::spill_through).
     pub(super) fn spillable_updates(&self) -> Vec<(CommitTime, usize)> {
         let list = |history: &History| {
-            let updates = history.updates.iter().map(|update| (update.time(), update.spillable_bytes()));
-            updates.filter(|&(_, bytes)| bytes > 0).collect()
+            let SpillableUpdates { seen_through, sizes } = &mut *self.spillable.lock();
+            let Outline { since, complete, .. } = history.outline;
+            let unseen = history.between(std::mem::replace(seen_through, complete), complete);
+            sizes.retain(|&(time, _)| time > since);
+            sizes.extend(unseen.map(|it| (it.time(), it.spillable_bytes())).filter(|&(_, bytes)| bytes > 0));
+            sizes.clone()
         };
         self.with_history(CommitTime(u64::MAX), list).unwrap_or_default()
     }
@@ -338,7 +352,9 @@ impl ViewFeed {
     /// Moves the rows of the updates up to `time` into runs, as those of large updates are.
     pub(super) fn spill_through(&self, time: CommitTime) {
         let due = |history: &History| {
-            Vec::from_iter(history.between(CommitTime(0), time).filter(|it| it.spillable_bytes() > 0).cloned())
+            let sizes = &mut self.spillable.lock().sizes;
+            let due = sizes.extract_if(.., |&mut (at, _)| at <= time);
+            Vec::from_iter(due.filter_map(|(at, _)| history.update_at(at)).cloned())
         };
         for update in self.with_history(CommitTime(u64::MAX), due).unwrap_or_default() {
             let Some(spilled) = self.stop_if_it_fails(|| update.in_runs(&self.store)) else { return };

@@ -91,7 +91,7 @@ impl TableClient {
             if let Some((leader, replica)) = replicas.into_iter().find(|(it, _)| !has_been_asked.contains_key(it)) {
                 has_been_asked.insert(leader, None);
                 let request = &request;
-                asked.push(async move { (leader, probe_replica(&replica, request).await) });
+                asked.push(async move { (leader, probe_replica(&replica, self.shards.len(), request).await) });
             }
             let (leader, outcome) = tokio::select! {
                 Some(finished) = asked.next() => finished,
@@ -154,11 +154,12 @@ impl TableClient {
     }
 }
 
-/// Probes the processes of one replica that may hold the rows. If one is lost, it returns `None` after a pause.
-async fn probe_replica(replica: &KnownReplica, request: &TableProbe) -> Option<ProbeOutcome> {
+/// Probes the processes that may hold the rows, of a replica of one of so many `shards`. If one is lost, it returns `None`
+/// after a pause.
+async fn probe_replica(replica: &KnownReplica, shards: usize, request: &TableProbe) -> Option<ProbeOutcome> {
     let processes = replica.processes.len();
-    // A worker is chosen by a range of hashes, so the workers of one process together have that process's range.
-    let shares = request.probe.divide(Among::Workers(processes));
+    // A worker is chosen by a range of slots, so the workers of one process together have that process's range.
+    let shares = request.probe.divide(Among::Workers { workers: processes, shards });
     let ask = async |process: usize, probe| match replica.processes[process]
         .call(&WorkerRequest::Probe { probe, process, processes })
         .await

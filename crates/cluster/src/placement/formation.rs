@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_dataflow::Shape;
 use deltaflow_log::Writer;
-use deltaflow_model::{Code, Error};
+use deltaflow_model::{Code, CommitTime, Error};
 use deltaflow_wire::Replies;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::mesh::MeshFailure;
 use super::recovery::{self, SkippedCheckpoints};
+use super::shortcut::ShortcutPolicy;
 use super::{LeaderActions, WorkerNode, mesh};
 use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId, nonce};
@@ -107,6 +108,10 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
     let ending = tokio::select! {
         ending = leading => ending,
         Some(ending) = member_streams.next() => ending,
+        time = shortcut(node, &mut skipped.shortcuts) => {
+            skipped.wanted_from = Some(time);
+            return Error::new(Code::Cancelled, "it will catch up sooner from the other replica's checkpoint");
+        }
         MessagesLost { shard, after } = exchange_client::collect(&replica, &node.topology) => {
             skipped.messages_lost_after = Some(after);
             if config.start_from.is_none() {
@@ -129,6 +134,21 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
         Ending::CannotRestore(RestoreFailure { reason, obstacle }) => {
             config.start_from.as_ref().inspect(|choice| skipped.note_failure(choice.checkpoint, obstacle));
             Error::new(Code::Unavailable, format!("skipping a checkpoint: {reason}"))
+        }
+    }
+}
+
+/// Resolves, with the time of another replica's checkpoint, once this replica had better start again from that.
+async fn shortcut(node: &WorkerNode, policy: &mut ShortcutPolicy) -> CommitTime {
+    policy.note_start();
+    loop {
+        sleep(STATS_EVERY).await;
+        let health = node.health.lock();
+        let Some((other, reached)) = health.other_checkpoint.zip(health.slowest_time) else { continue };
+        let nodes = health.workers.iter().flat_map(|worker| &worker.nodes);
+        let state_bytes: usize = nodes.map(|node| node.bytes + node.spilled_bytes).sum();
+        if policy.review(STATS_EVERY, other.time.since(reached), state_bytes as u64, other.can_serve) {
+            return other.time;
         }
     }
 }

@@ -48,12 +48,6 @@ impl ShardMembership {
     /// Notes which `workers` have another state version than this one.
     pub(super) fn note_other_version(&mut self, workers: Vec<usize>) {
         self.of_other_version = workers;
-        // A leader of release 0.1.0 keeps inviting workers that refuse, and such a replica never comes about.
-        let is_mixed =
-            |it: &ObservedReplica<'_>| !it.members.iter().all(|&member| self.have_one_version(member, it.leader));
-        for leader in Vec::from_iter(self.replicas().filter(is_mixed).map(|replica| replica.leader)) {
-            self.statuses[leader] = WorkerStatus::Idle;
-        }
     }
 
     pub(super) fn all_answered(&self) -> bool {
@@ -64,8 +58,15 @@ impl ShardMembership {
     pub(super) fn replica_to_form(&self, me: usize) -> Option<Vec<usize>> {
         let members = Vec::from_iter(self.free_beside(me, &[]).take(self.slots.processes_per_replica));
         // A leader that can be called but cannot call never learns that it alone is stuck, so its end is not awaited.
-        let lasting = self.replicas_beside(me).filter(|it| it.fits && !self.is_stuck_alone(it.leader));
-        if lasting.count() < self.slots.replicas_a_side() && self.slots.fit(&members) && members[0] == me {
+        let lasting = self.replicas().filter(|it| it.fits && !self.is_stuck_alone(it.leader));
+        // With more sides than replicas, those with the first idle workers have their turn first.
+        let is_about_to_lead = |&other: &usize| {
+            !self.slots.are_on_one_side(other, me)
+                && self.is_idle(other)
+                && self.free_beside(other, &[]).count() >= self.slots.processes_per_replica
+        };
+        let leaders = lasting.map(|replica| replica.leader).chain((0..me).filter(is_about_to_lead));
+        if self.slots.fit(&members) && members[0] == me && self.slots.has_room(me, leaders) {
             return Some(members);
         }
         self.smaller_replica_beside(me).or_else(|| self.temporary_replica()).filter(|members| members[0] == me)
@@ -159,7 +160,7 @@ impl ShardMembership {
         let is_better = |replica: &ObservedReplica<'_>| {
             replica.fits && replica.caught_up && !replica.is_stuck && precedence(replica) < precedence(&mine)
         };
-        self.replicas_beside(me).filter(is_better).count() >= self.slots.replicas_a_side()
+        !self.slots.has_room(me, self.replicas().filter(is_better).map(|replica| replica.leader))
     }
 
     /// Whether the replica that `me` leads has an old shape, and should now end so that its workers can form one of the
@@ -224,7 +225,9 @@ impl ShardMembership {
         // A leader takes some seconds to notice that a member has lost its power and started again.
         let assists = |member: &usize| self.statuses.get(*member) == Some(&WorkerStatus::Assisting);
         let intact = self.replicas().filter(|replica| !replica.is_stuck && replica.members[1..].iter().all(assists));
-        match intact.filter_map(|replica| replica.trails).k_smallest(wanted).collect_vec()[..] {
+        let seated = intact.filter_map(|replica| Some((self.slots.seat_of(replica.leader), replica.trails?)));
+        let best_of_each = seated.sorted().dedup_by(|one, next| one.0 == next.0).map(|(_, trails)| trails);
+        match best_of_each.k_smallest(wanted).collect_vec()[..] {
             ref caught_up if caught_up.len() < wanted => {
                 Err(format!("{} of {wanted} replicas have caught up with the log", caught_up.len()))
             }
@@ -265,7 +268,7 @@ impl ShardMembership {
 
     /// Whether the side of worker `me` has too few replicas of the current shape.
     fn is_wanted_beside(&self, me: usize) -> bool {
-        self.replicas_beside(me).filter(|replica| replica.fits).count() < self.slots.replicas_a_side()
+        self.slots.has_room(me, self.replicas().filter(|replica| replica.fits).map(|replica| replica.leader))
     }
 
     /// The workers that could join a replica with worker `me`, if the `released` workers were idle too.

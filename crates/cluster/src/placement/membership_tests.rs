@@ -190,13 +190,6 @@ fn workers_of_two_versions_form_a_smaller_replica_of_the_version_that_more_of_th
     assert_eq!(story("AAAA....", &[7]), "AAAA.... AAAAppp. AAAAPPP.");
     assert_eq!(story("AAAA..BB", &[5, 6, 7]), "AAAA..BB AAAA.... AAAA.ppp AAAA.PPP");
     assert!(mixed("AAAA..BB", "mmmmmmmm", 4, &[5, 6, 7]).is_whole().is_err(), "a replica is about to end");
-
-    // Workers of release 0.1.0 keep inviting the new one, and form no smaller replica, so they are passed over.
-    let beside_old = mixed("AAbb", "mmmm", 2, &[0, 1, 2]);
-    assert_eq!(beside_old.next_leader(), Some(2));
-    let mut beside_old = beside_old.without(&[2]);
-    beside_old.statuses[3] = WorkerStatus::Idle;
-    assert_eq!(beside_old.replica_to_form(3), Some(vec![3]));
 }
 
 #[test]
@@ -224,6 +217,44 @@ fn a_rolling_update_in_any_order_leaves_two_replicas_after_each_step_and_one_thr
                     end.replicas().all(|it| it.members.iter().all(|&member| end.have_one_version(member, it.leader)))
                 );
             }
+        }
+    }
+}
+
+fn in_zones(drawing: &str, zones: &str, processes_per_replica: usize) -> ShardMembership {
+    let each = Vec::from_iter((0..zones.len()).map(|worker| &zones[worker..=worker]));
+    let slots = Slots::in_zones(&each, zones.len(), processes_per_replica, Duration::ZERO);
+    ShardMembership { slots, ..membership(drawing, zones, processes_per_replica) }
+}
+
+#[test]
+fn two_of_three_zones_have_a_replica_and_the_third_replaces_one_that_is_lost() {
+    let story = |start| story_of(start, |drawing| in_zones(drawing, "abcabc", 2));
+    assert_eq!(story("......"), "...... pq.pq. PQ.PQ.");
+    assert_eq!(story("-B.-B."), "-B.-B. -Bp-Bp -BP-BP");
+    assert_eq!(story(".BC.BC"), ".BC.BC");
+    assert_eq!(story("ABCABC"), "ABCABC AB.AB.");
+    assert_eq!(story("-B..B-"), "-B..B-", "no replica spans two zones");
+}
+
+#[test]
+fn replicas_move_into_any_zones_that_a_shard_gains_and_one_always_serves() {
+    for (start, size) in [("AB.", 1), ("AABB", 2), ("AABB.", 2), ("AABB..", 2), ("AAABBB.", 3)] {
+        for zones in std::iter::repeat_n("abc".chars(), start.len()).multi_cartesian_product() {
+            if zones.iter().counts().values().filter(|&&workers| workers >= size).count() < REPLICAS {
+                continue;
+            }
+            let zones = String::from_iter(zones);
+            let story = story_of(start, |drawing| in_zones(drawing, &zones, size));
+            let is_spread = |step: &str| {
+                let places = step.chars().zip(zones.chars()).filter(|(replica, _)| replica.is_uppercase()).counts();
+                places.iter().filter(|&(_, &members)| members == size).unique_by(|((_, zone), _)| zone).count() >= 2
+            };
+            let is_whole = |step| in_zones(step, &zones, size).is_whole().is_ok();
+            for step in story.split(' ') {
+                assert!(step.contains(char::is_uppercase) && (is_spread(step) || !is_whole(step)), "{zones}: {story}");
+            }
+            assert!(story.split(' ').next_back().is_some_and(is_whole), "{zones}: {story}");
         }
     }
 }

@@ -17,6 +17,7 @@ mod membership;
 mod mesh;
 mod recovery;
 mod service;
+mod shortcut;
 mod slot_assignment;
 mod slots;
 
@@ -27,7 +28,7 @@ use std::time::Duration;
 use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_log::Writer;
 use deltaflow_model::Error;
-use deltaflow_wire::{Client, ClusterId, WireError};
+use deltaflow_wire::{Client, ClusterId};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
@@ -229,8 +230,6 @@ impl LeaderActions for WorkerNode {
             let peer = self.peer(shard.get(rank)?);
             match timeout(VERSION_TIMEOUT, peer.call(&WorkerRequest::StateVersion)).await.ok()? {
                 Ok(WorkerResponse::StateVersion(version)) => (version != STATE_VERSION).then_some(rank),
-                // Release 0.1.0 does not know the request.
-                Err(WireError::Unanswered) => Some(rank),
                 _ => None,
             }
         };

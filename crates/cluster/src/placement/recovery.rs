@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::WorkerNode;
 use super::formation::conditions;
+use super::shortcut::ShortcutPolicy;
 use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, CheckpointId, Download, Incarnation, PartId, choose};
 use crate::protocol::{RestoreObstacle, WorkerRequest, WorkerResponse};
@@ -42,6 +43,9 @@ pub(super) struct SkippedCheckpoints {
     lacks_disk: bool,
     /// The checkpoints that have failed once because of a damaged file.
     retried: HashSet<CheckpointId>,
+    /// The last replica ended in order to start from a checkpoint of this time or later.
+    pub(super) wanted_from: Option<CommitTime>,
+    pub(super) shortcuts: ShortcutPolicy,
 }
 
 impl SkippedCheckpoints {
@@ -93,7 +97,11 @@ pub(super) async fn choose_start(
             }
         }
         held.retain(|(holder, part)| !only_own_parts || members.get(part.process) == Some(holder));
-        if let Some(choice) = choose(replica, members, &held, &skipped.unusable) {
+        let wanted = skipped.wanted_from.take().and_then(|time| {
+            let recent = Vec::from_iter(held.iter().copied().filter(|(_, part)| part.checkpoint.time >= time));
+            choose(replica, members, &recent, &skipped.unusable)
+        });
+        if let Some(choice) = wanted.or_else(|| choose(replica, members, &held, &skipped.unusable)) {
             return Ok(Some(choice));
         } else if is_overdue && std::mem::replace(&mut max_wait, MAX_LISTING_TIME) < MAX_LISTING_TIME {
             continue;

@@ -6,13 +6,13 @@ use std::time::Duration;
 use deltaflow_dataflow::{Changes, STATE_VERSION};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{CommitTime, Result};
+use deltaflow_state::Extent;
 use deltaflow_wire::Replies;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep_until};
 
 use super::{DISK_HANGS, WorkerNode, formation};
 use crate::checkpoint::PartId;
-use crate::checkpoint::manifest::Extent;
 use crate::exchange_client;
 use crate::feed::{Content, Follower, Positions};
 use crate::lookup::answer_probe;
@@ -109,9 +109,7 @@ async fn while_leading<F: Future>(node: &WorkerNode, work: impl FnOnce(Replica) 
 
 /// The response to a query that has this `answer`.
 async fn respond_with(node: &WorkerNode, answer: Result<Content>) -> WorkerResponse {
-    // A gateway of cluster version 1 takes only whole answers.
     if let Ok(answer) = &answer
-        && node.host.log.ticks.cluster_version() >= 2
         && let Some(large) = node.unfetched_answers.offer(answer)
     {
         return WorkerResponse::LargeAnswer(large);

@@ -2,10 +2,12 @@
 //!
 //! Invariant: if the shard's machines can be split into two sides that each have enough workers for a replica, then
 //! each replica is drawn from one side. So the two replicas never share a machine, however many failures and repairs
-//! there have been.
+//! there have been. With zones, each zone is a side, and the replicas are on any two of them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
+
+use itertools::Itertools;
 
 use crate::topology::{REPLICAS, Topology};
 
@@ -48,20 +50,38 @@ impl Slots {
         Self { processes_per_replica, staying, poll_every, sides }
     }
 
+    /// Makes a side of each zone. `zones` names each worker's zone, by rank.
+    pub fn in_zones(zones: &[&str], staying: usize, processes_per_replica: usize, poll_every: Duration) -> Self {
+        let sides = zones.iter().filter_map(|zone| zones.iter().position(|first| first == zone)).collect();
+        Self { processes_per_replica, staying, poll_every, sides }
+    }
+
     /// The slots of one `shard` of the topology.
     pub(super) fn of_shard(topology: &Topology, shard: usize) -> Self {
         let machines = Vec::from_iter(topology.shard(shard).map(|worker| worker.machine.as_str()));
         let staying = (shard..topology.workers.len() - topology.draining).step_by(topology.sharding.shards()).count();
         let poll_every = POLL_MEMBERSHIP_EVERY * topology.workers.len().div_ceil(WORKERS_PER_POLL_STEP) as u32;
-        Self::new(&machines, staying, topology.processes_per_replica, poll_every)
+        if topology.zones.is_empty() {
+            return Self::new(&machines, staying, topology.processes_per_replica, poll_every);
+        }
+        let zones = topology.zones.iter().skip(shard).step_by(topology.sharding.shards()).map(String::as_str);
+        Self::in_zones(&zones.collect_vec(), staying, topology.processes_per_replica, poll_every)
     }
 
     pub(super) fn are_on_one_side(&self, worker: usize, other: usize) -> bool {
         self.sides.get(worker) == self.sides.get(other)
     }
 
-    pub(super) fn replicas_a_side(&self) -> usize {
-        if self.sides.is_empty() { REPLICAS } else { 1 }
+    /// A number that two replicas share if they count as one, because their leaders are on one side.
+    pub(super) fn seat_of(&self, leader: usize) -> usize {
+        self.sides.get(leader).copied().unwrap_or(leader)
+    }
+
+    /// Whether a replica is wanted on the side of worker `me`, besides those that these `leaders` lead.
+    pub(super) fn has_room(&self, me: usize, leaders: impl Iterator<Item = usize>) -> bool {
+        let listed = leaders.filter(|&leader| self.sides.is_empty() || leader < self.sides.len());
+        let taken = BTreeSet::from_iter(listed.map(|leader| self.seat_of(leader)));
+        taken.len() < REPLICAS && self.sides.get(me).is_none_or(|side| !taken.contains(side))
     }
 
     /// Whether a replica of these workers has the current shape: the right size, on one side, and with none draining.

@@ -39,7 +39,7 @@ pub(crate) async fn head(writer: &Writer) -> Position {
 pub(super) async fn until_superseded(writer: &Writer, pool: usize, build: Build) -> Error {
     match writer.positions().wait_for(|position| position.catalog.build(pool) > build).await {
         Ok(_) => superseded(),
-        Err(_) => super::stopped(),
+        Err(_) => stopped(),
     }
 }
 
@@ -65,4 +65,9 @@ pub(crate) async fn rebuild(host: &Host, writer: &Writer, old: Build) -> Result<
     let pool = host.pool();
     amend(writer, |catalog| (catalog.build(pool) == old).then_some(Edit::Rebuild { pool, base })).await;
     Ok(())
+}
+
+/// The error for whoever asks something of a replica that has ended.
+pub(super) fn stopped() -> Error {
+    Error::new(Code::Unavailable, "the replica has stopped").with_hint("Try again.")
 }

@@ -9,7 +9,8 @@ use deltaflow_log::Writer;
 use deltaflow_model::{CommitTime, Error};
 use tokio::sync::{mpsc, watch};
 
-use super::{Replica, build, stopped};
+use super::build::{self, stopped};
+use super::handle::Replica;
 use crate::feed::Feed;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);

@@ -16,11 +16,12 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use super::build::stopped;
 use super::caught_up::views_reach;
-use super::driver::DriverRequest;
+use super::handle::Replica;
 use super::process::{PartOutcome, Saver};
 use super::queries::UNCLAIMED_QUERY_TIMEOUT;
-use super::{Replica, stopped};
+use super::request::DriverRequest;
 use crate::checkpoint::CheckpointHead;
 use crate::feed::{History, ViewFeed};
 use crate::stats::HealthReadings;
@@ -65,7 +66,9 @@ pub(super) async fn keep_saving(
         let saved = outcome == PartOutcome::Saved;
         let pause_after = PAUSE_QUERIES_AFTER_INTERVALS * saver.every;
         if saved {
-            replica.health.lock().checkpoint_recent_until = Some(Instant::now() + pause_after);
+            let mut health = replica.health.lock();
+            health.checkpoint_recent_until = Some(Instant::now() + pause_after);
+            health.condition.last_checkpoint = Some(position.time);
         }
         pausing.try_join_next();
         if outcome != PartOutcome::Abandoned {
@@ -110,7 +113,7 @@ fn needs_checkpoint(health: &HealthReadings) -> bool {
 ///
 /// A checkpoint holds the queries in the log, and is abandoned if one ends before it has reached the checkpoint's time.
 /// So slow queries that overlap would prevent every checkpoint. Either replica of any owner shard may be sent the next
-/// one, so the pause is written to the log. The log refuses it until an upgrade from cluster version 1 is finalized.
+/// one, so the pause is written to the log.
 async fn pause_queries(writer: Writer, checkpoint_every: Duration) {
     tracing::warn!("ad-hoc queries keep checkpoints from being saved, so roles' new queries wait for the next");
     let began = Instant::now();

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit};
+use deltaflow_catalog::{Catalog, Edit, SuspensionCause};
 use deltaflow_dataflow::HeldNodes;
 use deltaflow_ir::{Graph, NodeId, Sharding, ViewPlan};
 use deltaflow_log::{Position, Write};
@@ -97,7 +97,7 @@ impl Lookahead {
                 if rest.suspension(view).is_none()
                     && let Err(reason) = contain(|| check_sharding(&Planner::alone(&rest, view), sharding))
                 {
-                    rest.edit(&Edit::Suspend { view, reason: reason.clone() }).expect("the view exists");
+                    rest.edit(&Edit::suspend(view, SuspensionCause::Stopped, &reason)).expect("the view exists");
                     self.unplannable.insert(view, reason);
                 }
             }

@@ -16,6 +16,7 @@ mod checkpoints;
 mod driver;
 mod failed_starts;
 mod footprint;
+mod handle;
 mod held_errors;
 mod live_lags;
 mod lookahead;
@@ -25,56 +26,34 @@ mod partial_checkpoints;
 mod process;
 mod publisher;
 mod queries;
+mod request;
 mod resources;
 mod slice_proposer;
 mod stall;
 mod suspension;
 mod takeover;
-mod trouble;
+pub(crate) mod trouble;
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use deltaflow_dataflow::{RowStore, Shape};
-use deltaflow_ir::Relation;
+use deltaflow_dataflow::Shape;
 use deltaflow_log::{Progress, Writer};
-use deltaflow_model::{Code, CommitTime, Error, Result};
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use deltaflow_model::{CommitTime, Error};
+use tokio::sync::{mpsc, watch};
 
 pub(crate) use self::build::{head, rebuild, superseded};
-use self::driver::{Driver, DriverRequest};
+use self::driver::Driver;
+pub(crate) use self::handle::Replica;
 pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{PartOutcome, Process, STATS_EVERY};
 use self::publisher::Publisher;
-use self::queries::QueryRequest;
+use self::request::DriverRequest;
 pub(crate) use self::resources::shortage;
 pub(crate) use self::suspension::OtherReplicas;
 pub(crate) use self::trouble::Condition;
 use crate::Host;
 use crate::checkpoint::Incarnation;
-use crate::exchange::ExchangeEndpoint;
-use crate::feed::{Content, Feed, ViewFeed, ViewListing};
 use crate::stats::SharedHealth;
-
-/// How many ad-hoc queries a replica runs at once. Further queries wait.
-const QUERIES_AT_ONCE: usize = 32;
-/// A standby replica may take over while it trails the log by at most this much, and its views trail it by no more. The
-/// two add up to the second by which an answer may be late.
-const FRESH_WITHIN: Duration = Duration::from_millis(500);
-/// Gateways prefer the other replica once this one has been out of touch for this long. A false alarm costs little.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
-
-/// A handle on a replica, in its first process.
-#[derive(Clone)]
-pub(crate) struct Replica {
-    pub(crate) feed: Feed,
-    pub(crate) exchange: ExchangeEndpoint,
-    pub(crate) health: SharedHealth,
-    /// The pool of workers that the replica belongs to.
-    pool: usize,
-    requests: mpsc::Sender<DriverRequest>,
-    query_turns: Arc<Semaphore>,
-}
 
 /// Runs a [`Replica`]. There is one runner for each replica, whereas its handle can be cloned.
 pub(crate) struct ReplicaRunner {
@@ -87,73 +66,9 @@ pub(crate) struct ReplicaRunner {
 
 impl Replica {
     pub(crate) fn new(host: &Host, health: SharedHealth) -> (Self, ReplicaRunner) {
-        let (requests, inbox) = mpsc::channel(QUERIES_AT_ONCE);
-        let query_turns = Arc::new(Semaphore::new(QUERIES_AT_ONCE));
-        let replica = Self {
-            feed: Feed::new(&RowStore::new(&host.memory)),
-            exchange: ExchangeEndpoint::new(host.place, &host.memory),
-            health,
-            pool: host.pool(),
-            requests,
-            query_turns,
-        };
+        let (replica, inbox) = Self::with_inbox(host, health);
         let (note_part, other_parts) = mpsc::unbounded_channel();
         (replica.clone(), ReplicaRunner { replica, requests: inbox, note_part, other_parts })
-    }
-
-    /// Runs an ad-hoc query at one complete time, `at_least` or later. Dropping the future cancels the query.
-    pub(crate) async fn query(
-        &self,
-        relation: Relation,
-        at_least: CommitTime,
-        max_bytes: Option<u64>,
-    ) -> Result<Content> {
-        let _turn = self.query_turns.acquire().await;
-        self.feed.listed(at_least).await;
-        let (answer, answered) = oneshot::channel();
-        let (_interest, abandoned) = oneshot::channel();
-        self.requests
-            .send(DriverRequest::Query(QueryRequest { relation, max_bytes, answer, abandoned }))
-            .await
-            .map_err(|_| stopped())?;
-        answered.await.map_err(|_| stopped())?
-    }
-
-    pub(crate) fn is_caught_up(&self) -> bool {
-        self.health.lock().is_caught_up()
-    }
-
-    /// Whether the replica has lost touch with the log or with another shard.
-    pub(crate) fn is_cut_off(&self) -> bool {
-        self.health.lock().cut_off_for() > CUT_OFF_AFTER
-    }
-
-    /// Why readers would notice if they relied on this replica alone, as the predicate of a sentence.
-    ///
-    /// A new view counts only once it has its content, since clients may never stop creating them. A live query never counts,
-    /// since any role may keep a slow one running.
-    pub(crate) fn why_not_fresh(&self) -> Option<String> {
-        let ViewListing { time, views, .. } = self.feed.listing();
-        let Some(lag) = self.health.lock().lag else { return Some("is loading its tables or a checkpoint".into()) };
-        let names = self.health.lock().view_names.clone();
-        let named = views.values().filter(|view| names.contains_key(&view.id()));
-        if let Some(failure) = named.clone().find_map(|view| view.failure()) {
-            return Some(format!("cannot compute one of its views: {}", failure.message));
-        }
-        let established = self.health.lock().established_views.clone();
-        let counts = |view: &&Arc<ViewFeed>| view.complete().is_some() || established.contains(&view.id());
-        let running = named.filter(|view| view.ending().is_none()).filter(counts);
-        let lags = Vec::from_iter(running.map(|view| Some((time.since(view.complete()?), view.id()))));
-        let computed = lags.iter().flatten().count();
-        if computed < lags.len() {
-            return Some(format!("has computed {computed} of its {} views", lags.len()));
-        }
-        match lags.into_iter().flatten().max() {
-            Some((slowest, view)) if slowest > lag.max(FRESH_WITHIN) => {
-                Some(format!("is still {slowest:.1?} behind the log with the view \"{}\"", names[&view]))
-            }
-            _ => (lag > FRESH_WITHIN).then(|| format!("is still {lag:.1?} behind the log")),
-        }
     }
 }
 
@@ -161,7 +76,7 @@ impl ReplicaRunner {
     /// Runs the replica's first process until something fails. With nothing `restored`, it starts from the log's
     /// tables.
     ///
-    /// It ends with [`Code::Overloaded`] if it resigns because it has trouble with a view that the `others` can serve.
+    /// It ends with [`Code::Overloaded`](deltaflow_model::Code::Overloaded) if it resigns because it has trouble with a view that the `others` can serve.
     /// A replica that is the only one may be led again after it was [`superseded`], and its feed then continues.
     pub(crate) async fn lead(
         &mut self,
@@ -214,8 +129,4 @@ impl ReplicaRunner {
             error = superseded => error,
         }
     }
-}
-
-fn stopped() -> Error {
-    Error::new(Code::Unavailable, "the replica has stopped").with_hint("Try again.")
 }

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{Command, HeldNodes, Opening, WorkerState};
+use deltaflow_dataflow::{Command, HeldNodes, Install, Opening, WorkerState};
 use deltaflow_log::{Base, Clock, Position, Progress, SystemClock, Writer};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::Planner;
 
+use super::build;
 use super::checkpoints::keep_log_for;
 use super::lookahead::Lookahead;
 use super::partial_checkpoints::{self, DeferredViews};
+use super::process::Process;
 use super::publisher::Publisher;
-use super::{Process, build};
 use crate::Host;
 use crate::checkpoint::{
     CheckpointHead, CheckpointId, CheckpointLedger, CheckpointPart, Download, Incarnation, PartId, PartLoader,
@@ -153,8 +154,8 @@ pub(super) async fn open(
         }
     }
     process.send(Command::Tick { time: opened.position.time, batches: Vec::new() });
-    process.send(Command::Hold { held, opening });
-    publisher.migrate(migration, opening).into_iter().for_each(|command| process.send(command));
+    let install = Install { held: Some(held), opening, ..Install::default() };
+    publisher.migrate(migration, install).into_iter().for_each(|command| process.send(command));
     publisher.feed.pulse();
     Ok(opened)
 }
@@ -184,7 +185,7 @@ async fn load_tables(mut base: Base, opened: &Opened, process: &mut Process, pub
     let mut time = CommitTime::default();
     let mut applied = publisher.applied.clone();
     process.send(Command::Tick { time, batches: Vec::new() });
-    process.send(Command::Install { graph: plans.graph, tables: plans.tables, views: Vec::new() });
+    process.send(Install { graph: plans.graph, tables: plans.tables, ..Install::default() }.into());
     while let Some(batch) = base.next().await? {
         time = time.next();
         let batches = opened.lookahead.without_purged_rows(&opened.position.catalog, vec![batch]).await;

@@ -12,7 +12,7 @@
 //! Invariant: saved state is given only to a node that is not running, at the very tick at which it was saved, in the same
 //! log and build. What a node holds at a tick depends on those alone, so it does not matter which views were left out before.
 //!
-//! Only a replica of one process and one shard does this. See `journal/bug-memory-15-slow-view-delays-every-restart.md`.
+//! Only a replica of one process and one shard does this. See `journal/bugs/bug-memory-15-slow-view-delays-every-restart.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -27,10 +27,10 @@ use deltaflow_model::{CommitTime, Error, ViewId};
 use deltaflow_plan::{Migration, Planner};
 use tokio::sync::oneshot;
 
-use super::Replica;
 use super::checkpoints::histories;
-use super::driver::DriverRequest;
+use super::handle::Replica;
 use super::process::PartialSaver;
+use super::request::DriverRequest;
 use crate::Host;
 use crate::checkpoint::{CheckpointHead, CheckpointPart, Incarnation, PartId, PartLoader};
 use crate::exchange::OutboxSnapshot;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_dataflow::{BackfillStatus, ChangeSet, Command, EngineReport, Opening, OutputSize};
+use deltaflow_dataflow::{BackfillStatus, ChangeSet, Command, EngineReport, Install, Opening, OutputSize};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::Migration;
 use parking_lot::Mutex;
@@ -108,9 +108,11 @@ impl Publisher {
     }
 
     /// Prepares for the reports that a migration will cause, and returns the commands that carry it out. The
-    /// migration's views must already have been listed.
-    pub(super) fn migrate(&self, migration: Migration, opening: Opening) -> Vec<Command> {
+    /// migration's views must already have been listed. `install` has the rest of what is installed, and says how the
+    /// views open.
+    pub(super) fn migrate(&self, migration: Migration, install: Install) -> [Command; 2] {
         let Migration { graph, tables, indexes, views, dropped_tables, dropped_views } = migration;
+        let opening = install.opening;
         let listed = self.feed.listing().views;
         let mut sinks = self.sinks.lock();
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
@@ -122,9 +124,9 @@ impl Publisher {
             }));
             (id, plan, opening)
         });
-        let install = Command::Install { graph, tables, views: views.collect() };
+        let install = Install { graph, tables, indexes, views: views.collect(), ..install };
         let drop = Command::Drop { tables: dropped_tables, views: dropped_views };
-        indexes.map(Command::Index).into_iter().chain([install, drop]).collect()
+        [install.into(), drop]
     }
 
     /// The views and queries that the engine has given up on since the last call, and why.

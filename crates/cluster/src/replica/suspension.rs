@@ -5,8 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Catalog, Edit};
+use deltaflow_catalog::{Catalog, Doubt, Edit, SuspensionCause, View};
 use deltaflow_log::{Position, Writer};
+use deltaflow_model::containment::retry_pause;
 use deltaflow_model::{Code, Error, ViewId};
 use futures::future::BoxFuture;
 
@@ -15,7 +16,7 @@ use super::build::head;
 use super::takeover::{TakeoverCheck, TakeoverGoal};
 use super::trouble::{Condition, SuspensionPolicy, Trouble};
 use crate::Host;
-use crate::stats::SharedHealth;
+use crate::stats::{OtherCheckpoint, SharedHealth};
 
 /// Half the interval of the driver's periodic checks.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -47,6 +48,7 @@ pub(super) async fn keep_reviewing(
         if let Some(others) = others.as_ref().filter(|others| !others.is_empty()) {
             health.lock().other_saves_as_of = others.iter().any(|other| other.has_recent_checkpoint).then(Instant::now);
         }
+        health.lock().other_checkpoint = others.iter().flatten().filter_map(OtherCheckpoint::of).max();
         let own = health.lock().condition();
         let latest = writer.latest();
         let catalog = &latest.catalog;
@@ -82,9 +84,13 @@ pub(super) async fn suspend(writer: &Writer, views: &[(ViewId, String)]) {
     }
     let edits = |catalog: &Catalog| {
         let running = views.iter().filter(|(view, _)| is_running(catalog, *view)).cloned();
-        let stop = |(view, reason)| match catalog.ad_hoc_queries().contains_key(&view) {
+        let stop = |(view, reason): (_, String)| match catalog.ad_hoc_queries().contains_key(&view) {
             true => Edit::EndQuery(view),
-            false => Edit::Suspend { view, reason },
+            false => Edit::suspend(
+                view,
+                retry_pause(&reason).map_or(SuspensionCause::Stopped, SuspensionCause::Deaths),
+                reason,
+            ),
         };
         Vec::from_iter(running.map(stop))
     };
@@ -101,11 +107,16 @@ pub(super) fn error(catalog: &Catalog, view: ViewId, reason: &str) -> Error {
         return Error::new(Code::ViewSuspended, format!("the subscription's query was stopped: {reason}"))
             .with_hint("Make it cheaper, or let it read a materialized view. It can be tried again in a minute.");
     }
-    let name = &catalog.view(view).expect("a suspended view exists").name;
+    let View { name, doubt, .. } = &**catalog.view(view).expect("a suspended view exists");
     // The reader may have no right to know the name of the view beneath.
-    let reason = if Catalog::is_inherited(reason) { "it reads another view, which is suspended" } else { reason };
+    let is_inherited = catalog.suspension_cause(view) == Some(SuspensionCause::Inherited);
+    let reason = if is_inherited { "it reads another view, which is suspended" } else { reason };
     let quoted = name.replace('"', "\"\"");
-    Error::new(Code::ViewSuspended, format!("materialized view \"{name}\" is suspended: {reason}")).with_hint(format!(
+    let error = Error::new(Code::ViewSuspended, format!("materialized view \"{name}\" is suspended: {reason}"));
+    if doubt.is_some() {
+        return error.with_hint(Doubt::HINT);
+    }
+    error.with_hint(format!(
         "Once the cause is gone, an administrator can run ALTER MATERIALIZED VIEW \"{quoted}\" RESUME. \
          If the query is the cause, replace it with a cheaper one."
     ))

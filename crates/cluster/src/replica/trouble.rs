@@ -34,6 +34,8 @@ pub(crate) struct Condition {
     pub(crate) needs_rest: bool,
     /// Whether all the replica's processes have saved a checkpoint within the last minute.
     pub(crate) has_recent_checkpoint: bool,
+    /// The time of the last checkpoint that all the replica's processes have saved.
+    pub(crate) last_checkpoint: Option<CommitTime>,
     /// The shards that this replica knows to have their state: its own while it runs and is not stuck, and each other of
     /// which it hears a replica that has caught up, or that has a checkpoint and is not cut off.
     pub(crate) shards_at_work: BTreeSet<usize>,

@@ -7,6 +7,7 @@ fn healthy() -> Condition {
     Condition {
         has_only_stragglers: false,
         needs_rest: false,
+        last_checkpoint: None,
         has_recent_checkpoint: false,
         is_current: true,
         fresh: [VIEW, ViewId(2)].into(),

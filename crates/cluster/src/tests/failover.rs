@@ -1,6 +1,7 @@
 //! Tests workers that talk over real sockets, each on its own runtime so that it can be killed or frozen alone.
 
 mod illness;
+mod shortcut;
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;
@@ -71,6 +72,7 @@ impl Cluster {
             is_serving: pool == 0,
             sharding,
             workers: ports.iter().enumerate().map(address).collect(),
+            zones: Vec::new(),
             draining: 0,
             processes_per_replica,
             threads: 2,

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use deltaflow_catalog::{ADMIN, Edit};
-use deltaflow_dataflow::NodeStats;
+use deltaflow_dataflow::{NodeStats, TableSizes};
 use deltaflow_model::Code;
 
 use super::*;
@@ -78,6 +78,30 @@ async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
         () = until(async || nodes().await > nodes_before) => {}
     }
     until(async || nodes().await == nodes_before).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_tables_and_runs_restore_each_others_checkpoints() {
+    let mut world = TestWorld::new().await;
+    // The usual budget of these tests has no room for a key table.
+    let mut host = Host::new(world.log.clone(), world.link.clone(), &world.directory.path().join("replica"), 64 << 20);
+    host.checkpoint_every = world.checkpoint_every;
+    host.key_tables = TableSizes::TINY.up_to(0);
+    let mut replicas = Replicas::local(host.clone(), 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
+    for has_key_tables in [true, true, false] {
+        let stamp = auditor.audit(&mut world).await;
+        world.checkpointed("replica", stamp).await;
+        stop(replicas, &host).await;
+
+        host.key_tables = if has_key_tables { TableSizes::TINY } else { TableSizes::TINY.up_to(0) };
+        replicas = Replicas::local(host.clone(), 2);
+        assert_eq!(work_done(&replicas, "local").await, 0);
+        let workers = replicas.stats().await.remove(0).workers;
+        assert_eq!(workers.iter().flat_map(|it| &it.nodes).any(|node| node.key_table_bytes > 0), has_key_tables);
+        auditor.resume(&world, &replicas).await;
+    }
+    auditor.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -216,7 +240,15 @@ async fn a_replica_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_check
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_finds_a_page_damaged_after_it_has_started_recovers_by_itself() {
-    let mut world = TestWorld::new().await;
+    recover_from_damaged_pages(TestWorld { key_tables: TableSizes::USUAL.up_to(0), ..TestWorld::new().await }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_finds_a_page_damaged_as_it_fills_a_key_table_recovers_by_itself() {
+    recover_from_damaged_pages(TestWorld { key_tables: TableSizes::TINY, ..TestWorld::new().await }).await;
+}
+
+async fn recover_from_damaged_pages(mut world: TestWorld) {
     let original = start(&world, "replica", 2);
     let mut auditor = Auditor::open(&world, &original).await;
     let stamp = auditor.audit(&mut world).await;
@@ -262,7 +294,7 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
     world.define("CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM parcels a JOIN parcels b USING (hub)").await;
     let replicas = start(&world, "replica", 2);
     let pairs = world.view(&replicas, "pairs").await.unwrap();
-    let edits = vec![Edit::Suspend { view: pairs.id(), reason: "it is too slow".into() }];
+    let edits = vec![Edit::suspend(pairs.id(), deltaflow_catalog::SuspensionCause::Stopped, "it is too slow")];
     let change = CatalogChange { version: world.writer.latest().catalog.version(), edits };
     let suspended = world.change(change).await.time;
     assert_eq!(with_timeout(pairs.reach(suspended.next())).await.unwrap_err().code, Code::ViewSuspended);
@@ -322,13 +354,14 @@ async fn a_recomputation_takes_its_memory_from_the_budget_of_the_process() {
     let Position { catalog, time, .. } = world.head().await;
     let tables = vec![catalog.get("parcels").unwrap().as_table().unwrap().id];
     let replay = world.writer.replay(tables).await.unwrap();
-    let view = catalog.require_materialized_view("loads").unwrap().id;
+    let view = catalog.require_materialized_view("loads").unwrap();
+    let queries = [(view.id, view.relation.clone())].into();
     let memory = deltaflow_dataflow::MemoryBudget::new(256 << 20, world.directory.path().into());
     let store = crate::RowStore::new(&memory);
     let holders = std::cell::Cell::new(0);
     let report = |_| holders.set(Arc::strong_count(&memory));
     let idle_holders = Arc::strong_count(&memory);
-    crate::recompute(replay, catalog, view, time, &store, report).await.unwrap();
+    crate::recompute(replay, catalog, queries, time, &store, report).await.unwrap();
     assert!(holders.get() > idle_holders, "the engine has a budget of its own");
 }
 

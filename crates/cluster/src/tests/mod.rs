@@ -40,6 +40,8 @@ struct TestWorld {
     link: SequencerLink,
     /// The interval between checkpoints that each new host gets.
     checkpoint_every: Duration,
+    /// The key tables that each new host gets.
+    key_tables: deltaflow_dataflow::TableSizes,
     writer: Writer,
     /// Each parcel's hub, as of each stamp.
     truth: BTreeMap<CommitTime, BTreeMap<i64, i64>>,
@@ -78,6 +80,7 @@ impl TestWorld {
             log,
             link: sequencer.link(),
             checkpoint_every: Duration::from_millis(100),
+            key_tables: deltaflow_dataflow::TableSizes::USUAL,
             sequencer,
             writer,
             truth: [Default::default()].into(),
@@ -89,6 +92,7 @@ impl TestWorld {
     fn host(&self, name: &str) -> Host {
         let mut host = Host::new(self.log.clone(), self.link.clone(), &self.directory.path().join(name), MEMORY_BYTES);
         host.checkpoint_every = self.checkpoint_every;
+        host.key_tables = self.key_tables;
         host
     }
 

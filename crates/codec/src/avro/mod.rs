@@ -9,6 +9,7 @@ mod read;
 mod schema;
 mod write;
 
+pub(crate) use self::read::MICRO_DURATION_PREFIX;
 pub use self::schema::AvroSchema;
 pub use self::write::AvroRowWriter;
 

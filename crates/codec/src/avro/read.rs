@@ -5,17 +5,16 @@
 
 use std::io::Write;
 
-use dashu_int::IBig;
 use deltaflow_model::{Code, Error, Result, Type, ValueRef};
 use deltaflow_scalar::{check_range, text};
 
 use super::schema::{AvroSchema, AvroType, BytesMeaning, IntegerMeaning};
-use crate::json;
+use crate::{binary_decimal, json};
 
 /// How deeply values may nest. Only a recursive schema comes near this.
 const MAX_DEPTH: usize = 100;
-/// The longest decimal that is read. It holds more than the thousand digits that a `numeric` may be declared with.
-const MAX_DECIMAL_BYTES: usize = 1024;
+/// Debezium's approximation of an interval becomes an object that begins so, and is refused if a column needs it.
+pub(crate) const MICRO_DURATION_PREFIX: &str = r#"{"io.debezium.time.MicroDuration":"#;
 
 impl AvroSchema {
     /// Returns the JSON for `data`, which must hold exactly one value. Fails if that is longer than about `max_bytes`.
@@ -135,7 +134,10 @@ impl<'a> AvroReader<'a> {
                 let seconds = micros / 1_000_000;
                 format!("{:02}:{:02}:{:02}.{:06}", seconds / 3600, seconds / 60 % 60, seconds % 60, micros % 1_000_000)
             }
-            IntegerMeaning::Microseconds => format!("{count} microseconds"),
+            IntegerMeaning::Microseconds => {
+                write!(self.out, "{MICRO_DURATION_PREFIX}{count}}}").expect("a vector takes any bytes");
+                return Ok(());
+            }
         };
         json::any(&text, &mut self.out);
         Ok(())
@@ -157,10 +159,8 @@ impl<'a> AvroReader<'a> {
     fn bytes(&mut self, length: usize, meaning: BytesMeaning) -> Result<()> {
         let bytes = self.take(length)?;
         let written = match meaning {
-            BytesMeaning::Decimal(_) if length > MAX_DECIMAL_BYTES => return Err(mismatch()),
-            BytesMeaning::Decimal(0) => write!(self.out, "\"{}\"", IBig::from_be_bytes(bytes)),
             BytesMeaning::Decimal(scale) => {
-                write!(self.out, "\"{}e{}\"", IBig::from_be_bytes(bytes), -i128::from(scale))
+                write!(self.out, "\"{}\"", binary_decimal::text(bytes, scale).ok_or_else(mismatch)?)
             }
             BytesMeaning::Binary => {
                 self.out.extend_from_slice(br#""\\x"#);

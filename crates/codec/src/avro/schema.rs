@@ -1,6 +1,6 @@
 //! Parses an Avro schema into what reading its data needs.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use deltaflow_model::{Code, Error, Result};
 use serde_json::Value;
@@ -14,6 +14,8 @@ pub struct AvroSchema {
     pub(super) root: usize,
     /// The position of each named type, by its full name.
     names: HashMap<String, usize>,
+    /// The positions of the records that have a field which may be null and has another default.
+    with_nullable_default: HashSet<usize>,
 }
 
 /// How one value is encoded.
@@ -68,6 +70,22 @@ impl AvroSchema {
         if schema.types.is_empty() { Err(invalid("it is empty")) } else { Ok(schema) }
     }
 
+    /// Whether this is a record whose field `name` may hold a record with a field that may be null and has another default.
+    pub fn has_nullable_default_in(&self, name: &str) -> bool {
+        let fields =
+            |position: usize| if let AvroType::Record(fields) = &self.types[position] { &fields[..] } else { &[] };
+        let named = self.branches(&self.root).flat_map(fields).filter(|(field, _)| field.trim_matches('"') == name);
+        named.flat_map(|(_, ty)| self.branches(ty)).any(|ty| self.with_nullable_default.contains(&ty))
+    }
+
+    /// The branches of the union at `position`, or else that type itself.
+    fn branches<'a>(&'a self, position: &'a usize) -> impl Iterator<Item = usize> {
+        match &self.types[*position] {
+            AvroType::Union(branches) => branches.iter().copied(),
+            _ => std::slice::from_ref(position).iter().copied(),
+        }
+    }
+
     /// Adds the type that `json` declares or names within `namespace`, and returns its position.
     fn add(&mut self, json: &Value, namespace: &str) -> Result<usize> {
         let list =
@@ -108,6 +126,9 @@ impl AvroSchema {
                     }
                     _ if name == "io.debezium.data.VariableScaleDecimal" => AvroType::VariableScaleDecimal,
                     _ => {
+                        if list("fields")?.iter().any(has_nullable_default) {
+                            self.with_nullable_default.insert(position);
+                        }
                         let inner = name.rsplit_once('.').map_or("", |(namespace, _)| namespace);
                         let field = |field: &Value| Ok((field["name"].to_string(), self.add(&field["type"], inner)?));
                         AvroType::Record(list("fields")?.iter().map(field).collect::<Result<_>>()?)
@@ -127,6 +148,12 @@ impl AvroSchema {
         self.types.push(ty);
         self.types.len() - 1
     }
+}
+
+fn has_nullable_default(field: &Value) -> bool {
+    let branches = field["type"].as_array().map_or(&[][..], Vec::as_slice);
+    let mut defaults = branches.iter().map(|branch| &branch["connect.default"]).chain([&field["default"]]);
+    branches.iter().any(|branch| branch == "null") && defaults.any(|default| !default.is_null())
 }
 
 fn full_name(name: &str, namespace: &str) -> String {

@@ -28,7 +28,9 @@ fn debeziums_own_types_become_text() {
     assert_eq!(read(timestamp, &[1]), r#""1969-12-31 23:59:59.999""#);
     let decimal =
         r#"{"type": "record", "name": "VariableScaleDecimal", "namespace": "io.debezium.data", "fields": []}"#;
-    assert_eq!(read(decimal, &[4, 4, 0xcf, 0xc7]), r#""-12345e-2""#);
+    assert_eq!(read(decimal, &[4, 4, 0xcf, 0xc7]), r#""-123.45""#);
+    assert_eq!(read(decimal, &[6, 2, 0xfb]), r#""-0.005""#);
+    assert_eq!(read(decimal, &[3, 2, 5]), r#""500""#);
 }
 
 #[test]
@@ -50,4 +52,18 @@ fn random_bytes_give_json_or_an_error() {
         }
     }
     assert!(valid > 1000, "only {valid} records were valid");
+}
+
+#[test]
+fn a_default_that_may_stand_for_a_null_is_found() {
+    let has_one = |field: &str| {
+        let row = format!(r#"{{"type": "record", "name": "Value", "fields": [{{"name": "v", {field}}}]}}"#);
+        let fields =
+            format!(r#"{{"name": "before", "type": ["null", {row}]}}, {{"name": "after", "type": ["null", "Value"]}}"#);
+        let event = format!(r#"{{"type": "record", "name": "Envelope", "fields": [{fields}]}}"#);
+        AvroSchema::parse(&[event]).unwrap().has_nullable_default_in("after")
+    };
+    assert!(has_one(r#""type": ["int", "null"], "default": 10"#));
+    assert!(!has_one(r#""type": ["null", "int"], "default": null"#));
+    assert!(!has_one(r#""type": "int", "default": 10"#));
 }

@@ -7,10 +7,12 @@ use std::fmt::Display;
 use deltaflow_model::{
     Chunk, Code, Column, ColumnBuilder, CommitTime, Error, Field, Layout, Op, Result, Table, Type, Value, ValueRef,
 };
-use deltaflow_scalar::rules;
+use deltaflow_scalar::text::TimeFormat;
+use deltaflow_scalar::{Cost, rules};
 
 use super::defaults::Defaults;
 use super::limits::{MAX_ROWS, too_large};
+use super::names::ColumnMatcher;
 use super::quota::{Cell, Quota};
 
 /// The longest message that is kept for a malformed row. A message may quote a value, and a value may be huge.
@@ -28,10 +30,6 @@ const COMPARISON_NANOS: usize = 4;
 /// up, so this is more than [`Quota::QUICK`] has.
 const CONSTRAINT_NANOS: usize = 5_000_000;
 
-/// The most extra columns that are ignored, which bounds the time to match a header. PostgreSQL's tables have at most
-/// 1,600.
-const MAX_EXTRA_NAMES: usize = 2_000;
-
 /// Builds the columns of one batch. Rows are opened first and then filled, by row or by column. A cell that is never
 /// filled gets its column's default, or is null.
 ///
@@ -45,8 +43,10 @@ pub(super) struct BatchBuilder<'a> {
     rows: usize,
     columns: Vec<ColumnBuilder>,
     pub(super) quota: Quota,
-    /// Whether a name that no column has is passed over.
-    pub(super) ignores_extra_columns: bool,
+    matcher: ColumnMatcher<'a>,
+    /// How many names that fill no column are passed over.
+    pub(super) max_extra_names: usize,
+    pub(super) times: TimeFormat,
     /// The bytes that the cells of one row take, apart from their values of variable length.
     cell_bytes_per_row: usize,
     /// The bytes of variable-length values that each row has so far.
@@ -56,6 +56,8 @@ pub(super) struct BatchBuilder<'a> {
     faults: BTreeMap<u32, String>,
     /// This is `None` if the table has no defaults, and for a delete, which names rows that exist.
     defaults: Option<Defaults>,
+    /// The defaults that the input brings: each column, its value, and the bytes that the value's numbers expand to.
+    given_defaults: Vec<(usize, Result<Value>, usize)>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -68,7 +70,10 @@ impl<'a> BatchBuilder<'a> {
             rows: 0,
             columns: empty_columns(table, 0),
             quota,
-            ignores_extra_columns: false,
+            matcher: ColumnMatcher::new(table),
+            max_extra_names: 0,
+            times: TimeFormat::default(),
+            given_defaults: Vec::new(),
             cell_bytes_per_row: table.layouts().into_iter().map(cell_bytes).sum(),
             row_bytes: Vec::new(),
             scratch: Vec::new(),
@@ -91,24 +96,30 @@ impl<'a> BatchBuilder<'a> {
     /// need. Fails if a name is repeated or unknown. Where extra columns are ignored, it is enough that one name is
     /// known.
     pub(super) fn match_names(&self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<Option<usize>>> {
-        let mut named = vec![false; self.columns.len()];
-        let mut extra_names = 0;
-        let mut find = |name: &str| {
-            let Some(column) = self.table.fields.iter().position(|field| field.name == name) else {
-                extra_names += 1;
-                let is_ignored = self.ignores_extra_columns && extra_names <= MAX_EXTRA_NAMES;
-                return if is_ignored { Ok(None) } else { Err(self.unknown(name)) };
-            };
-            if std::mem::replace(&mut named[column], true) {
-                return Err(Error::new(Code::DuplicateColumn, format!("column \"{name}\" is given more than once")));
-            }
-            Ok(self.needs(column).then_some(column))
-        };
-        let columns: Vec<Option<usize>> = names.into_iter().map(|name| find(name.as_ref())).collect::<Result<_>>()?;
-        if extra_names > 0 && extra_names == columns.len() {
-            return Err(Error::new(Code::UndefinedColumn, format!("it names no column of \"{}\"", self.table.name)));
+        let columns = self.matcher.columns(names, self.max_extra_names)?;
+        if !columns.is_empty() && columns.iter().all(Option::is_none) {
+            return Err(self.names_no_column());
         }
-        Ok(columns)
+        Ok(columns.into_iter().map(|column| column.filter(|&column| self.needs(column))).collect())
+    }
+
+    pub(super) fn names_no_column(&self) -> Error {
+        Error::new(Code::UndefinedColumn, format!("it names no column of \"{}\"", self.table.name))
+    }
+
+    /// Has the columns that `texts` names take those values in place of their defaults. One that does not fit
+    /// makes malformed only the rows that take it.
+    pub(super) fn set_defaults(&mut self, texts: &BTreeMap<String, Option<String>>) -> Result<()> {
+        for (column, text) in self.matcher.columns(texts.keys(), 0)?.into_iter().flatten().zip(texts.values()) {
+            let value = match text {
+                Some(text) => self.parse(column, text)?,
+                None => Ok(ValueRef::Null.to_value()),
+            };
+            let growth_bytes =
+                text.as_ref().map_or(0, |text| Cost::of_text(text.as_bytes(), self.ty(column)).growth_bytes);
+            self.given_defaults.push((column, value, growth_bytes));
+        }
+        Ok(())
     }
 
     pub(super) fn name(&self, column: usize) -> &'a str {
@@ -165,7 +176,7 @@ impl<'a> BatchBuilder<'a> {
             Err(fault) => return self.push_fault(column, &fault),
         };
         let mut scratch = std::mem::take(&mut self.scratch);
-        let cell = self.quota.parse(text, self.ty(column), self.table, &mut scratch)?;
+        let cell = self.quota.parse_as(self.times, text, self.ty(column), self.table, &mut scratch)?;
         self.push(column, cell)?;
         self.scratch = scratch;
         Ok(())
@@ -192,7 +203,7 @@ impl<'a> BatchBuilder<'a> {
     /// Parses a value that several of the column's cells will have.
     pub(super) fn parse(&mut self, column: usize, text: &str) -> Result<Result<Value>> {
         let ty = self.ty(column);
-        Ok(self.quota.parse(text, ty, self.table, &mut self.scratch)?.map(ValueRef::to_value))
+        Ok(self.quota.parse_as(self.times, text, ty, self.table, &mut self.scratch)?.map(ValueRef::to_value))
     }
 
     /// Decodes the `count` elements of some arrays that are meant for `column`, within this builder's quota. `fill`
@@ -208,6 +219,7 @@ impl<'a> BatchBuilder<'a> {
         let table = Table { max_row_bytes: self.table.max_row_bytes, ..Table::new(self.table.id, "", vec![field]) };
         let mut elements = BatchBuilder::new(&table, Op::Upsert, self.quota);
         elements.quota.spend_on_cells(count * (elements.cell_bytes_per_row + size_of::<usize>()))?;
+        elements.times = self.times;
         elements.rows = count;
         elements.row_bytes.resize(count, 0);
         fill(&mut elements)?;
@@ -282,6 +294,16 @@ impl<'a> BatchBuilder<'a> {
     /// Fills the cells that the input has left out so far, in the columns that have defaults.
     pub(super) fn fill_defaults(&mut self) -> Result<()> {
         let table = self.table;
+        if !self.given_defaults.is_empty() {
+            let given = std::mem::take(&mut self.given_defaults);
+            for (column, value, growth_bytes) in &given {
+                for _ in self.columns[*column].len()..self.rows {
+                    self.quota.spend_on_value(*growth_bytes)?;
+                    self.push(*column, value.as_ref().map(Value::as_ref).map_err(Error::clone))?;
+                }
+            }
+            self.given_defaults = given;
+        }
         if let Some(mut defaults) = self.defaults.take() {
             let filled = table.defaults.keys().try_for_each(|&column| {
                 let omitted = self.columns[column].len() as u32..self.rows as u32;
@@ -307,13 +329,6 @@ impl<'a> BatchBuilder<'a> {
 
     fn reject(&mut self, row: usize, fault: impl Display) {
         self.faults.entry(row as u32).or_insert_with(|| excerpt(&fault.to_string()).to_owned());
-    }
-
-    fn unknown(&self, name: &str) -> Error {
-        let name = excerpt(name);
-        let names: Vec<&str> = self.table.fields.iter().map(|field| field.name.as_str()).collect();
-        Error::new(Code::UndefinedColumn, format!("table \"{}\" has no column \"{name}\"", self.table.name))
-            .with_hint(format!("Its columns are {}.", names.join(", ")))
     }
 }
 

@@ -8,26 +8,35 @@ mod builder;
 mod csv;
 mod defaults;
 mod limits;
+mod names;
 mod ndjson;
 mod notation;
 mod objects;
 mod quota;
 mod text_rows;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use deltaflow_model::{Chunk, ColumnBuilder, CommitTime, Op, Result, Table, ValueRef};
+use deltaflow_scalar::text::TimeFormat;
 
 use self::builder::BatchBuilder;
 pub use self::builder::Decoded;
 use self::defaults::Defaults;
 pub use self::limits::{MAX_BYTES, MAX_ROWS};
-pub use self::notation::{Notation, Notations};
+pub use self::names::folded_name;
+pub use self::notation::{DeclaredMember, EventEvidence, Notation, NotationAmbiguity, Notations};
 pub use self::objects::Objects;
 pub use self::quota::Quota;
 pub use self::text_rows::TextRows;
 
 /// Text of this size usually takes well under a millisecond to decode.
 pub const QUICK_TEXT_BYTES: usize = 32 << 10;
+
+/// The most extra columns that are ignored, which bounds the time to match a header. PostgreSQL's tables have at most
+/// 1,600.
+const MAX_EXTRA_NAMES: usize = 2_000;
 
 /// The format of a batch's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +56,10 @@ pub struct BatchDialect {
     pub null: Option<String>,
     /// Whether columns that the table lacks are ignored. Otherwise they are an error.
     pub ignores_extra_columns: bool,
+    /// How dates and timestamps are written.
+    pub times: TimeFormat,
+    /// The text, or null, that a column takes in place of its default, by the name of a field that would fill it.
+    pub defaults: BTreeMap<String, Option<String>>,
     /// What `now()` gives in a column's default. Without this it reads the machine's clock.
     pub now: Option<CommitTime>,
 }
@@ -67,7 +80,9 @@ impl BatchFormat {
         dialect: &BatchDialect,
     ) -> Result<Decoded> {
         let mut builder = BatchBuilder::new(table, op, quota);
-        builder.ignores_extra_columns = dialect.ignores_extra_columns;
+        builder.times = dialect.times;
+        builder.set_defaults(&dialect.defaults)?;
+        builder.max_extra_names = if dialect.ignores_extra_columns { MAX_EXTRA_NAMES } else { 0 };
         dialect.now.into_iter().for_each(|now| builder.set_now(now));
         match self {
             Self::Ndjson => ndjson::read(&body, &mut builder)?,

@@ -12,10 +12,11 @@ use super::builder::{BatchBuilder, excerpt};
 
 /// An object is not read beyond this many members, each of which takes 40 bytes. It is several times the number of
 /// columns that a table may have, since a Kafka record may have members that fill no column.
-const MAX_MEMBERS: usize = 10_000;
+pub(super) const MAX_MEMBERS: usize = 10_000;
 
 /// Reads an NDJSON body into `builder`.
 pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let mut object = Object::default();
     let mut order = MemberOrder::default();
     let mut unescaped = String::new();
@@ -68,6 +69,14 @@ pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Re
         }
         b"true" | b"false" if ty == Type::Bool => json,
         [b'-' | b'0'..=b'9', ..] if is_number => json,
+        [b'-' | b'0'..=b'9', ..] if matches!(ty, Type::Timestamp | Type::TimestampTz) => {
+            // A number is a count since 1970, even if it has as many digits as a date has. The point says so.
+            if !matches!(json.len(), 6 | 8) || json.contains(['.', 'e', 'E']) {
+                return Ok(Some(json));
+            }
+            *unescaped = format!("{json}.0");
+            unescaped
+        }
         [b'"', inner @ .., b'"'] if !inner.contains(&b'\\') => &json[1..json.len() - 1],
         [b'"', ..] => {
             *unescaped =

@@ -1,23 +1,22 @@
 //! Reads the notations that other systems use for values that JSON has no form for, such as timestamps and exact
 //! decimals.
 //!
-//! Invariant: nothing is guessed. A number is read as a timestamp only if a schema or an option gives its unit.
+//! Invariant: nothing is guessed. A number is read as a timestamp only if a schema or an option gives its unit, and a
+//! value that may stand for another is refused.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use dashu_int::IBig;
-use deltaflow_model::{Code, Error, Result, Type, ValueRef};
+use deltaflow_model::{Code, Error, Layout, Result, Type, ValueRef};
 use deltaflow_scalar::{check_range, text};
 use serde::Deserialize;
 
 use super::builder::BatchBuilder;
 use super::ndjson;
+use crate::avro::MICRO_DURATION_PREFIX;
+use crate::binary_decimal;
 
-/// The longest binary decimal that is read. It holds more than the thousand digits that a `numeric` may be declared
-/// with.
-const MAX_DECIMAL_BYTES: usize = 1024;
-/// The latest time of day, which is `24:00:00`.
-const DAY_MICROS: i64 = 86_400_000_000;
+/// PostgreSQL keeps a `numeric` with fewer digits than this in its row, since a pointer to it would be no smaller.
+const MIN_LARGE_PRECISION: u16 = 30;
 
 /// A way of writing a value in JSON that differs from how a batch writes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,8 +27,6 @@ pub enum Notation {
     TimeOfDay(u32),
     /// A date as the number of days since 1970.
     Days,
-    /// An interval as a number of microseconds.
-    Microseconds,
     /// A decimal as a big-endian integer in Base64, with this scale. With `None`, the integer is the `value` member of
     /// an object that also has a `scale` member.
     Base64Decimal(Option<i32>),
@@ -37,65 +34,147 @@ pub enum Notation {
     QuotedJson,
     /// Bytes as a string in Base64.
     Base64,
-    /// Bytes as a string that may be in Base64 or in hexadecimal. One that could be either is not read.
-    Base64UnlessHexadecimal,
+    /// A notation that does not say which value is meant, and so is never read.
+    Ambiguous(NotationAmbiguity),
+}
+
+/// The ways in which Debezium's events lose a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NotationAmbiguity {
+    /// A string that is valid both as Base64 and as hexadecimal.
+    Base64OrHexadecimal,
+    /// A string of bits as bytes, without its length.
+    Bits,
+    /// An interval as microseconds, in which a month counts as 30.4375 days.
+    MicroDuration,
+    /// A time that has been cut to milliseconds.
+    Milliseconds,
+    /// A count of a unit that Debezium chose for its column, and did not name.
+    UnknownUnit,
+    /// A column's default, from a converter that writes that in place of null.
+    DefaultOrNull,
+    /// A null, in an event that has null in place of large values that did not change.
+    NullOrUnchanged,
+}
+
+/// What the schema of a change event says of one member of its row.
+#[derive(Default)]
+pub struct DeclaredMember {
+    /// The member's name.
+    pub name: String,
+    /// The notation of its value, or of its elements.
+    pub notation: Option<Notation>,
+    /// Whether it is a string or an array of strings. Debezium declares bytes so if `binary.handling.mode` is set, and
+    /// does not say which mode that is.
+    pub is_string: bool,
+    /// Whether it is a time in Kafka Connect's own types, which have only milliseconds.
+    pub is_connect_time: bool,
+    /// Whether Debezium sends null when PostgreSQL leaves its value out.
+    pub lacks_placeholder: bool,
+    /// The JSON of its default, if it may also be null.
+    pub default: Option<String>,
+}
+
+/// What one change event shows of how it was written.
+#[derive(Clone, Copy, Default)]
+pub struct EventEvidence {
+    /// One of Debezium's connectors wrote it, so its times came from a database's columns.
+    pub is_from_connector: bool,
+    /// It was written without a schema.
+    pub lacks_schema: bool,
+    /// Its converter may write a member's default in place of null.
+    pub replaces_nulls: bool,
+    /// PostgreSQL may have left out the large values that did not change.
+    pub may_omit_values: bool,
+    /// It changes a row and keeps its key, so the earlier row of that key has the values that it leaves out.
+    pub is_update: bool,
 }
 
 /// Says which notation each member of an object is in.
 pub struct Notations {
-    declared: Vec<(String, Notation)>,
-    /// The members whose schema is that of a string, or of an array of strings.
-    strings: Vec<String>,
+    declared: Vec<DeclaredMember>,
     epoch_unit: Option<u32>,
     pub(super) is_debezium: bool,
+    /// What is known of the change event that is read next.
+    pub evidence: EventEvidence,
 }
 
 impl Notations {
     /// The notations of plain JSON records. With an `epoch_unit`, in units per second, numbers may stand for
     /// timestamps.
     pub fn plain(epoch_unit: Option<u32>) -> Self {
-        Self { declared: Vec::new(), strings: Vec::new(), epoch_unit, is_debezium: false }
+        Self { declared: Vec::new(), epoch_unit, is_debezium: false, evidence: EventEvidence::default() }
     }
 
-    /// The notations of Debezium's change events. `declared` lists those that the event's schema gives, by member name.
-    pub fn of_debezium(epoch_unit: Option<u32>, declared: Vec<(String, Notation)>) -> Self {
-        Self { declared, strings: Vec::new(), epoch_unit, is_debezium: true }
-    }
-
-    /// Notes the members that are declared as strings. Debezium declares bytes so if `binary.handling.mode` is set, and
-    /// does not say which mode that is.
-    pub fn with_strings(self, strings: Vec<String>) -> Self {
-        Self { strings, ..self }
+    /// The notations of Debezium's change events. `declared` has the members that the event's schema gives.
+    pub fn of_debezium(epoch_unit: Option<u32>, declared: Vec<DeclaredMember>) -> Self {
+        Self { declared, is_debezium: true, ..Self::plain(epoch_unit) }
     }
 
     /// Returns the notation of the member `name`, or `None` if its value is read like a value in a batch.
     #[inline]
     pub(super) fn of(&self, name: &str, json: &str, ty: Type) -> Option<Notation> {
-        let declared = self.declared.iter().find(|(declared, _)| declared == name).map(|&(_, notation)| notation);
-        match (declared, json.as_bytes()[0], ty) {
-            (Some(Notation::Base64Decimal(_)), b'"' | b'{', _) => declared,
-            (Some(Notation::TimeOfDay(_)), b'0'..=b'9', Type::Time) => declared,
-            (Some(Notation::Epoch(_)), b'-' | b'0'..=b'9', Type::Timestamp | Type::TimestampTz) => declared,
-            (Some(Notation::Microseconds), b'-' | b'0'..=b'9', Type::Interval) => declared,
-            (None, b'-' | b'0'..=b'9', Type::Timestamp | Type::TimestampTz) => self.epoch_unit.map(Notation::Epoch),
-            (None, b'-' | b'0'..=b'9', Type::Date) if self.is_debezium => Some(Notation::Days),
-            (None, b'"', Type::Json | Type::Jsonb) if self.is_debezium => Some(Notation::QuotedJson),
-            // Avro's bytes have become hexadecimal after `\x`, which is never Base64.
-            (None, b'"', Type::Bytea) if self.is_debezium && !json.starts_with(r#""\\x"#) => {
-                let is_string = self.strings.iter().any(|string| string == name);
-                Some(if is_string { Notation::Base64UnlessHexadecimal } else { Notation::Base64 })
-            }
-            _ => None,
+        let member = self.member(name);
+        if self.evidence.may_omit_values && json == "null" && is_null_when_omitted(member, ty) {
+            Some(Notation::Ambiguous(NotationAmbiguity::NullOrUnchanged))
+        } else if self.evidence.replaces_nulls && member.is_some_and(|it| it.default.as_deref() == Some(json)) {
+            Some(Notation::Ambiguous(NotationAmbiguity::DefaultOrNull))
+        } else {
+            self.of_value(member, json, ty)
         }
     }
 
     /// Rewrites the member `name`, a JSON array, as an SQL array literal. Its elements are in the member's notation.
     pub(super) fn array_literal(&self, name: &str, json: &str, element: Type) -> Result<String> {
+        let member = self.member(name);
         let mut unescaped = String::new();
-        ndjson::array_literal(json, |item| match self.of(name, item, element) {
+        ndjson::array_literal(json, |item| match self.of_value(member, item, element) {
             Some(notation) => notation.text(item, element).map(Some),
             None => Ok(ndjson::text(item, element, &mut unescaped)?.map(str::to_owned)),
         })
+    }
+
+    fn member(&self, name: &str) -> Option<&DeclaredMember> {
+        self.declared.iter().find(|member| member.name == name)
+    }
+
+    /// The notation of a member's value, or of one of its elements. A declared notation holds for a column of any type,
+    /// except that a column of numbers takes a count as it is.
+    #[inline]
+    fn of_value(&self, member: Option<&DeclaredMember>, json: &str, ty: Type) -> Option<Notation> {
+        use Notation::{Ambiguous, Base64, Base64Decimal, Days, Epoch, QuotedJson, TimeOfDay};
+        use NotationAmbiguity::{Base64OrHexadecimal, Bits, MicroDuration, Milliseconds, UnknownUnit};
+        use Type::{Bytea, Date, Float4, Float8, Int2, Int4, Int8, Json, Jsonb, Numeric, Time, Timestamp, TimestampTz};
+
+        let EventEvidence { is_from_connector, lacks_schema, .. } = self.evidence;
+        let declared = match member {
+            Some(member) if member.is_connect_time && is_from_connector => Some(Ambiguous(Milliseconds)),
+            _ => member.and_then(|member| member.notation),
+        };
+        match (declared, json.as_bytes()[0], ty) {
+            (Some(Base64Decimal(_)), b'"' | b'{', _) => declared,
+            (Some(Ambiguous(Bits)), b'"', Bytea) => Some(Base64),
+            (Some(Base64 | Ambiguous(Bits)), b'"', _) => declared,
+            (Some(_), b'[', Json | Jsonb) => declared,
+            (_, b'-' | b'0'..=b'9', Int2 | Int4 | Int8 | Float4 | Float8 | Numeric(_)) => None,
+            (Some(Epoch(_) | TimeOfDay(_) | Days | Ambiguous(_)), b'-' | b'0'..=b'9', _) => declared,
+            (Some(_), ..) => None,
+            (None, b'-' | b'0'..=b'9', Timestamp | TimestampTz | Time) if is_from_connector && lacks_schema => {
+                Some(Ambiguous(UnknownUnit))
+            }
+            (None, b'-' | b'0'..=b'9', Timestamp | TimestampTz) => self.epoch_unit.map(Epoch),
+            _ if !self.is_debezium => None,
+            (None, b'0'..=b'9', Time) => self.epoch_unit.map(TimeOfDay),
+            (None, b'-' | b'0'..=b'9', Date) => Some(Days),
+            (None, b'"', Json | Jsonb) => Some(QuotedJson),
+            // Avro's bytes have become hexadecimal after `\x`, which is never Base64.
+            (None, b'"', Bytea) if !json.starts_with(r#""\\x"#) => {
+                let may_be_hexadecimal = member.is_some_and(|member| member.is_string) && is_hexadecimal(json);
+                Some(if may_be_hexadecimal { Ambiguous(Base64OrHexadecimal) } else { Base64 })
+            }
+            (None, b'{', _) if json.starts_with(MICRO_DURATION_PREFIX) => Some(Ambiguous(MicroDuration)),
+            _ => None,
+        }
     }
 }
 
@@ -103,9 +182,11 @@ impl Notation {
     /// Fills the column's next cell with the value that `json` stands for in this notation.
     pub(super) fn push(self, json: &str, column: usize, builder: &mut BatchBuilder<'_>) -> Result<()> {
         let ty = builder.ty(column);
-        match self {
-            Self::Epoch(_) | Self::TimeOfDay(_) | Self::Days => builder.push(column, self.word(json, ty)),
-            Self::Base64 => {
+        match (self, ty) {
+            (Self::Epoch(_), Type::Timestamp | Type::TimestampTz)
+            | (Self::TimeOfDay(_), Type::Time)
+            | (Self::Days, Type::Date) => builder.push(column, self.word(json, ty)),
+            (Self::Base64, Type::Bytea) => {
                 let bytes = base64(json);
                 builder.push(column, bytes.as_deref().map(ValueRef::Bytes).ok_or_else(|| invalid(json, ty)))
             }
@@ -113,33 +194,83 @@ impl Notation {
         }
     }
 
-    /// The text of the value that `json` stands for in this notation.
+    /// The text from which a column of type `ty` reads the value that `json` stands for in this notation.
     fn text(self, json: &str, ty: Type) -> Result<String> {
+        let is_json = matches!(ty, Type::Json | Type::Jsonb);
+        if is_json && json.starts_with('[') {
+            let items: Vec<&serde_json::value::RawValue> = serde_json::from_str(json).map_err(|_| invalid(json, ty))?;
+            let item_text = |item: &str| match item.as_bytes()[0] {
+                b'n' => Ok(item.to_owned()),
+                b'[' => Err(invalid(json, ty)),
+                _ => self.text(item, ty),
+            };
+            let items = items.iter().map(|item| item_text(item.get())).collect::<Result<Vec<_>>>()?;
+            return Ok(format!("[{}]", items.join(",")));
+        }
+        let printed = |own_type| self.word(json, own_type).map(|word| text::to_string(word, own_type));
         let text = match self {
-            Self::Epoch(_) | Self::TimeOfDay(_) | Self::Days => Some(text::to_string(self.word(json, ty)?, ty)),
-            Self::Base64 => base64(json).map(|bytes| text::to_string(ValueRef::Bytes(&bytes), ty)),
-            Self::Base64UnlessHexadecimal if is_hexadecimal(json) => {
-                let message =
-                    "the bytes may be in hexadecimal or in Base64; leave binary.handling.mode unset in Debezium";
-                return Err(Error::new(Code::InvalidText, message));
+            Self::Epoch(_) => printed(Type::Timestamp)?,
+            Self::TimeOfDay(_) => printed(Type::Time)?,
+            Self::Days => printed(Type::Date)?,
+            Self::Base64 => {
+                text::to_string(ValueRef::Bytes(&base64(json).ok_or_else(|| invalid(json, ty))?), Type::Bytea)
             }
-            Self::Base64UnlessHexadecimal => return Self::Base64.text(json, ty),
-            Self::Microseconds => Some(format!("{json} microseconds")),
-            Self::Base64Decimal(scale) => decimal(json, scale),
-            Self::QuotedJson => serde_json::from_str(json).ok(),
+            Self::Base64Decimal(scale) => return decimal(json, scale).ok_or_else(|| invalid(json, ty)),
+            Self::QuotedJson => return serde_json::from_str(json).map_err(|_| invalid(json, ty)),
+            Self::Ambiguous(ambiguity) => return Err(Error::new(Code::InvalidText, ambiguity.message())),
         };
-        text.ok_or_else(|| invalid(json, ty))
+        Ok(if is_json { serde_json::Value::String(text).to_string() } else { text })
     }
 
     /// The value that `json` stands for in a notation that counts days or parts of a second.
     fn word(self, json: &str, ty: Type) -> Result<ValueRef<'static>> {
         let word = match self {
-            Self::Epoch(per_second) => microseconds(json, per_second),
-            Self::TimeOfDay(per_second) => microseconds(json, per_second).filter(|&micros| micros <= DAY_MICROS),
+            Self::Epoch(per_second) | Self::TimeOfDay(per_second) => text::count_in_micros(json, per_second),
             _ => json.parse().ok(),
         };
         let word = word.ok_or_else(|| invalid(json, ty))?;
         check_range(word, ty).map(|_| ValueRef::Word(word))
+    }
+}
+
+impl NotationAmbiguity {
+    fn message(self) -> &'static str {
+        match self {
+            Self::Base64OrHexadecimal => {
+                "the bytes may be in hexadecimal or in Base64; leave binary.handling.mode unset in Debezium"
+            }
+            Self::Bits => "Debezium sends a string of bits as bytes, without its length; make the column a bytea",
+            Self::MicroDuration => {
+                "the interval's months and days have been turned into hours; set interval.handling.mode=string in Debezium"
+            }
+            Self::Milliseconds => "the time has been cut to milliseconds; leave time.precision.mode unset in Debezium",
+            Self::UnknownUnit => {
+                "Debezium chooses a unit of time for each column, and only a schema says which; set schemas.enable=true \
+                 for its key and value converters"
+            }
+            Self::DefaultOrNull => {
+                "the value is the column's default, which the converter may also send for a null; set \
+                 value.converter.replace.null.with.default=false in Debezium, take a new snapshot if it was not set, and set \
+                 nulls = 'kept' on the source"
+            }
+            Self::NullOrUnchanged => {
+                "the null may stand for a large value that did not change; set REPLICA IDENTITY FULL on the table \
+                 upstream, and replica_identity = 'full' on the source"
+            }
+        }
+    }
+}
+
+/// Whether Debezium sends null, and no placeholder, for a value of this member or type that PostgreSQL has left out.
+fn is_null_when_omitted(member: Option<&DeclaredMember>, ty: Type) -> bool {
+    use Type::{Bytea, Char, Date, Int4, Int8, Json, Jsonb, Numeric, Text, Uuid, Varchar};
+    match (ty, ty.element()) {
+        (Numeric(Some((precision, _))), _) if precision < MIN_LARGE_PRECISION => false,
+        _ if ty.layout() == Layout::Word => false,
+        _ if member.is_some_and(|member| member.lacks_placeholder) => true,
+        (_, Some(Int4 | Int8 | Date | Text | Varchar(_) | Char(_) | Uuid | Json | Jsonb | Bytea)) => false,
+        (Numeric(_), _) | (_, Some(_)) => true,
+        _ => false,
     }
 }
 
@@ -156,15 +287,7 @@ fn base64(json: &str) -> Option<Vec<u8>> {
     BASE64_STANDARD.decode(serde_json::from_str::<String>(json).ok()?).ok()
 }
 
-fn microseconds(count: &str, per_second: u32) -> Option<i64> {
-    let micros = match count.parse::<i64>() {
-        Ok(count) => (i128::from(count) * 1_000_000).div_euclid(per_second.into()),
-        Err(_) => (count.parse::<f64>().ok()? * 1e6 / f64::from(per_second)).round() as i128,
-    };
-    micros.try_into().ok()
-}
-
-/// Converts a Base64 decimal to text. For example, `"z8c="` with scale 2 becomes `-12345e-2`.
+/// Converts a Base64 decimal to text. For example, `"z8c="` with scale 2 becomes `-123.45`.
 fn decimal(json: &str, scale: Option<i32>) -> Option<String> {
     #[derive(Deserialize)]
     struct Scaled {
@@ -175,7 +298,5 @@ fn decimal(json: &str, scale: Option<i32>) -> Option<String> {
         Some(scale) => Scaled { scale, value: serde_json::from_str(json).ok()? },
         None => serde_json::from_str(json).ok()?,
     };
-    let bytes = BASE64_STANDARD.decode(value).ok().filter(|bytes| (1..=MAX_DECIMAL_BYTES).contains(&bytes.len()))?;
-    let unscaled = IBig::from_be_bytes(&bytes);
-    Some(if scale == 0 { unscaled.to_string() } else { format!("{unscaled}e{}", scale.checked_neg()?) })
+    binary_decimal::text(&BASE64_STANDARD.decode(value).ok().filter(|bytes| !bytes.is_empty())?, scale.into())
 }

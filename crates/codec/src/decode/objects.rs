@@ -4,12 +4,13 @@
 
 use std::borrow::Cow;
 
-use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
+use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table, Value};
+use deltaflow_scalar::text::TimeFormat;
 
 use super::builder::{BatchBuilder, Decoded};
 use super::limits::MAX_BYTES;
-use super::ndjson::{Object, text};
-use super::notation::Notations;
+use super::ndjson::{MAX_MEMBERS, Object, text};
+use super::notation::{Notation, NotationAmbiguity, Notations};
 use super::quota::Quota;
 
 /// What Debezium sends for a large value that an update left alone, unless the table's replica identity is full.
@@ -37,12 +38,16 @@ pub struct Objects<'a> {
     names: Vec<Cow<'a, str>>,
     columns: Vec<Option<usize>>,
     unescaped: String,
+    /// The row that the objects update, or nothing if that is not known.
+    earlier_row: &'a [Value],
+    lacks_earlier_row: bool,
 }
 
 impl<'a> Objects<'a> {
     /// Starts with no rows. `op` says whether the objects are rows to upsert or keys to delete.
     pub fn new(table: &'a Table, op: Op) -> Self {
-        let builder = BatchBuilder::new(table, op, Quota::for_input(MAX_BYTES));
+        let mut builder = BatchBuilder::new(table, op, Quota::for_input(MAX_BYTES));
+        builder.max_extra_names = MAX_MEMBERS;
         Self {
             table,
             op,
@@ -51,6 +56,8 @@ impl<'a> Objects<'a> {
             names: Vec::new(),
             columns: Vec::new(),
             unescaped: String::new(),
+            earlier_row: &[],
+            lacks_earlier_row: false,
         }
     }
 
@@ -59,11 +66,27 @@ impl<'a> Objects<'a> {
         self.builder.set_now(now);
     }
 
+    /// Says how dates and timestamps are written where no notation does.
+    pub fn set_times(&mut self, times: TimeFormat) {
+        self.builder.times = times;
+    }
+
+    /// Gives the row from which an update takes the values that it leaves out.
+    pub fn set_earlier_row(&mut self, row: &'a [Value]) {
+        self.earlier_row = row;
+    }
+
+    /// Whether the last object is an update that is malformed unless it is given its earlier row.
+    pub fn lacks_earlier_row(&self) -> bool {
+        self.lacks_earlier_row
+    }
+
     /// Adds a row, which may be a malformed one. An object that would take too long to decode is malformed too.
     /// Fails only if the rows have become too large.
     pub fn push(&mut self, json: &'a [u8], notations: &Notations) -> Result<()> {
         self.builder.quota.begin_record(json.len());
         self.builder.open_rows(1)?;
+        self.lacks_earlier_row = false;
         match self.fill_row(json, notations).and_then(|()| self.builder.fill_defaults()) {
             Err(fault) if self.builder.quota.is_out_of_time() => {
                 self.builder.quota.begin_record(0);
@@ -92,8 +115,18 @@ impl<'a> Objects<'a> {
             let Some(column) = *column else { continue };
             let json = json.get();
             let ty = self.builder.ty(column);
-            match notations.of(name, json, ty) {
-                _ if is_unavailable(json, notations) => self.builder.push(column, Err(unavailable()))?,
+            let notation = notations.of(name, json, ty);
+            let is_left_out = is_unavailable(json, notations);
+            let may_be_left_out = notation == Some(Notation::Ambiguous(NotationAmbiguity::NullOrUnchanged));
+            let needs_earlier = notations.evidence.is_update && (is_left_out || may_be_left_out);
+            let earlier = self.earlier_row.get(column).filter(|_| needs_earlier);
+            self.lacks_earlier_row |= needs_earlier && earlier.is_none();
+            match notation {
+                // PostgreSQL never leaves out a null. So a null after a null is real, and a placeholder is not.
+                _ if let Some(earlier) = earlier.filter(|&it| is_left_out != (*it == Value::Null)) => {
+                    self.builder.push(column, Ok(earlier.as_ref()))?;
+                }
+                _ if is_left_out => self.builder.push(column, Err(unavailable()))?,
                 _ if let Err(fault) = self.builder.check_json_length(json) => self.builder.push(column, Err(fault))?,
                 Some(notation) => notation.push(json, column, &mut self.builder)?,
                 None if let Some(element) = ty.element().filter(|_| json.starts_with('[')) => {
@@ -116,17 +149,12 @@ impl<'a> Objects<'a> {
         self.builder.finish()
     }
 
-    /// Works out which column each member fills: the column with the member's name or else, as in SQL, with that name
-    /// in lower case.
+    /// Works out which column each member fills.
     fn match_names(&mut self) -> Result<()> {
-        let named = |name: &str| self.table.fields.iter().map(|field| &field.name).find(|column| *column == name);
-        let known = self.object.names.iter().map(|name| named(name).or_else(|| named(&name.to_ascii_lowercase())));
-        let known: Vec<Option<&String>> = known.collect();
-        let mut columns = self.builder.match_names(known.iter().flatten())?.into_iter();
-        if columns.len() == 0 {
-            return Err(Error::new(Code::BadRow, format!("it names no column of \"{}\"", self.table.name)));
+        if self.object.names.is_empty() {
+            return Err(self.builder.names_no_column());
         }
-        self.columns = known.iter().map(|name| name.and_then(|_| columns.next()?)).collect();
+        self.columns = self.builder.match_names(&self.object.names)?;
         self.names.clone_from(&self.object.names);
         Ok(())
     }

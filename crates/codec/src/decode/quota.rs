@@ -4,7 +4,8 @@
 //! refused has cost no more than one that is accepted. See `journal/the-cost-of-decoding.md`.
 
 use deltaflow_model::{Code, Error, Result, Table, Type, ValueRef};
-use deltaflow_scalar::{Cost, text};
+use deltaflow_scalar::Cost;
+use deltaflow_scalar::text::{self, TimeFormat};
 
 use super::limits::MAX_BYTES;
 
@@ -133,13 +134,31 @@ impl Quota {
     /// any row and so is not parsed. The outer error means that the quota is spent.
     #[inline]
     pub fn parse<'a>(&mut self, text: &'a str, ty: Type, table: &Table, scratch: &'a mut Vec<u8>) -> Result<Cell<'a>> {
+        Ok(self.admit(text, ty, table)?.and_then(|()| text::parse(text, ty, scratch)))
+    }
+
+    /// Like [`Self::parse`], for text whose `times` need not have the meaning that they have in SQL.
+    #[inline]
+    pub(super) fn parse_as<'a>(
+        &mut self,
+        times: TimeFormat,
+        text: &'a str,
+        ty: Type,
+        table: &Table,
+        scratch: &'a mut Vec<u8>,
+    ) -> Result<Cell<'a>> {
+        Ok(self.admit(text, ty, table)?.and_then(|()| times.parse(text, ty, scratch)))
+    }
+
+    /// Charges for parsing `text`, unless it is too long for any row of `table`.
+    #[inline]
+    fn admit(&mut self, text: &str, ty: Type, table: &Table) -> Result<Result<()>> {
         // A byte of a `bytea` is written as two hexadecimal digits, or as an escape of four characters.
         let is_bytea = ty.element().unwrap_or(ty) == Type::Bytea;
         if text.len() > if is_bytea { 4 * table.max_row_bytes } else { table.max_row_bytes } {
             return Ok(Err(table.row_too_large()));
         }
-        self.spend_on_parsing(Cost::of_text(text.as_bytes(), ty))?;
-        Ok(text::parse(text, ty, scratch))
+        self.spend_on_parsing(Cost::of_text(text.as_bytes(), ty)).map(Ok)
     }
 }
 

@@ -29,6 +29,8 @@ pub(super) const BROKER_TIMEOUT: Duration = Duration::from_secs(10);
 const ERROR_POLL_TIME: Duration = Duration::from_millis(100);
 /// The id that a topic has on brokers before Kafka 2.8, which have no ids.
 const NO_TOPIC_ID: &str = "AAAAAAAAAAAAAAAAAAAAAA";
+/// Kafka's default for `delete.retention.ms`.
+const DEFAULT_TOMBSTONE_RETENTION: Duration = Duration::from_hours(24);
 
 /// Reads the partitions that it is given, from the offsets that it is given. It joins no group and commits nothing.
 pub(super) struct Consumer {
@@ -48,6 +50,17 @@ pub(super) enum Polled<'a> {
 pub(super) struct UnreadableBatch {
     pub first_offset: i64,
     pub error: Error,
+}
+
+/// How a topic removes records. If a connector has no right to see the topic's settings, it may do so in both ways.
+#[derive(Clone, Copy)]
+pub(super) struct TopicCleanup {
+    /// Whether a record may be removed once its key has a later one.
+    pub may_compact: bool,
+    /// Whether the oldest records may be removed, though they are the last of their keys.
+    pub may_expire: bool,
+    /// For how long compaction keeps a tombstone, at least.
+    pub tombstone_retention: Duration,
 }
 
 /// Receives the callbacks of one librdkafka client.
@@ -230,16 +243,22 @@ pub(super) fn count_partitions(client: &rdkafka::client::Client<Context>, topic:
     }
 }
 
-/// Whether the connector's topic is compacted, or `None` if the connector has no right to see its settings.
-pub(super) fn is_compacted(connector: &Connector) -> Result<Option<bool>> {
+/// Asks the brokers how the connector's topic removes records.
+pub(super) fn describe_cleanup(connector: &Connector) -> Result<TopicCleanup> {
     let admin: AdminClient<Context> = connect(&connector.endpoint, &[])?;
     let topic = ResourceSpecifier::Topic(&connector.resource);
     let options = AdminOptions::new().request_timeout(Some(BROKER_TIMEOUT));
     let failure =
         |error| admin.inner().context().failure(format_args!("describe topic \"{}\"", connector.resource), error);
     let described = futures::executor::block_on(admin.describe_configs([&topic], &options)).map_err(failure)?;
-    let policy = described.iter().flatten().find_map(|settings| settings.get("cleanup.policy")?.value.as_ref());
-    Ok(policy.map(|policy| policy.contains("compact")))
+    let setting = |name| described.iter().flatten().find_map(|settings| settings.get(name)?.value.as_ref());
+    let may = |policy| setting("cleanup.policy").is_none_or(|policies| policies.contains(policy));
+    let retention = setting("delete.retention.ms").and_then(|ms| ms.parse().ok()).map(Duration::from_millis);
+    Ok(TopicCleanup {
+        may_compact: may("compact"),
+        may_expire: may("delete"),
+        tombstone_retention: retention.unwrap_or(DEFAULT_TOMBSTONE_RETENTION),
+    })
 }
 
 impl Context {

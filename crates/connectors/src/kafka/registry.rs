@@ -44,15 +44,25 @@ pub(super) struct RegistryClient {
 pub(super) struct AvroTranscoder {
     registry: RegistryClient,
     runtime: Handle,
-    /// By id, each schema with the size of its text, or the reason why it is not supported. A schema that the
+    topic: String,
+    /// By part and id, each schema with the size of its text, or the reason why it is not supported. A schema that the
     /// registry lacks is asked for at each record, since it may have been registered meanwhile.
-    schemas: HashMap<u32, Result<(AvroSchema, usize)>>,
+    schemas: HashMap<(RecordPart, u32), Result<(AvroSchema, usize)>>,
     cached_bytes: usize,
+}
+
+/// One of the two parts of a record, each of which has a subject of its own in the registry.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum RecordPart {
+    Key,
+    Value,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct RegisteredSchema {
+    /// Its subject, which begins with `:.CONTEXT:` outside the default context.
+    subject: Option<String>,
     schema: String,
     schema_type: Option<String>,
     references: Option<Vec<SchemaReference>>,
@@ -94,18 +104,25 @@ impl RegistryClient {
             id: u32,
         }
         let body = json!({"schema": schema.to_string()});
-        let answer = self.ask::<Registration>(Method::POST, &["subjects", subject, "versions"], Some(body)).await?;
+        let answer =
+            self.ask::<Registration>(Method::POST, &["subjects", subject, "versions"], None, Some(body)).await?;
         answer.map(|it| it.id).ok_or_else(|| failure("it did not register the schema"))
     }
 
     /// Fetches the schema with this `id`, and returns it with the size of its text. The inner error refuses its
     /// records.
-    async fn fetch(&self, id: u32) -> Result<Result<(AvroSchema, usize)>> {
-        // A registry's ids are signed, and it answers a request for a larger number as it would a wrong URL.
-        let root: Option<RegisteredSchema> = match i32::try_from(id) {
-            Ok(id) => self.ask(Method::GET, &["schemas", "ids", &id.to_string()], None).await?,
-            Err(_) => None,
-        };
+    ///
+    /// Each context of a registry has ids of its own, and the `subject` lets the registry find the right one. A producer
+    /// may have used another subject, for which some registries then give nothing, so the id alone is tried next.
+    async fn fetch(&self, id: u32, subject: &str) -> Result<Result<(AvroSchema, usize)>> {
+        let segments = ["schemas", "ids", &id.to_string()];
+        let mut root: Option<RegisteredSchema> = None;
+        for subject in [Some(subject), None] {
+            // A registry's ids are signed, and it answers a request for a larger number as it would a wrong URL.
+            if root.is_none() && i32::try_from(id).is_ok() {
+                root = self.ask(Method::GET, &segments, subject, None).await?;
+            }
+        }
         let Some(root) = root else { return Ok(Err(bad(format!("the registry has no schema {id}")))) };
         if let Some(kind) = root.schema_type.as_ref().filter(|kind| *kind != "AVRO") {
             return Ok(Err(Error::new(
@@ -119,7 +136,7 @@ impl RegistryClient {
         let mut seen = Vec::new();
         let mut path = vec![root];
         while let Some(innermost) = path.last_mut() {
-            match innermost.references.as_mut().and_then(Vec::pop) {
+            match innermost.next_reference() {
                 None => texts.extend(path.pop().map(|it| it.schema)),
                 Some(reference) if seen.contains(&reference) => {}
                 Some(_) if seen.len() == MAX_REFERENCES => {
@@ -127,7 +144,7 @@ impl RegistryClient {
                 }
                 Some(reference) => {
                     let segments = ["subjects", &reference.subject, "versions", &reference.version.to_string()];
-                    path.extend(self.ask(Method::GET, &segments, None).await?);
+                    path.extend(self.ask(Method::GET, &segments, None, None).await?);
                     seen.push(reference);
                 }
             }
@@ -140,10 +157,14 @@ impl RegistryClient {
         &self,
         method: Method,
         segments: &[&str],
+        subject: Option<&str>,
         body: Option<Value>,
     ) -> Result<Option<T>> {
         let mut url = reqwest::Url::parse(&self.url).map_err(failure)?;
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
+        if let Some(subject) = subject {
+            url.query_pairs_mut().append_pair("subject", subject);
+        }
         let mut request = self.http.request(method, url);
         if let Some((username, password)) = &self.login {
             request = request.basic_auth(username, Some(password));
@@ -172,34 +193,53 @@ impl RegistryClient {
     }
 }
 
+impl RegisteredSchema {
+    /// Takes one of the references. One that names no context is in the context of this schema.
+    fn next_reference(&mut self) -> Option<SchemaReference> {
+        let mut reference = self.references.as_mut()?.pop()?;
+        let context = self.subject.as_ref().and_then(|subject| subject.strip_prefix(":.")?.split_once(':'));
+        if let Some((context, _)) = context.filter(|_| !reference.subject.starts_with(":.")) {
+            reference.subject = format!(":.{context}:{}", reference.subject);
+        }
+        Some(reference)
+    }
+}
+
 impl AvroTranscoder {
-    /// Makes a transcoder that runs its requests on the current runtime.
-    pub(super) fn new(registry: RegistryClient) -> Self {
-        Self { registry, runtime: Handle::current(), schemas: HashMap::new(), cached_bytes: 0 }
+    /// Makes a transcoder for the records of `topic`, which runs its requests on the current runtime.
+    pub(super) fn new(registry: RegistryClient, topic: &str) -> Self {
+        Self { registry, runtime: Handle::current(), topic: topic.into(), schemas: HashMap::new(), cached_bytes: 0 }
     }
 
     /// Returns the JSON of a key or a value, of at most about `max_bytes`. The inner error refuses the record.
-    pub(super) fn transcode(&mut self, framed: &[u8], max_bytes: usize) -> Result<Result<Vec<u8>>> {
+    pub(super) fn transcode(&mut self, part: RecordPart, framed: &[u8], max_bytes: usize) -> Result<Result<Vec<u8>>> {
         let Some(([0, id @ ..], data)) = framed.split_first_chunk::<5>() else {
             return Ok(Err(bad("the record does not begin with the id of an Avro schema")));
         };
         let id = u32::from_be_bytes(*id);
-        if !self.schemas.contains_key(&id) {
+        if !self.schemas.contains_key(&(part, id)) {
             if self.cached_bytes > MAX_CACHED_BYTES {
                 self.schemas.clear();
                 self.cached_bytes = 0;
             }
-            let schema = match self.runtime.block_on(self.registry.fetch(id))? {
+            let subject = format!("{}-{}", self.topic, if part == RecordPart::Key { "key" } else { "value" });
+            let schema = match self.runtime.block_on(self.registry.fetch(id, &subject))? {
                 Err(fault) if fault.code != Code::NotSupported => return Ok(Err(fault)),
                 schema => schema,
             };
             self.cached_bytes += CACHE_ENTRY_BYTES + schema.as_ref().map_or(0, |(_, text_bytes)| *text_bytes);
-            self.schemas.insert(id, schema);
+            self.schemas.insert((part, id), schema);
         }
-        Ok(match &self.schemas[&id] {
+        Ok(match &self.schemas[&(part, id)] {
             Ok((schema, text_bytes)) => schema.to_json(data, max_bytes.min(MAX_EXPANSION * (data.len() + text_bytes))),
             Err(fault) => Err(fault.clone()),
         })
+    }
+
+    /// The schema of the key or the value that has just been transcoded.
+    pub(super) fn cached_schema(&self, part: RecordPart, framed: &[u8]) -> Option<&AvroSchema> {
+        let [_, id @ ..] = *framed.first_chunk::<5>()?;
+        self.schemas.get(&(part, u32::from_be_bytes(id)))?.as_ref().ok().map(|(schema, _)| schema)
     }
 }
 

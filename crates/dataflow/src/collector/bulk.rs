@@ -67,7 +67,7 @@ mod tests {
         let node = Node::Constant { layouts: Vec::new(), rows: Vec::new() }.id();
         let [costly, cheap] = [0, 1].map(|instance_width| SinkId { instance_width, ..SinkId::export(node) });
         let rows = |sink, lane| CollectorEvent::Rows { sink, lane, time: CommitTime(1), rows: Chunk::empty(&[]) };
-        let advanced = |sink| CollectorEvent::Advanced { sink, worker: 0, frontier: CommitTime(2) };
+        let advanced = |sink| CollectorEvent::Advanced { sink, process: 0, frontier: CommitTime(2) };
         let mut queue = BulkQueue::default();
         let events = [rows(costly, SinkLane::Bulk), rows(cheap, SinkLane::Prompt), advanced(cheap), advanced(costly)];
         assert_eq!(events.map(|event| queue.set_aside(event).is_none()), [true, false, false, true]);

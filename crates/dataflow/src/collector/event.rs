@@ -45,10 +45,10 @@ pub(crate) enum CollectorEvent {
         time: CommitTime,
         rows: Chunk,
     },
-    /// One worker has sent all of a sink's changes before `frontier`.
+    /// The workers of one process have sent all of a sink's changes before `frontier`.
     Advanced {
         sink: SinkId,
-        worker: usize,
+        process: usize,
         frontier: CommitTime,
     },
     /// These views need an operator that has failed on some worker, each for this reason.

@@ -16,6 +16,7 @@ use std::ops::Bound::{Excluded, Included};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use deltaflow_allocator::ThreadCache;
 use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, CommitTime, Value, ValueRef, ViewId};
 use foldhash::HashMap;
@@ -26,8 +27,7 @@ use self::output::{Completed, PartialChanges};
 use self::router::Router;
 use crate::context::{EngineContext, lock};
 use crate::shard_exchange::ExchangeChannel;
-use crate::worker::WorkerCommand;
-use crate::worker_commands::WorkerCommands;
+use crate::worker_commands::{WorkerCommand, WorkerCommands};
 use crate::{BackfillStatus, EngineReport, OutputSize, RowStore};
 
 /// Rows on their way to another shard take up to this many times their size on a disk: the sender keeps them in its
@@ -38,6 +38,7 @@ const PUBLISH_EVERY: Duration = Duration::from_millis(200);
 
 struct Collector {
     workers: usize,
+    processes: usize,
     commands: WorkerCommands,
     /// The ticks, from the earliest at which some view has yet to be reported.
     ticks: BTreeSet<CommitTime>,
@@ -64,7 +65,7 @@ struct Collector {
 struct SinkState {
     /// The least of `frontiers`.
     frontier: CommitTime,
-    /// For each worker, the time before which it has sent all its changes.
+    /// For each process, the time before which it has sent all its changes.
     frontiers: Vec<CommitTime>,
     /// The changes at times that some worker has yet to finish, while they are few.
     incomplete: BTreeMap<CommitTime, Vec<Chunk>>,
@@ -98,6 +99,7 @@ pub(crate) fn run(
     commands: WorkerCommands,
     shared: &EngineContext,
 ) {
+    let _thread_cache = ThreadCache::enable(shared.memory.budget_bytes());
     /// Events come in bursts, and one report serves for a whole burst. The burst of a wide change never ends, so it is
     /// cut off after a tenth of a tick.
     const MAX_BURST: Duration = Duration::from_millis(5);
@@ -105,6 +107,7 @@ pub(crate) fn run(
     let router = Router::new(shared.place, workers, commands.clone(), &shared.memory);
     let mut collector = Collector {
         workers,
+        processes: workers / shared.threads,
         commands,
         ticks: BTreeSet::new(),
         applied: None,
@@ -168,7 +171,7 @@ impl Collector {
             CollectorEvent::SinkAdded(sink) => {
                 self.sinks.insert(
                     sink,
-                    SinkState { frontiers: vec![CommitTime::default(); self.workers], ..SinkState::default() },
+                    SinkState { frontiers: vec![CommitTime::default(); self.processes], ..SinkState::default() },
                 );
             }
             CollectorEvent::Exporting { node, route, round, first } => {
@@ -196,8 +199,8 @@ impl Collector {
             CollectorEvent::Rows { sink, time, rows, .. } => {
                 self.work_for(sink, |collector| collector.hold(sink, time, rows))
             }
-            CollectorEvent::Advanced { sink, worker, frontier } => {
-                self.work_for(sink, |collector| collector.advance(sink, worker, frontier));
+            CollectorEvent::Advanced { sink, process, frontier } => {
+                self.work_for(sink, |collector| collector.advance(sink, process, frontier));
             }
             CollectorEvent::Marker { worker, lane, marker } => {
                 self.commands.send(
@@ -279,13 +282,13 @@ impl Collector {
         }
     }
 
-    /// Advances one worker's frontier, and hands the rows of each time that all workers have passed to their views.
+    /// Advances one process's frontier, and hands the rows of each time that all workers have passed to their views.
     ///
     /// Events may still arrive from a sink that was dropped. If the sink has been added again since, those events
     /// concern times before its readers began, and do no harm.
-    fn advance(&mut self, id: SinkId, worker: usize, frontier: CommitTime) {
+    fn advance(&mut self, id: SinkId, process: usize, frontier: CommitTime) {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| sink.failure.is_none()) else { return };
-        sink.frontiers[worker] = frontier;
+        sink.frontiers[process] = frontier;
         let frontier = *sink.frontiers.iter().min().expect("there is a worker");
         if frontier == std::mem::replace(&mut sink.frontier, frontier) {
             return;

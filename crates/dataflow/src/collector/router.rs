@@ -16,8 +16,7 @@ use super::InstalledView;
 use super::output::{Completed, PartialChanges, ViewOutputs};
 use crate::buffer::BufferPool;
 use crate::shard_exchange::{ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, ReceivedPayload};
-use crate::worker::WorkerCommand;
-use crate::worker_commands::WorkerCommands;
+use crate::worker_commands::{WorkerCommand, WorkerCommands};
 use crate::{EngineReport, ExchangeMessage, MemoryBudget, RowStore};
 
 /// The collector's end of the shard exchange.
@@ -98,7 +97,7 @@ impl Router {
     }
 
     pub(super) fn add_import(&mut self, node: NodeId, route: Route, senders: usize, first: CommitTime) {
-        self.imports.insert(node, Import::new(node, route));
+        self.imports.insert(node, Import::new(node, route, self.place));
         self.incoming.expect(ExchangeChannel::Node(node), senders, first);
     }
 

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Invariant: a probe reads immutable runs on its caller's thread. No worker does anything for it or waits for it,
-//! except to read a page from disk that both need at the same moment. See `journal/lookups.md`.
+//! except to read a page from disk that both need at the same moment, or for the lock of a key table. See `journal/lookups.md`.
 
 mod run;
 mod table_snapshots;
@@ -18,11 +18,11 @@ use std::sync::Arc;
 use deltaflow_ir::{IndexShape, Probe};
 use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, CommitTime, Layout};
+use deltaflow_state::{Arrangement, Snapshot, StateFormat};
 
 pub use self::run::{LookupBudget, LookupRun, LookupStep};
 pub use self::table_snapshots::{ReadTime, SnapshotMiss, TableSnapshots};
 use crate::RowStore;
-use crate::arrangement::{Arrangement, RunFormat, Snapshot};
 
 /// One part of an index, as of one time. It is cheap to clone.
 #[derive(Clone)]
@@ -66,8 +66,8 @@ impl IndexSnapshot {
 impl IndexWriter {
     /// Starts an empty index of rows with these `layouts`, whose pages share the memory and the disk of `store`.
     pub fn new(shape: &IndexShape, layouts: &[Layout], store: &RowStore) -> Self {
-        let format = RunFormat::new(layouts, &shape.key, &shape.order);
-        Self(Arrangement::new(format, store.memory(), CommitTime::default(), Vec::new()))
+        let format = StateFormat::ordered(layouts, &shape.key, &shape.order);
+        Self(Arrangement::new(format, store.memory(), CommitTime::default()))
     }
 
     /// Adds `changes`, which take effect at `time`. It [fails](containment::fail) if a merge has.

@@ -30,7 +30,7 @@ pub struct TableSnapshots(Arc<SharedSnapshots>);
 struct SharedSnapshots {
     /// The indexes of this process's workers among those of the replica.
     own_workers: Range<usize>,
-    replica_workers: usize,
+    replica_workers: Among,
     /// What each of this process's workers has published, or `None` once the engine has stopped.
     published: Mutex<Option<Vec<WorkerSnapshots>>>,
     changed: Notify,
@@ -78,7 +78,7 @@ impl ReadTime {
 }
 
 impl TableSnapshots {
-    pub(crate) fn new(own_workers: Range<usize>, replica_workers: usize) -> Self {
+    pub(crate) fn new(own_workers: Range<usize>, replica_workers: Among) -> Self {
         let published = Mutex::new(Some(own_workers.clone().map(|_| WorkerSnapshots::default()).collect()));
         Self(Arc::new(SharedSnapshots { own_workers, replica_workers, published, changed: Notify::new() }))
     }
@@ -86,7 +86,7 @@ impl TableSnapshots {
     /// This process's index in its replica, and the number of the replica's processes.
     pub fn process(&self) -> (usize, usize) {
         let threads = self.0.own_workers.len();
-        (self.0.own_workers.start / threads, self.0.replica_workers / threads)
+        (self.0.own_workers.start / threads, self.0.replica_workers.count() / threads)
     }
 
     /// Waits until this process's workers have completed a time that suits `when`. Returns that time, and for each
@@ -97,7 +97,7 @@ impl TableSnapshots {
         probe: &Probe,
         when: ReadTime,
     ) -> Result<(CommitTime, Vec<(IndexSnapshot, Probe)>), SnapshotMiss> {
-        let mut shares = probe.divide(Among::Workers(self.0.replica_workers));
+        let mut shares = probe.divide(self.0.replica_workers);
         shares.retain(|(worker, _)| self.0.own_workers.contains(worker));
         let threads = Vec::from_iter(shares.iter().map(|(worker, _)| worker - self.0.own_workers.start));
         loop {

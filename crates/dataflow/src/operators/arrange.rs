@@ -1,9 +1,9 @@
 //! Keeps its input by key, for joins to read.
 
 use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_state::Arrangement;
 
 use super::{PhysicalOperator, Pieces, first_input, one};
-use crate::arrangement::Arrangement;
 
 /// The operator that indexes its input by key.
 pub(super) struct ArrangeOperator(pub(super) Arrangement);

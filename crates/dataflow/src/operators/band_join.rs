@@ -7,6 +7,8 @@
 //! The bounds are not output. An interval that moves therefore cancels with its old self where the two overlap, and a
 //! moving threshold reads only the points that it passes. See `journal/reading-in-order.md`.
 
+mod range_walk;
+
 use std::cmp::Ordering;
 use std::iter;
 use std::ops::Range;
@@ -14,14 +16,17 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::{Band, BandEdge};
-use deltaflow_model::{Chunk, Column, CommitTime, Diff, Value, diffs};
+use deltaflow_model::{Chunk, Column, CommitTime, Diff, Value, ValueRef, diffs};
+use deltaflow_state::{
+    ArrangementReader, Found, Groups, MemoryBudget, RowCut, RowMark, Snapshot, StateFormat, WalkedRow,
+};
 use itertools::Itertools;
 
+use self::range_walk::RangeWalk;
 use super::departures::{ChangingKeys, Departures};
 use super::join::by_key;
 use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, piece_rows};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{ArrangementReader, Found, Groups, MemoryBudget, RowCut, RowMark, RunFormat, Snapshot};
 
 /// A key with at most this many stored updates is read whole, in one lookup with others. Searching one key's rows costs
 /// as much as reading dozens of them.
@@ -29,8 +34,7 @@ const SMALL_KEY_UPDATES: usize = 64;
 /// A key's intervals are also read whole if there are at most this many for each changed point, since each point might
 /// take a search of its own.
 const INTERVALS_PER_SEARCH: usize = 16;
-/// How many keys are looked up at once. Up to this many are also sized by searching, which unlike a lookup does not
-/// visit every page of a large key.
+/// How many keys are looked up at once.
 const KEYS_AT_ONCE: usize = 256;
 /// The most that the points of one lookup may weigh, which is as much as in any other join.
 const MAX_LOOKUP_WEIGHT: usize = 4 * PIECE_WEIGHT;
@@ -84,7 +88,8 @@ impl BandJoinOperator {
         let [points, intervals]: [Vec<Chunk>; 2] = changes.try_into().expect("a band join has two inputs");
         // An interval's retraction and its replacement may come in different chunks, and must meet to cancel.
         let intervals = (!intervals.is_empty()).then(|| self.intervals.format().sort(&Chunk::concat(&intervals)));
-        let keys = if is_last { ChangingKeys::of(&intervals) } else { ChangingKeys::Any };
+        let changed = intervals.iter().map(|sorted| &sorted.rows);
+        let keys = if is_last { ChangingKeys::of(changed, &self.intervals.format().key) } else { ChangingKeys::Any };
         let points_before = self.points.before(time);
         let stored_intervals = [time, time.next()].map(|time| self.intervals.before(time));
 
@@ -132,14 +137,14 @@ impl PhysicalOperator for BandJoinOperator {
 }
 
 /// The whole result of joining two snapshots.
-pub(super) fn content(format: Arc<RunFormat>, points: Pieces, intervals: Snapshot, band: Band) -> Pieces {
+pub(super) fn content(format: Arc<StateFormat>, points: Pieces, intervals: Snapshot, band: Band) -> Pieces {
     in_bounded_pieces(points.flat_map(move |rows| points_changed(by_key(&format, &rows), intervals.clone(), band)))
 }
 
 /// The output changes that `changes` to the points cause.
 fn points_changed(changes: Groups, intervals: Snapshot, band: Band) -> Pieces {
     let keys = changes.key.len();
-    let updates = stored_updates(&intervals, &changes);
+    let updates = intervals.updates_under(&changes);
     let (small, large): (Vec<u32>, Vec<u32>) = (0..changes.len() as u32).partition(|&group| {
         updates[group as usize] <= SMALL_KEY_UPDATES + INTERVALS_PER_SEARCH * changes.rows_of(group as usize).len()
     });
@@ -153,21 +158,47 @@ fn points_changed(changes: Groups, intervals: Snapshot, band: Band) -> Pieces {
             rows: found.rows,
         });
     let points = Rc::clone(&changes);
-    let of_large = large.into_iter().flat_map(move |group| {
-        let ranges = ranges_near(&intervals, &points, group as usize, band);
+    let mut large = large.into_iter();
+    let of_large = iter::from_fn(move || {
+        let (found, ranges) = (large.len() > 0).then(|| intervals_near(&intervals, &points, &mut large, band))?;
         let intervals = intervals.clone();
-        let pieces = ranges.into_iter().flat_map(move |range| {
-            iter::once(Chunk::empty(&intervals.format().layouts)).chain(intervals.read_range(&range))
-        });
-        pieces.map(move |rows| Found { groups: vec![group; rows.len()], rows })
+        Some(iter::once(found).chain(ranges.into_iter().flat_map(move |(group, range)| {
+            let pieces = iter::once(Chunk::empty(&intervals.format().layouts)).chain(intervals.read_range(&range));
+            pieces.map(move |rows| Found { groups: vec![group; rows.len()], rows })
+        })))
     });
 
-    Box::new(of_small.chain(of_large).flat_map(move |found| {
-        let matched = covered_stretches(&found.rows, keys, band).into_iter().map(|stretch| {
-            stretch.among(changes.rows.column(keys), changes.rows_of(found.groups[stretch.row] as usize))
-        });
-        pairs(changes.rows.clone(), &found.rows, keys, matched.collect())
-    }))
+    Box::new(
+        of_small
+            .chain(of_large.flatten())
+            .flat_map(move |found| pairs(changes.rows.clone(), &found.rows, keys, matches(&changes, &found, band))),
+    )
+}
+
+/// Finds the `points` that lie in each of some `intervals`, which were found under their keys.
+fn matches(points: &Groups, intervals: &Found, band: Band) -> Vec<MatchedPoints> {
+    let keys = points.key.len();
+    let values = points.rows.column(keys);
+    let points_of = |row: usize| points.rows_of(intervals.groups[row] as usize);
+    let mut matched = Vec::new();
+    let mut pairs = 0;
+    for (row, &copies) in intervals.rows.diffs().iter().enumerate() {
+        let bound = |column: usize| intervals.rows.column(keys + column).get(row);
+        let mut inside = points_of(row);
+        if band.lower != BandEdge::Unbounded {
+            inside.start = position(values, inside.clone(), bound(1), band.lower == BandEdge::Exclusive);
+        }
+        if band.upper != BandEdge::Unbounded {
+            inside.end = position(values, inside.clone(), bound(2), band.upper == BandEdge::Inclusive);
+        }
+        pairs += inside.len();
+        matched.extend((!inside.is_empty()).then_some(MatchedPoints { points: inside, row, copies }));
+    }
+    // Adding up the intervals that are alike takes a sort, which pays only if they overlap and so give many pairs.
+    if pairs <= 2 * (points.rows.len() + intervals.rows.len()) {
+        return matched;
+    }
+    covered_stretches(&intervals.rows, keys, band).iter().map(|it| it.among(values, points_of(it.row))).collect()
 }
 
 /// The output changes that `changes` to the intervals cause.
@@ -178,7 +209,7 @@ fn intervals_changed(changes: Groups, points: Snapshot, band: Band) -> Pieces {
     for stretch in covered_stretches(&changes.rows, keys, band) {
         by_group[group_of_row[stretch.row]].push(stretch);
     }
-    let updates = stored_updates(&points, &changes);
+    let updates = points.updates_under(&changes);
     let affected = (0..).zip(by_group).filter(|(_, stretches)| !stretches.is_empty());
     let (small, large): (Vec<(u32, _)>, Vec<_>) =
         affected.partition(|&(group, _)| updates[group as usize] <= SMALL_KEY_UPDATES);
@@ -212,53 +243,96 @@ fn intervals_changed(changes: Groups, points: Snapshot, band: Band) -> Pieces {
 /// Pairs the stretches of some `groups` of the `changes` to the intervals with exactly the points that are in each.
 fn pair_by_stretch(changes: &Rc<Groups>, groups: Vec<(u32, Vec<CoveredStretch>)>, points: Snapshot) -> Pieces {
     let changes = Rc::clone(changes);
-    let stretches = groups.into_iter().flat_map(|(group, stretches)| iter::repeat(group).zip(stretches));
-    Box::new(stretches.flat_map(move |(group, CoveredStretch { cuts, row, copies })| {
-        let key = points.mark_of(&changes, group as usize);
-        let inside = points.read_range(&(cuts.start.under(&key)..cuts.end.under(&key)));
-        let intervals = Rc::clone(&changes);
-        iter::once(Chunk::empty(&points.format().layouts)).chain(inside).flat_map(move |rows| {
-            let all = MatchedPoints { points: 0..rows.len(), row, copies };
-            pairs(rows, &intervals.rows, intervals.key.len(), vec![all])
-        })
-    }))
+    let mut stretches = groups.into_iter().flat_map(|(group, stretches)| iter::repeat(group).zip(stretches)).peekable();
+    let batches = iter::from_fn(move || {
+        stretches.peek()?;
+        let keys = changes.key.len();
+        let mut walk = RangeWalk::new(&points, &changes);
+        let mut matched = Vec::new();
+        let mut long = Vec::new();
+        while let Some((group, stretch)) = stretches.next_if(|_| !walk.has_piece()) {
+            let CoveredStretch { ref cuts, row, copies } = stretch;
+            walk.turn_to(group);
+            let first =
+                if let PointCut::Beside { value, .. } = &cuts.start { std::slice::from_ref(value) } else { &[] };
+            let place = |point: &WalkedRow<'_>| {
+                let point = point.value(keys);
+                cuts.end.precedes(&point).cmp(&!cuts.start.precedes(&point))
+            };
+            match walk.take(first, place) {
+                Some(points) => matched.push(MatchedPoints { points, row, copies }),
+                None => long.push((group, stretch)),
+            }
+        }
+        let of_short = pairs(walk.rows(), &changes.rows, keys, matched);
+        let points = points.clone();
+        let changes = Rc::clone(&changes);
+        Some(of_short.chain(long.into_iter().flat_map(move |(group, CoveredStretch { cuts, row, copies })| {
+            let key = points.mark_of(&changes, group as usize);
+            let inside = points.read_range(&(cuts.start.under(&key)..cuts.end.under(&key)));
+            let intervals = Rc::clone(&changes);
+            iter::once(Chunk::empty(&points.format().layouts)).chain(inside).flat_map(move |rows| {
+                let all = MatchedPoints { points: 0..rows.len(), row, copies };
+                pairs(rows, &intervals.rows, keys, vec![all])
+            })
+        })))
+    });
+    Box::new(batches.flatten())
 }
 
-/// An upper bound on the updates that `stored` has under each key of `groups`.
-fn stored_updates(stored: &Snapshot, groups: &Groups) -> Vec<usize> {
-    if groups.len() > KEYS_AT_ONCE {
-        return stored.updates(groups);
-    }
-    (0..groups.len()).map(|group| stored.updates_in(&stored.mark_of(groups, group).range())).collect()
-}
-
-/// Returns disjoint ranges of the `intervals` that include all those which contain one of a `group` of the `points`.
+/// Takes some of the `groups` of the `points`, and finds all the `intervals` that contain one of their points, among others.
+/// Returns those that it has read, and disjoint ranges with the rest.
 ///
 /// For example, an interval of class 4 is shorter than 16, so one that contains the point 100 starts from 85 to 100.
-fn ranges_near(intervals: &Snapshot, points: &Groups, group: usize, band: Band) -> Vec<Range<RowCut>> {
-    let key = intervals.mark_of(points, group);
-    let values = points.rows.column(points.key.len());
-    let rows = points.rows_of(group);
+fn intervals_near(
+    intervals: &Snapshot,
+    points: &Groups,
+    groups: &mut impl Iterator<Item = u32>,
+    band: Band,
+) -> (Found, Vec<(u32, Range<RowCut>)>) {
+    let keys = points.key.len();
+    let values = points.rows.column(keys);
+    let mut walk = RangeWalk::new(intervals, points);
+    let mut owners = Vec::new();
     let mut ranges = Vec::new();
-    let mut unvisited = key.range();
-    while let Some(class) = intervals.least_value_in(&unvisited) {
-        let Value::Word(length_bits) = class else { unreachable!("a length class is a number") };
-        let cut = |more: &[Value], is_after| key.cut(iter::once(&class).chain(more).cloned(), is_after);
-        if band.lower == BandEdge::Unbounded {
-            // The lower bounds are all null, so these intervals are in the order of their upper bounds.
-            ranges.push(cut(&[Value::Null, values.get(rows.start).to_value()], false)..cut(&[], true));
-        } else if length_bits == Band::ANY_LENGTH {
-            ranges.push(cut(&[], false)..cut(&[values.get(rows.end - 1).to_value()], true));
-        } else {
-            let max_length = ((1_u64 << length_bits) - 1) as i64;
-            let starts = values.words()[rows.clone()].iter().map(|&point| (point.saturating_sub(max_length), point));
-            let merged =
-                starts.coalesce(|this, next| if next.0 <= this.1 { Ok((this.0, next.1)) } else { Err((this, next)) });
-            ranges.extend(merged.map(|(first, last)| cut(&[first.into()], false)..cut(&[last.into()], true)));
+    while !walk.has_piece()
+        && let Some(group) = groups.next()
+    {
+        let rows = points.rows_of(group as usize);
+        walk.turn_to(group);
+        let mut unvisited = i64::MIN;
+        while let Some(Value::Word(class)) = walk.least_from(unvisited) {
+            unvisited = class + 1;
+            let cut = |more: &[Value], is_after| {
+                let key = intervals.mark_of(points, group as usize);
+                key.cut(iter::once(class.into()).chain(more.iter().cloned()), is_after)
+            };
+            let mut read_later =
+                |first: &[Value], last: &[Value]| ranges.push((group, cut(first, false)..cut(last, true)));
+            if band.lower == BandEdge::Unbounded {
+                // The lower bounds are all null, so these intervals are in the order of their upper bounds.
+                read_later(&[Value::Null, values.get(rows.start).to_value()], &[]);
+            } else if class == Band::ANY_LENGTH {
+                read_later(&[], &[values.get(rows.end - 1).to_value()]);
+            } else {
+                let max_length = ((1_u64 << class) - 1) as i64;
+                let starts =
+                    values.words()[rows.clone()].iter().map(|&point| (point.saturating_sub(max_length), point));
+                let merged = starts
+                    .coalesce(|this, next| if next.0 <= this.1 { Ok((this.0, next.1)) } else { Err((this, next)) });
+                for (first, last) in merged {
+                    let place = |row: &WalkedRow<'_>| {
+                        [row.value(keys), row.value(keys + 1)].cmp(&[class, last].map(Value::Word)).max(Ordering::Equal)
+                    };
+                    match walk.take(&[class, first].map(Value::Word), place) {
+                        Some(rows) => owners.resize(rows.end, group),
+                        None => read_later(&[first.into()], &[last.into()]),
+                    }
+                }
+            }
         }
-        unvisited.start = cut(&[], true);
     }
-    ranges
+    (Found { rows: walk.rows(), groups: owners }, ranges)
 }
 
 /// Adds up the `intervals` that have the same output columns, and returns the stretches in which the sum is not zero.
@@ -352,19 +426,20 @@ impl CoveredStretch {
 
 impl PointCut {
     /// The first of some `rows` of the ascending `points` that comes after this cut.
-    fn position(&self, points: &Column, mut rows: Range<usize>) -> usize {
-        let Self::Beside { value, is_after } = self else {
-            return if *self == Self::Start { rows.start } else { rows.end };
-        };
-        while !rows.is_empty() {
-            let middle = rows.start.midpoint(rows.end);
-            match points.get(middle).cmp(&value.as_ref()) {
-                Ordering::Less => rows.start = middle + 1,
-                Ordering::Equal if *is_after => rows.start = middle + 1,
-                _ => rows.end = middle,
-            }
+    fn position(&self, points: &Column, rows: Range<usize>) -> usize {
+        match self {
+            Self::Start => rows.start,
+            Self::Beside { value, is_after } => position(points, rows, value.as_ref(), *is_after),
+            Self::End => rows.end,
         }
-        rows.start
+    }
+
+    fn precedes(&self, point: &Value) -> bool {
+        match self {
+            Self::Start => true,
+            Self::Beside { value, is_after } => value < point || !is_after && value == point,
+            Self::End => false,
+        }
     }
 
     /// This cut among the stored points of `key`.
@@ -375,4 +450,21 @@ impl PointCut {
             Self::End => key.cut([], true),
         }
     }
+}
+
+/// The first of some `rows` of the ascending `points` that is not less than `value`, or with `is_after`, greater than it.
+#[inline]
+fn position(points: &Column, mut rows: Range<usize>, value: ValueRef<'_>, is_after: bool) -> usize {
+    if let ValueRef::Word(word) = value {
+        return rows.start + points.words()[rows].partition_point(|&point| point < word || is_after && point == word);
+    }
+    while !rows.is_empty() {
+        let middle = rows.start.midpoint(rows.end);
+        match points.get(middle).cmp(&value) {
+            Ordering::Less => rows.start = middle + 1,
+            Ordering::Equal if is_after => rows.start = middle + 1,
+            _ => rows.end = middle,
+        }
+    }
+    rows.start
 }

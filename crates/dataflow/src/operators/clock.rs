@@ -3,9 +3,9 @@
 //! This is the only operator whose work grows with the rows that it holds: when the time advances, they all change.
 
 use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_state::Arrangement;
 
 use super::{PhysicalOperator, Pieces};
-use crate::arrangement::Arrangement;
 
 /// The operator's second input is the clock, which makes it step at every tick.
 pub(super) struct ClockOperator {

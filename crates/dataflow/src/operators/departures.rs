@@ -12,12 +12,13 @@
 //!
 //! Invariant: the sum is right whichever changes are taken for departures, as long as exactly those are subtracted.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_state::{Arrangement, MemoryBudget, Snapshot, Sorted};
 
 use super::Pieces;
-use crate::arrangement::{Arrangement, MemoryBudget, RunFormat, Snapshot, Sorted};
 
 /// The rows that have left a join's left input at the current time. They spill like any state, but no checkpoint has them.
 pub(super) struct Departures {
@@ -30,23 +31,61 @@ pub(super) struct Departures {
 pub(super) enum ChangingKeys {
     /// The changes are in a later part of the time.
     Any,
-    /// The ascending ranks of the keys.
-    Among(Vec<i64>),
+    /// The keys of the changes, and their filter once it has been needed.
+    Among(Vec<Chunk>, OnceCell<ChangedKeyFilter>),
+}
+
+/// The hashes of some keys.
+pub(super) struct ChangedKeyFilter {
+    sorted: Vec<u64>,
+    /// A bit for each hash among dozens that are clear, which spares most keys the search.
+    bits: Vec<u64>,
 }
 
 impl ChangingKeys {
-    /// The keys of these `changes`, which are all that there are.
-    pub(super) fn of<'a>(changes: impl IntoIterator<Item = &'a Sorted>) -> Self {
-        let mut ranks = Vec::from_iter(changes.into_iter().flat_map(|sorted| &sorted.ranks).copied());
-        ranks.sort();
-        Self::Among(ranks)
+    /// The values of the `key` in these `changes`, which are all that there are.
+    pub(super) fn of<'a>(changes: impl IntoIterator<Item = &'a Chunk>, key: &[usize]) -> Self {
+        let changes = changes.into_iter().filter(|rows| !rows.is_empty());
+        Self::Among(changes.map(|rows| rows.project(key.iter().copied())).collect(), OnceCell::new())
     }
 
-    fn may_include(&self, rank: i64) -> bool {
+    /// The positions of the retractions among `rows` whose `key` may be one of these.
+    fn retractions_among(&self, rows: &Chunk, key: &[usize]) -> Vec<u32> {
+        let diffs = rows.diffs();
         match self {
-            Self::Any => true,
-            Self::Among(ranks) => ranks.binary_search(&rank).is_ok(),
+            Self::Any => rows.positions().filter(|&row| diffs[row as usize] < 0).collect(),
+            Self::Among(keys, _) if keys.is_empty() || diffs.iter().all(|&diff| diff > 0) => Vec::new(),
+            Self::Among(keys, filter) => {
+                let filter = filter.get_or_init(|| ChangedKeyFilter::new(keys));
+                let hashes = rows.hashes(key.iter().copied());
+                rows.positions().filter(|&row| filter.has(hashes[row as usize]) && diffs[row as usize] < 0).collect()
+            }
         }
+    }
+}
+
+impl ChangedKeyFilter {
+    fn new(keys: &[Chunk]) -> Self {
+        let mut sorted = Vec::from_iter(keys.iter().flat_map(|keys| keys.hashes(0..keys.width())));
+        sorted.sort_unstable();
+        let mut bits = vec![0; sorted.len().next_power_of_two()];
+        for &hash in &sorted {
+            let (word, bit) = Self::place(hash, &bits);
+            bits[word] |= bit;
+        }
+        Self { sorted, bits }
+    }
+
+    #[inline]
+    fn has(&self, hash: u64) -> bool {
+        let (word, bit) = Self::place(hash, &self.bits);
+        self.bits[word] & bit != 0 && self.sorted.binary_search(&hash).is_ok()
+    }
+
+    /// This takes the middle of the hash, since the keys of one worker agree in the bits that routed them.
+    #[inline]
+    fn place(hash: u64, bits: &[u64]) -> (usize, u64) {
+        ((hash >> 22) as usize & (bits.len() - 1), 1 << ((hash >> 16) % 64))
     }
 }
 
@@ -58,16 +97,26 @@ impl Departures {
     /// Records the departures among `changes` to the left input, which held the rows `before`. Returns those, which are
     /// to be joined with the right input as it was, and the others, which are to be joined with it as it is now.
     pub(super) fn divide(&mut self, changes: Sorted, before: &Snapshot, keys: &ChangingKeys) -> [Option<Sorted>; 2] {
-        let Sorted { ranks, rows } = &changes;
-        let departs = |row: usize| rows.diffs()[row] < 0 && keys.may_include(ranks[row]) && !before.hides(rows, row);
-        let (departed, others): (Vec<u32>, Vec<u32>) = rows.positions().partition(|&row| departs(row as usize));
-        if departed.is_empty() {
-            return [None, Some(changes)];
+        match self.record(&changes.rows, before, keys) {
+            None => [None, Some(changes)],
+            Some(parts) => parts.map(|rows| (!rows.is_empty()).then(|| changes.gather(&rows))),
         }
-        let departed = changes.gather(&departed);
-        let empty = |format: &RunFormat| Arrangement::new(format.alike(), &self.memory, CommitTime(0), Vec::new());
-        self.retractions.get_or_insert_with(|| empty(before.format())).insert(CommitTime(1), &departed);
-        [Some(departed), (!others.is_empty()).then(|| changes.gather(&others))]
+    }
+
+    /// Does what [`divide`](Self::divide) does for `changes` in any order. Returns the positions of the departures and of the
+    /// others, unless there is no departure.
+    pub(super) fn record(&mut self, changes: &Chunk, before: &Snapshot, keys: &ChangingKeys) -> Option<[Vec<u32>; 2]> {
+        let mut departed = keys.retractions_among(changes, &before.format().key);
+        departed.retain(|&row| !before.hides(changes, row as usize));
+        if departed.is_empty() {
+            return None;
+        }
+        let empty = || Arrangement::new(before.format_of_retractions(), &self.memory, CommitTime(0));
+        let retractions = self.retractions.get_or_insert_with(empty);
+        retractions.insert(CommitTime(1), &retractions.format().sort(&changes.gather(&departed)));
+        let mut upcoming = departed.iter().peekable();
+        let others = changes.positions().filter(|row| upcoming.next_if_eq(&row).is_none()).collect();
+        Some([departed, others])
     }
 
     /// The rows that stay, of those that the left input held `before`. All its changes must have been divided.

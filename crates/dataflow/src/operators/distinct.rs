@@ -1,28 +1,31 @@
 //! `DISTINCT`: emits a row when its first copy arrives, and retracts it when its last copy leaves.
 
 use deltaflow_model::{Chunk, CommitTime, Layout};
+use deltaflow_state::StateFormat;
 
 use super::sum::{self, SumOperator};
 use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
-use crate::arrangement::{Picks, RunFormat};
 
 /// Counts the copies of each row.
 pub(super) struct DistinctOperator(pub(super) SumOperator);
 
 /// The format of the state: each distinct row, followed by its count.
-pub(super) fn format(layouts: &[Layout]) -> RunFormat {
+pub(super) fn format(layouts: &[Layout]) -> StateFormat {
     sum::format(&[layouts, &[Layout::Word]].concat(), layouts.len())
 }
 
 impl PhysicalOperator for DistinctOperator {
     fn step(&mut self, time: CommitTime, counts: Vec<Vec<Chunk>>) -> Pieces {
-        let [old, new] = self.0.add(time, &first_input(&counts));
-        let last = new.width() - 1;
-        let mut output = Picks::with_capacity(new.len());
-        for (row, (&was, &is)) in old.column(last).words().iter().zip(new.column(last).words()).enumerate() {
-            output.push(row, i64::from(is > 0) - i64::from(was * old.diffs()[row] > 0));
-        }
-        one(output.gather(&content(&new)))
+        let counts = first_input(&counts);
+        let last = counts.width() - 1;
+        one(self.0.add(time, &counts, |groups| {
+            let is_there = |id: u32| groups.records.word(id, last) > 0;
+            let flipped = (groups.first_old..).zip(&groups.ids).filter(|&(old, &new)| is_there(old) != is_there(new));
+            let mut ids = Vec::with_capacity(groups.ids.len());
+            ids.extend(flipped.map(|(_, &id)| id));
+            let diffs = ids.iter().map(|&id| if is_there(id) { 1 } else { -1 }).collect();
+            Chunk::new(groups.records.columns(last, &ids), diffs)
+        }))
     }
 
     /// Counts are summed before they are routed, so a frequent row costs one update from each worker.

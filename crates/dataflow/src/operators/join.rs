@@ -3,6 +3,9 @@
 //! At each time it emits only pairs that exist before or after that time (`departures`). However many rows a change
 //! matches, they are found and emitted one piece at a time.
 //!
+//! Changes may come in any order. Where the other side is a key table, each is probed as it is and has its match appended.
+//! Only for a search of runs are they grouped by key.
+//!
 //! Columns that no consumer reads are left blank, and a row that changes only in those columns is not looked up at all.
 
 use std::cell::RefCell;
@@ -12,10 +15,10 @@ use std::sync::Arc;
 
 use deltaflow_ir::JoinKind;
 use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, Layout, RowOrder, ValueRef, diffs};
+use deltaflow_state::{ArrangementReader, Found, Groups, MemoryBudget, Snapshot, StateFormat};
 
 use super::departures::{ChangingKeys, Departures};
 use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, one, piece_rows};
-use crate::arrangement::{ArrangementReader, Found, Groups, MemoryBudget, Picks, RunFormat, Snapshot, Sorted};
 
 pub(super) struct JoinOperator {
     left: ArrangementReader,
@@ -31,6 +34,12 @@ pub(super) struct JoinOperator {
 pub(super) enum JoinInput {
     Left,
     Right,
+}
+
+/// Some changes to one input, in any order.
+struct SideChanges {
+    rows: Chunk,
+    format: Arc<StateFormat>,
 }
 
 /// For the left and the right input, the ascending positions of the columns that are needed, including the key.
@@ -51,21 +60,29 @@ impl JoinOperator {
     /// Joins one part of the `changes` at `time`.
     fn take_part(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>, is_last: bool) -> Pieces {
         let [left, right]: [Vec<Chunk>; 2] = changes.try_into().expect("a join has two inputs");
-        // A node that a join can read emits its changes exactly as it inserts them, so they are already sorted.
-        let seen = |format: &RunFormat, side: JoinInput, chunks: Vec<Chunk>| {
+        let seen = |side: JoinInput, chunks: Vec<Chunk>| {
             let read = &self.read.0[side as usize];
-            Vec::from_iter(chunks.into_iter().map(|rows| without_unseen(format.as_sorted(rows), read)))
+            let seen = chunks
+                .into_iter()
+                .map(|rows| if read.len() < rows.width() { without_unseen(rows, read) } else { rows });
+            Vec::from_iter(seen.filter(|rows| !rows.is_empty()))
         };
-        let left = seen(self.left.format(), JoinInput::Left, left);
-        let right = seen(self.right.format(), JoinInput::Right, right);
+        let left = seen(JoinInput::Left, left);
+        let right = seen(JoinInput::Right, right);
         let left_before = self.left.before(time);
         let right_rows = [time, time.next()].map(|time| self.right.before(time));
-        let keys = if is_last { ChangingKeys::of(&right) } else { ChangingKeys::Any };
+        let keys = if is_last { ChangingKeys::of(&right, &self.right.format().key) } else { ChangingKeys::Any };
 
         let mut left_work = Vec::new();
         for changes in left {
-            let divided = self.departures.divide(changes, &left_before, &keys).into_iter().zip(right_rows.clone());
-            left_work.extend(divided.filter_map(|(changes, right)| Some((self.left.format().groups(changes?), right))));
+            let side = |rows| SideChanges { rows, format: Arc::clone(self.left.format()) };
+            let Some(divided) = self.departures.record(&changes, &left_before, &keys) else {
+                left_work.push((side(changes), right_rows[1].clone()));
+                continue;
+            };
+            for (rows, right) in divided.iter().zip(right_rows.clone()).filter(|(rows, _)| !rows.is_empty()) {
+                left_work.push((side(select(&changes, rows, &self.read.0[0])), right));
+            }
         }
         let kind = self.kind;
         let read = self.read.clone();
@@ -76,16 +93,45 @@ impl JoinOperator {
         let is_divided = !is_last || self.right_chunks > 1;
         let staying = self.departures.staying(left_before);
         let read = self.read.clone();
-        let of_right = right.into_iter().flat_map(move |changes| {
-            let changes = right_rows[0].format().groups(changes);
+        let of_right = right.into_iter().flat_map(move |rows| {
+            let changes = SideChanges { rows, format: Arc::clone(right_rows[0].format()) };
             right_changed(changes, staying.clone(), kind, read.clone(), is_divided.then_some(&right_rows))
         });
         in_bounded_pieces(of_left.chain(of_right))
     }
 }
 
+impl SideChanges {
+    fn groups(self) -> Groups {
+        self.format.group_by_key(self.rows)
+    }
+
+    /// Some `columns` of each change's match in the `other` side, if that can be probed row by row.
+    fn matches(&self, other: &Snapshot, columns: &[usize]) -> Option<Found> {
+        other.match_each(&self.rows, &self.format.key, columns)
+    }
+
+    /// The pairs of these changes to one `side` and their `matches`, which have just the columns that are read.
+    fn beside(&self, side: JoinInput, matches: &Found, other: &[Layout], read: &ColumnsRead) -> Chunk {
+        let matched = select(&self.rows, &matches.groups, &read.0[side as usize]);
+        let matches = matches.rows.spread(other, &read.0[1 - side as usize]);
+        matched.with_columns(match side {
+            JoinInput::Left => [matched.columns(), matches.columns()].concat(),
+            JoinInput::Right => [matches.columns(), matched.columns()].concat(),
+        })
+    }
+
+    /// Does what [`pair_up`] does.
+    fn pair_up(self, side: JoinInput, other: Snapshot, read: ColumnsRead) -> Pieces {
+        match self.matches(&other, &read.0[1 - side as usize]) {
+            Some(matches) => one(self.beside(side, &matches, &other.format().layouts, &read)),
+            None => pair_up(self.groups(), side, other, read),
+        }
+    }
+}
+
 impl ColumnsRead {
-    pub(super) fn all(sides: [&RunFormat; 2]) -> Self {
+    pub(super) fn all(sides: [&StateFormat; 2]) -> Self {
         Self(sides.map(|side| (0..side.layouts.len()).collect()))
     }
 }
@@ -103,7 +149,7 @@ impl PhysicalOperator for JoinOperator {
     }
 
     fn note_columns_read(&mut self, columns: &BTreeSet<usize>) {
-        let of = |side: &RunFormat, first: usize| {
+        let of = |side: &StateFormat, first: usize| {
             let is_read = |column: &usize| side.key.contains(column) || columns.contains(&(first + column));
             (0..side.layouts.len()).filter(is_read).collect()
         };
@@ -126,42 +172,82 @@ impl PhysicalOperator for JoinOperator {
 }
 
 /// The whole result of joining the `left` rows, which are in this `format`, with a snapshot.
-pub(super) fn content(format: Arc<RunFormat>, left: Pieces, right: Snapshot, kind: JoinKind) -> Pieces {
+pub(super) fn content(format: Arc<StateFormat>, left: Pieces, right: Snapshot, kind: JoinKind) -> Pieces {
     let read = ColumnsRead::all([&format, right.format()]);
-    in_bounded_pieces(
-        left.flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind, read.clone())),
-    )
+    let left = left.map(move |rows| SideChanges { rows, format: Arc::clone(&format) });
+    in_bounded_pieces(left.flat_map(move |rows| left_changed(rows, right.clone(), kind, read.clone())))
 }
 
 /// Sorts `rows` and groups them by the key of `format`.
-pub(super) fn by_key(format: &RunFormat, rows: &Chunk) -> Groups {
+pub(super) fn by_key(format: &StateFormat, rows: &Chunk) -> Groups {
     format.groups(format.sort(rows))
 }
 
 /// Drops each adjacent retraction and insertion that agree in all the columns that are `read`, since they would cancel.
-fn without_unseen(changes: Sorted, read: &[usize]) -> Sorted {
-    let Sorted { ranks, rows } = &changes;
-    let diffs = changes.rows.diffs();
-    if read.len() == rows.width() {
-        return changes;
-    }
-    let order = RowOrder::by_columns(rows, rows, read.iter().rev().copied());
-    let mut seen = Vec::new();
-    let mut row = 0;
-    while row < rows.len() {
-        let next = row + 1;
-        if next < rows.len() && ranks[row] == ranks[next] && diffs[row] == -diffs[next] && order.equal(row, next) {
-            row += 2;
-        } else {
-            seen.push(row as u32);
-            row += 1;
+fn without_unseen(rows: Chunk, read: &[usize]) -> Chunk {
+    let diffs = rows.diffs();
+    // Each row that may cancel with the next is a candidate, and each column in turn rules some out.
+    let mut firsts = Vec::from_iter(0..rows.positions().end.saturating_sub(1));
+    retain(&mut firsts, |row| diffs[row] == diffs[row + 1].wrapping_neg());
+    for &column in read {
+        let order = RowOrder::by_columns(&rows, &rows, [column]);
+        retain(&mut firsts, |row| order.equal(row, row + 1));
+        if firsts.is_empty() {
+            return rows;
         }
     }
-    if seen.len() == rows.len() { changes } else { changes.gather(&seen) }
+    let mut is_seen = vec![true; rows.len()];
+    for row in firsts.into_iter().map(|row| row as usize) {
+        if is_seen[row] {
+            is_seen[row..row + 2].fill(false);
+        }
+    }
+    rows.filter(|row| is_seen[row])
+}
+
+/// Does what [`Vec::retain`] does, without a branch.
+#[inline]
+fn retain(rows: &mut Vec<u32>, keep: impl Fn(usize) -> bool) {
+    let mut kept = 0;
+    for at in 0..rows.len() {
+        rows[kept] = rows[at];
+        kept += usize::from(keep(rows[at] as usize));
+    }
+    rows.truncate(kept);
+}
+
+/// The rows at some ascending `positions`, with blanks for the columns that are not `read`.
+fn select(rows: &Chunk, positions: &[u32], read: &[usize]) -> Chunk {
+    let columns = rows.project(read.iter().copied());
+    if positions.len() == rows.len() { columns } else { columns.gather(positions) }.spread(&rows.layouts(), read)
 }
 
 /// The output changes that `changes` to the left input cause.
-fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
+fn left_changed(changes: SideChanges, right: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
+    let columns = if matches!(kind, JoinKind::Inner | JoinKind::Left) { &read.0[1][..] } else { &[] };
+    let Some(matches) = changes.matches(&right, columns) else {
+        return left_groups_changed(changes.groups(), right, kind, read);
+    };
+    let layouts = &right.format().layouts;
+    let pairs = || changes.beside(JoinInput::Left, &matches, layouts, &read);
+    let unmatched = || {
+        let mut is_unmatched = vec![true; changes.rows.len()];
+        matches.groups.iter().for_each(|&row| is_unmatched[row as usize] = false);
+        let mut rows = Vec::from_iter(changes.rows.positions());
+        retain(&mut rows, |row| is_unmatched[row]);
+        select(&changes.rows, &rows, &read.0[0])
+    };
+    match kind {
+        JoinKind::Inner => one(pairs()),
+        JoinKind::Semi => one(select(&changes.rows, &matches.groups, &read.0[0])),
+        JoinKind::Anti => one(unmatched()),
+        JoinKind::Left if matches.groups.len() == changes.rows.len() => one(pairs()),
+        JoinKind::Left => Box::new([pairs(), padded(&unmatched(), layouts)].into_iter()),
+    }
+}
+
+/// Does what [`left_changed`] does, with one lookup for each key.
+fn left_groups_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
     match kind {
         JoinKind::Inner => pair_up(changes, JoinInput::Left, right, read),
         JoinKind::Semi => one(rows_where(&changes, right.count(&changes).iter().map(|&matches| matches > 0))),
@@ -202,21 +288,21 @@ fn padded(rows: &Chunk, layouts: &[Layout]) -> Chunk {
 /// The output changes that `changes` to the right input cause. If that input has other changes at the same time, `right`
 /// is its rows before and after them all.
 fn right_changed(
-    changes: Groups,
+    changes: SideChanges,
     left: Snapshot,
     kind: JoinKind,
     read: ColumnsRead,
     right: Option<&[Snapshot; 2]>,
 ) -> Pieces {
     match kind {
-        JoinKind::Inner => pair_up(changes, JoinInput::Right, left, read),
+        JoinKind::Inner => changes.pair_up(JoinInput::Right, left, read),
         JoinKind::Semi => newly_matched(&changes, left, 1, &read, right),
         JoinKind::Anti => newly_matched(&changes, left, -1, &read, right),
         JoinKind::Left => {
             let layouts = changes.rows.layouts();
             let unmatched =
                 newly_matched(&changes, left.clone(), -1, &read, right).map(move |rows| padded(&rows, &layouts));
-            Box::new(pair_up(changes, JoinInput::Right, left, read).chain(unmatched))
+            Box::new(changes.pair_up(JoinInput::Right, left, read).chain(unmatched))
         }
     }
 }
@@ -224,7 +310,7 @@ fn right_changed(
 /// The `left` rows whose key `changes` add to the right input, with this `sign`, and those whose key they remove, with
 /// the opposite one.
 fn newly_matched(
-    changes: &Groups,
+    changes: &SideChanges,
     left: Snapshot,
     sign: Diff,
     read: &ColumnsRead,
@@ -232,19 +318,20 @@ fn newly_matched(
 ) -> Pieces {
     // Only whether a key is there matters, so a row that replaces another changes nothing, even if the two come in
     // different chunks.
-    let counts = right.map(|right| right.each_ref().map(|rows| rows.count(changes)));
-    let may_flip = |&group: &usize| counts.as_ref().is_none_or(|[before, after]| before[group] != after[group]);
-    let mut flips = Picks::with_capacity(changes.len());
-    for rows in (0..changes.len()).filter(may_flip).map(|group| changes.rows_of(group)) {
-        flips.push(rows.start, sign * diffs::sum(&changes.rows.diffs()[rows]));
+    let key = &changes.format.key;
+    let mut keys =
+        without_unseen(changes.rows.project(key.iter().copied()), &Vec::from_iter(0..key.len())).consolidate();
+    let by_all_columns = StateFormat::multiset(&keys.layouts(), &Vec::from_iter(0..key.len()));
+    if let Some(right) = right {
+        let groups = by_all_columns.group_by_key(keys);
+        let [before, after] = right.each_ref().map(|rows| rows.count(&groups));
+        keys = groups.rows.filter(|key| before[key] != after[key]);
     }
-    let keys = flips.gather(&changes.rows.project(changes.key.clone()));
-    let by_all_columns = RunFormat::new(&keys.layouts(), &(0..keys.width()).collect::<Vec<_>>(), &[]);
+    let keys = if sign < 0 { keys.negate() } else { keys };
     let width = left.format().layouts.len();
     let read = ColumnsRead([Rc::clone(&read.0[0]), Rc::from([])]);
-    Box::new(
-        pair_up(by_key(&by_all_columns, &keys), JoinInput::Right, left, read).map(move |pairs| pairs.project(0..width)),
-    )
+    let keys = SideChanges { rows: keys, format: Arc::new(by_all_columns) };
+    Box::new(keys.pair_up(JoinInput::Right, left, read).map(move |pairs| pairs.project(0..width)))
 }
 
 /// Pairs each of the `changes` to one side with each row of the `other` side that has the same key.

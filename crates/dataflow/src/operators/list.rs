@@ -2,12 +2,12 @@
 //! anyway.
 
 use deltaflow_model::{Chunk, Column, CommitTime, Layout, Value, ValueRef};
+use deltaflow_state::{Arrangement, Groups, Snapshot, Sorted, StateFormat};
 
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
 use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, insert_in_pieces, working_bytes};
-use super::{Intake, PhysicalOperator, Pieces, first_input};
-use crate::arrangement::{Arrangement, Groups, RunFormat, Snapshot, Sorted};
+use super::{ByRole, Intake, PhysicalOperator, Pieces, StateRole, first_input};
 
 pub(super) struct ListOperator {
     /// The output: one list per group.
@@ -19,14 +19,18 @@ pub(super) struct ListOperator {
     workspace: Workspace,
 }
 
-pub(super) fn formats(layouts: &[Layout]) -> Vec<RunFormat> {
-    let format = || RunFormat::new(layouts, &Vec::from_iter(0..layouts.len() - 1), &[]);
-    vec![format().unique(), format()]
+pub(super) fn formats(layouts: &[Layout]) -> ByRole<StateFormat> {
+    let key = Vec::from_iter(0..layouts.len() - 1);
+    [
+        (StateRole::Output, StateFormat::unique(layouts, &key, &[])),
+        (StateRole::Input, StateFormat::multiset(layouts, &key)),
+    ]
+    .into()
 }
 
 impl ListOperator {
-    pub(super) fn new(arrangements: &[Arrangement], workspace: Workspace) -> Self {
-        let [lists, entries] = std::array::from_fn(|index| arrangements[index].clone());
+    pub(super) fn new(arrangements: &ByRole<Arrangement>, workspace: Workspace) -> Self {
+        let [lists, entries] = [StateRole::Output, StateRole::Input].map(|role| arrangements[&role].clone());
         Self { changed: SortBuffer::new(entries.format(), &workspace), lists, entries, workspace }
     }
 }

@@ -11,8 +11,11 @@ mod arrange;
 mod band_join;
 mod clock;
 mod departures;
+mod derive;
 mod distinct;
 mod join;
+mod keyed_revision;
+mod keyed_table;
 mod list;
 mod net_output;
 mod number;
@@ -21,7 +24,9 @@ mod percentiles;
 mod piece_sizer;
 mod ranking;
 mod recursion;
+mod reduction;
 mod retraction_gate;
+mod roles;
 mod rowwise;
 mod scan_progress;
 mod schedule;
@@ -31,6 +36,7 @@ mod sum;
 mod table;
 mod temporal;
 mod top;
+mod top_one;
 mod window;
 mod workspace;
 
@@ -41,16 +47,17 @@ use std::sync::Arc;
 
 use deltaflow_ir::{Graph, Node, NodeId, Ranking};
 use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES};
+use deltaflow_state::{Arrangement, Snapshot, StateFormat};
 use itertools::{Either, Itertools};
 
 use self::net_output::NetOutput;
 pub(crate) use self::once::evaluate_once;
 pub(crate) use self::retraction_gate::{GateOrders, RetractionGate};
+pub(crate) use self::roles::{ByRole, StateRole};
 pub(crate) use self::scan_progress::ScanProgress;
 pub(crate) use self::table::{Narrow, content as table_content};
 pub(crate) use self::workspace::{WorkingMemory, Workspace};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, RunFormat, Snapshot};
 use crate::table_sketch::SharedSketch;
 
 /// An operator's output, which is computed lazily. A piece may be empty.
@@ -70,8 +77,14 @@ pub(crate) trait PhysicalOperator {
         self.step(time, changes)
     }
 
-    /// Promises that no more steps will come at times before `frontier`.
+    /// Promises that no more steps will come at times before `frontier`. Once that has passed the last step, the next
+    /// call may wait for up to a second, or until just before the next step.
     fn advance_to(&mut self, _frontier: CommitTime) {}
+
+    /// Whether the operator must be told of each new frontier at once, even one that is past its last step.
+    fn awaits_frontier(&self) -> bool {
+        false
+    }
 
     /// How the operator needs its input to be divided into steps.
     fn intake(&self) -> Intake {
@@ -123,29 +136,44 @@ pub(crate) enum Intake {
     ByInput,
 }
 
-/// The formats of the arrangements that a node keeps. If a join can read the node, the first one holds its output.
-pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<RunFormat> {
+/// The formats of the arrangements that a node keeps.
+pub(crate) fn formats(graph: &Graph, id: NodeId) -> ByRole<StateFormat> {
+    let output = |format| ByRole::from([(StateRole::Output, format)]);
     let layouts = graph.layouts(id);
     match graph.node(id) {
         Node::Table(table) => table::formats(table),
-        Node::Temporal { .. } => vec![RunFormat::schedule(layouts)],
+        Node::Temporal { .. } => [(StateRole::Schedule, StateFormat::schedule(layouts))].into(),
         Node::Clock { input, .. } => {
             let layouts = graph.layouts(*input);
-            vec![RunFormat::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[]).seldom_read()]
+            output(StateFormat::multiset(layouts, &(0..layouts.len()).collect::<Vec<_>>()).seldom_read())
         }
-        Node::Arrange { key, expiry, .. } => vec![RunFormat::new(layouts, key, &[]).expiring(*expiry)],
-        Node::Distinct { .. } => vec![distinct::format(layouts)],
-        Node::Sum { keys, .. } => vec![sum::format(layouts, *keys)],
+        Node::Arrange { key, expiry, is_ordered: true, .. } => {
+            output(StateFormat::ordered(layouts, key, &[]).expiring(*expiry))
+        }
+        Node::Arrange { key, expiry, .. } => output(StateFormat::multiset(layouts, key).expiring(*expiry)),
+        Node::Distinct { .. } => output(distinct::format(layouts)),
+        Node::Sum { keys, .. } => output(sum::format(layouts, *keys)),
         Node::List { .. } => list::formats(layouts),
         Node::Percentiles { input, .. } => percentiles::formats(layouts, graph.layouts(input.node)),
         Node::Top { top, .. } => top::formats(layouts, top),
-        Node::Number { group, order, .. } => vec![RunFormat::new(layouts, group, order)],
-        Node::Window { framing, .. } => vec![window::format(layouts, framing)],
+        Node::Number { group, order, .. } => output(StateFormat::ordered(layouts, group, order)),
+        Node::Window { framing, expiry, .. } => output(window::format(layouts, framing, *expiry)),
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
-        Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => Vec::new(),
-        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } | Node::SharedTemporal { .. } => Vec::new(),
-        Node::BandJoin { .. } => Vec::new(),
-        Node::Broadcast { .. } | Node::OnWorker { .. } => Vec::new(),
+        Node::Derive { source, derivation } => derive::formats(graph, *source, derivation),
+        Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => ByRole::new(),
+        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } | Node::SharedTemporal { .. } => ByRole::new(),
+        Node::BandJoin { .. } => ByRole::new(),
+        Node::Broadcast { .. } | Node::OnWorker { .. } => ByRole::new(),
+    }
+}
+
+/// Whether the output of `node` is kept in a key table, for as long as that fits in memory.
+pub(crate) fn has_key_table(node: &Node) -> bool {
+    match node {
+        Node::Table(table) => !table.key.is_empty(),
+        Node::Top { top, .. } => top_one::computes(top),
+        Node::Percentiles { .. } => true,
+        _ => false,
     }
 }
 
@@ -155,40 +183,50 @@ pub(crate) fn build<'a>(
     id: NodeId,
     now: CommitTime,
     workspace: Workspace,
-    arrangements: impl Fn(NodeId) -> &'a [Arrangement],
+    arrangements: impl Fn(NodeId) -> &'a ByRole<Arrangement>,
 ) -> Box<dyn PhysicalOperator> {
     let own = arrangements(id);
-    let net = |operator| Box::new(NetOutput::new(operator, own[0].format(), &workspace));
+    let output = || &own[&StateRole::Output];
+    let net = |operator| Box::new(NetOutput::new(operator, output().format(), &workspace));
     match graph.node(id) {
+        Node::Table(table) if !table.key.is_empty() => Box::new(keyed_table::KeyedTableOperator::new(table, own, now)),
         Node::Table(table) => Box::new(table::TableOperator::new(table, own, now)),
-        Node::Temporal { .. } => Box::new(temporal::TemporalOperator::new(&own[0], now)),
+        Node::Temporal { .. } => Box::new(temporal::TemporalOperator::new(&own[&StateRole::Schedule], now)),
         &Node::SharedTemporal { longer, sooner_ms, .. } => {
-            Box::new(temporal::SharedTemporalOperator::new(&arrangements(longer)[0], sooner_ms, now))
+            Box::new(temporal::SharedTemporalOperator::new(&arrangements(longer)[&StateRole::Schedule], sooner_ms, now))
         }
-        Node::Clock { grain_ms, .. } => Box::new(clock::ClockOperator::new(&own[0], *grain_ms, now)),
-        Node::Arrange { .. } => Box::new(arrange::ArrangeOperator(own[0].clone())),
-        Node::Distinct { .. } => Box::new(distinct::DistinctOperator(sum::SumOperator(own[0].clone()))),
-        Node::Sum { .. } => net(Box::new(sum::SumOperator(own[0].clone()))),
+        Node::Clock { grain_ms, .. } => Box::new(clock::ClockOperator::new(output(), *grain_ms, now)),
+        Node::Arrange { .. } => Box::new(arrange::ArrangeOperator(output().clone())),
+        Node::Distinct { .. } => Box::new(distinct::DistinctOperator(sum::SumOperator(output().clone()))),
+        Node::Sum { .. } => net(Box::new(sum::SumOperator(output().clone()))),
         Node::List { .. } => Box::new(list::ListOperator::new(own, workspace)),
+        Node::Top { input, top } if top_one::computes(top) => {
+            net(Box::new(top_one::TopOneOperator::new(output(), &input.route, &workspace)))
+        }
         Node::Top { input, top } => {
             let operator = top::TopOperator::new(top, &input.route, own, workspace.clone());
             match top.ranking {
-                Ranking::RowNumber => net(Box::new(operator)),
+                Ranking::RowNumber => net(Box::new(top::CachedTopOperator::new(operator, top))),
                 Ranking::Rank | Ranking::DenseRank => Box::new(top::TiedTopOperator::new(operator)),
             }
         }
         Node::Number { order, ranking, .. } => {
-            net(Box::new(number::NumberOperator::new(&own[0], order, *ranking, workspace.clone())))
+            net(Box::new(number::NumberOperator::new(output(), order, *ranking, workspace.clone())))
         }
-        Node::Window { framing, .. } => Box::new(window::WindowOperator::new(framing, &own[0], workspace)),
+        Node::Window { framing, .. } => window::operator(framing, output(), workspace),
+        Node::Derive { source, derivation } => {
+            let source = arrangements(*source)[&StateRole::Output].reader(now);
+            Box::new(derive::DeriveOperator::new(derivation, source, own, now, workspace))
+        }
         Node::Series { count, .. } => Box::new(series::SeriesOperator(*count)),
         Node::Recursion { recursion, .. } => Box::new(recursion::RecursionOperator::new(recursion, own, workspace)),
         Node::Join { left, right, kind } => {
-            let [left, right] = [left, right].map(|&side| arrangements(side)[0].reader(now));
+            let [left, right] = [left, right].map(|&side| arrangements(side)[&StateRole::Output].reader(now));
             Box::new(join::JoinOperator::new(left, right, *kind, workspace.budget()))
         }
         Node::BandJoin { points, intervals, band } => {
-            let [points, intervals] = [points, intervals].map(|&side| arrangements(side)[0].reader(now));
+            let [points, intervals] =
+                [points, intervals].map(|&side| arrangements(side)[&StateRole::Output].reader(now));
             Box::new(band_join::BandJoinOperator::new(points, intervals, *band, workspace.budget()))
         }
         Node::Percentiles { percentiles, .. } => {
@@ -207,7 +245,7 @@ pub(crate) fn build<'a>(
 /// The nodes whose arrangements [`content`] reads for the node `id`.
 pub(crate) fn content_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
     let node = graph.node(id);
-    if matches!(node, Node::Temporal { .. }) || formats(graph, id).is_empty() {
+    if matches!(node, Node::Temporal { .. } | Node::Derive { .. }) || formats(graph, id).is_empty() {
         node.inputs().into_iter().flat_map(|input| content_sources(graph, input)).collect()
     } else {
         vec![id]
@@ -219,6 +257,7 @@ pub(crate) fn scanned_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
     match graph.node(id) {
         Node::Temporal { input } | Node::SharedTemporal { input, .. } => scanned_sources(graph, *input),
         Node::Join { left, .. } | Node::BandJoin { points: left, .. } => vec![*left],
+        Node::Derive { source, .. } => vec![*source],
         node if formats(graph, id).is_empty() => {
             node.inputs().into_iter().flat_map(|input| scanned_sources(graph, input)).unique().collect()
         }
@@ -230,7 +269,7 @@ pub(crate) fn scanned_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
 pub(crate) struct ContentScan<'a> {
     /// The time as of which the content is read.
     pub(crate) now: CommitTime,
-    /// The first arrangement of each of the [`content_sources`] at that time.
+    /// The [output](StateRole::Output) of each of the [`content_sources`] at that time.
     pub(crate) state: &'a dyn Fn(NodeId) -> Snapshot,
     /// The ranks to read of each of the [`scanned_sources`], if any.
     pub(crate) ranks: &'a dyn Fn(NodeId) -> Option<RangeInclusive<i64>>,
@@ -278,9 +317,11 @@ pub(crate) fn content(graph: &Graph, id: NodeId, read: &ContentScan<'_>) -> Piec
             counted(band_join::content(Arc::clone(state(*points).format()), scan(*points), state(*intervals), *band))
         }
         Node::Recursion { .. } | Node::List { .. } | Node::Percentiles { .. } => scan(id),
-        Node::Window { framing, .. } => {
-            let calls = framing.calls.len();
-            Box::new(scan(id).map(move |rows| window::output(&rows, calls)))
+        Node::Window { framing, .. } => window::content(framing, state(id), scan(id), workspace),
+        Node::Derive { source, derivation } => {
+            let no_rows = Chunk::empty(graph.layouts(id));
+            let pieces = derive::content(derivation, of(*source), state(*source), workspace);
+            counted(Box::new(pieces.map(move |rows| if rows.is_empty() { no_rows.clone() } else { rows })))
         }
         Node::Broadcast { input } | Node::OnWorker { input, .. } => of(*input),
         &Node::Series { input, count } => {
@@ -295,10 +336,10 @@ pub(crate) fn content(graph: &Graph, id: NodeId, read: &ContentScan<'_>) -> Piec
 
 /// Reconstructs prepared input from which an empty operator would reach the same `state`, which is a snapshot of each
 /// of its arrangements as of `now`. Rescaling uses this.
-pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snapshot>) -> Pieces {
-    let fullest = state.last().expect("the node keeps state");
+pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: ByRole<Snapshot>) -> Pieces {
+    let fullest = state.get(&StateRole::Input).unwrap_or(&state[&StateRole::Output]);
     match graph.node(id) {
-        Node::Table(table) => table::content(table, &state[0], now),
+        Node::Table(table) => table::content(table, fullest, now),
         Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::List { .. } => Box::new(fullest.scan()),
         Node::Percentiles { .. } | Node::Top { .. } => Box::new(fullest.scan()),
         Node::Number { .. } => Box::new(fullest.scan().map(|rows| rows.project(0..rows.width() - 1))),

@@ -11,21 +11,21 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_state::StateFormat;
 
 use super::sort_buffer::SortBuffer;
 use super::{PhysicalOperator, Pieces, Preparation, Workspace};
-use crate::arrangement::RunFormat;
 
 /// Adds up the output of all the parts of a time before it passes any on. A time that comes whole passes straight through.
 pub(super) struct NetOutput {
     operator: Box<dyn PhysicalOperator>,
     /// The format of the arrangement that holds the operator's output.
-    format: Arc<RunFormat>,
+    format: Arc<StateFormat>,
     held: Rc<RefCell<SortBuffer>>,
 }
 
 impl NetOutput {
-    pub(super) fn new(operator: Box<dyn PhysicalOperator>, format: &Arc<RunFormat>, workspace: &Workspace) -> Self {
+    pub(super) fn new(operator: Box<dyn PhysicalOperator>, format: &Arc<StateFormat>, workspace: &Workspace) -> Self {
         Self { operator, format: Arc::clone(format), held: Rc::new(SortBuffer::new(format, workspace).into()) }
     }
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use deltaflow_ir::Ranking;
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
+use deltaflow_state::{Arrangement, Groups, Snapshot, Sorted, StateFormat};
 
 use super::ranking::PlaceCounter;
 use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, insert_in_pieces};
 use super::{PhysicalOperator, Pieces, first_input};
-use crate::arrangement::{Arrangement, Groups, RunFormat, Snapshot, Sorted};
 
 pub(super) struct NumberOperator {
     numbering: Numbering,
@@ -21,7 +21,7 @@ pub(super) struct NumberOperator {
 #[derive(Clone)]
 struct Numbering {
     /// The format of the input, which is that of the output without the number.
-    unnumbered: Arc<RunFormat>,
+    unnumbered: Arc<StateFormat>,
     order: Arc<[SortKey]>,
     ranking: Ranking,
 }
@@ -44,8 +44,8 @@ impl PhysicalOperator for NumberOperator {
 
 impl NumberOperator {
     pub(super) fn new(output: &Arrangement, order: &[SortKey], ranking: Ranking, workspace: Workspace) -> Self {
-        let RunFormat { layouts, key, .. } = &**output.format();
-        let unnumbered = Arc::new(RunFormat::new(&layouts[..layouts.len() - 1], key, order));
+        let StateFormat { layouts, key, .. } = &**output.format();
+        let unnumbered = Arc::new(StateFormat::ordered(&layouts[..layouts.len() - 1], key, order));
         Self { numbering: Numbering { unnumbered, order: order.into(), ranking }, output: output.clone(), workspace }
     }
 }

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use deltaflow_ir::{Graph, Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime, Result, Value};
 use deltaflow_scalar::{Expr, Map};
+use deltaflow_state::Arrangement;
 
-use super::{ContentScan, Pieces, WorkingMemory, Workspace, build, content, formats};
-use crate::arrangement::Arrangement;
+use super::{ByRole, ContentScan, Pieces, StateRole, WorkingMemory, Workspace, build, content, formats};
 
 /// The operators start empty at time zero, and get all their input at this time.
 const STEP: CommitTime = CommitTime(1);
@@ -32,7 +32,7 @@ pub(crate) fn evaluate_once(
     max_weight: usize,
 ) -> Option<Result<Chunk>> {
     let mut outputs = BTreeMap::<NodeId, Chunk>::new();
-    let mut states = BTreeMap::<NodeId, Vec<Arrangement>>::new();
+    let mut states = BTreeMap::<NodeId, ByRole<Arrangement>>::new();
     for id in graph.reachable([root]) {
         let rows = match graph.node(id) {
             Node::Table(table) => inputs[table.id.0 as usize].project(0..table.fields.len()),
@@ -70,19 +70,19 @@ fn run_operator(
     graph: &Graph,
     id: NodeId,
     outputs: &BTreeMap<NodeId, Chunk>,
-    states: &mut BTreeMap<NodeId, Vec<Arrangement>>,
+    states: &mut BTreeMap<NodeId, ByRole<Arrangement>>,
     workspace: &Workspace,
 ) -> Pieces {
     let node = graph.node(id);
     // A join has no state, and its rows follow from the finished arrangements of its inputs.
-    if let Node::Join { .. } | Node::BandJoin { .. } | Node::Constant { .. } = node {
-        let state = &|source| states[&source][0].latest();
+    if let Node::Join { .. } | Node::BandJoin { .. } | Node::Derive { .. } | Node::Constant { .. } = node {
+        let state = &|source| states[&source][&StateRole::Output].latest();
         let ranks = &|_| Some(i64::MIN..=i64::MAX);
         let scan = ContentScan { now: STEP, state, ranks, has_constants: true, workspace, progress: &Rc::default() };
         return content(graph, id, &scan);
     }
     let start = CommitTime::default();
-    let empty = |format| Arrangement::new(format, workspace.budget(), start, Vec::new());
+    let empty = |(role, format)| (role, Arrangement::new(format, workspace.budget(), start));
     let state = states.entry(id).or_insert(formats(graph, id).into_iter().map(empty).collect());
     let mut operator = build(graph, id, start, workspace.clone(), |_| state);
     let prepare = operator.preparation();

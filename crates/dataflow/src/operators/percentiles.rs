@@ -2,24 +2,27 @@
 //!
 //! Each group's values are stored in order. For each percentile the operator remembers the value that it picked, and
 //! how many values are below that one. A change of n values moves the wanted position by at most n, so the new value is
-//! found by reading on from the old one, forwards or backwards. See `journal/reading-in-order.md`.
+//! found by reading on from the old one, forwards or backwards. See `journal/reading-in-order.md` and
+//! `journal/walking-packed-rows.md`.
+
+mod spans;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use deltaflow_ir::Percentile;
 use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, Value, ValueRef, diffs};
+use deltaflow_state::{Arrangement, Groups, KeyMemo, Snapshot, Sorted, StateFormat, WalkDirection};
+use parking_lot::Mutex;
 
+use self::spans::{VALUES_AHEAD, ValueSpans};
 use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, insert_in_pieces, working_bytes};
-use super::{PhysicalOperator, Pieces, Preparation, first_input};
-use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, Groups, RowMark, RunFormat, Snapshot, Sorted};
+use super::{ByRole, PhysicalOperator, Pieces, Preparation, StateRole, first_input};
 
-/// A group of up to this many rows is read whole, in one lookup with the others. Searching one group costs as much as
-/// reading dozens of rows.
-const SMALL_GROUP_ROWS: Diff = 32;
-/// How many rows of each run the first read of a search takes. Each further read takes four times as many.
-const FIRST_READ_ROWS: usize = 4;
+/// A group with fewer values gets no spans. It lies in few runs, and there may be millions like it.
+const MIN_VALUES_FOR_SPANS: Diff = 64;
 
 pub(super) struct PercentilesOperator {
     picker: Picker,
@@ -30,14 +33,13 @@ pub(super) struct PercentilesOperator {
     workspace: Workspace,
 }
 
-/// Picks the percentiles' values. It holds no state, so any thread can use it.
+/// Picks the percentiles' values. It reads snapshots of the state, so any thread can use it.
 #[derive(Clone)]
 struct Picker {
     percentiles: Arc<[Percentile]>,
     /// The format of the values.
-    format: Arc<RunFormat>,
-    /// The most that is read of the small groups at once.
-    lookup_weight: usize,
+    format: Arc<StateFormat>,
+    spans: Arc<Mutex<KeyMemo<ValueSpans>>>,
 }
 
 /// What the output says about one group.
@@ -58,24 +60,30 @@ struct PickedValue {
 const NOTHING_PICKED: PickedValue = PickedValue { value: Value::Null, below: 0 };
 
 /// The formats of the results and of the values.
-pub(super) fn formats(output: &[Layout], input: &[Layout]) -> Vec<RunFormat> {
+pub(super) fn formats(output: &[Layout], input: &[Layout]) -> ByRole<StateFormat> {
     let key = Vec::from_iter(0..input.len() - 1);
-    vec![RunFormat::new(output, &key, &[]).unique(), RunFormat::new(input, &key, &[])]
+    [
+        (StateRole::Output, StateFormat::unique(output, &key, &[])),
+        (StateRole::Input, StateFormat::multiset(input, &key)),
+    ]
+    .into()
 }
 
 impl PhysicalOperator for PercentilesOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let format = self.values.format();
-        let changes = format.sort(&first_input(&changes));
-        self.values.insert(time, &changes);
+        let changes = format.groups(format.sort(&first_input(&changes)));
+        self.values.defer(time, changes.rows.clone());
+        self.picker.apply_to_spans(&changes);
+        self.values.count_cached_bytes(self.picker.spans.lock().bytes());
         let picker = self.picker.clone();
         let results = self.results.clone();
         self.workspace.in_batches(
             format,
-            format.groups(changes),
+            changes,
             "the percentiles of one group",
             vec![self.results.clone(), self.values.clone()],
-            move |state, changes, allowance| picker.revise(&state(0), &state(1), changes, allowance),
+            move |state, changes, allowance| picker.revise(&state(0), || state(1), changes, allowance),
             move |revision| insert_in_pieces(&results, time, revision),
         )
     }
@@ -87,56 +95,54 @@ impl PhysicalOperator for PercentilesOperator {
 }
 
 impl PercentilesOperator {
-    pub(super) fn new(percentiles: &[Percentile], arrangements: &[Arrangement], workspace: Workspace) -> Self {
-        let [results, values] = std::array::from_fn(|index| arrangements[index].clone());
+    pub(super) fn new(percentiles: &[Percentile], arrangements: &ByRole<Arrangement>, workspace: Workspace) -> Self {
+        let [results, values] = [StateRole::Output, StateRole::Input].map(|role| arrangements[&role].clone());
         let format = Arc::clone(values.format());
-        let picker = Picker { percentiles: percentiles.into(), format, lookup_weight: 4 * workspace.piece_weight() };
+        let spans = Arc::new(Mutex::new(KeyMemo::new(workspace.budget())));
+        let picker = Picker { percentiles: percentiles.into(), format, spans };
         Self { picker, results, values, workspace }
     }
 }
 
 impl Picker {
+    fn apply_to_spans(&self, changes: &Groups) {
+        let spans = &mut *self.spans.lock();
+        spans.trim(usize::MAX);
+        for group in 0..if spans.is_empty() { 0 } else { changes.len() } {
+            spans.update(changes, group, |spans| spans.apply(&changes.rows, changes.rows_of(group)));
+        }
+    }
+
     /// The changes to the `results` that bring the groups of `changes` up to date with the stored `values`.
     fn revise(
         &self,
         results: &Snapshot,
-        values: &Snapshot,
+        values: impl FnOnce() -> Snapshot,
         changes: &Groups,
         allowance: &mut PieceAllowance<'_>,
     ) -> Result<Sorted, BatchTooLarge> {
         let old = allowance.lookup(results, changes)?;
 
-        // Bring each group's counts up to date, and read the groups that were small.
         let mut groups = Vec::from_iter(old.by_group(changes.len()).map(|mut row| self.stored(&old.rows, row.next())));
-        let mut small =
-            Vec::from_iter((0..changes.len() as u32).filter(|&at| groups[at as usize].rows <= SMALL_GROUP_ROWS));
-        let whole = match values.lookup_within(&changes.select(&small), self.lookup_weight) {
-            Some(whole) => whole,
-            None if changes.len() > 1 => return Err(BatchTooLarge),
-            // The group has few values, but they are wide or have changed often, so it is searched like a large one.
-            None => {
-                small.clear();
-                values.lookup(&changes.select(&small))
-            }
-        };
-        let mut whole_groups = std::iter::zip(&small, whole.by_group(small.len())).peekable();
+        let mut unfound = Vec::new();
+        let memo = &mut *self.spans.lock();
         for (index, group) in groups.iter_mut().enumerate() {
             group.count_changes(&changes.rows, changes.rows_of(index));
-            let in_whole = whole_groups.next_if(|&(&small, _)| small as usize == index).map(|(_, rows)| rows);
-
-            // Find the value that is now at each percentile's position.
-            for (pick, percentile) in group.picks.iter_mut().zip(&*self.percentiles) {
-                *pick = match (group.count > 0).then(|| percentile.position(group.count)) {
-                    None => NOTHING_PICKED,
-                    Some(position) if let Some(rows) = in_whole.clone() => {
-                        find_forwards(&whole.rows, rows, &mut 0, position).expect("the group has the counted values")
-                    }
-                    Some(position) => search(values, &values.mark_of(changes, index), pick, position, allowance)?,
-                };
-                if let Value::Bytes(bytes) = &pick.value {
-                    allowance.take(working_bytes(0, bytes.len()))?;
+            memo.update(changes, index, |spans| {
+                if group.count == 0 {
+                    *spans = ValueSpans::default();
+                    return group.picks.fill(NOTHING_PICKED);
                 }
-            }
+                for (at, (pick, percentile)) in group.picks.iter_mut().zip(&*self.percentiles).enumerate() {
+                    match pick.moved_within(spans, percentile.position(group.count)) {
+                        Some(moved) => *pick = moved,
+                        None => unfound.push((index, at)),
+                    }
+                }
+            });
+        }
+        if !unfound.is_empty() {
+            self.search(&values(), (changes, &mut groups), &unfound, memo, allowance)?;
         }
 
         let remaining = Vec::from_iter((0..changes.len()).filter(|&index| groups[index].rows > 0));
@@ -144,6 +150,45 @@ impl Picker {
         let keys = changes.rows.project(0..changes.key.len()).gather_columns(&firsts);
         let new = self.output(keys, &Vec::from_iter(remaining.iter().map(|&index| &groups[index])));
         Ok(results.format().sort(&Chunk::concat(&[old.rows.negate(), new])))
+    }
+
+    /// Finds among the stored `values` the percentiles that are `unfound`, each given by its group and its own position.
+    fn search(
+        &self,
+        values: &Snapshot,
+        (keys, groups): (&Groups, &mut [GroupPercentiles]),
+        unfound: &[(usize, usize)],
+        memo: &mut KeyMemo<ValueSpans>,
+        allowance: &mut PieceAllowance<'_>,
+    ) -> Result<(), BatchTooLarge> {
+        let column = keys.key.len();
+        let mut walk = values.walk(keys);
+        let mut current = None;
+        for &(index, at) in unfound {
+            if current.replace(index) != Some(index) {
+                walk.turn_to(index);
+            }
+            let GroupPercentiles { count, picks, .. } = &mut groups[index];
+            let from = &picks[at];
+            let position = self.percentiles[at].position(*count);
+            let direction = from.direction_to(position);
+            walk.seek(usize::from(from.value != Value::Null), |_| from.value.as_ref());
+            let mut passed = 0;
+            let rows = std::iter::repeat_with(|| walk.step(direction).expect("the group has the counted values"));
+            let rows = rows.take_while(|row| allowance.read(row.weight()).is_ok()).inspect(|_| passed += 1);
+            let (row, below) = from.find(position, rows.map(|row| (row, row.copies))).ok_or(BatchTooLarge)?;
+            picks[at] = PickedValue { value: row.value(column), below };
+
+            // A percentile that has just moved further than a span reaches would leave that at once.
+            match &picks[at].value {
+                Value::Bytes(bytes) => allowance.take(working_bytes(0, bytes.len()))?,
+                &Value::Word(value) if *count >= MIN_VALUES_FOR_SPANS && 2 * passed < VALUES_AHEAD => {
+                    memo.update_if_room(keys, index, |spans| spans.read(at, &mut walk, column, (value, direction)));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Reads a group from its `row` of the `results`. Without a row, the group is empty.
@@ -192,53 +237,34 @@ impl GroupPercentiles {
     }
 }
 
-/// Finds the value at `position` in the group of `key`, by reading from the value that was picked before.
-///
-/// For example, the median of `1 3 5 7 9` is 5, with two values below it. After `0` and `2` are inserted there are four
-/// below it, and the wanted position is 3. So the search counts backwards from 5 past that position, and then reads
-/// forwards to the value there, 3.
-fn search(
-    values: &Snapshot,
-    key: &RowMark,
-    from: &PickedValue,
-    position: Diff,
-    allowance: &mut PieceAllowance<'_>,
-) -> Result<PickedValue, BatchTooLarge> {
-    let group = key.range();
-    let mut below = from.below;
-    let mut cut = if from.value == Value::Null { group.start.clone() } else { key.cut([from.value.clone()], false) };
-    let mut read_sizes = std::iter::successors(Some(FIRST_READ_ROWS), |rows| Some(PIECE_WEIGHT.min(4 * rows)));
-    // Step back until the wanted value is at the cut or after it. The rows are only counted, since they may be wide.
-    while position < below {
-        let rows = read_sizes.next().expect("the sizes do not end");
-        allowance.read(rows)?;
-        let near_end = values.value_near_end(&(group.start.clone()..cut.clone()), rows);
-        let is_last_read = near_end.is_none();
-        let start = key.cut(near_end, false);
-        below -= values.read_range(&(start.clone()..cut)).map(|piece| diffs::sum(piece.diffs())).sum::<Diff>();
-        assert!(!is_last_read || below == 0, "the group has other values than were counted");
-        cut = start;
+impl PickedValue {
+    fn direction_to(&self, position: Diff) -> WalkDirection {
+        if position < self.below { WalkDirection::Backward } else { WalkDirection::Forward }
     }
-    let mut cursor = values.read_range(&(cut..group.end));
-    loop {
-        let rows = read_sizes.next().expect("the sizes do not end");
-        allowance.read(rows)?;
-        let piece = cursor.next_piece(values.weight_per_run(rows)).expect("the group has the counted values");
-        let piece = values.format().sort(&piece).rows;
-        if let Some(found) = find_forwards(&piece, 0..piece.len(), &mut below, position) {
-            return Ok(found);
-        }
-    }
-}
 
-/// Finds the value at `position` among some sorted `rows`, before which there are `below` values. If it is not among
-/// them, adds their number to `below`.
-fn find_forwards(values: &Chunk, rows: Range<usize>, below: &mut Diff, position: Diff) -> Option<PickedValue> {
-    for row in rows {
-        if position - *below < values.diffs()[row] {
-            return Some(PickedValue { value: values.column(values.width() - 1).get(row).to_value(), below: *below });
-        }
-        *below += values.diffs()[row];
+    /// Finds the one of some `values` that is at `position`, and how many are below it. They come with their numbers of
+    /// copies, from this value on in the [direction](Self::direction_to) of that position.
+    ///
+    /// For example, the median of `1 3 5 7 9` is 5, with two values below it. After `0` and `2` are inserted there are four
+    /// below it, and the wanted position is 3. So the values go backwards from 5, until no more than three are below: to 3.
+    fn find<T>(&self, position: Diff, mut values: impl Iterator<Item = (T, Diff)>) -> Option<(T, Diff)> {
+        let mut passed = self.below..self.below;
+        values.find_map(|(value, copies)| {
+            passed = match self.direction_to(position) {
+                WalkDirection::Backward => passed.start - copies..passed.start,
+                WalkDirection::Forward => passed.end..passed.end + copies,
+            };
+            passed.contains(&position).then_some((value, passed.start))
+        })
     }
-    None
+
+    /// The value at `position`, if one of the `spans` has both that and this value.
+    fn moved_within(&self, spans: &ValueSpans, position: Diff) -> Option<Self> {
+        let Value::Word(value) = self.value else { return None };
+        let (value, below) = spans.around(value).find_map(|[before, after]| match self.direction_to(position) {
+            WalkDirection::Backward => self.find(position, before.iter().rev().copied()),
+            WalkDirection::Forward => self.find(position, after.iter().copied()),
+        })?;
+        Some(Self { value: Value::Word(value), below })
+    }
 }

@@ -17,14 +17,14 @@ use std::sync::Arc;
 use deltaflow_ir as ir;
 use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, RowOrder, Type, ValueRef};
 use deltaflow_scalar::{Expr, Map, PreparedMap};
+use deltaflow_state::{Arrangement, Found, Picks, Snapshot, StateFormat};
 
 use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
 use super::piece_sizer::PieceSizer;
 use super::sort_buffer::SortBuffer;
 use super::workspace::Workspace;
-use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces, rowwise};
+use super::{ByRole, Intake, PhysicalOperator, Pieces, StateRole, first_input, in_bounded_pieces, rowwise};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, Found, Picks, RunFormat, Snapshot};
 
 /// A recursion that goes deeper than this is taken to be endless, and its rows become errors.
 const MAX_STEPS: i64 = 10_000;
@@ -63,7 +63,7 @@ pub(super) struct RecursionOperator {
 /// By depth, the rows that have yet to be settled. Each is followed by a column that is true if its diff is a change to
 /// its derivations, and false if the row is only to be examined again.
 struct Unsettled {
-    format: Arc<RunFormat>,
+    format: Arc<StateFormat>,
     by_depth: BTreeMap<i64, SortBuffer>,
     /// The weight that all the depths together keep in memory.
     resident_weight: usize,
@@ -79,24 +79,27 @@ struct Decision {
     deeper: Chunk,
 }
 
-/// The formats of the output, the ledger, the reached rows and the edges, in that order.
-pub(super) fn formats(input: &[Layout], recursion: &ir::Recursion) -> Vec<RunFormat> {
+/// The formats of the output, the ledger, the reached rows and the edges.
+pub(super) fn formats(input: &[Layout], recursion: &ir::Recursion) -> ByRole<StateFormat> {
     let (row, edge) = input[..input.len() - 1].split_at(recursion.step.project.len());
     let width = row.len();
     let keys = recursion.key.len();
     let format =
-        |parts: &[&[Layout]], key: std::ops::Range<usize>| RunFormat::new(&parts.concat(), &Vec::from_iter(key), &[]);
-    vec![
-        format(&[row, &[Layout::Word, Layout::Bytes]], 0..width).seldom_read(),
-        format(&[row, &[Layout::Word; 2]], 0..width - recursion.payload + usize::from(recursion.all)),
-        format(&[row, &[Layout::Word], &edge[..keys]], width + 1..width + 1 + keys),
-        format(&[edge], 0..keys),
-    ]
+        |parts: &[&[Layout]], key: std::ops::Range<usize>| StateFormat::multiset(&parts.concat(), &Vec::from_iter(key));
+    ByRole::from([
+        (StateRole::Output, format(&[row, &[Layout::Word, Layout::Bytes]], 0..width).seldom_read()),
+        (
+            StateRole::Ledger,
+            format(&[row, &[Layout::Word; 2]], 0..width - recursion.payload + usize::from(recursion.all)),
+        ),
+        (StateRole::Reached, format(&[row, &[Layout::Word], &edge[..keys]], width + 1..width + 1 + keys)),
+        (StateRole::Edges, format(&[edge], 0..keys)),
+    ])
 }
 
 /// Reconstructs the operator's input, its seeds and edges, from snapshots of all its arrangements.
-pub(super) fn input(state: &[Snapshot]) -> Pieces {
-    let [_, ledger, _, edges] = state else { unreachable!("there are four formats") };
+pub(super) fn input(state: &ByRole<Snapshot>) -> Pieces {
+    let [ledger, edges] = [StateRole::Ledger, StateRole::Edges].map(|role| &state[&role]);
     let width = ledger.format().layouts.len() - 2;
     let edge = edges.format().layouts.clone();
     let row = ledger.format().layouts[..width].to_vec();
@@ -143,8 +146,9 @@ impl PhysicalOperator for RecursionOperator {
 }
 
 impl RecursionOperator {
-    pub(super) fn new(recursion: &ir::Recursion, arrangements: &[Arrangement], workspace: Workspace) -> Self {
-        let [output, ledger, reached, edges] = std::array::from_fn(|index| arrangements[index].clone());
+    pub(super) fn new(recursion: &ir::Recursion, arrangements: &ByRole<Arrangement>, workspace: Workspace) -> Self {
+        let roles = [StateRole::Output, StateRole::Ledger, StateRole::Reached, StateRole::Edges];
+        let [output, ledger, reached, edges] = roles.map(|role| arrangements[&role].clone());
         let mut step = recursion.step.clone();
         let depth = |column| Expr::Column(column, Type::Int8);
         let width = step.project.len();
@@ -152,7 +156,7 @@ impl RecursionOperator {
         let keying =
             Map { filter: Vec::new(), project: row.chain([depth(width)]).chain(recursion.key.clone()).collect() };
         step.project.push(depth(width + edges.format().layouts.len()));
-        let format = RunFormat::new(&ledger.format().layouts[..=width], &Vec::from_iter(0..width), &[]);
+        let format = StateFormat::multiset(&ledger.format().layouts[..=width], &Vec::from_iter(0..width));
         let unsettled = Unsettled { format: format.into(), by_depth: BTreeMap::new(), resident_weight: 0 };
         Self {
             width,

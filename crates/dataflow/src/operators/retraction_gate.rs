@@ -20,9 +20,9 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use deltaflow_model::{Chunk, CommitTime, Layout, diffs};
+use deltaflow_state::{Arrangement, Snapshot, StateFormat};
 
 use super::{PhysicalOperator, Pieces};
-use crate::arrangement::{Arrangement, RunFormat, Snapshot};
 
 /// What the slices so far tell a [`RetractionGate`] to do.
 pub(crate) struct GateOrders {
@@ -46,8 +46,8 @@ pub(crate) struct RetractionGate {
 
 impl RetractionGate {
     /// The format in which retractions of rows with these `layouts` are kept.
-    pub(crate) fn format(layouts: &[Layout]) -> RunFormat {
-        RunFormat::new(layouts, &Vec::from_iter(0..layouts.len()), &[]).seldom_read()
+    pub(crate) fn format(layouts: &[Layout]) -> StateFormat {
+        StateFormat::multiset(layouts, &Vec::from_iter(0..layouts.len())).seldom_read()
     }
 
     /// The retractions with these `ranks` that a gate has held back, given what it has `recorded`.

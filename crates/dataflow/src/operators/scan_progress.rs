@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use deltaflow_model::Chunk;
+use deltaflow_state::Snapshot;
 
 use super::Pieces;
 use crate::BackfillStats;
-use crate::arrangement::Snapshot;
 
 /// The progress of the scans that have begun. Rows are read only as fast as the new operators take them, so this is the
 /// progress of those operators too.

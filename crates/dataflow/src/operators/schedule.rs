@@ -4,9 +4,9 @@
 //! cancelled is consolidated with its opposite when runs merge, like any other.
 
 use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_state::{Arrangement, RowMark, Snapshot};
 
 use super::Pieces;
-use crate::arrangement::{Arrangement, RowMark, Snapshot};
 
 pub(super) struct Schedule {
     changes: Arrangement,

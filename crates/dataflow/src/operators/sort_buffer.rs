@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_state::{Arrangement, BufferCharge, StateFormat};
 
 use super::workspace::Workspace;
 use super::{Pieces, one};
-use crate::arrangement::{Arrangement, BufferCharge, RunFormat};
 
 /// Changes that will be read back in the order of a format.
 pub(super) struct SortBuffer {
-    format: Arc<RunFormat>,
+    format: Arc<StateFormat>,
     workspace: Workspace,
     recent: Vec<Chunk>,
     recent_weight: usize,
@@ -29,7 +29,7 @@ struct Spill {
 }
 
 impl SortBuffer {
-    pub(super) fn new(format: &Arc<RunFormat>, workspace: &Workspace) -> Self {
+    pub(super) fn new(format: &Arc<StateFormat>, workspace: &Workspace) -> Self {
         let format = Arc::clone(format);
         let recent_charge = BufferCharge::new(workspace.budget());
         Self {
@@ -71,8 +71,8 @@ impl SortBuffer {
             return;
         }
         let spill = self.spilled.get_or_insert_with(|| {
-            let format = RunFormat::new(&self.format.layouts, &self.format.key, &self.format.order).seldom_read();
-            let changes = Arrangement::new(format, self.workspace.budget(), CommitTime::default(), Vec::new());
+            let format = StateFormat::ordered(&self.format.layouts, &self.format.key, &self.format.order).seldom_read();
+            let changes = Arrangement::new(format, self.workspace.budget(), CommitTime::default());
             Spill { changes, bytes: 0, workspace: self.workspace.clone() }
         });
         spill.changes.apply(CommitTime(1), &Chunk::concat(&std::mem::take(&mut self.recent)));
@@ -99,7 +99,7 @@ impl SortBuffer {
             self.recent.push(Chunk::empty(&self.format.layouts));
             return one(Chunk::concat(&std::mem::take(&mut self.recent)));
         };
-        let mut cursor = spill.changes.latest().scan();
+        let mut cursor = spill.changes.latest().merge_cursor();
         let weight = spill.changes.latest().weight_per_run(spill.workspace.piece_weight());
         Box::new(std::iter::from_fn(move || {
             // The closure owns all of the spill, so that its bytes are counted until the last piece has been read.
@@ -137,7 +137,7 @@ mod tests {
         let memory = WorkingMemory::new(&MemoryBudget::new(BUDGET_BYTES, folder.path().into()));
         let workspace = Workspace::new(&memory, &Rc::default());
         let rows = Chunk::new(vec![Vec::from_iter(0..10_000).into(); 4], vec![1; 10_000]);
-        let format = Arc::new(RunFormat::new(&rows.layouts(), &[0], &[]));
+        let format = Arc::new(StateFormat::multiset(&rows.layouts(), &[0]));
         let mut buffers = Vec::from_iter((0..200).map(|_| SortBuffer::new(&format, &workspace)));
         buffers.iter_mut().for_each(|buffer| buffer.push(rows.clone()));
 

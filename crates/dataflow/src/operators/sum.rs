@@ -6,120 +6,154 @@
 //!
 //! Only partial sums move between workers, so a hot key costs its owner one row from each other worker.
 
-use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, ValueRef, diffs};
+use std::sync::LazyLock;
 
+use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, diffs};
+use deltaflow_state::{Arrangement, StateFormat, TouchedRows};
+
+use super::reduction::while_it_pays;
 use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
-use crate::arrangement::{Arrangement, Picks, RunFormat};
 
 /// The arrangement holds the output: each group's key, count and sums.
 pub(super) struct SumOperator(pub(super) Arrangement);
 
-pub(super) fn format(layouts: &[Layout], keys: usize) -> RunFormat {
-    RunFormat::new(layouts, &(0..keys).collect::<Vec<_>>(), &[]).unique()
+pub(super) fn format(layouts: &[Layout], keys: usize) -> StateFormat {
+    StateFormat::unique(layouts, &(0..keys).collect::<Vec<_>>(), &[])
 }
 
 impl PhysicalOperator for SumOperator {
     fn step(&mut self, time: CommitTime, partial_sums: Vec<Vec<Chunk>>) -> Pieces {
-        let [old, new] = self.add(time, &first_input(&partial_sums));
-        let mut differs = vec![false; old.len()];
-        for column in self.0.format().key.len()..old.width() {
-            mark_unequal(old.column(column), new.column(column), &mut differs);
-        }
-        let mut changes = Picks::with_capacity(2 * old.len());
-        for (row, (&was, &is)) in old.diffs().iter().zip(new.diffs()).enumerate() {
-            if was != is || differs[row] {
-                changes.push(row, -was);
-                changes.push(old.len() + row, is);
+        one(self.add(time, &first_input(&partial_sums), |groups| {
+            let mut ids = Vec::with_capacity(2 * groups.ids.len());
+            for (old, &new) in (groups.first_old..).zip(&groups.ids) {
+                if !groups.records.have_same_values(old, new) {
+                    ids.extend(groups.exists(old).then_some(old));
+                    ids.extend(groups.exists(new).then_some(new));
+                }
             }
-        }
-        let changes = changes.gather(&Chunk::concat(&[old, new]));
-        // A join that reads this arrangement expects the changes to be sorted.
-        one(if self.0.is_read() { self.0.format().sort(&changes).rows } else { changes })
+            let diffs = ids.iter().map(|&id| if id < groups.first_old { 1 } else { -1 }).collect();
+            Chunk::new(groups.records.columns(self.0.format().layouts.len(), &ids), diffs)
+        }))
     }
 
     fn preparation(&self) -> Preparation {
         let keys = self.0.format().key.len();
-        let layouts = self.0.format().layouts[keys..].to_vec();
-        Box::new(move |rows| {
+        let layouts = self.0.format().layouts[keys + 1..].to_vec();
+        let has_numerics = layouts.contains(&Layout::Bytes);
+        let by_group = move |rows: &Chunk| {
             let (firsts, groups) = rows.group(0..keys);
-            let counts = Column::from(vec![1; rows.len()]);
-            let summed = [&counts].into_iter().chain(&rows.columns()[keys..]);
             let sum = |(column, &layout): (&Column, &Layout)| {
                 if column.layout() == layout {
-                    add_up([(column, rows.diffs(), &groups)], firsts.len())
+                    add_up(column, rows.diffs(), &groups, firsts.len())
                 } else {
                     // The column is widened: it holds words, and its sums are numerics.
                     deltaflow_scalar::sum_integers(column.words(), rows.diffs(), &groups, firsts.len())
                 }
             };
-            let sums = summed.zip(&layouts).map(sum).collect();
-            let partial_sums = totals(rows.project(0..keys).gather_columns(&firsts), sums);
-            partial_sums.filter(|row| partial_sums.diffs()[row] != 0)
-        })
+            let counts = add_terms(rows.diffs().iter().copied(), &groups, firsts.len());
+            totals(
+                rows,
+                keys,
+                &firsts,
+                [counts].into_iter().chain(rows.columns()[keys..].iter().zip(&layouts).map(sum)),
+            )
+        };
+        // Encoding a numeric for each row would cost more than grouping does.
+        if has_numerics {
+            Box::new(move |rows| by_group(&rows))
+        } else {
+            while_it_pays(by_group, move |rows| each_alone(&rows, keys))
+        }
     }
 
     fn combination(&self) -> Option<Preparation> {
         let keys = self.0.format().key.len();
         Some(Box::new(move |partial_sums| {
             let (firsts, groups) = partial_sums.group(0..keys);
-            let sum = |column| add_up([(column, partial_sums.diffs(), &groups)], firsts.len());
-            let sums = partial_sums.columns()[keys..].iter().map(sum).collect();
-            let combined = totals(partial_sums.project(0..keys).gather_columns(&firsts), sums);
-            combined.filter(|row| combined.diffs()[row] != 0)
+            let sum = |column| add_up(column, partial_sums.diffs(), &groups, firsts.len());
+            totals(&partial_sums, keys, &firsts, partial_sums.columns()[keys..].iter().map(sum))
         }))
     }
 }
 
 impl SumOperator {
-    /// Adds `partial_sums` to the state, and returns the row of each affected group before and after. A row's diff is 0
-    /// where the group does not exist.
-    pub(super) fn add(&self, time: CommitTime, partial_sums: &Chunk) -> [Chunk; 2] {
-        let keys = self.0.format().key.len();
-        let held = self.0.held_under(partial_sums);
-        let old = &held.rows;
-        let in_place = held.rows.positions().collect::<Vec<_>>();
-        let sum = |column: usize| {
-            let added = (partial_sums.column(column), partial_sums.diffs(), &held.places[..]);
-            add_up([(old.column(column), old.diffs(), &in_place), added], old.len())
-        };
-        let new = totals(old.columns()[..keys].to_vec(), (keys..old.width()).map(sum).collect());
-        self.0.replace(time, &held, &new);
-        [held.rows, new]
+    /// Adds `partial_sums` to the state, and returns what `describe` makes of the affected groups.
+    pub(super) fn add(
+        &self,
+        time: CommitTime,
+        partial_sums: &Chunk,
+        describe: impl FnOnce(&TouchedRows<'_>) -> Chunk,
+    ) -> Chunk {
+        let count = self.0.format().key.len();
+        let copies = partial_sums.diffs();
+        self.0.update(time, partial_sums, |mut groups| {
+            for (column, added) in partial_sums.columns().iter().enumerate().skip(count) {
+                if added.layout() == Layout::Word {
+                    groups.records.add(column, &groups.ids_by_row, terms(added, copies));
+                    continue;
+                }
+                let old = groups.records.column(column, &groups.ids);
+                let in_place = Vec::from_iter(0..old.len() as u32);
+                let terms = [(&old, &vec![1; old.len()][..], &in_place[..]), (added, copies, &groups.places())];
+                groups.records.set(column, &groups.ids, &deltaflow_scalar::sum_numerics(&terms, old.len()));
+            }
+            // In the middle of a time, a group may have a count of zero and yet have sums.
+            for at in 0..groups.ids.len() {
+                let id = groups.ids[at];
+                let is_zero = |column| groups.records.has(id, column, zero(partial_sums.column(column).layout()), 0);
+                let exists = groups.records.word(id, count) != 0 || !(count + 1..partial_sums.width()).all(is_zero);
+                groups.set_exists(id, exists);
+            }
+            describe(&groups)
+        })
     }
 }
 
-/// Sums values into this many `groups`. Each of the `terms` gives values, the multiplicity of each, and the group of
-/// each.
-fn add_up<const N: usize>(terms: [(&Column, &[Diff], &[u32]); N], groups: usize) -> Column {
-    if terms[0].0.layout() == Layout::Bytes {
-        return deltaflow_scalar::sum_numerics(&terms, groups);
+/// Makes a partial sum of each of `rows`, whose first `keys` columns are its group and whose others are words.
+fn each_alone(rows: &Chunk, keys: usize) -> Chunk {
+    let (key, summed) = rows.columns().split_at(keys);
+    let counts = Column::from_words(rows.diffs().iter().copied());
+    let sums = summed.iter().map(|column| Column::from_words(terms(column, rows.diffs())));
+    Chunk::new(key.iter().cloned().chain([counts]).chain(sums).collect(), vec![1; rows.len()])
+}
+
+/// Each of `values`, which are words, times its number of `copies`.
+fn terms(values: &Column, copies: &[Diff]) -> impl Iterator<Item = i64> {
+    values.words().iter().zip(copies).map(|(&word, &copies)| diffs::multiply(word, copies))
+}
+
+/// Sums `values` into this many `groups`, given the number of `copies` of each and the group that is its owner.
+fn add_up(values: &Column, copies: &[Diff], owners: &[u32], groups: usize) -> Column {
+    match values.layout() {
+        Layout::Word => add_terms(terms(values, copies), owners, groups),
+        Layout::Bytes => deltaflow_scalar::sum_numerics(&[(values, copies, owners)], groups),
     }
-    let mut sums = vec![0i64; groups];
-    for (values, diffs, owners) in terms {
-        for ((&group, &word), &diff) in owners.iter().zip(values.words()).zip(diffs) {
-            sums[group as usize] = diffs::add(sums[group as usize], diffs::multiply(word, diff));
-        }
+}
+
+fn add_terms(terms: impl Iterator<Item = i64>, owners: &[u32], groups: usize) -> Column {
+    let mut sums = vec![0; groups];
+    for (&group, term) in owners.iter().zip(terms) {
+        sums[group as usize] = diffs::add(sums[group as usize], term);
     }
     sums.into()
 }
 
-/// Builds one row per group. Its diff is 1, or 0 if the group's count and all its sums are zero.
-fn totals(keys: Vec<Column>, sums: Vec<Column>) -> Chunk {
-    let mut counts: Vec<bool> = sums[0].words().iter().map(|&count| count != 0).collect();
-    if counts.contains(&false) {
-        for sum in &sums[1..] {
-            mark_unequal(sum, &add_up([(sum, &[], &[])], sum.len()), &mut counts);
-        }
-    }
-    Chunk::new([keys, sums].concat(), counts.into_iter().map(Diff::from).collect())
+/// Builds a row for each group, of the first `keys` columns of its first row, its count and its `sums`. A group is left
+/// out if all of those are zero.
+fn totals(rows: &Chunk, keys: usize, firsts: &[u32], sums: impl Iterator<Item = Column>) -> Chunk {
+    let key = |column: &Column| if firsts.len() == rows.len() { column.clone() } else { column.gather(firsts) };
+    let totals = Chunk::new(rows.columns()[..keys].iter().map(key).chain(sums).collect(), vec![1; firsts.len()]);
+    let counts = totals.column(keys).words();
+    let sums = &totals.columns()[keys + 1..];
+    totals.filter(|row| counts[row] != 0 || sums.iter().any(|sum| sum.get(row) != zero(sum.layout()).get(0)))
 }
 
-/// Sets the mark of each row at which the two columns differ.
-fn mark_unequal(these: &Column, those: &Column, marks: &mut [bool]) {
-    let is_unequal = |(this, that): (ValueRef<'_>, ValueRef<'_>)| this != that;
-    let marks = marks.iter_mut();
-    match these.layout() {
-        Layout::Word => marks.zip(these.words().iter().zip(those.words())).for_each(|(mark, (a, b))| *mark |= a != b),
-        Layout::Bytes => marks.zip(these.iter().zip(those.iter())).for_each(|(mark, pair)| *mark |= is_unequal(pair)),
-    }
+/// A column whose one value is the sum of nothing.
+fn zero(layout: Layout) -> &'static Column {
+    static ZEROS: LazyLock<[Column; 2]> = LazyLock::new(|| [vec![0].into(), deltaflow_scalar::sum_numerics(&[], 1)]);
+    &ZEROS[usize::from(layout == Layout::Bytes)]
 }
+
+#[cfg(test)]
+#[path = "sum_tests.rs"]
+mod tests;

@@ -1,6 +1,16 @@
 //! Turns the batches sent to a table into changes to its rows, and takes rows out when they expire.
 //!
 //! The input is in the order in which it was sent: a positive diff is an upsert, and a negative one a delete.
+//!
+//! These are the tables without a primary key, and each stores its rows once:
+//!
+//! | table | its rows are kept by |
+//! | --- | --- |
+//! | append-only, with a partition key | that key, so that joins and lookups read them in place |
+//! | append-only, with a retention alone | the time at which they expire |
+//! | any other | all their columns, so that a delete finds its row |
+
+pub(super) mod admission;
 
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
@@ -8,45 +18,63 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::Expiry;
-use deltaflow_model::{self as model, Chunk, CommitTime, Diff, NARROW_ROW_BYTES, ranges_within};
+use deltaflow_model::{self as model, Chunk, CommitTime, Diff, NARROW_ROW_BYTES, bounds, ranges_within};
+use deltaflow_state::{Arrangement, ExpiryQueue, Groups, Picks, Snapshot, StateFormat};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::schedule::{self, Schedule};
-use super::workspace::halves;
-use super::{Intake, PhysicalOperator, Pieces, first_input, one};
+use self::admission::{Expiries, TableAdmission};
+use super::schedule;
+use super::{ByRole, Intake, PhysicalOperator, Pieces, StateRole, first_input, one};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, Groups, Picks, RunFormat, Snapshot};
 use crate::table_sketch::{SharedSketch, TableSketch};
 
 /// The weight of the changes that are applied to a table's rows at once.
-const RUN_WEIGHT: usize = 4 * PIECE_WEIGHT;
+pub(super) const RUN_WEIGHT: usize = 4 * PIECE_WEIGHT;
 /// The long strings of the rows that are looked up at once in a table without a key, which make one piece.
 const COUNTED_BYTES: usize = PIECE_WEIGHT * NARROW_ROW_BYTES;
+/// A large table is measured from this many places, since the first rows in the order of its key may all have one key.
+const SAMPLED_PLACES: usize = 128;
+const WEIGHT_PER_PLACE: usize = 128;
 
 pub(super) struct TableOperator {
     table: model::Table,
-    /// The table's rows. This is `None` if rows leave only by expiring, since `expiries` then holds each of them.
-    rows: Option<Arrangement>,
-    expiries: Option<(Expiry, Rc<RefCell<Schedule>>)>,
+    rows: KeylessRows,
     sketch: SharedSketch,
 }
 
-pub(super) fn formats(table: &model::Table) -> Vec<RunFormat> {
+/// How a table holds its rows. Clones refer to the same rows.
+#[derive(Clone)]
+enum KeylessRows {
+    /// As a schedule of their retractions.
+    Scheduled(Expiries),
+    /// By a key, in slabs of time that tell which rows expire.
+    Expiring(Arrangement, Rc<RefCell<ExpiryQueue>>),
+    /// By a key, for ever.
+    Lasting(Arrangement),
+}
+
+pub(super) fn formats(table: &model::Table) -> ByRole<StateFormat> {
     let layouts = table.layouts();
-    let rows = match &table.key[..] {
-        _ if is_only_a_schedule(table) => None,
-        [] => Some(RunFormat::new(&layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[])),
-        key => Some(RunFormat::new(&layouts, key, &[]).unique()),
+    if !table.key.is_empty() {
+        let expiries = table.retention.map(|_| (StateRole::Schedule, StateFormat::schedule(&layouts)));
+        let rows = (StateRole::Output, StateFormat::unique(&layouts, &table.key, &[]));
+        return expiries.into_iter().chain([rows]).collect();
+    }
+    let key = table.stream_key().map_or_else(|| (0..layouts.len()).collect(), <[usize]>::to_vec);
+    let rows = match Expiry::of_table(table) {
+        _ if is_only_a_schedule(table) => StateFormat::schedule(&layouts),
+        Some(expiry) if !table.is_streamed => StateFormat::stream(&layouts, &key, expiry),
+        _ => StateFormat::multiset(&layouts, &key),
     };
-    rows.into_iter().chain(table.retention.map(|_| RunFormat::schedule(&layouts))).collect()
+    [(StateRole::Output, rows)].into()
 }
 
 pub(crate) fn content(table: &model::Table, state: &Snapshot, now: CommitTime) -> Pieces {
     content_among(table, state, now, i64::MIN..=i64::MAX)
 }
 
-/// The table's rows that have one of these `ranks` in its first arrangement.
+/// The table's rows that have one of these `ranks` in its output.
 pub(super) fn content_among(
     table: &model::Table,
     state: &Snapshot,
@@ -63,50 +91,38 @@ pub(super) fn content_among(
 }
 
 fn is_only_a_schedule(table: &model::Table) -> bool {
-    table.only_grows() && table.retention.is_some()
+    table.only_grows() && table.retention.is_some() && table.stream_key().is_none()
 }
 
 impl PhysicalOperator for TableOperator {
     fn step(&mut self, now: CommitTime, sent: Vec<Vec<Chunk>>) -> Pieces {
-        let expired = self.expiries.as_ref().map(|(_, schedule)| schedule.borrow_mut().release(now));
-        let sketch = Arc::clone(&self.sketch);
-        let expired = expired.into_iter().flatten().inspect(move |expired| sketch.lock().record(expired));
         let sent = first_input(&sent);
-        let changes = match &self.rows {
-            Some(rows) if !self.table.key.is_empty() => upsert(rows, &sent),
-            Some(rows) if !self.table.append_only => one(add_and_remove(rows, &sent)),
-            _ => one(sent),
+        let (due, expiries): (Pieces, _) = match self.rows.clone() {
+            KeylessRows::Scheduled(expiries) => (expiries.release(now), Some(expiries)),
+            KeylessRows::Expiring(_, queue) => {
+                (Box::new(std::iter::from_fn(move || queue.borrow_mut().next_due(now))), None)
+            }
+            KeylessRows::Lasting(_) => (Box::new(std::iter::empty()), None),
         };
-        let formerly_expired = self.table.event_time.zip(self.table.formerly_expired_through());
-        let expiries = self.expiries.clone().filter(|_| !self.table.is_streamed);
+        let admission = TableAdmission::new(&self.table, now, &expiries, &self.sketch);
         let sketch = Arc::clone(&self.sketch);
         sketch.lock().advance_to(now);
-        let changes = changes.map(move |mut changes| {
-            // A row that has expired by now cannot be replaced, and a row that arrives already expired is never
-            // inserted. The log's files may still hold rows that expired under a former retention.
-            if let Some((column, through)) = formerly_expired {
-                let times = changes.column(column).words();
-                changes = changes.filter(|row| times[row] > through.0);
-            }
-            if let Some((expiry, schedule)) = &expiries {
-                changes = expiry.unexpired(&changes, now);
-                let due = expiry.of_each(&changes).map(|time| time.0 as i64).collect();
-                schedule.borrow_mut().add(now, &changes.negate(), due);
-            }
-            sketch.lock().record(&changes);
+        let expired = due.inspect(move |expired| sketch.lock().record(expired));
+        let has_deletes = || !self.table.append_only && sent.diffs().iter().any(|&diff| diff < 0);
+        let changes = match &self.rows {
+            KeylessRows::Expiring(rows, _) | KeylessRows::Lasting(rows) if has_deletes() => add_and_remove(rows, &sent),
+            _ => sent,
+        };
+        let pieces = expired.chain(std::iter::once_with(move || {
+            let changes = admission.live(&changes);
+            admission.record(&changes);
             changes
-        });
-        let mut pieces = expired.chain(changes);
-        let Some(rows) = self.rows.clone() else { return Box::new(pieces) };
-        // An ordinary tick makes one run. After a long outage the whole table may expire, and that makes many.
-        Box::new(std::iter::from_fn(move || {
-            let mut weight = 0;
-            let run = Vec::from_iter(pieces.by_ref().take_while_inclusive(|piece| {
-                weight += piece.heap_weight();
-                weight < RUN_WEIGHT
-            }));
-            (!run.is_empty()).then(|| rows.apply(now, &Chunk::concat(&run)))
-        }))
+        }));
+        match self.rows.clone() {
+            KeylessRows::Scheduled(_) => Box::new(pieces),
+            KeylessRows::Expiring(_, queue) => in_runs(pieces, move |run| queue.borrow_mut().apply(now, run)),
+            KeylessRows::Lasting(rows) => in_runs(pieces, move |run| rows.apply(now, run)),
+        }
     }
 
     fn intake(&self) -> Intake {
@@ -119,18 +135,45 @@ impl PhysicalOperator for TableOperator {
 }
 
 impl TableOperator {
-    pub(super) fn new(table: &model::Table, arrangements: &[Arrangement], now: CommitTime) -> Self {
-        let schedule = || Rc::new(Schedule::new(&arrangements[arrangements.len() - 1], now).into());
-        let expiries = Expiry::of_table(table).map(|expiry| (expiry, schedule()));
-        let rows = (!is_only_a_schedule(table)).then(|| arrangements[0].clone());
+    pub(super) fn new(table: &model::Table, arrangements: &ByRole<Arrangement>, now: CommitTime) -> Self {
+        let output = &arrangements[&StateRole::Output];
+        let rows = match output.format() {
+            format if format.is_stream => {
+                KeylessRows::Expiring(output.clone(), Rc::new(ExpiryQueue::new(output, now).into()))
+            }
+            format if format.is_schedule() => {
+                KeylessRows::Scheduled(Expiries::of(table, arrangements, now).expect("the table has a retention"))
+            }
+            _ => KeylessRows::Lasting(output.clone()),
+        };
 
+        let held = output.latest();
         // A schedule holds one retraction for each row, and none of them undoes another.
-        let size = arrangements[0].size();
-        let undone_rows = if rows.is_some() { size.undone_rows() } else { 0 };
-        let restored = content(table, &arrangements[0].latest(), now);
-        let sketch = TableSketch::new(table, now, size.rows.saturating_sub(undone_rows), restored);
-        Self { table: table.clone(), rows, expiries, sketch: Arc::new(Mutex::new(sketch)) }
+        let count = if is_only_a_schedule(table) { output.size().rows } else { held.estimated_rows() };
+        let is_sampled = table.stream_key().is_some() && count >= 4 * SAMPLED_PLACES * WEIGHT_PER_PLACE;
+        let sample = is_sampled.then(|| held.sample(SAMPLED_PLACES, WEIGHT_PER_PLACE)).into_iter().flatten();
+        let sketch = TableSketch::new(table, now, count, sample.chain(content(table, &held, now)));
+        Self { table: table.clone(), rows, sketch: Arc::new(Mutex::new(sketch)) }
     }
+}
+
+/// Has `apply` write `pieces` as runs, and returns what it makes of them.
+///
+/// An ordinary tick makes one run. After a long outage the whole table may expire, and that makes many. An empty piece
+/// stands for other work, so it ends a run and lets the worker turn to something else.
+fn in_runs(
+    mut pieces: impl Iterator<Item = Chunk> + 'static,
+    mut apply: impl FnMut(&Chunk) -> Chunk + 'static,
+) -> Pieces {
+    Box::new(std::iter::from_fn(move || {
+        let mut weight = 0;
+        let run = Vec::from_iter(pieces.by_ref().take_while_inclusive(|piece| {
+            weight += piece.heap_weight();
+            weight < RUN_WEIGHT && !piece.is_empty()
+        }));
+        let run = (!run.is_empty()).then(|| Chunk::concat(&run))?;
+        Some(if run.is_empty() { run } else { apply(&run) })
+    }))
 }
 
 /// Turns a table's changes into the input for a version of the same table with fewer columns.
@@ -150,31 +193,14 @@ impl PhysicalOperator for Narrow {
     }
 }
 
-/// Returns the changes that `sent` makes to a keyed table: the last change to each key replaces the key's row.
-///
-/// A few kilobytes of keys may replace gigabytes of rows, so those are read lazily. Each key is in one piece only.
-fn upsert(rows: &Arrangement, sent: &Chunk) -> Pieces {
-    let format = Arc::clone(rows.format());
-    let (mut lasts, keys) = sent.group(format.key.iter().copied());
-    sent.positions().zip(keys).for_each(|(row, key)| lasts[key as usize] = row);
-    let mut waiting = vec![format.groups(format.sort(&sent.gather(&lasts)))];
-    let held = rows.latest();
-    Box::new(std::iter::from_fn(move || {
-        loop {
-            let last = waiting.pop()?;
-            let Some(old) = held.lookup_within(&last, if last.len() > 1 { RUN_WEIGHT } else { usize::MAX }) else {
-                waiting.extend(halves(&format, &last));
-                continue;
-            };
-            return Some(Chunk::concat(&[old.rows.negate(), last.rows.filter(|row| last.rows.diffs()[row] > 0)]));
-        }
-    }))
-}
-
 /// How many copies of each of the `distinct` rows a table without a key holds. To count a row is to read it from every run
 /// that has it, so wide rows are counted a few at a time, and page by page.
 fn count_held(rows: &Arrangement, distinct: &Groups) -> Vec<Diff> {
-    let held = rows.latest();
+    let mut held = rows.latest();
+    if let Some(expiry) = rows.format().expiry {
+        let (first, last) = bounds(distinct.rows.column(expiry.column).words());
+        held = held.expiring_within(expiry.of(first)..=expiry.of(last));
+    }
     if distinct.rows.long_string_bytes() <= COUNTED_BYTES {
         return held.count(distinct);
     }

@@ -1,10 +1,10 @@
 //! The temporal filter: a row is in the output for as long as `from <= now() < until`, which are its last two columns.
 
 use deltaflow_model::{Chunk, CommitTime, EventTime};
+use deltaflow_state::{Arrangement, ArrangementReader, Picks};
 
 use super::schedule::{Schedule, due};
 use super::{PhysicalOperator, Pieces};
-use crate::arrangement::{Arrangement, ArrangementReader, Picks};
 
 /// The operator's second input is the clock, which makes it step at every tick.
 pub(super) struct TemporalOperator(Schedule);
@@ -103,12 +103,12 @@ mod tests {
     use deltaflow_model::{Layout, diffs};
 
     use super::*;
-    use crate::arrangement::{MemoryBudget, RunFormat};
+    use deltaflow_state::{MemoryBudget, StateFormat};
 
     #[test]
     fn a_shorter_window_misses_no_retraction_when_the_clock_leaps() {
-        let format = RunFormat::schedule(&[Layout::Word]);
-        let schedule = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+        let format = StateFormat::schedule(&[Layout::Word]);
+        let schedule = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0));
         let mut longer = TemporalOperator::new(&schedule, CommitTime(0));
         let mut shorter = SharedTemporalOperator::new(&schedule, 500, CommitTime(0));
         let total = |operator: &mut dyn PhysicalOperator, now: u64, until_ms: i64| -> i64 {

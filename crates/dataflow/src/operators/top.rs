@@ -5,8 +5,11 @@
 //! stored in order, so filling reads on from the last old winner. Every row before that one is a winner or has been
 //! deleted, so the deleted rows that have not been compacted yet are never read again.
 //!
+//! Where rows do not tie, the best rows of recent groups are also kept in memory, and most steps need no more (`cached`).
 //! Where ties share a place, a group may have any number of winners. A large one is revised in pieces (`ties`).
 
+mod cached;
+mod shortlists;
 #[cfg(test)]
 mod tests;
 mod ties;
@@ -18,16 +21,26 @@ use std::sync::Arc;
 use deltaflow_ir::{self as ir};
 use deltaflow_ir::{Losers, Ranking, Route};
 use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs};
+use deltaflow_state::{Arrangement, Found, Groups, Picks, RowMark, Snapshot, Sorted, StateFormat};
 
+pub(super) use self::cached::CachedTopOperator;
 use self::ties::TieSweep;
 pub(super) use self::ties::TiedTopOperator;
 use super::ranking::PlaceCounter;
+use super::reduction::while_it_pays;
 use super::workspace::{
     BatchTooLarge, PieceAllowance, SnapshotSource, Workspace, in_halves, insert_in_pieces, working_bytes,
 };
-use super::{PhysicalOperator, Pieces, Preparation, first_input};
+use super::{ByRole, PhysicalOperator, Pieces, Preparation, StateRole, first_input};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot, Sorted};
+
+/// What the working memory of a top-k is for.
+const PURPOSE: &str = "the first rows of one group, which LIMIT or a bound on a rank keeps,";
+/// If this many groups must be refilled, those with at most [`SMALL_ROWS`] are read whole, in one lookup.
+const MANY_GROUPS: usize = 4;
+const SMALL_ROWS: usize = 64;
+/// A search is charged as if it took this much memory, so that a batch of many does not take long.
+const SEARCH_BYTES: usize = 8 << 10;
 
 #[derive(Clone)]
 pub(super) struct TopOperator {
@@ -53,15 +66,24 @@ struct TopRule {
 }
 
 /// The formats of the winners and, if any losers are kept, of the retained rows.
-pub(super) fn formats(layouts: &[Layout], top: &ir::Top) -> Vec<RunFormat> {
-    let format = || RunFormat::new(layouts, &top.group, &top.order);
-    let winners = if top.limit == 1 && top.ranking == Ranking::RowNumber { format().unique() } else { format() };
+pub(super) fn formats(layouts: &[Layout], top: &ir::Top) -> ByRole<StateFormat> {
+    let format = || StateFormat::ordered(layouts, &top.group, &top.order);
+    let winners = if has_one_winner(top) { StateFormat::unique(layouts, &top.group, &top.order) } else { format() };
     match top.losers {
         // Only here does a winner never expire sooner than the one that it replaces.
-        Losers::Forgotten => vec![winners.expiring(top.expiry)],
-        Losers::Outlasting(expiry) => vec![winners, format().only_candidates_for(top.limit, expiry)],
-        Losers::Kept => vec![winners, format().expiring(top.expiry).seldom_read()],
+        Losers::Forgotten => [(StateRole::Output, winners.expiring(top.expiry))].into(),
+        Losers::Outlasting(expiry) => {
+            [(StateRole::Output, winners), (StateRole::Input, format().only_candidates_for(top.limit, expiry))].into()
+        }
+        Losers::Kept => {
+            [(StateRole::Output, winners), (StateRole::Input, format().expiring(top.expiry).seldom_read())].into()
+        }
     }
+}
+
+/// Whether a group never has more than one winner.
+pub(super) fn has_one_winner(top: &ir::Top) -> bool {
+    top.limit == 1 && top.ranking == Ranking::RowNumber
 }
 
 impl PhysicalOperator for TopOperator {
@@ -73,12 +95,12 @@ impl PhysicalOperator for TopOperator {
         if self.prunes {
             let format = Arc::clone(self.retained.as_ref().unwrap_or(&self.winners).format());
             let limit = self.rule.limit as usize;
-            return Box::new(move |rows| prune(&format, limit, rows));
+            return while_it_pays(move |rows| prune(&format, limit, rows.clone()), |rows| rows);
         }
         // A row is often replaced by one that differs only in columns that have been projected away. Consolidating
         // cancels the two before they are routed and sorted.
         let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates_for.is_none());
-        Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
+        if cancels { while_it_pays(Chunk::consolidate, |rows| rows) } else { Box::new(|rows| rows) }
     }
 }
 
@@ -88,7 +110,7 @@ impl PhysicalOperator for TopOperator {
 /// An addition is dropped if `limit` others sort before it and last as long, since its row is then never a winner. Which
 /// rows are dropped depends on how the batch was divided, but the winners do not. A retraction is never dropped. The
 /// retractions that sort before it may cancel with additions in another batch, and so prove nothing about its row.
-fn prune(format: &RunFormat, limit: usize, rows: Chunk) -> Chunk {
+fn prune(format: &StateFormat, limit: usize, rows: Chunk) -> Chunk {
     /// The rows that are kept are sorted twice, so a group is pruned only if it has this many for each place.
     const MIN_ROWS_PER_PLACE: usize = 8;
     let (firsts, groups) = rows.group(format.key.iter().copied());
@@ -98,18 +120,35 @@ fn prune(format: &RunFormat, limit: usize, rows: Chunk) -> Chunk {
     if !sizes.iter().any(|&size| is_large(size)) {
         return rows;
     }
-    let small = rows.filter(|row| !is_large(sizes[groups[row] as usize]));
-    let large = format.groups(format.sort(&rows.filter(|row| is_large(sizes[groups[row] as usize]))));
+    let diffs = rows.diffs();
+    let in_large_group = |row: usize| is_large(sizes[groups[row] as usize]);
+    let mut additions = Vec::from_iter(rows.positions());
+    additions.retain(|&row| in_large_group(row as usize) & (diffs[row as usize] > 0));
+    if limit == 1 {
+        // Most additions are outlasted by the best one, and so need not be sorted.
+        let order = RowOrder::new(&rows, &rows, &format.order[format.key_terms().len()..]);
+        let mut bests = vec![None; firsts.len()];
+        for row in additions.iter().map(|&row| row as usize) {
+            let best = bests[groups[row] as usize].get_or_insert(row);
+            *best = if order.compare(row, *best).is_lt() { row } else { *best };
+        }
+        let times = format.candidates_for.and(format.expiry).map(|expiry| rows.column(expiry.column).words());
+        let may_win = |row: usize, best: usize| row == best || times.is_some_and(|times| times[row] > times[best]);
+        additions.retain(|&row| bests[groups[row as usize] as usize].is_some_and(|best| may_win(row as usize, best)));
+    }
+    let large = format.groups(format.sort(&rows.gather(&additions)));
+    let first_additions = |group| large.rows_of(group).take(limit).map(|row| row as u32);
+    let kept = format.candidates_among(&large).unwrap_or_else(|| (0..large.len()).flat_map(first_additions).collect());
 
-    let diffs = large.rows.diffs();
-    let first_additions = |group| large.rows_of(group).filter(|&row| diffs[row] > 0).take(limit).map(|row| row as u32);
-    let additions = format.candidates_among(&large);
-    let additions = additions.unwrap_or_else(|| (0..large.len()).flat_map(first_additions).collect());
-    Chunk::concat(&[small, large.rows.gather(&additions), large.rows.filter(|row| diffs[row] < 0)])
+    let small = rows.filter(|row| !in_large_group(row));
+    let retractions = rows.filter(|row| in_large_group(row) & (diffs[row] < 0));
+    Chunk::concat(&[small, large.rows.gather(&kept), retractions])
 }
 
 impl TopOperator {
-    pub(super) fn new(top: &ir::Top, route: &Route, arrangements: &[Arrangement], workspace: Workspace) -> Self {
+    pub(super) fn new(top: &ir::Top, route: &Route, arrangements: &ByRole<Arrangement>, workspace: Workspace) -> Self {
+        let winners = arrangements[&StateRole::Output].clone();
+        let retained = arrangements.get(&StateRole::Input).cloned();
         let decides = |term: &&SortKey| {
             top.ranking == Ranking::RowNumber
                 || top.group.contains(&term.column)
@@ -120,10 +159,10 @@ impl TopOperator {
         let rule = TopRule {
             limit: top.limit.min(Diff::MAX as u64 - 1) as Diff,
             ranking: top.ranking,
-            deciding_terms: arrangements[0].format().order.iter().take_while(decides).count(),
-            keeps_losers: arrangements.len() > 1,
+            deciding_terms: winners.format().order.iter().take_while(decides).count(),
+            keeps_losers: retained.is_some(),
         };
-        Self { rule, winners: arrangements[0].clone(), retained: arrangements.get(1).cloned(), prunes, workspace }
+        Self { rule, winners, retained, prunes, workspace }
     }
 
     /// Records `changes` for later refills, and returns them sorted.
@@ -144,17 +183,16 @@ impl TopOperator {
         let Self { rule, winners, retained, workspace, .. } = self.clone();
         let format = self.winners.format();
         let state = Vec::from_iter([winners.clone()].into_iter().chain(retained));
-        let purpose = "the first rows of one group, which LIMIT or a bound on a rank keeps,";
         let apply = move |revision| insert_in_pieces(&winners, time, revision);
         if rule.ranking == Ranking::RowNumber {
             let revise = move |state: SnapshotSource<'_>, changes: &Groups, allowance: &mut PieceAllowance<'_>| {
                 rule.revise(time, state, changes, allowance)
             };
-            return workspace.in_batches(format, changes, purpose, state, revise, apply);
+            return workspace.in_batches(format, changes, PURPOSE, state, revise, apply);
         }
         let top = self.clone();
         in_halves(format, changes, move |changes| {
-            match rule.revise(time, &|at| state[at].latest(), changes, &mut workspace.small_allowance(purpose)) {
+            match rule.revise(time, &|at| state[at].latest(), changes, &mut workspace.small_allowance(PURPOSE)) {
                 Err(BatchTooLarge) if changes.len() == 1 => Ok(Box::new(TieSweep::new(&top, time, changes))),
                 revision => revision.map(&apply),
             }
@@ -178,30 +216,13 @@ impl TopRule {
 
         let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
         let selection = WinnerSelection::new(self, format, &rows);
-        let mut settled = Picks::with_capacity(rows.len());
-        let mut underfull = Vec::new();
-        for (group, winners) in (0..).zip(old.by_group(changes.len())) {
-            let changed = changes.rows_of(group as usize);
-            let changed = old.rows.len() + changed.start..old.rows.len() + changed.end;
-            // Losers may follow the last winner of a full group, and they are not among `rows`.
-            let horizon = (self.keeps_losers && selection.is_full(winners.clone())).then(|| winners.end - 1);
-            let settled_before = settled.len();
-            let places = selection.settle(winners.clone(), changed.clone(), horizon, &mut settled);
-            if horizon.is_some() && places.next_untied() <= self.limit {
-                // Places are left open that a stored loser may deserve. Undo this group's result and retract all its
-                // winners. The refill below emits the new winners in full.
-                settled.truncate(settled_before);
-                winners.clone().for_each(|row| settled.push(row, -rows.diffs()[row]));
-                underfull.push(UnderfullGroup { group, winners, changed });
-            }
-        }
-        let settled = settled.gather(&rows);
+        let (settled, underfull) = selection.settle_all(&old, changes);
         if underfull.is_empty() {
-            return Ok(format.as_sorted(settled));
+            return Ok(format.as_sorted(settled.rows));
         }
         // Refill the groups that were left underfull.
         let filled = selection.fill_all(underfull, &state(1).unexpired_at(time), changes, allowance)?;
-        Ok(format.sort(&Chunk::concat(&[filled, vec![settled]].concat())))
+        Ok(format.sort(&Chunk::concat(&[filled, vec![settled.rows]].concat())))
     }
 }
 
@@ -225,7 +246,7 @@ struct UnderfullGroup {
 }
 
 impl<'a> WinnerSelection<'a> {
-    fn new(rule: &'a TopRule, format: &'a RunFormat, rows: &'a Chunk) -> Self {
+    fn new(rule: &'a TopRule, format: &'a StateFormat, rows: &'a Chunk) -> Self {
         let within_group = |terms: usize| RowOrder::new(rows, rows, &format.order[format.key_terms().len()..terms]);
         Self { rule, rows, order: within_group(format.order.len()), deciding: within_group(rule.deciding_terms) }
     }
@@ -237,6 +258,31 @@ impl<'a> WinnerSelection<'a> {
             places.next(self.rows.diffs()[row], || self.deciding.equal(row - 1, row));
         }
         places.next_untied() > self.rule.limit
+    }
+
+    /// Settles each group of `changes` from its `old` winners alone. The selection's rows are those winners, and then
+    /// the changes. Returns the changes to the winners, and the groups that must be refilled from the losers.
+    fn settle_all(&self, old: &Found, changes: &Groups) -> (Found, Vec<UnderfullGroup>) {
+        let mut settled = Picks::with_capacity(self.rows.len());
+        let mut groups = Vec::with_capacity(self.rows.len());
+        let mut underfull = Vec::new();
+        for (group, winners) in (0..).zip(old.by_group(changes.len())) {
+            let changed = changes.rows_of(group as usize);
+            let changed = old.rows.len() + changed.start..old.rows.len() + changed.end;
+            // Losers may follow the last winner of a full group, and they are not among `rows`.
+            let horizon = (self.rule.keeps_losers && self.is_full(winners.clone())).then(|| winners.end - 1);
+            let settled_before = settled.len();
+            let places = self.settle(winners.clone(), changed.clone(), horizon, &mut settled);
+            if horizon.is_some() && places.next_untied() <= self.rule.limit {
+                // Places are left open that a stored loser may deserve. Undo this group's result and retract all its
+                // winners. The refill below emits the new winners in full.
+                settled.truncate(settled_before);
+                winners.clone().for_each(|row| settled.push(row, -self.rows.diffs()[row]));
+                underfull.push(UnderfullGroup { group, winners, changed });
+            }
+            groups.resize(settled.len(), group);
+        }
+        (Found { rows: settled.gather(self.rows), groups }, underfull)
     }
 
     /// Merges one group's old `winners` with its `changes`, both sorted, and adds the changes to the winners to
@@ -308,17 +354,23 @@ impl<'a> WinnerSelection<'a> {
         changes: &Groups,
         allowance: &mut PieceAllowance<'_>,
     ) -> Result<Vec<Chunk>, BatchTooLarge> {
-        const MANY_GROUPS: usize = 4;
-        const SMALL_ROWS: usize = 64;
         let keys = |underfull: &[UnderfullGroup]| {
             changes.select(&underfull.iter().map(|underfull| underfull.group).collect::<Vec<_>>())
         };
         let mut filled = Vec::new();
         if underfull.len() >= MANY_GROUPS {
-            let mut sizes = retained.updates(&keys(&underfull)).into_iter();
-            let small: Vec<_> =
-                underfull.extract_if(.., |_| sizes.next().is_some_and(|rows| rows <= SMALL_ROWS)).collect();
-            let found = allowance.lookup(retained, &keys(&small))?;
+            // Usually all the groups are small, and then their sizes need no search of their own.
+            let max_weight = (SMALL_ROWS / 2 * underfull.len()).min(allowance.piece_weight());
+            let (small, found) = match retained.lookup_within(&keys(&underfull), max_weight) {
+                Some(found) => allowance.take_rows(&found.rows).map(|()| (std::mem::take(&mut underfull), found))?,
+                None => {
+                    let mut sizes = retained.updates(&keys(&underfull)).into_iter();
+                    let is_small = |_: &mut _| sizes.next().is_some_and(|rows| rows <= SMALL_ROWS);
+                    let small = Vec::from_iter(underfull.extract_if(.., is_small));
+                    let found = allowance.lookup(retained, &keys(&small))?;
+                    (small, found)
+                }
+            };
             let selection = WinnerSelection::new(self.rule, retained.format(), &found.rows);
             let mut winners = Picks::with_capacity(small.len());
             for rows in found.by_group(small.len()) {
@@ -326,8 +378,6 @@ impl<'a> WinnerSelection<'a> {
             }
             filled.push(winners.gather(&found.rows));
         }
-        // A search is charged as if it took memory, so that a batch of many does not take long.
-        const SEARCH_BYTES: usize = 8 << 10;
         allowance.take(underfull.len() * SEARCH_BYTES)?;
         for underfull in underfull {
             filled.push(self.fill(underfull, retained, changes, allowance)?);
@@ -350,7 +400,7 @@ impl<'a> WinnerSelection<'a> {
         let ahead = winners.chain(changed).filter(|&row| self.deciding.compare(row, horizon).is_lt());
         let mut known = self.rows.gather(&ahead.map(|row| row as u32).collect::<Vec<_>>());
 
-        let first = RowMark::of_row(format, changes.ranks[group], self.rows, horizon, self.rule.deciding_terms);
+        let first = RowMark::in_group(format, changes, group, self.rows, horizon, self.rule.deciding_terms);
         let mut rest = retained.between(&first, &retained.mark_of(changes, group));
         // Read ever larger pieces until the places are full or the group ends. Only the winners so far are kept and
         // charged, so reading ahead never fails a view.

@@ -17,10 +17,10 @@ use std::thread;
 use std::time::Duration;
 
 use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES, containment};
+use deltaflow_state::{Arrangement, Found, Groups, MemoryBudget, MergeCursor, Snapshot, Sorted, StateFormat};
 use parking_lot::{Condvar, Mutex};
 
 use super::{Pieces, in_bounded_pieces, one};
-use crate::arrangement::{Arrangement, Found, Groups, MemoryBudget, MergeCursor, RunFormat, Snapshot, Sorted};
 use crate::wiring::Meter;
 use crate::{MORE_MEMORY_HINT, PIECE_WEIGHT};
 
@@ -194,8 +194,10 @@ impl Workspace {
         let interest = Arc::new(());
         let is_wanted = Arc::downgrade(&interest);
         let (finish, outcome) = mpsc::channel();
+        let account = self.meter.work.clone();
         let run = move || {
             let _turn = turn.lock();
+            let _charged = account.charge();
             if is_wanted.strong_count() > 0 {
                 let work = || containment::contain(|| work(Self::new(&memory, &Rc::default())));
                 let _ = finish.send(catch_unwind(AssertUnwindSafe(work)));
@@ -213,7 +215,7 @@ impl Workspace {
     /// that it has found, and the pieces that it returns are all drawn before the next batch is computed.
     pub(super) fn in_batches<T: Send + 'static>(
         &self,
-        format: &Arc<RunFormat>,
+        format: &Arc<StateFormat>,
         changes: Groups,
         purpose: &'static str,
         state: Vec<Arrangement>,
@@ -273,6 +275,11 @@ impl Drop for Reservation<'_> {
 }
 
 impl PieceAllowance<'_> {
+    /// The weight of the rows to work on at once.
+    pub(super) fn piece_weight(&self) -> usize {
+        self.workspace.piece_weight()
+    }
+
     /// Accounts for `bytes` that are about to be allocated.
     pub(super) fn take(&mut self, bytes: usize) -> Result<(), BatchTooLarge> {
         self.taken_bytes = self.taken_bytes.saturating_add(bytes);
@@ -316,7 +323,7 @@ impl PieceAllowance<'_> {
     }
 
     /// Gathers `pieces` in the order of their `format`, accounting for each before the next is read.
-    pub(super) fn gather(&mut self, format: &RunFormat, pieces: MergeCursor) -> Result<Chunk, BatchTooLarge> {
+    pub(super) fn gather(&mut self, format: &StateFormat, pieces: MergeCursor) -> Result<Chunk, BatchTooLarge> {
         self.read(pieces.updates_left())?;
         let mut gathered = vec![Chunk::empty(&format.layouts)];
         for piece in pieces {
@@ -343,7 +350,7 @@ impl PieceAllowance<'_> {
 /// Applies `work` lazily to batches of the groups of `changes`, in order, halving each batch that it refuses. It must not
 /// refuse a single group.
 pub(super) fn in_halves(
-    format: &Arc<RunFormat>,
+    format: &Arc<StateFormat>,
     changes: Groups,
     work: impl Fn(&Groups) -> Result<Pieces, BatchTooLarge> + 'static,
 ) -> Pieces {
@@ -363,7 +370,7 @@ pub(super) fn in_halves(
 /// Inserts a `revision` into `output`, and yields its rows. A large one is inserted in pieces, as they are drawn.
 pub(super) fn insert_in_pieces(output: &Arrangement, time: CommitTime, revision: Sorted) -> Pieces {
     // Where keys are unique, a row and its replacement must be inserted together, and one group has no more than those.
-    if revision.rows.weight() <= 4 * PIECE_WEIGHT || output.format().is_unique {
+    if revision.rows.weight() <= 4 * PIECE_WEIGHT || output.format().is_unique() {
         output.insert(time, &revision);
         return one(revision.rows);
     }
@@ -373,7 +380,7 @@ pub(super) fn insert_in_pieces(output: &Arrangement, time: CommitTime, revision:
 }
 
 /// The second half and the first half of a `batch` of several groups, in the order in which to push them on a stack.
-pub(super) fn halves(format: &RunFormat, batch: &Groups) -> [Groups; 2] {
+pub(super) fn halves(format: &StateFormat, batch: &Groups) -> [Groups; 2] {
     let middle = batch.rows_of(batch.len() / 2).start;
     [middle..batch.rows.len(), 0..middle].map(|rows| format.groups(format.as_sorted(batch.rows.slice(rows))))
 }

@@ -6,7 +6,7 @@ use deltaflow_scalar::meter;
 
 use super::*;
 use crate::operators::piece_sizer::PieceSizer;
-use crate::operators::{PhysicalOperator, list, number, percentiles, top, window};
+use crate::operators::{ByRole, PhysicalOperator, StateRole, list, number, percentiles, top, window};
 
 /// The rows of the one group, which are several times as many as a worker may read in a turn.
 const ROWS: i64 = 200_000;
@@ -16,8 +16,8 @@ fn workspace() -> Workspace {
     Workspace::new(&WorkingMemory::new(&MemoryBudget::unbounded()), &Rc::default())
 }
 
-fn state(formats: impl IntoIterator<Item = RunFormat>) -> Vec<Arrangement> {
-    let empty = |format| Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+fn state(formats: impl IntoIterator<Item = (StateRole, StateFormat)>) -> ByRole<Arrangement> {
+    let empty = |(role, format)| (role, Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0)));
     formats.into_iter().map(empty).collect()
 }
 
@@ -37,9 +37,9 @@ fn computed_elsewhere(mut pieces: impl Iterator<Item = Chunk>) -> Chunk {
 }
 
 /// Gives `operator` its `first` rows, and returns what it makes of the `second` ones on another thread.
-fn second_step(mut operator: impl PhysicalOperator, state: &[Arrangement], first: Chunk, second: Chunk) -> Chunk {
+fn second_step(mut operator: impl PhysicalOperator, state: &ByRole<Arrangement>, first: Chunk, second: Chunk) -> Chunk {
     // Readers keep deleted rows from being compacted.
-    let _readers = Vec::from_iter(state.iter().map(|it| it.reader(CommitTime(0))));
+    let _readers = Vec::from_iter(state.values().map(|it| it.reader(CommitTime(0))));
     operator.step(CommitTime(1), vec![vec![first]]).for_each(drop);
     computed_elsewhere(operator.step(CommitTime(2), vec![vec![second]]))
 }
@@ -73,11 +73,11 @@ fn a_minimum_is_sought_past_many_deleted_rows_on_another_thread() {
 #[test]
 fn a_large_group_is_numbered_on_another_thread() {
     let order = [SortKey::ascending(1)];
-    let state = state([RunFormat::new(&[Layout::Word; 3], &[0], &order)]);
-    let operator = number::NumberOperator::new(&state[0], &order, Ranking::RowNumber, workspace());
+    let state = state([(StateRole::Output, StateFormat::ordered(&[Layout::Word; 3], &[0], &order))]);
+    let operator = number::NumberOperator::new(&state[&StateRole::Output], &order, Ranking::RowNumber, workspace());
     let output = second_step(operator, &state, group(0..ROWS, 1), group(-1..0, 1));
     assert_eq!(output.len() as i64, 2 * ROWS + 1);
-    let stored = Chunk::concat(&Vec::from_iter(state[0].latest().scan()));
+    let stored = Chunk::concat(&Vec::from_iter(state[&StateRole::Output].latest().scan()));
     assert!(values(&stored, 2).into_iter().eq((1..=ROWS + 1).map(|number| (number, 1))));
 }
 
@@ -107,12 +107,14 @@ fn a_percentile_that_moves_far_is_sought_on_another_thread() {
 fn a_frame_is_sought_past_many_deleted_rows_on_another_thread() {
     let previous = Framed { fold: Fold::Sum(1), start: Edge::Rows(-1), end: Edge::Rows(-1) };
     let framing = Framing { group: vec![0], order: vec![SortKey::ascending(1)], calls: vec![previous] };
-    let state = state([window::format(&[Layout::Word; 3], &framing)]);
-    let _reader = state[0].reader(CommitTime(0));
-    let mut operator = window::WindowOperator::new(&framing, &state[0], workspace());
+    let state = state([(StateRole::Output, window::format(&[Layout::Word; 3], &framing, None))]);
+    let _reader = state[&StateRole::Output].reader(CommitTime(0));
+    let mut operator = window::operator(&framing, &state[&StateRole::Output], workspace());
     for (time, changes) in [(1, group(0..ROWS, 1)), (2, group(1..ROWS, -1))] {
         operator.step(CommitTime(time), vec![vec![changes]]).for_each(drop);
     }
+    // An operator that has been restored does not know where the deleted rows end.
+    let mut operator = window::operator(&framing, &state[&StateRole::Output], workspace());
     let output = computed_elsewhere(operator.step(CommitTime(3), vec![vec![group(ROWS..ROWS + 1, 1)]]));
     assert_eq!(values(&output, 2), [(0, 1)]);
 }

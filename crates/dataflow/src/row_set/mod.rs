@@ -24,7 +24,7 @@ use deltaflow_model::{Chunk, Diff, RowOrder, SortKey, containment, diffs};
 use self::merge::{RunMerge, SignedRun};
 pub use self::run::{EncodedRows, SortedRun, SortedRunBuilder};
 pub use self::sorter::RowSorter;
-pub(crate) use self::store::{ErrorCharge, RowSetAccounts};
+pub(crate) use self::store::ErrorCharge;
 pub use self::store::{RowStore, SpilledBytes};
 
 const LOST_ROW: &str = "a view lacks a row that it lost";

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::has_retractions;
 use super::store::{RowStore, StoredBytes};
 
-/// Sorted, consolidated rows that never change. Unlike an arrangement's [`Run`](crate::Run), it has no index and is in
+/// Sorted, consolidated rows that never change. Unlike an arrangement's run, it has no index and is in
 /// the order of its values, since it is only ever read from first to last.
 #[derive(Debug, Default)]
 pub struct SortedRun {

@@ -5,13 +5,12 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use deltaflow_model::containment;
+use deltaflow_state::Spilled;
 
-use crate::arrangement::Spilled;
 use crate::{MAX_ERROR_BYTES, MemoryBudget};
 
 /// The blocks in memory may take this fraction of the budget, and the rows that await sorting as much again.
@@ -30,14 +29,6 @@ const SPILLED_PIECE_BYTES: usize = 256 << 10;
 /// The part of a process's memory and disk that holds sets of rows.
 #[derive(Clone, Debug)]
 pub struct RowStore(Arc<MemoryBudget>);
-
-/// The memory that all the sets of rows of a process take.
-#[derive(Debug, Default)]
-pub(crate) struct RowSetAccounts {
-    block_bytes: AtomicUsize,
-    sorter_bytes: AtomicUsize,
-    error_bytes: AtomicUsize,
-}
 
 /// Immutable bytes, in memory or on disk.
 #[derive(Debug)]

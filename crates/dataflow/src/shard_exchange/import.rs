@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use deltaflow_ir::{Among, NodeId, Route};
+use deltaflow_ir::{NodeId, Place, Route};
 use deltaflow_model::{Chunk, CommitTime};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,7 @@ use super::message::{BATCH_WEIGHT, unpack_batch};
 pub(crate) struct Import {
     node: NodeId,
     route: Route,
+    place: Place,
     /// The rows that have yet to be delivered, in order of time.
     times: VecDeque<(CommitTime, Vec<ReceivedRows>)>,
     /// The batch that the workers must acknowledge before they get another, and how many of them have yet to.
@@ -31,8 +32,8 @@ pub(crate) struct Arrival {
 }
 
 impl Import {
-    pub(crate) fn new(node: NodeId, route: Route) -> Self {
-        Self { node, route, times: VecDeque::new(), unacknowledged: None }
+    pub(crate) fn new(node: NodeId, route: Route, place: Place) -> Self {
+        Self { node, route, place, times: VecDeque::new(), unacknowledged: None }
     }
 
     /// Queues all the rows of the next `time`.
@@ -51,7 +52,7 @@ impl Import {
         while let Some((time, waiting)) = self.times.front_mut().filter(|_| room > 0) {
             let mut shares = vec![Vec::new(); arrivals.len()];
             let rows = unpack_batch(waiting, &mut room);
-            let divided = rows.map(|rows| self.route.divide(&rows, Among::Workers(arrivals.len())));
+            let divided = rows.map(|rows| self.route.divide(&rows, self.place.workers(arrivals.len())));
             divided.into_iter().flatten().for_each(|(worker, rows)| shares[worker].push(rows));
             let node = self.node;
             let time = *time;

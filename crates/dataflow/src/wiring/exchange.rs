@@ -1,7 +1,8 @@
 //! Sends rows to the workers that they belong on, and reports when all the rows of a time have arrived.
 //!
-//! Each worker follows its rows with its frontier, on a channel that keeps their order. So once every worker's
-//! frontier has passed a time, that time's rows are all here. That is the whole protocol, since plans have no cycles.
+//! Each worker follows its rows with its frontier. So once every worker's frontier has passed a time, that time's rows
+//! are all here. That is the whole protocol, since plans have no cycles. A receiver hears of its own process's workers
+//! as one, through the [`FrontierBoard`](super::FrontierBoard).
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_ir::{Among, Route};
+use deltaflow_ir::{Among, AssignedWorker, Route};
 use deltaflow_model::{Chunk, CommitTime};
 use serde::{Deserialize, Serialize};
 
@@ -24,18 +25,29 @@ const MESSAGE_WEIGHT: usize = 16 * PIECE_WEIGHT;
 /// Exchanges are numbered as they are opened, which every worker does in the same order.
 pub(super) type ExchangeId = u64;
 
+/// An exchange, and those who must be told when it advances.
+#[derive(Clone, Copy)]
+pub(super) struct ExchangeReaders {
+    pub(super) id: ExchangeId,
+    /// The only workers that have a receiver, unless all have.
+    pub(super) only: Option<AssignedWorker>,
+}
+
 /// The operator that divides one worker's rows among all workers.
 pub(super) struct Sender {
     pub(super) id: ExchangeId,
     pub(super) route: Route,
+    pub(super) among: Among,
     pub(super) prepare: Preparation,
     pub(super) outbox: Rc<RefCell<WorkerOutbox>>,
 }
 
 /// Gathers the rows that all workers send to this one.
 pub(super) struct Receiver {
-    /// Each sending worker's frontier.
-    frontiers: Vec<CommitTime>,
+    /// The least frontier of this process's workers.
+    local_frontier: CommitTime,
+    /// The frontier of each worker of the other processes.
+    remote_frontiers: Vec<CommitTime>,
     /// Rows that are held back, so that the operator gets one chunk and not one from each worker.
     held: Vec<(CommitTime, SharedRows)>,
     held_rows: usize,
@@ -52,7 +64,6 @@ pub(super) struct WorkerOutbox {
     rows: Vec<Vec<(ExchangeId, CommitTime, SharedRows)>>,
     /// How much more each worker may be sent.
     credits: Vec<Credit>,
-    frontiers: Vec<(ExchangeId, CommitTime)>,
     /// By exchange and worker, the time from which a receiver is full. Those that have room are left out.
     full_from: BTreeMap<(ExchangeId, usize), CommitTime>,
 }
@@ -75,10 +86,6 @@ impl PhysicalOperator for Sender {
         Box::new(std::iter::empty())
     }
 
-    fn advance_to(&mut self, frontier: CommitTime) {
-        self.outbox.borrow_mut().frontiers.push((self.id, frontier));
-    }
-
     fn intake(&self) -> Intake {
         Intake::AsItComes
     }
@@ -97,7 +104,7 @@ impl PhysicalOperator for Sender {
 impl Sender {
     fn send(&self, time: CommitTime, rows: Chunk) {
         let outbox = &mut *self.outbox.borrow_mut();
-        let (sent, shares) = self.route.partition(&(self.prepare)(rows), Among::Workers(outbox.rows.len()));
+        let (sent, shares) = self.route.partition(&(self.prepare)(rows), self.among);
         let sent = Arc::new(sent);
         for (worker, rows) in shares {
             let rows = SharedRows { sent: Arc::clone(&sent), rows };
@@ -108,9 +115,10 @@ impl Sender {
 }
 
 impl Receiver {
-    pub(super) fn new(workers: usize, pool: &Arc<BufferPool>, held_by_all: &Rc<Cell<usize>>) -> Self {
+    pub(super) fn new(remote_workers: usize, pool: &Arc<BufferPool>, held_by_all: &Rc<Cell<usize>>) -> Self {
         Self {
-            frontiers: vec![CommitTime::default(); workers],
+            local_frontier: CommitTime::default(),
+            remote_frontiers: vec![CommitTime::default(); remote_workers],
             held: Vec::new(),
             held_rows: 0,
             held_bytes: 0,
@@ -132,11 +140,15 @@ impl Receiver {
         }
     }
 
-    pub(super) fn advance(&mut self, worker: usize, frontier: CommitTime) {
-        self.frontiers[worker] = frontier;
-        if self.frontiers.iter().all(|&frontier| frontier > self.outlet.frontier()) {
+    /// Records the `frontier` of one `remote` worker, or else of this process.
+    pub(super) fn advance(&mut self, remote: Option<usize>, frontier: CommitTime) {
+        // Two workers may tell of the process's frontier, and the later news may come first.
+        let known = remote.map_or(&mut self.local_frontier, |remote| &mut self.remote_frontiers[remote]);
+        *known = frontier.max(*known);
+        let least = self.remote_frontiers.iter().copied().fold(self.local_frontier, CommitTime::min);
+        if least > self.outlet.frontier() {
             self.pass_on();
-            self.outlet.advance_to(*self.frontiers.iter().min().expect("there is a worker"));
+            self.outlet.advance_to(least);
         }
     }
 
@@ -164,7 +176,6 @@ impl WorkerOutbox {
         Self {
             rows: vec![Vec::new(); workers],
             credits: vec![Credit::new(window_bytes); workers],
-            frontiers: Vec::new(),
             full_from: BTreeMap::new(),
         }
     }
@@ -172,11 +183,6 @@ impl WorkerOutbox {
     /// The rows for `worker`, and the marker that is to follow them if one is due.
     pub(super) fn take_rows(&mut self, worker: usize) -> (Vec<(ExchangeId, CommitTime, SharedRows)>, Option<u64>) {
         (std::mem::take(&mut self.rows[worker]), self.credits[worker].take_marker())
-    }
-
-    /// The frontiers that have moved, which go to every worker.
-    pub(super) fn take_frontiers(&mut self) -> impl Iterator<Item = (ExchangeId, CommitTime)> {
-        self.frontiers.drain(..)
     }
 
     /// Records which of `worker`'s receivers are full, and its `echo` of a credit marker.

@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 
 use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_state::Arrangement;
 
 use super::outlet::ReaderDemand;
 use super::queue::{InputQueue, PartSize};
-use super::{Meter, Outlet, Scrambler, Subscription};
+use super::{Meter, Outlet, PostedFrontier, Scrambler, Subscription};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::Arrangement;
-use crate::buffer::BufferPool;
+use crate::buffer::{BufferPool, Loan};
 use crate::crash_record::StepRecorder;
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
@@ -34,19 +34,33 @@ pub(crate) struct Harness {
     ports: usize,
     /// The arrangements that the operator writes.
     state: Vec<Arrangement>,
+    /// The arrangement whose readers take each chunk of the output for sorted, if there is one.
+    sorted_as: Option<Arrangement>,
     /// The time as of which the operator was created. Its input at this time is the backfill.
     opening: CommitTime,
     queue: InputQueue,
     /// A lower bound on the times of the operator's future steps.
     unstepped: CommitTime,
+    /// The latest time at which it has taken a step, or else its opening.
+    last_step: CommitTime,
     /// The steps whose output has not all been sent, with the earliest last. There are several only if the operator
     /// takes changes as they come, and earlier ones came while it was waiting for room to send later ones.
-    emitting: Vec<(CommitTime, Pieces)>,
+    emitting: Vec<OpenStep>,
     pub(super) outlet: Rc<Outlet>,
     pub(super) meter: Rc<Meter>,
     counts_updates: bool,
+    /// Whether the last turn left nothing in the queue and nothing to send.
+    is_drained: bool,
     /// The operator may begin on a time that is not complete once more than this weight of it has arrived.
     early_weight: usize,
+}
+
+/// A step whose output has not all been sent.
+struct OpenStep {
+    time: CommitTime,
+    pieces: Pieces,
+    /// The copies of its input that other readers share, and the pool's account of that input.
+    _input: (Vec<Arc<Chunk>>, Loan),
 }
 
 /// One stream into an operator.
@@ -66,6 +80,10 @@ pub(super) struct TimeSlice<'a> {
     pub(super) now: CommitTime,
     /// For how long the operator may work. With zero, the harness only queues the input that has arrived.
     pub(super) slice: Duration,
+    /// The number of the sweep.
+    pub(super) sweep: u64,
+    /// Within how many other operators' turns this one is.
+    pub(super) depth: usize,
     /// The weight that each backlogged operator could hold between its turns, if they were to share the pool's room.
     pub(super) fair_weight: usize,
     pub(super) pool: &'a Arc<BufferPool>,
@@ -73,9 +91,23 @@ pub(super) struct TimeSlice<'a> {
     pub(super) scrambler: Option<&'a Scrambler>,
 }
 
+/// Rows that bypass an operator's queue.
+struct HandedRows<'a> {
+    time: CommitTime,
+    inlet: usize,
+    rows: &'a Chunk,
+}
+
 impl Inlet {
     pub(crate) fn new(port: usize, subscription: Rc<Subscription>, prepare: Option<Preparation>) -> Self {
         Self { port, subscription, prepare }
+    }
+
+    fn prepare(&self, rows: Chunk) -> Chunk {
+        match &self.prepare {
+            Some(prepare) => prepare(rows),
+            None => rows,
+        }
     }
 }
 
@@ -92,20 +124,28 @@ impl Harness {
             inlets,
             ports,
             state: Vec::new(),
+            sorted_as: None,
             opening,
             queue: InputQueue::default(),
             unstepped: CommitTime::default(),
+            last_step: opening,
             emitting: Vec::new(),
             outlet: Rc::default(),
             meter,
             counts_updates: true,
+            is_drained: false,
             early_weight: 2 * PART_WEIGHT,
         }
     }
 
     /// Makes the operator wait for the merging of its `state`, whenever that falls behind.
-    pub(crate) fn writing(self, state: &[Arrangement]) -> Self {
-        Self { state: state.to_vec(), ..self }
+    pub(crate) fn writing<'a>(self, state: impl IntoIterator<Item = &'a Arrangement>) -> Self {
+        Self { state: state.into_iter().cloned().collect(), ..self }
+    }
+
+    /// Keeps each piece of output sorted for as long as the `output` arrangement, if there is one, has a reader.
+    pub(crate) fn sorted_as(self, output: Option<&Arrangement>) -> Self {
+        Self { sorted_as: output.cloned(), ..self }
     }
 
     /// Takes over an outlet that has readers already.
@@ -113,15 +153,74 @@ impl Harness {
         Self { outlet, ..self }
     }
 
+    /// Tells other threads of the operator's frontier.
+    pub(crate) fn posting(self, frontier: PostedFrontier) -> Self {
+        self.outlet.frontier.is_posted_as(frontier);
+        self
+    }
+
     /// For an operator that carries rows to the one whose `meter` this is, and leaves it to that one to count them.
     pub(crate) fn on_behalf(operator: Box<dyn PhysicalOperator>, inlets: Vec<Inlet>, meter: Rc<Meter>) -> Self {
-        Self { counts_updates: false, ..Self::new(operator, inlets, CommitTime::END, meter) }
+        Self {
+            counts_updates: false,
+            last_step: CommitTime::default(),
+            ..Self::new(operator, inlets, CommitTime::END, meter)
+        }
+    }
+
+    /// Passes the frontier on and returns true, if that is all that a turn would do.
+    pub(super) fn advance_if_idle(&mut self) -> bool {
+        self.is_idle() && contain(|| self.advance()).map_err(|reason| self.meter.failure.set(reason)).is_ok()
+    }
+
+    /// Whether the operator has no input and no output waiting, and has not failed.
+    pub(super) fn is_idle(&self) -> bool {
+        self.is_drained
+            && self.inlets.iter().all(|inlet| !inlet.subscription.has_changes())
+            && self.meter.failure.get().is_none()
     }
 
     /// Takes a turn, and returns how long it worked.
     pub(super) fn work(&mut self, turn: TimeSlice<'_>) -> Duration {
+        self.contained(|harness| harness.work_and_advance(turn))
+    }
+
+    /// Whether the operator could begin on `rows` now, as one part, if they were queued.
+    ///
+    /// An operator that carries rows to other threads does better with few, large chunks. So it takes only a light chunk
+    /// that `is_first` in the sweep, as an ordinary tick's only chunk is, and lets others gather in its queue.
+    pub(super) fn can_take_at_once(&self, time: CommitTime, rows: &Chunk, is_first: bool, turn: TimeSlice<'_>) -> bool {
+        self.operator.intake() == Intake::AsItComes
+            && self.is_idle()
+            && self.has_room_at(time)
+            && !turn.pool.is_crowded()
+            && (self.counts_updates || is_first)
+            && rows.heap_weight() <= if self.counts_updates { 2 * PART_WEIGHT } else { PIECE_WEIGHT / 2 }
+            && !turn.scrambler.is_some_and(Scrambler::delays)
+    }
+
+    /// Takes a turn on `rows` that come `by` a subscription and bypass the queue, and returns how long it worked.
+    pub(super) fn take_at_once(
+        &mut self,
+        by: &Subscription,
+        time: CommitTime,
+        rows: &Chunk,
+        turn: TimeSlice<'_>,
+    ) -> Duration {
+        let inlet = self.inlets.iter().position(|inlet| std::ptr::eq(&*inlet.subscription, by));
+        let part = HandedRows { time, inlet: inlet.expect("a reader has an inlet for its subscription"), rows };
+        self.contained(|harness| harness.take_steps(turn, Some(part)))
+    }
+
+    /// Does `work` on the operator's account, unless the operator has failed or now does.
+    fn contained(&mut self, work: impl FnOnce(&mut Self) -> Duration) -> Duration {
+        let _charged = self.meter.work.charge();
         if self.meter.failure.get().is_none() {
-            match contain(|| self.work_and_advance(turn)) {
+            match contain(|| {
+                // The frontier may have moved while the operator rested.
+                self.advance_operator(self.outlet.frontier());
+                work(self)
+            }) {
                 Ok(worked) => return worked,
                 Err(reason) => _ = self.meter.failure.set(reason),
             }
@@ -139,7 +238,7 @@ impl Harness {
 
     /// The time that the operator would work on if it had a turn and room for its output.
     pub(super) fn next_time(&self, now: CommitTime) -> Option<CommitTime> {
-        self.next_step(now).or(self.emitting.last().map(|&(time, _)| time))
+        self.next_step(now).or(self.emitting.last().map(|step| step.time))
     }
 
     /// Whether there is room for the operator's output at `time`.
@@ -160,30 +259,7 @@ impl Harness {
             });
         }
 
-        // Most turns only pass a frontier on, which takes less time than it does to read the clock.
-        let mut began = None;
-        let mut worked = Duration::ZERO;
-        while worked < turn.slice
-            && let Some(time) = self.next_time(turn.now).filter(|&time| self.has_room_at(time))
-        {
-            let _step = self.meter.node.map(|node| turn.recorder.begin(node, time));
-            let began = *began.get_or_insert_with(Instant::now);
-            if !self.state.iter().any(Arrangement::help_to_merge) {
-                if let Some(time) = self.next_step(turn.now) {
-                    let weight = match scrambler {
-                        Some(scrambler) => scrambler.part_weight(self.queue.earliest_weight()),
-                        None if self.operator.intake() == Intake::AsItComes || self.must_take_little(turn.pool) => {
-                            turn.fair_weight.clamp(1, PART_WEIGHT)
-                        }
-                        None => PART_WEIGHT,
-                    };
-                    self.step(time, weight, turn.pool);
-                }
-                self.emit(began + turn.slice, turn.pool);
-            }
-            worked = began.elapsed();
-        }
-        self.meter.busy.update(|busy| busy + worked);
+        let worked = self.take_steps(turn, None);
         self.meter.queued_bytes.update(|bytes| bytes + self.queue.bytes() - queued_before);
 
         if self.queue.bytes() > turn.pool.overdraft_bytes() && turn.pool.is_overdrawn() {
@@ -194,13 +270,56 @@ impl Harness {
         worked
     }
 
+    /// Steps and sends output for as long as the `turn` lasts, beginning with the rows that were `handed` over, if any
+    /// were. Returns how long that took, without the time of the readers that ran meanwhile.
+    fn take_steps(&mut self, turn: TimeSlice<'_>, mut handed: Option<HandedRows<'_>>) -> Duration {
+        let mut worked = Duration::ZERO;
+        let next_time = |this: &Self| this.next_time(turn.now).filter(|&time| this.has_room_at(time));
+        while worked < turn.slice
+            && let Some(time) = handed.as_ref().map(|handed| handed.time).or_else(|| next_time(self))
+        {
+            let recorded = self.meter.node.map(|node| turn.recorder.begin(node, time));
+            let began = Instant::now();
+            let must_merge = handed.is_none() && self.state.iter().any(Arrangement::help_to_merge);
+            match handed.take() {
+                Some(HandedRows { inlet, rows, .. }) => {
+                    let part = [(inlet, self.inlets[inlet].prepare(rows.clone()))];
+                    self.begin_step(time, part, false, Vec::new(), turn.pool);
+                }
+                None if must_merge || self.next_step(turn.now).is_none() => {}
+                None => self.step(time, self.part_weight(turn), turn.pool),
+            }
+            let output = if must_merge { None } else { self.draw(began + (turn.slice - worked)) };
+            worked += began.elapsed();
+            drop(recorded);
+            if let Some(rows) = output.filter(|_| !self.discards(time)) {
+                self.outlet.hand_over(time, &rows, turn);
+            }
+        }
+        self.meter.busy.update(|busy| busy + worked);
+        self.is_drained = self.queue.earliest().is_none() && self.emitting.is_empty();
+        worked
+    }
+
+    /// The weight of the next part that the operator should take from its queue.
+    fn part_weight(&self, turn: TimeSlice<'_>) -> usize {
+        let intake = self.operator.intake();
+        match turn.scrambler.filter(|_| intake != Intake::InOrder) {
+            Some(scrambler) => scrambler.part_weight(self.queue.earliest_weight()),
+            None if intake == Intake::AsItComes || self.must_take_little(turn.pool) => {
+                turn.fair_weight.clamp(1, PART_WEIGHT)
+            }
+            None => PART_WEIGHT,
+        }
+    }
+
     /// The time of the step that can begin now, if any can.
     fn next_step(&self, now: CommitTime) -> Option<CommitTime> {
         let time = self.queue.earliest().filter(|&time| time <= now)?;
         let frontier = self.input_frontier();
         let has_a_part = || time <= frontier && self.queue.earliest_weight() > self.early_weight;
         let can_begin = match self.operator.intake() {
-            Intake::AsItComes => self.emitting.last().is_none_or(|&(later, _)| time < later),
+            Intake::AsItComes => self.emitting.last().is_none_or(|later| time < later.time),
             _ if !self.emitting.is_empty() => false,
             Intake::InParts => time < frontier || has_a_part(),
             // A backfill may be a whole table, and its order does not matter, so it may begin before it is complete.
@@ -225,17 +344,13 @@ impl Harness {
         let intake = self.operator.intake();
         let is_complete = time < self.input_frontier();
         let additions_first = matches!(intake, Intake::InParts | Intake::WholeTimes);
-        let prepare = |inlet: usize, rows| match &self.inlets[inlet].prepare {
-            Some(prepare) => prepare(rows),
-            None => rows,
-        };
+        let prepare = |inlet: usize, rows| self.inlets[inlet].prepare(rows);
         if intake == Intake::ByInput {
             self.queue.sort_earliest_by_inlet();
         }
         let mut shared = Vec::new();
         let size = PartSize { weight, cuts_chunks: self.must_take_little(pool), additions_first, is_complete };
         let part = self.queue.take_part(size, prepare, pool, &mut shared);
-        let loan = pool.lend(part.iter().map(|(_, rows)| rows.heap_bytes()).sum());
 
         let is_told_of_last_part = match intake {
             Intake::AsItComes | Intake::InOrder => false,
@@ -248,30 +363,45 @@ impl Harness {
             self.queue.set_aside(time, *inlet, pool.hold(Chunk::empty(&rows.layouts())));
         }
         let is_staged = is_told_of_last_part && self.queue.earliest() == Some(time);
-
-        let mut changes = vec![Vec::new(); self.ports];
-        for (inlet, rows) in part {
-            if self.counts_updates {
-                self.meter.updates.update(|updates| updates + rows.len() as u64);
-            }
-            changes[self.inlets[inlet].port].push(rows);
-        }
-        let pieces = if is_staged { self.operator.stage(time, changes) } else { self.operator.step(time, changes) };
         // Only these operators work on their input as it is. Hundreds of them may be partway through one wide chunk.
         if intake != Intake::AsItComes {
             shared.clear();
         }
-        self.emitting.push((time, Box::new(pieces.inspect(move |_| _ = (&shared, &loan)))));
+        self.begin_step(time, part, is_staged, shared, pool);
     }
 
-    /// Sends on some of the earliest step's output.
-    fn emit(&mut self, deadline: Instant, pool: &Arc<BufferPool>) {
-        let (time, pieces) = self.emitting.last_mut().expect("a step has begun");
-        let time = *time;
-        let mut gathered = Vec::new();
+    /// Hands the operator a `part` of the changes at `time`, each chunk with its inlet.
+    fn begin_step(
+        &mut self,
+        time: CommitTime,
+        part: impl IntoIterator<Item = (usize, Chunk)>,
+        is_staged: bool,
+        shared: Vec<Arc<Chunk>>,
+        pool: &Arc<BufferPool>,
+    ) {
+        let mut changes = vec![Vec::new(); self.ports];
+        let mut bytes = 0;
+        for (inlet, rows) in part {
+            if self.counts_updates {
+                self.meter.updates.update(|updates| updates + rows.len() as u64);
+            }
+            bytes += rows.heap_bytes();
+            changes[self.inlets[inlet].port].push(rows);
+        }
+        let _input = (shared, pool.lend(bytes));
+        let pieces = if is_staged { self.operator.stage(time, changes) } else { self.operator.step(time, changes) };
+        self.last_step = self.last_step.max(time);
+        self.emitting.push(OpenStep { time, pieces, _input });
+    }
+
+    /// Draws some of the earliest step's output.
+    fn draw(&mut self, deadline: Instant) -> Option<Chunk> {
+        let OpenStep { pieces, .. } = self.emitting.last_mut().expect("a step has begun");
+        let mut first = None;
+        let mut others = Vec::new();
         let mut weight = 0;
         // A join takes each chunk for sorted, which two pieces together need not be.
-        let may_join_pieces = !self.state.first().is_some_and(Arrangement::is_read);
+        let may_join_pieces = !self.sorted_as.as_ref().is_some_and(Arrangement::is_read);
         for drawn in 1.. {
             let Some(piece) = pieces.next() else {
                 self.emitting.pop();
@@ -279,15 +409,17 @@ impl Harness {
             };
             check_row_sizes(&piece);
             weight += piece.heap_weight().max(piece.weight());
-            gathered.extend(Some(piece).filter(|piece| !piece.is_empty()));
-            let is_enough = weight >= MIN_OUTPUT_WEIGHT || !may_join_pieces && !gathered.is_empty();
+            match first {
+                _ if piece.is_empty() => {}
+                None => first = Some(piece),
+                Some(_) => others.push(piece),
+            }
+            let is_enough = weight >= MIN_OUTPUT_WEIGHT || !may_join_pieces && first.is_some();
             if is_enough || drawn > 1 && Instant::now() > deadline {
                 break;
             }
         }
-        if !gathered.is_empty() && !self.discards(time) {
-            self.outlet.send(time, &pool.hold(Chunk::concat(&gathered)));
-        }
+        if others.is_empty() { first } else { Some(Chunk::concat(&Vec::from_iter(first.into_iter().chain(others)))) }
     }
 
     /// Whether the output at `time` is discarded. Readers backfill from an operator's state, so its initial output is
@@ -313,18 +445,27 @@ impl Harness {
     fn advance(&mut self) {
         let frontier = self.input_frontier();
         let unstepped = self.queue.earliest().map_or(frontier, |time| frontier.min(time));
-        if unstepped > std::mem::replace(&mut self.unstepped, unstepped) {
-            self.operator.advance_to(unstepped);
-        }
+        self.advance_operator(unstepped);
         if self.queue.earliest().is_some() {
             self.operator.release_inputs();
         }
 
-        let unfinished = self.emitting.last().map_or(unstepped, |&(time, _)| unstepped.min(time));
+        let unfinished = self.emitting.last().map_or(unstepped, |step| unstepped.min(step.time));
         if self.counts_updates && unfinished > self.outlet.frontier().max(self.opening) {
             self.meter.updates_at_last_time.set(self.meter.updates.get());
         }
         self.outlet.advance_to(unfinished);
+        let is_done = self.is_drained && frontier > self.last_step && !self.operator.awaits_frontier();
+        if is_done && self.inlets.iter().all(|inlet| inlet.subscription.follows_outlet()) {
+            self.outlet.frontier.rest();
+        }
+    }
+
+    fn advance_operator(&mut self, unstepped: CommitTime) {
+        if unstepped > self.unstepped {
+            self.unstepped = unstepped;
+            self.operator.advance_to(unstepped);
+        }
     }
 
     fn input_frontier(&self) -> CommitTime {
@@ -343,52 +484,5 @@ fn check_row_sizes(rows: &Chunk) {
             "one row takes more than {} MiB. Select fewer of its long values",
             MAX_ROW_BYTES >> 20
         ));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-    use crate::MemoryBudget;
-    use crate::wiring::Scheduler;
-
-    /// Counts the rows that it is given, and never finishes its first step.
-    struct Endless(Intake, Rc<Cell<usize>>);
-
-    impl PhysicalOperator for Endless {
-        fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-            self.1.update(|rows| rows + changes[0].iter().map(Chunk::len).sum::<usize>());
-            Box::new(std::iter::repeat(Chunk::empty(&[])))
-        }
-
-        fn intake(&self) -> Intake {
-            self.0
-        }
-    }
-
-    #[test]
-    fn operators_in_the_middle_of_a_step_share_the_room_for_their_input_but_a_sink_takes_a_whole_chunk() {
-        const ROWS: usize = 100_000;
-        let folder = tempfile::tempdir().unwrap();
-        let pool = BufferPool::for_worker(&MemoryBudget::new(64 << 20, folder.path().into()), 1);
-        let mut scheduler = Scheduler::new(Arc::clone(&pool), StepRecorder::new(None, 0), None);
-        let table = Outlet::default();
-        let inlets = || vec![Inlet::new(0, table.subscribe(CommitTime(1)), None)];
-        let [held, carried] = [(); 2].map(|()| Rc::new(Cell::new(0)));
-        let mut running = Vec::new();
-        for intake in [Intake::AsItComes, Intake::InParts, Intake::ByInput].repeat(20) {
-            let operator = Box::new(Endless(intake, Rc::clone(&held)));
-            running.push(scheduler.launch(Harness::new(operator, inlets(), CommitTime(0), Rc::default())));
-        }
-        let sink = Box::new(Endless(Intake::AsItComes, Rc::clone(&carried)));
-        running.push(scheduler.launch(Harness::on_behalf(sink, inlets(), Rc::default())));
-
-        table.send(CommitTime(1), &pool.hold(Chunk::new(vec![vec![0; ROWS].into()], vec![1; ROWS])));
-        table.advance_to(CommitTime(2));
-        scheduler.sweep(CommitTime(1));
-        assert!(held.get() < 20 * ROWS, "60 operators hold {} rows", held.get());
-        assert_eq!(carried.get(), ROWS);
     }
 }

@@ -1,12 +1,19 @@
-//! Connects operators: directly on one worker, and through timely's channels where rows change workers.
+//! Connects operators: directly on one worker, and through an exchange where rows change workers.
 //!
 //! ```text
 //! operator ─▶ outlet ─▶ queue ─▶ operator ─▶ outlet ─▶ queue ─▶ sender ══ multiplexer ══▶ receiver ─▶ queue ─▶ operator
 //! ```
 //!
 //! A worker's share of a time is complete as soon as its own inputs' shares are, unless rows come from the others. So
-//! only at exchanges do workers wait for each other. Timely carries their messages, but its tracking of progress, which
-//! can do far more than we need, cost a core even when idle: see `journal/progress-tracking.md`.
+//! only at exchanges do workers wait for each other. Timely carries the messages between processes, but its tracking of
+//! progress, which can do far more than we need, cost a core even when idle: see `journal/progress-tracking.md`.
+//!
+//! # Pipelines
+//!
+//! A reader that keeps no state and has nothing queued bypasses its queue: it runs on each piece within the turn of the
+//! operator that made the piece. So a piece goes through a chain of maps, and into a sender or a sink, while it is in the
+//! cache. Each operator is still metered and contained by itself, and one that is slow or has no room falls back to its
+//! queue. An operator that has no input is not visited at all (`run_queue`). See `journal/cheap-ticks.md`.
 //!
 //! # Bounded work
 //!
@@ -28,25 +35,33 @@ mod cost;
 mod credit;
 mod exchange;
 mod fair_queue;
+mod frontier_board;
 mod harness;
+mod local_workers;
 mod multiplexer;
 mod outlet;
 mod queue;
+mod run_queue;
 mod scheduler;
 mod scrambler;
+#[cfg(test)]
+mod tests;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deltaflow_ir::NodeId;
+use deltaflow_model::work::WorkAccount;
 
 pub(crate) use self::backfill::Backfill;
 pub(crate) use self::channel::{Channel, Network};
 use self::cost::OperatorDemand;
 pub(crate) use self::cost::ViewOperators;
 pub(crate) use self::credit::Credit;
+pub(crate) use self::frontier_board::{FrontierBoard, FrontierPosts, PostedFrontier};
 pub(crate) use self::harness::{Harness, Inlet};
+pub(crate) use self::local_workers::LocalWorkers;
 pub(crate) use self::multiplexer::Multiplexer;
 pub(crate) use self::outlet::{Outlet, Subscription};
 pub(crate) use self::scheduler::{Running, Scheduler};
@@ -59,6 +74,7 @@ pub(crate) struct Meter {
     pub(crate) node: Option<NodeId>,
     pub(crate) busy: Cell<Duration>,
     pub(crate) cost: OperatorDemand,
+    pub(crate) work: WorkAccount,
     pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
     pub(crate) updates_at_last_time: Cell<u64>,

@@ -1,8 +1,8 @@
-//! Carries all of a worker's exchanges on one of timely's channels.
+//! Carries all of a worker's exchanges: through shared memory within a process, and on one of timely's channels beyond.
 //!
-//! What a sweep has for another worker goes as one message, however many exchanges it concerns. So a tick costs a few
-//! messages for each pair of workers, and not a few for each view. An exchange still has a frontier of its own, so a
-//! slow one holds back no other.
+//! What a sweep has for another worker goes as one message, however many exchanges it concerns. Within a process, rows
+//! are left for their receiver without waking it, since it can seldom use them before their time is complete. An
+//! exchange still has a frontier of its own, so a slow one holds back no other.
 //!
 //! Backpressure crosses it in two ways. A receiver whose operator's queue is full says so, and then the senders of that
 //! one exchange wait. And each pair of workers has a window of [`Credit`](super::Credit), which bounds what is in
@@ -13,20 +13,24 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
-use deltaflow_ir::{AssignedWorker, Route};
+use deltaflow_ir::{AssignedWorker, Place, Route};
 use deltaflow_model::CommitTime;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::exchange::{ExchangeId, Receiver, Sender, SharedRows, WorkerOutbox};
-use super::{Channel, Harness, Inlet, Meter, Scheduler, Subscription};
+use super::exchange::{ExchangeId, ExchangeReaders, Receiver, Sender, SharedRows, WorkerOutbox};
+use super::{Channel, FrontierPosts, Harness, Inlet, LocalWorkers, Meter, Scheduler, Subscription};
 use crate::buffer::BufferPool;
 use crate::operators::Preparation;
 
 /// One worker's end of all exchanges.
 pub(crate) struct Multiplexer {
     worker: usize,
+    place: Place,
+    local: Arc<LocalWorkers>,
+    /// The channel to the workers of other processes.
     channel: Channel<ExchangeBatch>,
+    frontiers: FrontierPosts<ExchangeReaders>,
     pool: Arc<BufferPool>,
     outbox: Rc<RefCell<WorkerOutbox>>,
     receivers: HashMap<ExchangeId, Weak<RefCell<Receiver>>>,
@@ -42,12 +46,13 @@ pub(crate) struct Multiplexer {
 }
 
 /// The message that one worker sends to another after a sweep of its operators.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ExchangeBatch {
     sender: usize,
     opened: ExchangeId,
     rows: Vec<(ExchangeId, CommitTime, SharedRows)>,
-    frontiers: Arc<[(ExchangeId, CommitTime)]>,
+    /// The frontiers that have moved: within a process those of all its workers together, and otherwise the sender's.
+    frontiers: Vec<(ExchangeId, CommitTime)>,
     /// Each change in the time from which one of the sender's receivers is full.
     full_from: Vec<(ExchangeId, CommitTime)>,
     marker: Option<u64>,
@@ -55,13 +60,22 @@ pub(crate) struct ExchangeBatch {
 }
 
 impl Multiplexer {
-    pub(crate) fn new(worker: usize, channel: Channel<ExchangeBatch>, pool: &Arc<BufferPool>) -> Self {
+    pub(crate) fn new(
+        worker: usize,
+        place: Place,
+        local: &Arc<LocalWorkers>,
+        channel: Channel<ExchangeBatch>,
+        pool: &Arc<BufferPool>,
+    ) -> Self {
         let workers = channel.workers();
         // What a worker has in flight to all the others together is at most a quarter as much as its queues hold.
         let window_bytes = pool.queue_bytes().min(pool.limit_bytes() / 4 / workers);
         Self {
             worker,
+            place,
+            local: Arc::clone(local),
             channel,
+            frontiers: FrontierPosts::new(worker - local.indexes.start),
             pool: Arc::clone(pool),
             outbox: Rc::new(RefCell::new(WorkerOutbox::new(workers, window_bytes))),
             receivers: HashMap::default(),
@@ -83,7 +97,7 @@ impl Multiplexer {
     }
 
     pub(crate) fn is_assigned(&self, assigned: AssignedWorker) -> bool {
-        assigned.among(self.channel.workers()) == self.worker
+        assigned.includes(self.worker, self.workers())
     }
 
     /// Prepares the changes of `inputs` for an operator, whose `meter` is charged, and brings each to the operator's
@@ -98,14 +112,17 @@ impl Multiplexer {
     ) -> Inlet {
         let id = self.opened;
         self.opened += 1;
-        let receives = route.assigned_worker().is_none_or(|worker| self.is_assigned(worker));
-        let sender = Box::new(Sender { id, route, prepare, outbox: Rc::clone(&self.outbox) });
+        let only = route.assigned_worker();
+        let frontier = self.frontiers.open(ExchangeReaders { id, only });
+        let among = self.place.workers(self.workers());
+        let sender = Box::new(Sender { id, route, among, prepare, outbox: Rc::clone(&self.outbox) });
         let inlets = inputs.map(|rows| Inlet::new(0, rows, None)).collect();
-        let sending = scheduler.launch(Harness::on_behalf(sender, inlets, Rc::clone(meter)));
-        if !receives {
+        let sending = scheduler.launch(Harness::on_behalf(sender, inlets, Rc::clone(meter)).posting(frontier));
+        if only.is_some_and(|only| !self.is_assigned(only)) {
             return Inlet::new(0, Subscription::closed().owning(sending), None);
         }
-        let receiver = Rc::new(RefCell::new(Receiver::new(self.channel.workers(), &self.pool, &self.held_bytes)));
+        let remote_workers = self.workers() - self.local.indexes.len();
+        let receiver = Rc::new(RefCell::new(Receiver::new(remote_workers, &self.pool, &self.held_bytes)));
         self.receivers.insert(id, Rc::downgrade(&receiver));
         let subscription = receiver.borrow().outlet.subscribe(from);
         Inlet::new(0, subscription.owning((sending, receiver)), None)
@@ -118,6 +135,7 @@ impl Multiplexer {
 
     /// Hands what other workers have sent to the receivers.
     pub(crate) fn receive(&mut self) {
+        self.early.extend(self.local.batches_for(self.worker).lock().drain(..));
         self.early.extend(std::iter::from_fn(|| self.channel.receive()));
         while let Some(batch) = self.early.pop_front_if(|batch| batch.opened <= self.opened) {
             let receiver = |id| self.receivers.get(&id).and_then(Weak::upgrade);
@@ -127,8 +145,9 @@ impl Multiplexer {
                     self.watched.entry(id).or_insert(CommitTime::END);
                 }
             }
-            for &(id, frontier) in &*batch.frontiers {
-                receiver(id).inspect(|receiver| receiver.borrow_mut().advance(batch.sender, frontier));
+            let remote = self.remote_index(batch.sender);
+            for (id, frontier) in batch.frontiers {
+                receiver(id).inspect(|receiver| receiver.borrow_mut().advance(remote, frontier));
             }
             self.outbox.borrow_mut().hear_from(batch.sender, &batch.full_from, batch.echo);
             self.echoes[batch.sender] = batch.marker.or(self.echoes[batch.sender]);
@@ -138,19 +157,54 @@ impl Multiplexer {
     /// Sends what the last sweep has left for other workers.
     pub(crate) fn send(&mut self) {
         let full_from = self.changes_in_fullness();
-        let outbox = &mut *self.outbox.borrow_mut();
-        let frontiers: Arc<[_]> = outbox.take_frontiers().collect();
-        for (worker, echo) in self.echoes.iter_mut().map(Option::take).enumerate() {
-            let (rows, marker) = outbox.take_rows(worker);
-            if rows.is_empty() && frontiers.is_empty() && full_from.is_empty() && echo.is_none() {
-                continue;
-            }
-            let frontiers = Arc::clone(&frontiers);
-            let full_from = full_from.clone();
-            let batch =
-                ExchangeBatch { sender: self.worker, opened: self.opened, rows, frontiers, full_from, marker, echo };
-            self.channel.send(worker, batch);
+        let own = if self.workers() > self.local.indexes.len() { self.frontiers.own() } else { Vec::new() };
+        for worker in 0..self.workers() {
+            let (rows, marker) = self.outbox.borrow_mut().take_rows(worker);
+            let echo = self.echoes[worker].take();
+            let frontiers = if self.local.indexes.contains(&worker) { &[] } else { &own[..] };
+            let batch = self.batch_of_frontiers(worker, frontiers);
+            self.deliver(worker, ExchangeBatch { rows, full_from: full_from.clone(), marker, echo, ..batch });
         }
+        if !self.frontiers.is_empty() {
+            let reached = self.frontiers.post(&mut self.local.board.lock());
+            for worker in self.local.indexes.clone().filter(|_| !reached.is_empty()) {
+                self.deliver(worker, self.batch_of_frontiers(worker, &reached));
+            }
+        }
+    }
+
+    /// A batch with those of the `frontiers` that concern a `worker`.
+    fn batch_of_frontiers(&self, worker: usize, frontiers: &[(ExchangeReaders, CommitTime)]) -> ExchangeBatch {
+        let frontiers = frontiers
+            .iter()
+            .filter(|(readers, _)| readers.only.is_none_or(|only| only.includes(worker, self.workers())));
+        ExchangeBatch {
+            sender: self.worker,
+            opened: self.opened,
+            frontiers: frontiers.map(|&(readers, frontier)| (readers.id, frontier)).collect(),
+            ..ExchangeBatch::default()
+        }
+    }
+
+    /// Sends a `worker` its `batch`, unless that is empty.
+    fn deliver(&mut self, worker: usize, batch: ExchangeBatch) {
+        let is_urgent =
+            !batch.frontiers.is_empty() || !batch.full_from.is_empty() || batch.marker.or(batch.echo).is_some();
+        if !is_urgent && batch.rows.is_empty() {
+            return;
+        } else if !self.local.indexes.contains(&worker) {
+            return self.channel.send(worker, batch);
+        }
+        self.local.batches_for(worker).lock().push(batch);
+        if is_urgent {
+            self.local.wake(worker);
+        }
+    }
+
+    /// The position of a `worker` among those of other processes, if it is one of them.
+    fn remote_index(&self, worker: usize) -> Option<usize> {
+        let local = &self.local.indexes;
+        (!local.contains(&worker)).then(|| if worker < local.start { worker } else { worker - local.len() })
     }
 
     /// What the senders must be told about the watched receivers. In an ordinary tick that is nothing.

@@ -8,8 +8,10 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
-use deltaflow_model::CommitTime;
+use deltaflow_model::{Chunk, CommitTime};
 
+use super::harness::TimeSlice;
+use super::run_queue::StreamFrontier;
 use super::scheduler::ScheduledTask;
 use crate::buffer::Buffer;
 
@@ -17,7 +19,7 @@ use crate::buffer::Buffer;
 #[derive(Default)]
 pub(crate) struct Outlet {
     /// A lower bound on the times of future changes.
-    frontier: Cell<CommitTime>,
+    pub(super) frontier: StreamFrontier,
     subscriptions: RefCell<Vec<Weak<Subscription>>>,
     /// Whether the writer runs at full speed whatever its readers do, since lookups wait for its state.
     pub(crate) never_waits: Cell<bool>,
@@ -28,7 +30,8 @@ pub(crate) struct Subscription {
     from: CommitTime,
     /// The time from which nothing more is delivered.
     until: Cell<CommitTime>,
-    frontier: Cell<CommitTime>,
+    /// The frontier of the outlet.
+    source: StreamFrontier,
     changes: RefCell<Vec<(CommitTime, Arc<Buffer>)>>,
     /// The reader's demand, less what has been sent since the reader stated it.
     demand: Cell<ReaderDemand>,
@@ -55,21 +58,28 @@ impl Outlet {
     /// Gives `changes` to every reader, full or not. A writer that can wait asks [`full_from`](Self::full_from) first.
     pub(crate) fn send(&self, time: CommitTime, changes: &Arc<Buffer>) {
         assert!(time >= self.frontier(), "changes at {time} came after the frontier {}", self.frontier());
-        self.notify(|subscription| {
-            if (subscription.from..subscription.until.get()).contains(&time) {
-                subscription.changes.borrow_mut().push((time, Arc::clone(changes)));
-                let less = |demand: ReaderDemand| demand.room_bytes.saturating_sub(changes.bytes());
-                subscription.demand.update(|demand| ReaderDemand { room_bytes: less(demand), ..demand });
+        self.for_each_subscription(|subscription| {
+            if subscription.takes(time) {
+                subscription.push(time, changes);
+            }
+        });
+    }
+
+    /// Like [`send`](Self::send), but the readers that can take the `rows` at once run now, within the writer's `turn`.
+    pub(super) fn hand_over(&self, time: CommitTime, rows: &Chunk, turn: TimeSlice<'_>) {
+        assert!(time >= self.frontier(), "changes at {time} came after the frontier {}", self.frontier());
+        let mut held = None;
+        self.for_each_subscription(|subscription| {
+            let is_taken = || subscription.reader().is_some_and(|it| it.take_at_once(subscription, time, rows, turn));
+            if subscription.takes(time) && !is_taken() {
+                subscription.push(time, held.get_or_insert_with(|| turn.pool.hold(rows.clone())));
             }
         });
     }
 
     /// Promises that no more changes will come before `frontier`.
     pub(crate) fn advance_to(&self, frontier: CommitTime) {
-        if frontier > self.frontier() {
-            self.frontier.set(frontier);
-            self.notify(|subscription| subscription.advance_to(frontier));
-        }
+        self.frontier.advance_to(frontier);
     }
 
     /// The earliest time for which no reader has room, or [`CommitTime::END`] if there is none.
@@ -99,7 +109,7 @@ impl Outlet {
         let subscription = Rc::new(Subscription {
             from,
             until: CommitTime::END.into(),
-            frontier: from.into(),
+            source: self.frontier.clone(),
             changes: RefCell::default(),
             demand: ReaderDemand::UNLIMITED.into(),
             reader: OnceCell::new(),
@@ -109,13 +119,9 @@ impl Outlet {
         subscription
     }
 
-    fn notify(&self, tell: impl Fn(&Subscription)) {
-        self.subscriptions.borrow_mut().retain(|subscription| {
-            let Some(subscription) = subscription.upgrade() else { return false };
-            tell(&subscription);
-            subscription.reader.get().and_then(Weak::upgrade).inspect(ScheduledTask::wake);
-            true
-        });
+    /// Visits the subscriptions, and forgets those that have been dropped.
+    fn for_each_subscription(&self, mut visit: impl FnMut(&Subscription)) {
+        self.subscriptions.borrow_mut().retain(|subscription| subscription.upgrade().inspect(|it| visit(it)).is_some());
     }
 }
 
@@ -134,7 +140,7 @@ impl Subscription {
     /// Delivers only the changes before `until`, and then closes. No later change may have come yet.
     pub(crate) fn end_at(&self, until: CommitTime) {
         self.until.set(until);
-        self.advance_to(self.frontier());
+        self.wake_reader();
     }
 
     /// Whether no more changes will come.
@@ -142,18 +148,43 @@ impl Subscription {
         self.frontier() == CommitTime::END
     }
 
-    fn advance_to(&self, frontier: CommitTime) {
-        let frontier = frontier.max(self.from);
-        self.frontier.set(if frontier < self.until.get() { frontier } else { CommitTime::END });
+    fn takes(&self, time: CommitTime) -> bool {
+        (self.from..self.until.get()).contains(&time)
+    }
+
+    fn push(&self, time: CommitTime, changes: &Arc<Buffer>) {
+        self.changes.borrow_mut().push((time, Arc::clone(changes)));
+        let less = |demand: ReaderDemand| demand.room_bytes.saturating_sub(changes.bytes());
+        self.demand.update(|demand| ReaderDemand { room_bytes: less(demand), ..demand });
+        self.wake_reader();
+    }
+
+    fn reader(&self) -> Option<Rc<ScheduledTask>> {
+        self.reader.get()?.upgrade()
+    }
+
+    fn wake_reader(&self) {
+        self.reader().inspect(|reader| reader.wake());
     }
 
     /// Registers `reader` to be woken whenever changes arrive or the frontier moves.
     pub(super) fn is_read_by(&self, reader: &Rc<ScheduledTask>) {
         assert!(self.reader.set(Rc::downgrade(reader)).is_ok(), "a subscription has one reader");
+        reader.frontier.follow(&self.source);
     }
 
     pub(super) fn frontier(&self) -> CommitTime {
-        self.frontier.get()
+        let frontier = self.source.get().max(self.from);
+        if frontier < self.until.get() { frontier } else { CommitTime::END }
+    }
+
+    /// Whether the frontier is the outlet's, and will stay so until the reader is woken.
+    pub(super) fn follows_outlet(&self) -> bool {
+        self.until.get() == CommitTime::END && self.source.get() >= self.from
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        !self.changes.borrow().is_empty()
     }
 
     /// Passes on the changes that have come since the last call.

@@ -10,18 +10,17 @@
 //! tick gets through in the rest. See `journal/bounded-steps.md`. The same operators also wait while the disk is behind.
 
 use std::cell::{Cell, RefCell, RefMut};
-use std::cmp::Ordering;
-use std::collections::BinaryHeap;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_model::{CommitTime, NARROW_ROW_BYTES};
+use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES};
 
 use super::Inlet;
 use super::fair_queue::{FairQueue, FairTurn, QueuePlace, is_costly};
 use super::harness::TimeSlice;
-use super::{Harness, Meter, Outlet, Scrambler};
+use super::run_queue::{self, StreamFrontier};
+use super::{Harness, Meter, Outlet, Scrambler, Subscription};
 use crate::buffer::BufferPool;
 use crate::crash_record::StepRecorder;
 use crate::operators::PhysicalOperator;
@@ -29,6 +28,8 @@ use crate::operators::PhysicalOperator;
 /// A tick needs a sweep for each exchange on its way, which is a dozen or two, so slices of this length delay it by a
 /// few tens of milliseconds. Shorter ones would be less than one step of most operators.
 const SLICE: Duration = Duration::from_millis(2);
+/// The most operators that run within each other's turns. It bounds the depth of the stack, and few plans come near it.
+const MAX_PIPELINE_DEPTH: usize = 8;
 /// The least cost of work that no tick waits for. It is that of a view that needs a whole worker.
 const BACKGROUND_COST: f64 = 1.0;
 
@@ -46,10 +47,9 @@ const DISK_POLL: Duration = Duration::from_millis(5);
 
 /// Runs the operators of one worker.
 pub(crate) struct Scheduler {
-    woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
     backlogged: Vec<Weak<ScheduledTask>>,
     queue: FairQueue,
-    launched: u64,
+    sweeps: u64,
     /// The time of the last tick, and when it came.
     last_tick: (CommitTime, Instant),
     pool: Arc<BufferPool>,
@@ -67,28 +67,25 @@ pub(crate) struct Running {
 
 /// An operator as the scheduler sees it.
 pub(super) struct ScheduledTask {
-    number: u64,
-    is_woken: Cell<bool>,
+    /// The frontier of its outlet.
+    pub(super) frontier: StreamFrontier,
     is_background: bool,
     is_backlogged: Cell<bool>,
     place: QueuePlace,
     meter: Rc<Meter>,
     /// How long its recent turns have taken at most. This halves at each turn, since long and short steps may alternate.
     longest_turn: Cell<Duration>,
-    woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
+    /// The last sweep in which it ran within its writers' turns, and for how long it did.
+    pipelined: Cell<(u64, Duration)>,
     harness: RefCell<Harness>,
 }
-
-/// A woken task and its number. The greatest is that of the task that was launched first.
-struct Wakeup(u64, Weak<ScheduledTask>);
 
 impl Scheduler {
     pub(crate) fn new(pool: Arc<BufferPool>, recorder: StepRecorder, scrambler: Option<Scrambler>) -> Self {
         Self {
-            woken: Rc::default(),
             backlogged: Vec::new(),
             queue: FairQueue::default(),
-            launched: 0,
+            sweeps: 0,
             last_tick: (CommitTime::default(), Instant::now()),
             pool,
             recorder,
@@ -116,6 +113,7 @@ impl Scheduler {
         if now != self.last_tick.0 {
             self.last_tick = (now, Instant::now());
         }
+        self.sweeps += 1;
         self.backlogged.retain(|task| task.strong_count() > 0);
         self.run_woken(now);
         let mut left = SLICE;
@@ -131,10 +129,15 @@ impl Scheduler {
 
     /// How long it is until another sweep may do anything though no message has come, if one ever may.
     pub(crate) fn next_sweep_in(&self, now: CommitTime) -> Option<Duration> {
-        if !self.woken.borrow().is_empty() || self.runnable(now).next().is_some() {
+        if run_queue::has_due_tasks() || self.runnable(now).next().is_some() {
             return Some(Duration::ZERO);
         }
         self.has_backlog().then(|| if self.pool.is_disk_behind() { DISK_POLL } else { TICK_GAP })
+    }
+
+    /// Has the next sweep tell the resting operators how far time has moved, so that they let go of old state.
+    pub(crate) fn wake_all(&self) {
+        run_queue::wake_all();
     }
 
     /// Whether some operator is waiting for a turn. Costs matter only then.
@@ -143,30 +146,29 @@ impl Scheduler {
     }
 
     fn launch_task(&mut self, harness: Harness, is_background: bool) -> Running {
-        self.launched += 1;
         let outlet = Rc::clone(&harness.outlet);
         let meter = Rc::clone(&harness.meter);
         let task = Rc::new(ScheduledTask {
-            number: self.launched,
-            is_woken: Cell::new(false),
+            frontier: outlet.frontier.clone(),
             is_background,
             is_backlogged: Cell::new(false),
             place: QueuePlace::default(),
             meter: Rc::clone(&meter),
             longest_turn: Cell::default(),
-            woken: Rc::clone(&self.woken),
+            pipelined: Cell::default(),
             harness: harness.into(),
         });
         task.harness.borrow().inlets.iter().for_each(|inlet| inlet.subscription.is_read_by(&task));
-        task.wake();
+        task.frontier.is_written_by(&task);
         Running { outlet, meter, task }
     }
 
     fn run_woken(&mut self, now: CommitTime) {
         loop {
-            let Some(Wakeup(_, task)) = self.woken.borrow_mut().pop() else { return };
-            let Some(task) = task.upgrade() else { continue };
-            task.is_woken.set(false);
+            let Some(task) = run_queue::next_task() else { return };
+            if task.harness.borrow_mut().advance_if_idle() {
+                continue;
+            }
             let must_queue = task.is_backlogged.get() || is_costly(task.cost());
             self.run(&task, now, if must_queue { Duration::ZERO } else { SLICE });
         }
@@ -176,12 +178,17 @@ impl Scheduler {
     fn run(&mut self, task: &Rc<ScheduledTask>, now: CommitTime, slice: Duration) -> Duration {
         let mut harness = task.harness.borrow_mut();
         let fair_weight = self.pool.step_bytes() / NARROW_ROW_BYTES / self.backlogged.len().max(1);
-        let scrambler = self.scrambler.as_ref();
-        let worked =
-            harness.work(TimeSlice { now, slice, fair_weight, pool: &self.pool, recorder: &self.recorder, scrambler });
-        if !worked.is_zero() {
-            task.longest_turn.update(|longest| worked.max(longest / 2));
-        }
+        let worked = harness.work(TimeSlice {
+            now,
+            slice,
+            sweep: self.sweeps,
+            depth: 0,
+            fair_weight,
+            pool: &self.pool,
+            recorder: &self.recorder,
+            scrambler: self.scrambler.as_ref(),
+        });
+        task.note_turn(worked);
         let has_work = harness.next_time(now).is_some();
         match (task.is_backlogged.replace(has_work), has_work) {
             (false, true) => self.backlogged.push(Rc::downgrade(task)),
@@ -247,33 +254,47 @@ impl ScheduledTask {
         self.meter.cost.get().max(if self.is_background { BACKGROUND_COST } else { 0.0 })
     }
 
-    /// Schedules the task to look at its inputs in the present sweep, or the next.
-    pub(super) fn wake(self: &Rc<Self>) {
-        if !self.is_woken.replace(true) {
-            self.woken.borrow_mut().push(Wakeup(self.number, Rc::downgrade(self)));
+    fn note_turn(&self, worked: Duration) {
+        if !worked.is_zero() {
+            self.longest_turn.update(|longest| worked.max(longest / 2));
         }
     }
-}
 
-impl Ord for Wakeup {
-    fn cmp(&self, other: &Self) -> Ordering {
-        other.0.cmp(&self.0)
+    /// Runs the task on `rows` within its writer's turn, and returns true, unless the rows must be queued. In one sweep
+    /// it gets one slice in this way, and none if only costly views need it.
+    pub(super) fn take_at_once(
+        &self,
+        by: &Subscription,
+        time: CommitTime,
+        rows: &Chunk,
+        writer: TimeSlice<'_>,
+    ) -> bool {
+        let (sweep, spent) = self.pipelined.get();
+        let spent = if sweep == writer.sweep { spent } else { Duration::ZERO };
+        let turn = TimeSlice { slice: SLICE.saturating_sub(spent), depth: writer.depth + 1, ..writer };
+        let mut harness = self.harness.borrow_mut();
+        let is_allowed = || !turn.slice.is_zero() && turn.depth < MAX_PIPELINE_DEPTH && !is_costly(self.cost());
+        if !(harness.can_take_at_once(time, rows, spent.is_zero(), turn) && is_allowed()) {
+            return false;
+        }
+        let worked = harness.take_at_once(by, time, rows, turn);
+        self.pipelined.set((turn.sweep, spent + worked));
+        self.note_turn(worked);
+        self.wake();
+        true
+    }
+
+    /// Schedules the task to look at its inputs in the present sweep, or the next.
+    pub(super) fn wake(&self) {
+        self.frontier.wake();
     }
 }
 
-impl PartialOrd for Wakeup {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
+impl Drop for ScheduledTask {
+    fn drop(&mut self) {
+        self.frontier.stop();
     }
 }
-
-impl PartialEq for Wakeup {
-    fn eq(&self, other: &Self) -> bool {
-        self.0 == other.0
-    }
-}
-
-impl Eq for Wakeup {}
 
 #[cfg(test)]
 mod tests {

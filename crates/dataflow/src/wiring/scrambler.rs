@@ -33,6 +33,11 @@ impl Scrambler {
         bounds.windows(2).map(|bounds| rows.slice(bounds[0]..bounds[1])).collect()
     }
 
+    /// Whether a chunk that its reader could take at once is queued all the same.
+    pub(super) fn delays(&self) -> bool {
+        self.0.borrow_mut().bool()
+    }
+
     /// The place of a new piece among this many `others`.
     pub(super) fn place_among(&self, others: usize) -> usize {
         self.0.borrow_mut().usize(..=others)

@@ -57,6 +57,11 @@ impl Combiner {
         ready
     }
 
+    /// Whether the combiner is waiting for some time to be complete.
+    pub(super) fn has_open_time(&self) -> bool {
+        self.time != CommitTime::END
+    }
+
     /// Returns the sums that are held, if their time is before `frontier`.
     pub(super) fn take_before(&mut self, frontier: CommitTime) -> Vec<(CommitTime, Chunk)> {
         if self.time >= frontier {

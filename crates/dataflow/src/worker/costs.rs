@@ -1,14 +1,13 @@
 //! Keeps the cost of each view up to date, for the scheduler.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use deltaflow_ir::NodeId;
 use deltaflow_model::ViewId;
 
-use super::Worker;
-use crate::collector::SinkId;
+use super::indexes::WorkerIndexes;
+use super::running::RunningGraph;
+use super::tables::WorkerTables;
 use crate::wiring::{Running, ViewOperators};
 
 /// A view that suddenly needs far more time is noticed within half a tick.
@@ -34,30 +33,21 @@ impl ViewCosts {
     pub(super) fn remove(&mut self, view: ViewId) {
         self.views.remove(&view);
     }
-}
 
-impl Worker {
     /// Measures every operator and appraises every view, if that is due and some operator is waiting for a turn.
-    pub(super) fn review_costs(&mut self) {
-        let Some(began) = self.scheduler.has_backlog().then(Instant::now) else { return };
-        if began < self.costs.next_review {
+    pub(super) fn review(&mut self, running: &RunningGraph, tables: &WorkerTables, indexes: &WorkerIndexes) {
+        let Some(began) = running.scheduler.has_backlog().then(Instant::now) else { return };
+        if began < self.next_review {
             return;
         }
         // Input and lookups wait for tables and indexes, so each counts as a view, whatever else reads it.
-        let tables = self.tables.values().map(|(node, _)| *node).chain(self.indexes.nodes());
-        let tables = Vec::from_iter(tables.map(|node| self.view_operators(&self.graph.reachable([node]), [])));
+        let stored = tables.nodes().chain(indexes.nodes());
+        let stored = Vec::from_iter(stored.map(|node| running.view_operators(&running.graph.reachable([node]), [])));
 
-        let nodes = self.nodes.values().map(|node| &node.running);
-        let relays = self.relays.values().map(|relay| &relay.running);
-        nodes.chain(relays).chain(self.sinks.values().map(|sink| &sink.running)).for_each(Running::measure_demand);
-        self.costs.views.values().chain(&tables).for_each(ViewOperators::appraise);
-        self.costs.next_review = began + REVIEW_EVERY.max(REVIEWING_FRACTION * began.elapsed());
-    }
-
-    /// The operators that this worker runs for a view that consists of these `nodes` and `sinks`.
-    pub(super) fn view_operators(&self, nodes: &[NodeId], sinks: impl IntoIterator<Item = SinkId>) -> ViewOperators {
-        let sinks = sinks.into_iter().map(|sink| &self.sinks[&sink].running);
-        let operators = nodes.iter().flat_map(|&node| self.operators_of(node)).chain(sinks);
-        ViewOperators::new(operators.map(|running| Rc::clone(&running.meter)).collect())
+        let nodes = running.nodes.values().map(|node| &node.running);
+        let relays = tables.relays.values().map(|relay| &relay.running);
+        nodes.chain(relays).chain(running.sinks.values().map(|sink| &sink.running)).for_each(Running::measure_demand);
+        self.views.values().chain(&stored).for_each(ViewOperators::appraise);
+        self.next_review = began + REVIEW_EVERY.max(REVIEWING_FRACTION * began.elapsed());
     }
 }

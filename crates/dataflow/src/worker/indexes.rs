@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use deltaflow_ir::{Graph, Node, NodeId, TableIndex};
 use deltaflow_model::CommitTime;
+use deltaflow_state::ArrangementReader;
 
-use super::InstalledNode;
-use crate::arrangement::ArrangementReader;
+use super::node::InstalledNode;
+use crate::operators::StateRole;
 use crate::wiring::Outlet;
 use crate::{IndexSnapshot, TableSnapshots};
 
@@ -57,7 +58,7 @@ impl WorkerIndexes {
         }
         for (index, node) in &nodes {
             let Some(node) = installed.get(node).filter(|_| !self.running.contains_key(index)) else { continue };
-            let reader = node.arrangements[0].reader(now);
+            let reader = node.arrangements[&StateRole::Output].reader(now);
             let stored = index.stored_columns(reader.format().layouts.len());
             let position = |column| stored.iter().position(|&at| at == column).expect("an index has every column");
             let positions = (!stored.is_sorted()).then(|| (0..stored.len()).map(position).collect());

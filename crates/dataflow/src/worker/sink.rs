@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
+use deltaflow_state::TickGaps;
 use foldhash::HashMap;
 
 use super::combiner::Combiner;
 use crate::PIECE_WEIGHT;
 use crate::collector::{CollectorEvent, Purpose, SinkId, SinkLane};
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
-use crate::tick_gaps::TickGaps;
-use crate::wiring::{Credit, Harness, Inlet, Meter, Running, Scheduler};
+use crate::wiring::{Credit, FrontierPosts, Harness, Inlet, Meter, Running, Scheduler};
 
 /// A running sink, which serves all the views that select from one node.
 pub(super) struct WorkerSink {
@@ -43,15 +43,25 @@ struct SinkOperator {
 /// What one worker has yet to send to the collector, and how much more it may.
 pub(super) struct SinkOutbox {
     worker: usize,
+    /// What every worker has done, if this is the first.
+    pub(super) announcements: Vec<CollectorEvent>,
     events: Vec<CollectorEvent>,
+    pub(super) frontiers: FrontierPosts<SinkId>,
     /// The credit of each [`SinkLane`].
     credits: [Credit; 2],
     gaps: TickGaps,
 }
 
 impl SinkOutbox {
-    pub(super) fn new(worker: usize, window_bytes: usize, gaps: TickGaps) -> Self {
-        Self { worker, events: Vec::new(), credits: [window_bytes; 2].map(Credit::new), gaps }
+    pub(super) fn new(worker: usize, threads: usize, window_bytes: usize, gaps: TickGaps) -> Self {
+        Self {
+            worker,
+            announcements: Vec::new(),
+            events: Vec::new(),
+            frontiers: FrontierPosts::new(worker % threads),
+            credits: [window_bytes; 2].map(Credit::new),
+            gaps,
+        }
     }
 
     pub(super) fn push(&mut self, event: CollectorEvent) {
@@ -94,7 +104,8 @@ impl WorkerSink {
             combiner: combination.map(Combiner::new),
             meter: Rc::clone(&meter),
         };
-        let harness = Harness::on_behalf(Box::new(forward), inlets, meter);
+        let harness =
+            Harness::on_behalf(Box::new(forward), inlets, meter).posting(events.borrow_mut().frontiers.open(id));
         Self { instances, running: scheduler.launch(harness), opening }
     }
 
@@ -135,8 +146,11 @@ impl PhysicalOperator for SinkOperator {
     fn advance_to(&mut self, frontier: CommitTime) {
         let combined = self.combiner.as_mut().map(|combiner| combiner.take_before(frontier));
         combined.into_iter().flatten().for_each(|(time, rows)| self.send(time, rows));
-        let events = &mut *self.events.borrow_mut();
-        events.push(CollectorEvent::Advanced { sink: self.id, worker: events.worker, frontier });
+    }
+
+    /// In a leap of the clock, rows are held for the tick that ends it, which is later than their step.
+    fn awaits_frontier(&self) -> bool {
+        self.combiner.as_ref().is_some_and(Combiner::has_open_time)
     }
 
     /// A table's sink sends no rows, and must never hold the table back.

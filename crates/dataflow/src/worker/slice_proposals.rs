@@ -3,46 +3,24 @@
 //! A slice is proposed only once the node has worked off the one before and the changes that queued behind it. Nodes
 //! are backfilled in the order of the plan, so none computes anything from an input that is only partly there.
 
-use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use deltaflow_ir::{NodeId, Slice, SliceBound};
+use deltaflow_ir::{Graph, NodeId, Slice, SliceBound};
 use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_state::Snapshot;
 use foldhash::HashMap;
 
-use super::Worker;
-use super::slices::{SlicedBackfill, is_sliceable};
-use crate::arrangement::Snapshot;
-use crate::collector::{CollectorEvent, SinkId};
-use crate::wiring::Running;
-use crate::{BackfillPosition, BackfillStats, BackfillStatus, ViewBackfill};
+use super::running::RunningGraph;
+use super::slice_pace::{SlicePace, rows_between};
+use super::slices::{SlicedBackfill, SlicedBackfills, is_sliceable};
+use crate::collector::CollectorEvent;
+use crate::{BackfillStats, BackfillStatus, ViewBackfill};
 
 /// The least that one backfill's slice should take however many others there are, so that its fixed cost stays small.
 const MIN_SLICE_WORK: Duration = Duration::from_millis(20);
-/// The rows of the first slice. They are few, since a join or a series may make any number of rows out of each.
-const FIRST_SLICE_ROWS: usize = 64;
-/// The most that a slice may be larger or smaller than the one before. The fifth may then have four million rows.
-const MAX_GROWTH: f64 = 16.0;
-/// A node that trails the last tick by less than this is keeping up, as a fresh view does.
-const KEEPING_UP_WITHIN: Duration = Duration::from_millis(300);
 /// Other backfills no longer wait for a node whose slice is this old, which is ten times what one usually takes.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
-
-/// Sizes the slices of one backfill from the time that the last one took on this worker.
-pub(super) struct SlicePace {
-    /// The time of the last slice that the node must complete before this shard proposes another.
-    last_slice: CommitTime,
-    /// The tick that the node must reach to have worked off what queued behind that slice. It is known once the slice is.
-    backlog_end: Option<CommitTime>,
-    /// The bounds of this shard's slices since the last measurement.
-    unmeasured: Option<(SliceBound, SliceBound)>,
-    /// The time that had been spent on the node at the last measurement.
-    busy: Duration,
-    rows: usize,
-    /// When this worker first gathered the backfill's statistics, and how many rows had been read by then.
-    first_seen: OnceCell<(Instant, u64)>,
-}
 
 /// How far a node and all that it reads have got.
 #[derive(Clone, Copy)]
@@ -52,62 +30,11 @@ struct UpstreamProgress {
     frontier: CommitTime,
 }
 
-impl SlicePace {
-    pub(super) fn new(now: CommitTime) -> Self {
-        Self {
-            last_slice: now,
-            backlog_end: None,
-            unmeasured: None,
-            busy: Duration::ZERO,
-            rows: FIRST_SLICE_ROWS,
-            first_seen: Default::default(),
-        }
-    }
-
-    /// Notes that a slice at `now` has moved the backfill from `before` to `after`.
-    pub(super) fn note_slice(
-        &mut self,
-        now: CommitTime,
-        before: &BackfillPosition,
-        after: &BackfillPosition,
-        shard: usize,
-    ) {
-        // A slice of the next round, from a shard that was ready sooner, is not waited for. Otherwise shards would take
-        // turns instead of working at once.
-        let own_round = after.shards[shard].0;
-        let is_awaited = |(old, new): (&(u64, SliceBound), &(u64, SliceBound))| old != new && new.0 <= own_round;
-        if before.shards.iter().zip(&after.shards).any(is_awaited) || after.least_bound() == SliceBound::END {
-            self.last_slice = now;
-            self.backlog_end = None;
-        }
-        let start = self.unmeasured.map_or(before.bound_of(shard), |(start, _)| start);
-        self.unmeasured = Some((start, after.bound_of(shard)));
-    }
-
-    /// Whether a node with this `frontier` has worked off the last slice and the changes that queued behind it.
-    fn is_ready(&mut self, frontier: CommitTime, now: CommitTime) -> bool {
-        let backlog_end = || if now.since(frontier) < KEEPING_UP_WITHIN { self.last_slice } else { now };
-        self.backlog_end = self.backlog_end.or((frontier > self.last_slice).then(backlog_end));
-        self.backlog_end.is_some_and(|end| frontier > end)
-    }
-
-    /// Sizes the next slice to take `work`, given the `sources` and the time that has been spent on the node in all.
-    fn measure(&mut self, sources: &[(u32, Snapshot)], busy: Duration, work: Duration) {
-        let Some((start, end)) = self.unmeasured.take() else { return };
-        let taken = busy.saturating_sub(std::mem::replace(&mut self.busy, busy));
-        let rows = rows_between(sources, start, end);
-        if rows > 0 {
-            let growth = work.div_duration_f64(taken).clamp(1.0 / MAX_GROWTH, MAX_GROWTH);
-            self.rows = (rows as f64 * growth).ceil() as usize;
-        }
-    }
-}
-
 impl SlicedBackfill {
     /// The arrangements that this worker has yet to finish reading for the node, each with its position in the order of
     /// reading. The deferred retractions are among them once they no longer grow.
-    fn sources(&self, worker: &Worker) -> Vec<(u32, Snapshot)> {
-        let mut sources = self.scan.as_ref().map(|scan| scan.sources(&worker.graph)).unwrap_or_default();
+    fn sources(&self, graph: &Graph) -> Vec<(u32, Snapshot)> {
+        let mut sources = self.scan.as_ref().map(|scan| scan.sources(graph)).unwrap_or_default();
         let gate = self.gate.as_ref().filter(|_| self.position.least_bound() >= SliceBound::SCANNED);
         sources.extend(gate.map(|gate| (SliceBound::SCANNED.source, gate.deferred.latest())));
         sources
@@ -129,39 +56,40 @@ impl SlicedBackfill {
     }
 }
 
-impl Worker {
+impl SlicedBackfills {
     /// Tells the collector how the backfills stand on this worker, after all the commands of the last tick.
-    pub(super) fn report_backfills(&mut self) {
+    pub(super) fn report(&mut self, running: &RunningGraph, slice_work: Duration) {
         if self.wanted.nodes.is_empty() {
             return;
         }
         let unfinished = self.sliced.values().filter(|backfill| !backfill.has_all_slices()).count();
-        let work = (self.slice_work / unfinished.max(1) as u32).max(MIN_SLICE_WORK);
+        let work = (slice_work / unfinished.max(1) as u32).max(MIN_SLICE_WORK);
         // The scheduler favours what has done the least work on its present time. So a node that needs longer than the
         // others would be slowed by their new slices, and checkpoints would wait for it. No backfill therefore gets two
         // slices ahead.
         let is_working = |&(&id, backfill): &(&NodeId, &SlicedBackfill)| {
             let SlicePace { last_slice, backlog_end, .. } = backfill.pace;
-            self.frontier_of(id) <= backlog_end.unwrap_or(CommitTime::END) && self.now.since(last_slice) < STUCK_AFTER
+            running.frontier_of(id) <= backlog_end.unwrap_or(CommitTime::END)
+                && running.now.since(last_slice) < STUCK_AFTER
         };
         let oldest_slice = self.sliced.iter().filter(is_working).map(|(_, backfill)| backfill.pace.last_slice).min();
-        let mut status = BackfillStatus { time: self.now, unfilled: BTreeMap::new(), views: BTreeMap::new() };
+        let mut status = BackfillStatus { time: running.now, unfilled: BTreeMap::new(), views: BTreeMap::new() };
         let mut progress = HashMap::<NodeId, UpstreamProgress>::default();
         for id in self.wanted.nodes.clone() {
             let node = self.wanted.graph.node(id);
             let mut upstream = UpstreamProgress::of_all(node.inputs().iter().map(|input| progress[input]));
             if self.sliced.contains_key(&id) {
-                let frontier = self.frontier_of(id);
+                let frontier = running.frontier_of(id);
                 let backfill = self.sliced.get_mut(&id).expect("it was just found");
                 upstream.frontier = upstream.frontier.min(frontier);
-                let is_ready = backfill.pace.is_ready(frontier, self.now);
+                let is_ready = backfill.pace.is_ready(frontier, running.now);
                 let has_turn = is_ready && oldest_slice.is_none_or(|oldest| backfill.pace.last_slice <= oldest);
                 if !is_ready || !backfill.has_all_slices() {
                     upstream.is_filled = false;
-                    status.unfilled.insert(id, has_turn.then(|| self.next_slice(id, work)).flatten());
+                    status.unfilled.insert(id, has_turn.then(|| self.next_slice(running, id, work)).flatten());
                 }
-            } else if is_sliceable(node) && !self.graph.contains(id) {
-                let first = Slice { node: id, shard: self.place.shard, round: 0, end: SliceBound::START };
+            } else if is_sliceable(node) && !running.graph.contains(id) {
+                let first = Slice { node: id, shard: running.place.shard, round: 0, end: SliceBound::START };
                 status.unfilled.insert(id, upstream.is_filled.then_some(first));
                 upstream.is_filled = false;
             }
@@ -170,19 +98,19 @@ impl Worker {
         for (view, roots) in &self.wanted.views {
             let UpstreamProgress { is_filled, frontier } =
                 UpstreamProgress::of_all(roots.iter().map(|it| progress[it]));
-            status.views.insert(*view, ViewBackfill { is_filled, frontier: frontier.min(self.now) });
+            status.views.insert(*view, ViewBackfill { is_filled, frontier: frontier.min(running.now) });
         }
-        self.events.borrow_mut().push(CollectorEvent::Backfills(status));
+        running.events.borrow_mut().push(CollectorEvent::Backfills(status));
     }
 
     /// The progress of each backfill that has rows left to read here, with the views that wait for it.
-    pub(super) fn sliced_backfill_stats(&self) -> Vec<(Vec<ViewId>, BackfillStats)> {
+    pub(super) fn stats(&self, running: &RunningGraph) -> Vec<(Vec<ViewId>, BackfillStats)> {
         let mut stats = BTreeMap::new();
         for (&node, backfill) in &self.sliced {
-            let sources = backfill.scan.as_ref().map(|scan| scan.sources(&self.graph)).unwrap_or_default();
+            let sources = backfill.scan.as_ref().map(|scan| scan.sources(&running.graph)).unwrap_or_default();
             let rows = rows_between(&sources, SliceBound::START, SliceBound::END) as u64;
             let rows_read =
-                rows_between(&sources, SliceBound::START, backfill.position.bound_of(self.place.shard)) as u64;
+                rows_between(&sources, SliceBound::START, backfill.position.bound_of(running.place.shard)) as u64;
             if rows_read < rows {
                 let &(began, rows_resumed) = backfill.pace.first_seen.get_or_init(|| (Instant::now(), rows_read));
                 let elapsed = began.elapsed();
@@ -198,16 +126,16 @@ impl Worker {
     }
 
     /// The next slice of a node that is ready for one, unless a shard that it exchanges rows with is a round behind.
-    fn next_slice(&mut self, node: NodeId, work: Duration) -> Option<Slice> {
-        let shard = self.place.shard;
+    fn next_slice(&mut self, running: &RunningGraph, node: NodeId, work: Duration) -> Option<Slice> {
+        let shard = running.place.shard;
         let backfill = &self.sliced[&node];
         let round = backfill.position.shards[shard].0;
-        let is_exchanged = self.graph.shard_exchange(node).is_some();
+        let is_exchanged = running.graph.shard_exchange(node).is_some();
         if is_exchanged && backfill.position.shards.iter().any(|&(rounds, _)| rounds < round) {
             return None;
         }
-        let sources = backfill.sources(self);
-        let busy = self.operators_of(node).map(|running| running.meter.busy.get()).sum();
+        let sources = backfill.sources(&running.graph);
+        let busy = running.operators_of(node).map(|operator| operator.meter.busy.get()).sum();
         let backfill = self.sliced.get_mut(&node).expect("it was just found");
         backfill.pace.measure(&sources, busy, work);
         let end = backfill.next_end(&sources, shard);
@@ -219,17 +147,6 @@ impl Worker {
             end,
         })
     }
-
-    /// The time before which this worker has done all its work for `node`.
-    fn frontier_of(&self, node: NodeId) -> CommitTime {
-        self.operators_of(node).map(|running| running.outlet.frontier()).min().unwrap_or(CommitTime::END)
-    }
-
-    /// The node's operator if it runs in this shard, and the sink that exports its input if this shard has some.
-    pub(super) fn operators_of(&self, node: NodeId) -> impl Iterator<Item = &Running> {
-        let export = self.sinks.get(&SinkId::export(node)).map(|sink| &sink.running);
-        self.nodes.get(&node).map(|node| &node.running).into_iter().chain(export)
-    }
 }
 
 impl UpstreamProgress {
@@ -239,9 +156,4 @@ impl UpstreamProgress {
             frontier: all.frontier.min(node.frontier),
         })
     }
-}
-
-/// The stored updates of `sources` that lie from `start` up to `end`.
-fn rows_between(sources: &[(u32, Snapshot)], start: SliceBound, end: SliceBound) -> usize {
-    sources.iter().filter_map(|(source, rows)| Some(rows.updates_among(start.ranks_until(end, *source)?))).sum()
 }

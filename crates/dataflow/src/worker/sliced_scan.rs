@@ -7,13 +7,14 @@ use std::rc::Rc;
 
 use deltaflow_ir::{Graph, NodeId, SliceBound};
 use deltaflow_model::CommitTime;
+use deltaflow_model::containment::{self, contain};
+use deltaflow_state::{Snapshot, StateImage};
 
-use super::snapshots::failing_late;
-use crate::arrangement::Snapshot;
-use crate::operators::{self, ContentScan, Workspace};
+use crate::TraceId;
+use crate::operators::{self, ContentScan, Pieces, StateRole, Workspace};
 use crate::wiring::Backfill;
 
-/// The first arrangement of each of a node's content sources, once they have completed the time that is to be read.
+/// The output of each of a node's content sources, once they have completed the time that is to be read.
 /// There is one set of them, unless this worker has taken over the shares of a replica of another size.
 pub(super) type PinnedSources = OnceCell<Vec<BTreeMap<NodeId, Snapshot>>>;
 
@@ -87,4 +88,20 @@ impl SlicedScan {
         self.backfill.advance_to(self.frontier.get());
         self.frontier.get() < CommitTime::END
     }
+}
+
+/// The traces under which the `pinned` sources of `node` are saved: each share in turn, with its sources in order.
+pub(super) fn pinned_traces(node: NodeId, pinned: &PinnedSources) -> impl Iterator<Item = (TraceId, StateImage)> {
+    let shares = pinned.get().expect("sources are pinned before they complete a later time");
+    let snapshots = shares.iter().flat_map(BTreeMap::values);
+    (0..)
+        .map(StateRole::Pinned)
+        .zip(snapshots)
+        .map(move |(role, source)| (TraceId { node, role }, source.clone().into_image()))
+}
+
+/// The rows that `read` makes. If it fails, that is put off until they are drawn, where it stops just the operator that
+/// they are for.
+pub(super) fn failing_late(read: impl FnOnce() -> Pieces) -> Pieces {
+    contain(read).unwrap_or_else(|reason| Box::new(std::iter::from_fn(move || containment::fail(reason.clone()))))
 }

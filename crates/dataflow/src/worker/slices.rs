@@ -25,18 +25,24 @@ use std::sync::Arc;
 use deltaflow_ir::{Graph, Losers, Node, NodeId, Route, Slice, SliceBound};
 use deltaflow_model::{Chunk, CommitTime, ViewId};
 use deltaflow_plan::staging_node;
+use deltaflow_state::{Arrangement, StateFormat};
 
-use super::slice_proposals::SlicePace;
+use super::restored::RestoredState;
+use super::running::RunningGraph;
+use super::slice_pace::SlicePace;
 use super::sliced_scan::{PinnedSources, SlicedScan};
-use super::{RescalingRoutes, Worker};
-use crate::arrangement::{Arrangement, RunFormat, Snapshot};
 use crate::collector::{CollectorEvent, SinkId};
-use crate::operators::{self, GateOrders, RetractionGate, Workspace};
+use crate::operators::{self, GateOrders, RetractionGate, StateRole, Workspace};
 use crate::wiring::{Backfill, Harness, Inlet, Meter, Outlet, Subscription};
-use crate::{BackfillPosition, Opening, Run, SavedBackfills, TraceId};
+use crate::{BackfillPosition, SavedBackfills};
 
-/// The index of the first trace in which a node's pinned sources are saved. Its own arrangements have lower indexes.
-const FIRST_PINNED_TRACE: usize = 16;
+/// One worker's part in all the backfills that go in slices.
+#[derive(Default)]
+pub(super) struct SlicedBackfills {
+    pub(super) wanted: WantedNodes,
+    /// The backfills of the wanted nodes that were started by a slice.
+    pub(super) sliced: BTreeMap<NodeId, SlicedBackfill>,
+}
 
 /// The nodes that may be backfilled in slices.
 #[derive(Default)]
@@ -46,6 +52,8 @@ pub(super) struct WantedNodes {
     pub(super) views: Vec<(ViewId, Vec<NodeId>)>,
     /// The nodes, each after its inputs. Those that are running keep running.
     pub(super) nodes: Vec<NodeId>,
+    /// The same nodes, for lookups.
+    set: BTreeSet<NodeId>,
 }
 
 /// One worker's part in the backfill of one node.
@@ -131,52 +139,40 @@ impl BackfillPosition {
     }
 }
 
-impl Worker {
+impl SlicedBackfills {
     /// Replaces the nodes that may be backfilled in slices by those that `views` and `held` need.
-    pub(super) fn want(&mut self, graph: &Arc<Graph>, views: Vec<(ViewId, Vec<NodeId>)>, held: Vec<NodeId>) {
+    pub(super) fn want(
+        &mut self,
+        running: &RunningGraph,
+        graph: &Arc<Graph>,
+        views: Vec<(ViewId, Vec<NodeId>)>,
+        held: Vec<NodeId>,
+    ) {
         let known = BTreeSet::from_iter(self.wanted.views.iter().map(|&(view, _)| view));
-        for (view, roots) in views.iter().filter(|(view, _)| !known.contains(view) && !self.place.is_whole()) {
+        for (view, roots) in views.iter().filter(|(view, _)| !known.contains(view) && !running.place.is_whole()) {
             let nodes = graph.reachable(roots.iter().copied()).into_iter();
             let exports = nodes.filter(|&node| graph.shard_exchange(node).is_some()).map(SinkId::export).collect();
-            self.announce(CollectorEvent::Backfilling { view: *view, exports });
+            running.announce(CollectorEvent::Backfilling { view: *view, exports });
         }
         let nodes = graph.reachable(views.iter().flat_map(|(_, roots)| roots.iter().copied()).chain(held));
         let graph = if nodes.is_empty() { Arc::default() } else { Arc::clone(graph) };
-        self.wanted = WantedNodes { graph, views, nodes };
+        self.wanted = WantedNodes { graph, views, set: nodes.iter().copied().collect(), nodes };
     }
 
     /// The wanted nodes that have been started.
-    pub(super) fn started_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.wanted.nodes.iter().copied().filter(|&node| self.graph.contains(node))
-    }
-
-    /// Applies `slices` at the time of the last tick. Those of a node that is not wanted, or needs none, are ignored.
-    pub(super) fn apply_slices(&mut self, slices: Vec<Slice>) {
-        let wanted = BTreeSet::from_iter(self.wanted.nodes.iter().copied());
-        for Slice { node, shard, round, end } in slices {
-            if !wanted.contains(&node) || !is_sliceable(self.wanted.graph.node(node)) {
-                continue;
-            } else if !self.graph.contains(node) {
-                self.start_sliced(node);
-            }
-            self.move_backfill(node, |shards| {
-                if let Some((rounds, bound)) = shards.get_mut(shard) {
-                    *rounds = round.max(*rounds);
-                    *bound = end.max(*bound);
-                }
-            });
-        }
+    pub(super) fn started_nodes(&self, running: &RunningGraph) -> impl Iterator<Item = NodeId> {
+        self.wanted.nodes.iter().copied().filter(|&node| running.graph.contains(node))
     }
 
     /// Gives those of `nodes` that are being backfilled in slices all the rest at once.
-    pub(super) fn finish_backfills(&mut self, nodes: &[NodeId]) {
+    pub(super) fn finish(&mut self, running: &mut RunningGraph, nodes: &[NodeId]) {
         for &node in nodes {
-            self.move_backfill(node, |shards| shards.iter_mut().for_each(|(_, bound)| *bound = SliceBound::END));
+            self.move_on(running, node, |shards| shards.iter_mut().for_each(|(_, bound)| *bound = SliceBound::END));
         }
     }
 
     /// Promises that no slice will take effect before `time`.
-    pub(super) fn advance_backfills(&mut self, time: CommitTime) {
+    pub(super) fn advance_to(&mut self, time: CommitTime) {
         self.sliced.values_mut().for_each(|backfill| backfill.advance_to(time));
     }
 
@@ -184,20 +180,27 @@ impl Worker {
     ///
     /// If the number of workers has changed, a node whose state cannot be routed to the new workers is empty again. Only
     /// this shard feeds such a node, and so this shard alone reads its sources again, as they are now.
-    pub(super) fn resume_backfills(&mut self, saved: SavedBackfills, routes: &mut RescalingRoutes) -> Vec<NodeId> {
-        let wanted = BTreeSet::from_iter(self.wanted.nodes.iter().copied());
+    pub(super) fn resume(
+        &mut self,
+        running: &RunningGraph,
+        saved: SavedBackfills,
+        restored: &mut RestoredState,
+    ) -> Vec<NodeId> {
+        let wanted = &self.wanted.set;
+        let is_rescaling = restored.is_rescaling();
+        let routes = &mut restored.routes;
         // Each worker drops a staging node as soon as it has read its own share, and so might never send its former rows.
         routes.retain(|&node, _| !wanted.contains(&node) || !is_staging(&self.wanted.graph, node));
         for mut position in saved.positions.into_iter().filter(|position| wanted.contains(&position.node)) {
             let node = position.node;
             let graph = &self.wanted.graph;
             let is_routed = routes.contains_key(&node) && graph.node(node).route() != Some(&Route::Stay);
-            let mut open_from = self.now.next();
-            if self.rescaling.is_some() && !is_routed && graph.shard_exchange(node).is_none() {
+            let mut open_from = running.now.next();
+            if is_rescaling && !is_routed && graph.shard_exchange(node).is_none() {
                 routes.remove(&node);
-                position.pinned_at = self.now;
-                position.shards[self.place.shard].1 = SliceBound::START;
-                open_from = self.now;
+                position.pinned_at = running.now;
+                position.shards[running.place.shard].1 = SliceBound::START;
+                open_from = running.now;
             }
             self.sliced.insert(node, SlicedBackfill::new(position, open_from));
         }
@@ -205,8 +208,8 @@ impl Worker {
     }
 
     /// What a checkpoint at the last tick must save of the backfills, and the sources that they have pinned.
-    pub(super) fn backfills_to_save(&self) -> (SavedBackfills, Vec<(NodeId, Rc<PinnedSources>)>) {
-        let started = Vec::from_iter(self.started_nodes());
+    pub(super) fn to_save(&self, running: &RunningGraph) -> (SavedBackfills, Vec<(NodeId, Rc<PinnedSources>)>) {
+        let started = Vec::from_iter(self.started_nodes(running));
         let unfinished = started.iter().filter_map(|node| self.sliced.get(node)).filter(|it| !it.has_all_slices());
         let pinned = |it: &SlicedBackfill| Some((it.position.node, it.scan.as_ref()?.pinned()));
         let positions = unfinished.clone().map(|backfill| backfill.position.clone()).collect();
@@ -215,44 +218,52 @@ impl Worker {
     }
 
     /// Subscribes to the slices of `input` that `node` is to get. The work of reading them is charged to `meter`.
-    pub(super) fn slices(&mut self, node: NodeId, input: NodeId, meter: &Rc<Meter>) -> Rc<Subscription> {
+    pub(super) fn slices(
+        &mut self,
+        running: &mut RunningGraph,
+        node: NodeId,
+        input: NodeId,
+        restored: &RestoredState,
+        meter: &Rc<Meter>,
+    ) -> Rc<Subscription> {
         let SlicedBackfill { position, open_from, .. } = &self.sliced[&node];
         let pinned_at = position.pinned_at;
-        let is_new = *open_from == self.now;
-        let is_scanned = position.bound_of(self.place.shard) >= SliceBound::SCANNED;
+        let is_new = *open_from == running.now;
+        let is_scanned = position.bound_of(running.place.shard) >= SliceBound::SCANNED;
         if is_scanned {
             return Subscription::closed();
         }
-        let (backfill, rows) = Backfill::open(&mut self.scheduler, *open_from, meter);
-        let workspace = Workspace::new(&self.working_memory, meter);
-        let sources = BTreeSet::from_iter(operators::content_sources(&self.graph, input));
+        let (backfill, rows) = Backfill::open(&mut running.scheduler, *open_from, meter);
+        let workspace = Workspace::new(&running.working_memory, meter);
+        let sources = BTreeSet::from_iter(operators::content_sources(&running.graph, input));
         let scan = Rc::new(SlicedScan::new(backfill, input, pinned_at, workspace));
         if is_new {
-            self.snapshots.pin(&scan, self.now, sources.iter().map(|source| (*source, &self.nodes[source])));
+            running.snapshots.pin(&scan, running.now, sources.iter().map(|source| (*source, &running.nodes[source])));
         } else {
-            let shares = self.saved_sources(node, &sources, pinned_at);
-            self.snapshots.resume(&scan, shares);
+            let shares = restored.pinned_sources(&running.graph, node, &sources, pinned_at);
+            running.snapshots.resume(&scan, shares);
         }
         self.sliced.get_mut(&node).expect("it was just read").scan = Some(scan);
         rows
     }
 
     /// The format of the retractions that `node` defers, if it is being backfilled in slices and has to defer them.
-    pub(super) fn deferred_format(&self, node: NodeId) -> Option<RunFormat> {
-        let operator = self.graph.node(node);
+    pub(super) fn deferred_format(&self, running: &RunningGraph, node: NodeId) -> Option<StateFormat> {
+        let operator = running.graph.node(node);
         (self.sliced.contains_key(&node) && !only_adds_up(operator))
-            .then(|| RetractionGate::format(self.graph.layouts(operator.inputs()[0])))
+            .then(|| RetractionGate::format(running.graph.layouts(operator.inputs()[0])))
     }
 
     /// The ranks of the retractions that `node` has deferred and has yet to be given.
-    pub(super) fn unreleased(&self, node: NodeId) -> Option<RangeInclusive<i64>> {
-        let start = self.sliced[&node].position.bound_of(self.place.shard);
+    pub(super) fn unreleased(&self, running: &RunningGraph, node: NodeId) -> Option<RangeInclusive<i64>> {
+        let start = self.sliced[&node].position.bound_of(running.place.shard);
         start.ranks_until(SliceBound::END, SliceBound::SCANNED.source)
     }
 
     /// Leads `inlets` through a gate that keeps retractions in `deferred`, and returns the inlet that comes out of it.
     pub(super) fn gate(
         &mut self,
+        running: &mut RunningGraph,
         node: NodeId,
         mut inlets: Vec<Inlet>,
         deferred: &Arrangement,
@@ -264,41 +275,57 @@ impl Worker {
         let orders = Rc::new(RefCell::new(GateOrders { opens_at, releases: Vec::new(), ends_at: CommitTime::END }));
         let trigger = Outlet::default();
         inlets.push(Inlet::new(1, trigger.subscribe(backfill.open_from), None));
-        let records_additions = works_on_many_rows(self.graph.node(node));
+        let records_additions = works_on_many_rows(running.graph.node(node));
         let gate = RetractionGate { deferred: Some(deferred.clone()), records_additions, orders: Rc::clone(&orders) };
         let harness = Harness::on_behalf(Box::new(gate), inlets, Rc::clone(meter));
-        let running = self.scheduler.launch(harness.writing(std::slice::from_ref(deferred)));
+        let gate = running.scheduler.launch(harness.writing([deferred]));
         backfill.gate = Some(GateHandle { deferred: deferred.clone(), orders, trigger });
-        Inlet::new(0, running.outlet.subscribe(self.now).owning(running), None)
+        Inlet::new(0, gate.outlet.subscribe(running.now).owning(gate), None)
     }
 
-    /// Starts a node that is to get its first content in slices, and whatever it reads that is not running yet.
-    fn start_sliced(&mut self, node: NodeId) {
-        let graph = Arc::clone(&self.wanted.graph);
-        let upstream = graph.reachable(graph.node(node).inputs());
-        self.finish_backfills(&upstream);
-        let shards = vec![(0, SliceBound::START); self.place.sharding.shards()];
-        let position = BackfillPosition { node, pinned_at: self.now, shards };
-        self.sliced.insert(node, SlicedBackfill::new(position, self.now));
-        for id in upstream.into_iter().chain([node]) {
-            if !self.graph.contains(id) {
-                self.add_node(graph.node(id), Opening::Content, None);
+    /// Whether `node` is wanted, and can take slices.
+    pub(super) fn takes_slices(&self, node: NodeId) -> bool {
+        self.wanted.set.contains(&node) && is_sliceable(self.wanted.graph.node(node))
+    }
+
+    /// Begins the backfill of a wanted `node`. Returns the nodes that must run for it, each after its inputs.
+    pub(super) fn begin(&mut self, running: &mut RunningGraph, node: NodeId) -> Vec<NodeId> {
+        let graph = &self.wanted.graph;
+        let mut needed = graph.reachable(graph.node(node).inputs());
+        self.finish(running, &needed);
+        let shards = vec![(0, SliceBound::START); running.place.sharding.shards()];
+        let position = BackfillPosition { node, pinned_at: running.now, shards };
+        self.sliced.insert(node, SlicedBackfill::new(position, running.now));
+        needed.push(node);
+        needed
+    }
+
+    /// Applies a `slice` of a node that is running, at the time of the last tick.
+    pub(super) fn apply(&mut self, running: &mut RunningGraph, Slice { node, shard, round, end }: Slice) {
+        self.move_on(running, node, |shards| {
+            if let Some((rounds, bound)) = shards.get_mut(shard) {
+                *rounds = round.max(*rounds);
+                *bound = end.max(*bound);
             }
-        }
-        self.note_columns_read();
+        });
+    }
+
+    /// Whether `node` is being backfilled in slices, and has yet to get the last.
+    pub(super) fn awaits_slices(&self, node: NodeId) -> bool {
+        self.sliced.get(&node).is_some_and(|backfill| !backfill.has_all_slices())
     }
 
     /// Has `change` move the shards' rounds and bounds in the backfill of `node`, and passes on the rows that this
     /// shard's bound has passed.
-    fn move_backfill(&mut self, node: NodeId, change: impl FnOnce(&mut [(u64, SliceBound)])) {
+    fn move_on(&mut self, running: &mut RunningGraph, node: NodeId, change: impl FnOnce(&mut [(u64, SliceBound)])) {
         let Some(backfill) = self.sliced.get_mut(&node).filter(|backfill| !backfill.has_all_slices()) else { return };
-        let now = self.now;
+        let now = running.now;
         assert!(now >= backfill.open_from, "a slice of {node} came after a checkpoint at the same time, {now}");
         let before = backfill.position.clone();
         change(&mut backfill.position.shards);
-        let start = before.bound_of(self.place.shard);
-        let end = backfill.position.bound_of(self.place.shard);
-        backfill.pace.note_slice(now, &before, &backfill.position, self.place.shard);
+        let start = before.bound_of(running.place.shard);
+        let end = backfill.position.bound_of(running.place.shard);
+        backfill.pace.note_slice(now, &before, &backfill.position, running.place.shard);
 
         if let Some(scan) = backfill.scan.as_ref().filter(|_| start < end.min(SliceBound::SCANNED)) {
             scan.read(now, start..end);
@@ -310,7 +337,7 @@ impl Worker {
             }
             if let Some(ranks) = start.ranks_until(end, SliceBound::SCANNED.source) {
                 orders.releases.push((now, ranks));
-                trigger.send(now, &self.scheduler.pool().hold(Chunk::empty(&[])));
+                trigger.send(now, &running.scheduler.pool().hold(Chunk::empty(&[])));
             }
             if backfill.has_all_slices() {
                 orders.ends_at = now;
@@ -324,32 +351,13 @@ impl Worker {
         if backfill.has_all_slices() {
             backfill.advance_to(CommitTime::END);
             if backfill.gate.take().is_some() {
-                self.nodes.get_mut(&node).expect("a node that has a gate runs here").arrangements.pop();
+                running
+                    .nodes
+                    .get_mut(&node)
+                    .expect("a node that has a gate runs here")
+                    .arrangements
+                    .remove(&StateRole::Gate);
             }
         }
     }
-
-    /// The `sources` that a checkpoint has pinned for `node`: one set for each worker whose share this worker reads.
-    fn saved_sources(
-        &self,
-        node: NodeId,
-        sources: &BTreeSet<NodeId>,
-        pinned_at: CommitTime,
-    ) -> Vec<BTreeMap<NodeId, Snapshot>> {
-        let former = self.rescaling.iter().flat_map(|rescaling| &rescaling.states).map(|(_, state)| &state.traces);
-        let former = former.flatten().map(|(trace, runs)| (trace, runs));
-        let is_pinned = |(trace, _): &(&TraceId, _)| trace.node == node && trace.index >= FIRST_PINNED_TRACE;
-        let traces = Vec::from_iter(self.restored.iter().chain(former).filter(is_pinned));
-        let snapshot = |(&source, &(_, runs)): (&NodeId, &(_, &Vec<Arc<Run>>))| {
-            (source, Snapshot::new(operators::formats(&self.graph, source).swap_remove(0), runs.clone(), pinned_at))
-        };
-        traces.chunks(sources.len().max(1)).map(|share| sources.iter().zip(share).map(snapshot).collect()).collect()
-    }
-}
-
-/// The traces under which the `pinned` sources of `node` are saved: each share in turn, with its sources in order.
-pub(super) fn pinned_traces(node: NodeId, pinned: &PinnedSources) -> impl Iterator<Item = (TraceId, Vec<Arc<Run>>)> {
-    let shares = pinned.get().expect("sources are pinned before they complete a later time");
-    let snapshots = shares.iter().flat_map(BTreeMap::values);
-    (FIRST_PINNED_TRACE..).zip(snapshots).map(move |(index, source)| (TraceId { node, index }, source.runs.clone()))
 }

@@ -8,13 +8,11 @@ use std::rc::{Rc, Weak};
 
 use deltaflow_ir::{Graph, NodeId};
 use deltaflow_model::CommitTime;
-use deltaflow_model::containment::{self, contain};
+use deltaflow_state::{Arrangement, Snapshot, StateImage};
 
-use super::InstalledNode;
-use super::sliced_scan::{PinnedSources, SlicedScan};
-use super::slices::pinned_traces;
-use crate::arrangement::{ArrangementReader, Snapshot};
-use crate::operators::Pieces;
+use super::node::InstalledNode;
+use super::sliced_scan::{PinnedSources, SlicedScan, failing_late, pinned_traces};
+use crate::operators::{Pieces, StateRole};
 use crate::wiring::{Backfill, Outlet};
 use crate::{EngineReport, SavedBackfills, TraceId, WorkerState};
 
@@ -22,29 +20,32 @@ use crate::{EngineReport, SavedBackfills, TraceId, WorkerState};
 #[derive(Default)]
 pub(super) struct PendingSnapshots {
     checkpoints: Vec<PendingCheckpoint>,
-    partial_checkpoint: Option<SnapshotSet>,
+    partial_checkpoint: Option<SnapshotSet<StateImage>>,
     /// The sliced scans that have more to read, each with the sources that it has yet to pin.
-    scans: Vec<(Rc<SlicedScan>, Option<SnapshotSet>)>,
-    backfills: Vec<(SnapshotSet, ContentReader, Backfill)>,
+    scans: Vec<(Rc<SlicedScan>, Option<SnapshotSet<Snapshot>>)>,
+    backfills: Vec<(SnapshotSet<Snapshot>, ContentReader, Backfill)>,
 }
 
 /// A checkpoint that is waiting for its nodes.
 struct PendingCheckpoint {
-    snapshots: SnapshotSet,
+    snapshots: SnapshotSet<StateImage>,
     backfills: SavedBackfills,
     /// The sources that the sliced backfill of each of these nodes has pinned.
     pinned: Vec<(NodeId, Rc<PinnedSources>)>,
     fallback: CommitTime,
 }
 
-/// Makes a worker's share of some content, given the first arrangement of each of its sources.
+/// Makes a worker's share of some content, given the output of each of its sources.
 pub(super) type ContentReader = Box<dyn FnOnce(&dyn Fn(NodeId) -> Snapshot, usize) -> Pieces>;
 
-/// Collects snapshots of some arrangements, all as of one time.
-struct SnapshotSet {
+/// Takes a snapshot or an image, once its node has completed the time.
+type SnapshotTaker<T> = Box<dyn FnOnce() -> T>;
+
+/// Collects snapshots or images of some arrangements, all as of one time.
+struct SnapshotSet<T> {
     time: CommitTime,
-    missing: Vec<(TraceId, Weak<Outlet>, ArrangementReader)>,
-    taken: BTreeMap<TraceId, Snapshot>,
+    missing: Vec<(TraceId, Weak<Outlet>, SnapshotTaker<T>)>,
+    taken: BTreeMap<TraceId, T>,
 }
 
 enum SnapshotProgress {
@@ -65,7 +66,7 @@ impl PendingSnapshots {
         fallback: CommitTime,
     ) {
         self.checkpoints.push(PendingCheckpoint {
-            snapshots: SnapshotSet::new(time, nodes, usize::MAX),
+            snapshots: SnapshotSet::of_images(time, nodes),
             backfills,
             pinned,
             fallback,
@@ -78,7 +79,7 @@ impl PendingSnapshots {
         time: CommitTime,
         nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
     ) {
-        self.partial_checkpoint = Some(SnapshotSet::new(time, nodes, usize::MAX));
+        self.partial_checkpoint = Some(SnapshotSet::of_images(time, nodes));
     }
 
     /// Has `scan` read the `sources` as of `time`.
@@ -88,7 +89,7 @@ impl PendingSnapshots {
         time: CommitTime,
         sources: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
     ) {
-        self.scans.push((Rc::clone(scan), Some(SnapshotSet::new(time, sources, 1))));
+        self.scans.push((Rc::clone(scan), Some(SnapshotSet::of_outputs(time, sources))));
     }
 
     /// Has `scan` read the `shares` of its sources that a checkpoint had pinned.
@@ -105,7 +106,7 @@ impl PendingSnapshots {
         time: CommitTime,
         sources: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
     ) {
-        self.backfills.push((SnapshotSet::new(time, sources, 1), read, backfill));
+        self.backfills.push((SnapshotSet::of_outputs(time, sources), read, backfill));
     }
 
     /// Takes the snapshots of the nodes that have got far enough, and hands over the sets that are whole.
@@ -122,7 +123,7 @@ impl PendingSnapshots {
             match snapshots.advance() {
                 SnapshotProgress::Waiting => return true,
                 SnapshotProgress::Done if pinned.iter().all(|(_, sources)| sources.get().is_some()) => {
-                    let own = std::mem::take(&mut snapshots.taken).into_iter().map(|(trace, rows)| (trace, rows.runs));
+                    let own = std::mem::take(&mut snapshots.taken).into_iter();
                     let traces = own.chain(pinned.iter().flat_map(|(node, it)| pinned_traces(*node, it))).collect();
                     let state = WorkerState { traces, rescaling: None, backfills: std::mem::take(backfills) };
                     report(EngineReport::Checkpoint { time, worker, state, fallback: *fallback })
@@ -137,7 +138,7 @@ impl PendingSnapshots {
 
         let ended = self.partial_checkpoint.take_if(|it| !matches!(it.advance(), SnapshotProgress::Waiting));
         if let Some(SnapshotSet { time, taken, .. }) = ended.filter(|it| it.missing.is_empty()) {
-            let traces = taken.into_iter().map(|(trace, rows)| (trace, rows.runs)).collect();
+            let traces = taken.into_iter().collect();
             report(EngineReport::PartialCheckpoint {
                 time,
                 worker,
@@ -148,19 +149,40 @@ impl PendingSnapshots {
         self.backfills.retain(|(.., backfill)| backfill.is_wanted());
         let ready = self.backfills.extract_if(.., |(sources, ..)| matches!(sources.advance(), SnapshotProgress::Done));
         for (sources, read, backfill) in ready {
-            let state = |node| sources.taken[&TraceId { node, index: 0 }].clone();
+            let state = |node| sources.taken[&TraceId { node, role: StateRole::Output }].clone();
             backfill.supply(failing_late(|| read(&state, worker)));
         }
     }
 }
 
-impl SnapshotSet {
-    /// Takes at most the first `most` arrangements of each node.
-    fn new<'a>(time: CommitTime, nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>, most: usize) -> Self {
+impl SnapshotSet<StateImage> {
+    fn of_images<'a>(time: CommitTime, nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>) -> Self {
+        Self::new(time, nodes, |_| true, |arrangement| arrangement.image_at(time))
+    }
+}
+
+impl SnapshotSet<Snapshot> {
+    fn of_outputs<'a>(time: CommitTime, nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>) -> Self {
+        let taker = |arrangement: &Arrangement| -> SnapshotTaker<Snapshot> {
+            let reader = arrangement.reader(time);
+            Box::new(move || reader.before(time.next()))
+        };
+        Self::new(time, nodes, |role| role == StateRole::Output, taker)
+    }
+}
+
+impl<T> SnapshotSet<T> {
+    /// Takes those arrangements of each node whose role `is_taken`.
+    fn new<'a>(
+        time: CommitTime,
+        nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
+        is_taken: fn(StateRole) -> bool,
+        taker: impl Fn(&Arrangement) -> SnapshotTaker<T>,
+    ) -> Self {
         let mut missing = Vec::new();
         for (node, installed) in nodes {
-            for (index, arrangement) in installed.arrangements.iter().take(most).enumerate() {
-                missing.push((TraceId { node, index }, Rc::downgrade(installed.outlet()), arrangement.reader(time)));
+            for (&role, arrangement) in installed.arrangements.iter().filter(|&(&role, _)| is_taken(role)) {
+                missing.push((TraceId { node, role }, Rc::downgrade(installed.outlet()), taker(arrangement)));
             }
         }
         Self { time, missing, taken: BTreeMap::new() }
@@ -168,8 +190,8 @@ impl SnapshotSet {
 
     fn advance(&mut self) -> SnapshotProgress {
         let is_past = |outlet: &Weak<Outlet>| outlet.upgrade().is_some_and(|outlet| outlet.frontier() > self.time);
-        for (trace, _, reader) in self.missing.extract_if(.., |(_, outlet, _)| is_past(outlet)) {
-            self.taken.insert(trace, reader.before(self.time.next()));
+        for (trace, _, take) in self.missing.extract_if(.., |(_, outlet, _)| is_past(outlet)) {
+            self.taken.insert(trace, take());
         }
         match &self.missing[..] {
             [] => SnapshotProgress::Done,
@@ -177,10 +199,4 @@ impl SnapshotSet {
             _ => SnapshotProgress::Waiting,
         }
     }
-}
-
-/// The rows that `read` makes. If it fails, that is put off until they are drawn, where it stops just the operator that
-/// they are for.
-pub(super) fn failing_late(read: impl FnOnce() -> Pieces) -> Pieces {
-    contain(read).unwrap_or_else(|reason| Box::new(std::iter::from_fn(move || containment::fail(reason.clone()))))
 }

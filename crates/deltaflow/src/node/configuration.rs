@@ -79,7 +79,7 @@ impl LiveConfiguration {
     /// The topology of each pool of workers.
     pub(super) fn pools(&self) -> watch::Receiver<Vec<Topology>> {
         let cluster = self.layout.cluster();
-        self.derive(move |config, layout| config.pools().map(|pool| topology(&pool, layout, cluster)).collect())
+        self.derive(move |config, layout| config.pools().map(|pool| topology(config, &pool, layout, cluster)).collect())
     }
 
     /// The topology of the pool that `worker` belongs to. If the configuration drops that pool, it keeps its last shape.
@@ -93,7 +93,7 @@ impl LiveConfiguration {
             if let Some(pool) = config.pool_of(worker).filter(is_same) {
                 *last = pool;
             }
-            topology(&last, layout, cluster)
+            topology(config, &last, layout, cluster)
         })
     }
 
@@ -148,13 +148,14 @@ impl LiveConfiguration {
     }
 }
 
-fn topology(pool: &WorkerPool, layout: &ClusterLayout, cluster: ClusterId) -> Topology {
+fn topology(config: &ClusterConfig, pool: &WorkerPool, layout: &ClusterLayout, cluster: ClusterId) -> Topology {
     let workers = pool.names().zip(&pool.workers).map(|(name, address)| WorkerAddress {
         name: name.to_string(),
         machine: address.host.clone(),
         control: address.first(),
         exchange: address.second(),
     });
+    let zones = pool.workers.iter().map(|address| config.zone_of(&address.host).map(String::from));
     // The log does not record a standby pool, so it is the greeting that keeps out a worker with other shards.
     let identity = format!("{} {} {}", pool.first_worker, pool.shards(), pool.root_shards());
     Topology {
@@ -163,6 +164,7 @@ fn topology(pool: &WorkerPool, layout: &ClusterLayout, cluster: ClusterId) -> To
         is_serving: pool.first_worker == layout.first_worker && sharding(pool) == recorded_sharding(layout),
         sharding: sharding(pool),
         workers: workers.collect(),
+        zones: zones.collect::<Option<_>>().unwrap_or_default(),
         draining: pool.draining.unwrap_or(0),
         processes_per_replica: pool.processes_per_replica(),
         threads: pool.threads.unwrap_or_else(default_workers),

@@ -1,4 +1,5 @@
-//! Learns the cluster's layout from the witnesses, and stops a node whose configuration contradicts it.
+//! Learns the cluster's layout from the witnesses, and stops a node whose configuration contradicts it, or that
+//! would join nodes of too old a release.
 //!
 //! Correctness does not depend on that check. Other nodes refuse such a node's connections and it receives no tick, so
 //! without the check it would only wait.
@@ -7,8 +8,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use deltaflow_launcher::{ClusterConfig, health};
-use deltaflow_quorum::CurrentLayout;
+use deltaflow_launcher::{ClusterConfig, NodeRole, health};
+use deltaflow_quorum::{ClusterLayout, CurrentLayout};
 
 use super::configuration::LiveConfiguration;
 
@@ -31,6 +32,9 @@ pub(super) async fn at_start(cluster_config: &ClusterConfig, data: &Path) -> Res
             tokio::time::sleep(ASK_EVERY).await;
         }
     }
+    if let Some(recorded) = &recorded {
+        check_no_old_node(cluster_config, recorded).await?;
+    }
     let layout = recorded.unwrap_or_else(|| cluster_config.layout());
     cluster_config.check_layout(&layout)?;
     let cluster = layout.cluster_id(&cluster_config.name);
@@ -43,8 +47,15 @@ pub(super) async fn ask_once(live: &LiveConfiguration) -> Result<bool> {
     let cluster_config = live.get();
     let Some(recorded) = health::ask_for_layout(&cluster_config).await else { return Ok(false) };
     cluster_config.check_layout(&recorded)?;
+    check_no_old_node(&cluster_config, &recorded).await?;
     live.layout.adopt(&recorded);
     Ok(true)
+}
+
+/// Workers are not asked, since each of a thousand would ask all the others.
+async fn check_no_old_node(cluster_config: &ClusterConfig, recorded: &ClusterLayout) -> Result<()> {
+    let nodes = cluster_config.nodes().map(|(name, _)| name).filter(|name| name.role != NodeRole::Worker);
+    health::check_no_old_node(cluster_config, recorded, nodes).await
 }
 
 /// Asks the witnesses until one of them knows the layout, and again whenever the configuration is ahead of it, since an

@@ -1,10 +1,11 @@
 //! Tells a gateway about the other nodes in the cluster's configuration, so that it can report them to clients.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_gateway::{Neighbours, NodeProbe};
-use deltaflow_launcher::{Address, NodeName, NodeRole, health};
+use deltaflow_gateway::{Neighbours, NodeProbe, ZoneCheck};
+use deltaflow_launcher::{Address, ClusterZone, NodeName, NodeRole, health};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
@@ -45,6 +46,30 @@ impl Neighbours for ConfiguredNeighbours {
             }
         };
         stream::iter(nodes).map(probe).buffered(PROBES_AT_ONCE).collect().await
+    }
+
+    async fn check_zones(&self, well: &[&str]) -> Vec<ZoneCheck> {
+        let config = self.live.get();
+        if config.zones.is_empty() {
+            return Vec::new();
+        }
+        let well = HashSet::<NodeName>::from_iter(well.iter().filter_map(|name| name.parse().ok()));
+        let pool = config.serving_pool();
+        // Any worker answers for its whole shard.
+        let is_whole = async |shard| {
+            let worker = pool.names().skip(shard).step_by(pool.shards()).find(|worker| well.contains(worker));
+            let Some(worker) = worker else { return false };
+            let caught_up = health::ask_within(&config, worker, HEALTH_TIMEOUT);
+            tokio::try_join!(caught_up, health::check_zones(&config, worker, HEALTH_TIMEOUT)).is_ok()
+        };
+        let whole = join_all((0..pool.shards()).map(is_whole)).await;
+        let is_well = |name| well.contains(&name) && pool.index_of(name).is_none_or(|it| whole[it % pool.shards()]);
+        let check = |ClusterZone { name, hosts }: &ClusterZone| ZoneCheck {
+            name: name.clone(),
+            hosts: hosts.clone(),
+            shortfall: config.shortfall_without(name, is_well).map(|shortfall| shortfall.to_string()),
+        };
+        config.zones.iter().map(check).collect()
     }
 
     async fn ask_other_gateways(&self, request: &str) -> Vec<(String, Option<String>)> {

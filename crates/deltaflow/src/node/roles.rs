@@ -382,7 +382,9 @@ impl NodeProcess {
     }
 
     fn stores(&self) -> Stores {
+        let host = self.address.host.clone();
         Stores::connect(&self.live.layout)
+            .in_zone(self.live.derive(move |config, _| config.zone_of(&host).map(String::from)))
     }
 
     fn witnesses(&self) -> Witnesses {

@@ -24,14 +24,14 @@ struct AnswerPieces {
     _room: (Option<Allowance>, ReaderRoom),
 }
 
-/// Makes the response for an answer, with perhaps one `extra` member. The `room` is held until the answer's
+/// Makes the response for an answer, with these `extra` members. The `room` is held until the answer's
 /// rows have been sent.
 ///
 /// If the rows cannot be read after the first piece, the connection is broken off, so the client cannot mistake what it
 /// has for the whole answer.
 pub(super) async fn respond(
     answer: Answer,
-    extra: Option<(&str, serde_json::Value)>,
+    extra: impl IntoIterator<Item = (&'static str, serde_json::Value)>,
     bigints: Bigints,
     room: (Option<Allowance>, ReaderRoom),
 ) -> Result<Response> {
@@ -75,10 +75,13 @@ pub(super) fn columns(fields: &[Field]) -> Vec<serde_json::Value> {
     fields.iter().map(|field| json!({"name": field.name, "type": outward(field.ty).to_string()})).collect()
 }
 
-fn opening(Answer { time, fields, .. }: &Answer, extra: Option<(&str, serde_json::Value)>) -> Vec<u8> {
+fn opening(
+    Answer { time, fields, .. }: &Answer,
+    extra: impl IntoIterator<Item = (&'static str, serde_json::Value)>,
+) -> Vec<u8> {
     let mut out = format!(r#"{{"time":{time},"columns":"#).into_bytes();
     json::any(&columns(fields), &mut out);
-    if let Some((name, value)) = extra {
+    for (name, value) in extra {
         out.extend_from_slice(format!(r#","{name}":"#).as_bytes());
         json::any(&value, &mut out);
     }

@@ -70,7 +70,7 @@ pub(super) async fn delete(
         let respelled = tokio::time::timeout(timeout, lookup).await.map_err(timed_out)?.map_err(without_rows)?;
         authorize()?;
         // Another batch may choose the same copy meanwhile, or insert an equal row in another form.
-        let reading = Reading { tables: vec![table.id], time: head.time };
+        let reading = Reading { tables: vec![table.id], time: head.time, expires: None };
         searched = respelled.is_none().then_some(head);
         let batch = Batch { rows: respelled.unwrap_or_else(|| batch.rows.clone()), ..batch.clone() };
         let outcome = gateway.writer.submit_if(batch, reading, lease).await;

@@ -9,24 +9,32 @@ use deltaflow_model::{Code, Error};
 use serde::Serialize;
 
 use crate::budget::error_text;
+use crate::session::CommittedWork;
 
 /// An error together with the HTTP status that it is sent with.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct HttpFailure {
     status: StatusCode,
     pub error: Error,
     /// For a batch of which nothing was applied, the rows that were at fault.
     pub rows: Vec<Refusal>,
+    /// For a script, what it had committed before it failed.
+    committed: Option<Box<CommittedWork>>,
 }
 
 impl HttpFailure {
     pub(super) fn new(status: StatusCode, error: Error) -> Self {
-        Self { status, error, rows: Vec::new() }
+        Self { status, error, rows: Vec::new(), committed: None }
+    }
+
+    /// The same failure, of a script that had `committed` this before it.
+    pub(super) fn after(self, committed: CommittedWork) -> Self {
+        Self { committed: (!committed.is_empty()).then(|| Box::new(committed)), ..self }
     }
 
     /// The failure for a batch that was refused because of these `rows`.
     pub(super) fn of_rows(error: Error, rows: Vec<Refusal>) -> Self {
-        Self { status: StatusCode::UNPROCESSABLE_ENTITY, error, rows }
+        Self { rows, ..Self::new(StatusCode::UNPROCESSABLE_ENTITY, error) }
     }
 
     /// The failure for a SQL statement. An unknown table is a 400 here, since the statement is wrong and the path is
@@ -85,14 +93,15 @@ impl From<PathRejection> for HttpFailure {
 }
 
 impl IntoResponse for HttpFailure {
-    /// An error that lists no rows is also put in the extensions, for the connection to audit or explain.
+    /// A failure that lists no rows is also put in the extensions, for the connection to audit or explain.
     fn into_response(self) -> Response {
-        let error = ErrorJson { rows: self.rows.iter().map(RefusalJson::from).collect(), ..(&self.error).into() };
+        let rows = self.rows.iter().map(RefusalJson::from).collect();
+        let error = ErrorJson { rows, committed: self.committed.as_deref(), ..(&self.error).into() };
         let mut response = (self.status, Json(ErrorEnvelope { error })).into_response();
         if self.rows.is_empty() {
-            response.extensions_mut().insert(self.error);
+            response.extensions_mut().insert(self);
         }
-        let (name, value) = match self.status {
+        let (name, value) = match response.status() {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
             _ => return response,
@@ -117,6 +126,8 @@ pub(super) struct ErrorJson<'a> {
     hint: Option<&'a str>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rows: Vec<RefusalJson<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    committed: Option<&'a CommittedWork>,
 }
 
 #[derive(Serialize)]
@@ -129,7 +140,7 @@ pub(super) struct RefusalJson<'a> {
 impl<'a> From<&'a Error> for ErrorJson<'a> {
     fn from(Error { code, message, detail, hint }: &'a Error) -> Self {
         let [detail, hint] = [detail, hint].map(|text| text.as_deref().map(error_text));
-        Self { code: code.name(), message: error_text(message), detail, hint, rows: Vec::new() }
+        Self { code: code.name(), message: error_text(message), detail, hint, rows: Vec::new(), committed: None }
     }
 }
 

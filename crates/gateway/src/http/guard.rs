@@ -170,14 +170,15 @@ impl ConnectionGuard {
     /// Audits a handler's response if it is a refusal, and names the nodes that it waited for if it is a failure. The
     /// holder of a signed token is told nothing about the cluster.
     pub(super) fn review(&self, mut response: Response, is_signed: bool) -> Response {
-        let Some(error) = response.extensions_mut().remove::<Error>() else { return response };
-        self.gateway.audit.failure(&self.session, &error);
-        let explained = self.gateway.monitor.explain(error.clone());
+        let Some(mut failure) = response.extensions_mut().remove::<HttpFailure>() else { return response };
+        self.gateway.audit.failure(&self.session, &failure.error);
+        let explained = self.gateway.monitor.explain(failure.error.clone());
         let is_public = self.is_unauthenticated() || is_signed;
-        if is_public || explained == error {
+        if is_public || explained == failure.error {
             response
         } else {
-            HttpFailure::new(response.status(), explained).into_response()
+            failure.error = explained;
+            failure.into_response()
         }
     }
 

@@ -4,6 +4,7 @@
 //! refuses it if the table's definition has changed meanwhile. Only if the batch is refused do we fetch the head of the
 //! log, and decode it again if the table has been created or changed.
 
+use std::collections::BTreeMap;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,6 +20,7 @@ use deltaflow_catalog::{Catalog, Item, Privilege};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
 use deltaflow_log::{Batch, BatchFingerprint, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
+use deltaflow_scalar::text::TimeFormat;
 use futures::stream;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -53,6 +55,9 @@ pub(super) struct IngestOptions {
     #[serde(default)]
     extra_columns: ExtraColumns,
     null: Option<String>,
+    date_order: Option<String>,
+    epoch_unit: Option<String>,
+    defaults: Option<String>,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
@@ -63,13 +68,14 @@ enum ExtraColumns {
     Ignore,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Operation {
     #[default]
     #[serde(alias = "insert")]
     Upsert,
     Delete,
+    Mark,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -85,6 +91,8 @@ struct BatchHeaders {
     format: BatchFormat,
     dialect: BatchDialect,
     op: Op,
+    /// Whether the request only uses up its sequence.
+    is_mark: bool,
     on_error: OnError,
     /// The producer's name and the batch's sequence number, which make a resend idempotent.
     identity: Option<(String, i64)>,
@@ -126,7 +134,11 @@ pub(super) async fn accept(
     let outcome = async {
         let upload = Upload::receive(&gateway, &caller, session, &name, options, request).await?;
         let _timer = gateway.monitor.latencies.batches.start_timer();
-        upload.deliver(&gateway, &caller, &name).await
+        if upload.batch_headers.is_mark {
+            upload.mark(&gateway, &name).await
+        } else {
+            upload.deliver(&gateway, &caller, &name).await
+        }
     };
     let outcome = outcome.await;
     // Record a refusal of the batch, or of some of its rows, for the console and the metrics.
@@ -175,13 +187,24 @@ impl BatchHeaders {
         options: Options<IngestOptions>,
         headers: &HeaderMap,
     ) -> Result<Self, HttpFailure> {
-        let Query(IngestOptions { op, on_error, extra_columns, null }) = options?;
-        let dialect = BatchDialect { null, ignores_extra_columns: extra_columns == ExtraColumns::Ignore, now: None };
+        let Query(IngestOptions { op, on_error, extra_columns, null, date_order, epoch_unit, defaults }) = options?;
+        let dialect = BatchDialect {
+            null,
+            ignores_extra_columns: extra_columns == ExtraColumns::Ignore,
+            times: TimeFormat {
+                date_order: one_of("date_order", date_order, TimeFormat::DATE_ORDERS)?,
+                epoch_unit: one_of("epoch_unit", epoch_unit, TimeFormat::EPOCH_UNITS)?,
+            },
+            defaults: defaults.as_deref().map(parse_defaults).transpose()?.unwrap_or_default(),
+            now: None,
+        };
+        let is_mark = op == Operation::Mark;
         let op = match op {
-            Operation::Upsert => Op::Upsert,
+            Operation::Upsert | Operation::Mark => Op::Upsert,
             Operation::Delete => Op::Delete,
         };
-        let batch_headers = Self { format: format(headers)?, dialect, op, on_error, identity: identity(headers)? };
+        let batch_headers =
+            Self { format: format(headers)?, dialect, op, is_mark, on_error, identity: identity(headers)? };
         // The privilege may have been granted a moment ago at another gateway, so check again at the head of the log.
         if batch_headers.authorize(gateway, caller, table).is_err() {
             gateway.writer.head().await?;
@@ -202,7 +225,12 @@ impl BatchHeaders {
             BatchFormat::Csv => b'c',
             BatchFormat::Arrow => b'a',
         };
-        let options = [format, (self.op == Op::Delete).into(), self.dialect.ignores_extra_columns.into()];
+        let mut options = vec![format, (self.op == Op::Delete).into(), self.dialect.ignores_extra_columns.into()];
+        let BatchDialect { times, defaults, .. } = &self.dialect;
+        if *times != TimeFormat::default() || !defaults.is_empty() {
+            let further = serde_json::to_vec(&(times.date_order, times.epoch_unit, defaults));
+            options.extend(further.expect("the options have a form in JSON"));
+        }
         let null = self.dialect.null.clone().filter(|_| self.format == BatchFormat::Csv).unwrap_or_default();
         let is_large = body.len() > QUICK_HASH_BYTES;
         let hash = move || {
@@ -250,6 +278,15 @@ impl Upload {
             is_counted: false,
             is_last_decoding: false,
         })
+    }
+
+    /// Uses up the batch's sequence, and applies nothing.
+    async fn mark(self, gateway: &Gateway, name: &str) -> Result<Receipt, HttpFailure> {
+        let Some((origin, fingerprint)) = self.recognition.filter(|_| self.body.is_empty()) else {
+            return Err(Error::new(Code::BadRequest, format!("a mark needs {PRODUCER}, {SEQUENCE} and no body")).into());
+        };
+        let table = table(&gateway.writer.head().await?.catalog, name)?.id;
+        Ok(gateway.writer.mark(table, origin, fingerprint).await?)
     }
 
     /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it again.
@@ -423,6 +460,21 @@ fn table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Arc<Table>> {
         Some(Item::View(_)) => Err(Error::new(Code::WrongObjectType, format!("\"{name}\" is a view, not a table"))),
         None => Err(Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"))),
     }
+}
+
+/// What the `word` that was given for an `option` stands for.
+fn one_of<T, const N: usize>(option: &str, word: Option<String>, choices: [(&str, T); N]) -> Result<Option<T>> {
+    let Some(word) = word else { return Ok(None) };
+    let words = Vec::from_iter(choices.iter().map(|&(word, _)| word)).join(", ");
+    let choice =
+        choices.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(&word)).map(|(_, choice)| Some(choice));
+    choice.ok_or_else(|| Error::new(Code::BadRequest, format!("{option} must be one of {words}")))
+}
+
+fn parse_defaults(json: &str) -> Result<BTreeMap<String, Option<String>>> {
+    serde_json::from_str(json).map_err(|fault| {
+        Error::new(Code::BadRequest, format!("defaults must be a JSON object of strings and nulls: {fault}"))
+    })
 }
 
 fn format(headers: &HeaderMap) -> Result<BatchFormat> {

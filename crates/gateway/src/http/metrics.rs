@@ -13,6 +13,7 @@ use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
 use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::{Clock, Position, SystemClock};
 use deltaflow_model::NodeUsage;
+use deltaflow_model::work::Work;
 use prometheus::core::Collector;
 use prometheus::proto::Metric;
 use prometheus::{CounterVec, GaugeVec, Opts, TextEncoder};
@@ -29,6 +30,7 @@ pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse 
     resources(&mut page, &probes);
     workers(&mut page, &processes);
     operators(&mut page, &processes);
+    ticks(&mut page, &processes);
     replicas(&mut page, &processes, &gateway.writer.latest().catalog);
     views(&mut page, &gateway);
     nodes(&mut page, &gateway, &processes, checks);
@@ -83,7 +85,7 @@ fn workers(page: &mut MetricsPage, processes: &[ProcessStats]) {
 /// workers, and in a large cluster over all nodes.
 fn operators(page: &mut MetricsPage, processes: &[ProcessStats]) {
     let together = if processes.len() > MAX_NODES_BY_OPERATOR { processes.len() } else { 1 };
-    let mut family = |name, help, value: fn(&NodeStats) -> f64| {
+    let mut family = |name: &str, help, value: &dyn Fn(&NodeStats) -> f64| {
         let samples = processes.chunks(together).flat_map(|group| {
             let node = if let [only] = group { &only.node } else { "all" };
             let mut sums = BTreeMap::new();
@@ -94,10 +96,25 @@ fn operators(page: &mut MetricsPage, processes: &[ProcessStats]) {
         });
         page.family(name, help, samples.filter(|&(_, sum)| sum > 0.0));
     };
-    family("operator_busy_seconds_total", "Time spent in an operator.", |it| it.busy.as_secs_f64());
-    family("operator_updates_total", "Updates that an operator has taken in.", |it| it.updates as f64);
-    family("operator_rows", "Rows in an operator's arrangements.", |it| it.rows as f64);
-    family("operator_bytes", "Memory for those rows.", |it| it.bytes as f64);
+    family("operator_busy_seconds_total", "Time spent in an operator.", &|it| it.busy.as_secs_f64());
+    family("operator_updates_total", "Updates that an operator has taken in.", &|it| it.updates as f64);
+    family("operator_rows", "Rows in an operator's arrangements.", &|it| it.rows as f64);
+    family("operator_bytes", "Memory for those rows.", &|it| it.bytes as f64);
+    family("operator_key_table_bytes", "The part of that which is in a key table.", &|it| it.key_table_bytes as f64);
+    family("operator_spilled_bytes", "Disk for those that memory has no room for.", &|it| it.spilled_bytes as f64);
+    for work in Work::ALL {
+        family(&format!("operator_{}_total", work.name()), work.description(), &|it| it.work[work] as f64);
+    }
+}
+
+fn ticks(page: &mut MetricsPage, processes: &[ProcessStats]) {
+    let leaders = || processes.iter().filter(|process| process.tick_stages.ticks > 0);
+    let counts = leaders().map(|process| (labels([("node", &process.node)]), process.tick_stages.ticks as f64));
+    page.family("ticks_total", "Ticks that a replica has completed.", counts);
+    let stages = leaders().flat_map(|ProcessStats { node, tick_stages, .. }| {
+        tick_stages.by_name().map(|(stage, time)| (labels([("node", node), ("stage", &stage)]), time.as_secs_f64()))
+    });
+    page.family("tick_stage_seconds_total", "Time that those ticks have spent in a stage.", stages);
 }
 
 fn replicas(page: &mut MetricsPage, processes: &[ProcessStats], catalog: &Catalog) {
@@ -157,7 +174,11 @@ fn nodes(
 fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     let counters = &gateway.counters;
     let mut single = |name, help, value: u64| page.family(name, help, [(Vec::new(), value as f64)]);
-    single("rows_accepted_total", "Rows of batches that were applied.", counters.rows.accepted.load(Relaxed));
+    single(
+        "rows_accepted_total",
+        "Rows of batches and statements that were applied.",
+        counters.rows.accepted.load(Relaxed),
+    );
     single("rows_refused_total", "Rows refused one by one.", counters.rows.refused.load(Relaxed));
     single("batches_deferred_total", "Batches answered with 429.", counters.batches_deferred.load(Relaxed));
     single("in_flight_bytes", "Input that this gateway holds.", gateway.budget.spent_bytes() as u64);
@@ -176,6 +197,8 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     single("subscribers_dropped_total", "Subscribers that fell behind.", counters.subscribers_dropped.load(Relaxed));
     single("subscription_bytes_total", "Bytes sent to subscribers.", counters.subscription_bytes.load(Relaxed));
     single("commit_time_milliseconds", "The latest time read from the log.", gateway.writer.latest().time.0);
+    let lag = gateway.writer.snapshot_lag().as_secs_f64();
+    page.family("snapshot_lag_seconds", "How far the log's compaction trails its head.", [(Vec::new(), lag)]);
     let ahead = SystemClock.now().map_or(0.0, |now| now.since(gateway.writer.latest().time).as_secs_f64());
     page.family("clock_ahead_seconds", "How far this machine's clock is ahead of that time.", [(Vec::new(), ahead)]);
 }

@@ -24,6 +24,8 @@ use crate::session::{self, Block, Settings, SqlSession, StatementOutcome};
 pub(super) struct SqlOptions {
     #[serde(default)]
     bigint: Bigints,
+    /// The name under which `SHOW SESSIONS` lists the request.
+    application: Option<String>,
 }
 
 pub(super) async fn run(
@@ -45,13 +47,22 @@ pub(super) async fn run(
         body::read(&gateway, &caller, request, session::MAX_SCRIPT_BYTES).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
+    if let Some(name) = &options.application {
+        activity.name_request(name);
+    }
     let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);
-    let answer = run_script(script, &mut session).await.map_err(HttpFailure::of_statement)?;
+    let response = respond(script, &mut session, options.bigint).await;
+    response.map_err(|failure| failure.after(session.committed))
+}
+
+async fn respond(script: String, session: &mut SqlSession, bigints: Bigints) -> Result<Response, HttpFailure> {
+    let answer = run_script(script, session).await.map_err(HttpFailure::of_statement)?;
     let notices = (!session.notices.is_empty()).then(|| ("notices", serde_json::json!(session.notices)));
+    let committed = (!session.committed.is_empty()).then(|| ("committed", serde_json::json!(session.committed)));
     // The script has one answer, so a refusal would also hide the commits of its earlier statements.
     session.has_committed |= session.has_ever_committed;
     let room = session.room_to_send(&answer)?;
-    Ok(answer::respond(answer, notices, options.bigint, (None, room)).await?)
+    Ok(answer::respond(answer, [notices, committed].into_iter().flatten(), bigints, (None, room)).await?)
 }
 
 async fn run_script(script: String, session: &mut SqlSession) -> Result<Answer> {

@@ -24,7 +24,7 @@ use deltaflow_log::Position;
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value, ViewId};
 use deltaflow_plan::{check_union_branches, choose_backfills, choose_plans, tables_to_backfill_from};
-use deltaflow_sql::bind_live_query_beside;
+use deltaflow_sql::bind_live_query;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -110,9 +110,8 @@ impl Gateway {
         let catalog = rights.visible(&head.catalog).searching(text.search_path.clone());
         let whole = head.catalog.clone();
         let (role, text) = key.clone();
-        let may_roll_back = self.writer.log().ticks.cluster_version() < 2;
         let bind = move || {
-            let query = bind_live_query_beside(&text.sql, &text.declared, &role, &catalog, &whole, may_roll_back)?;
+            let query = bind_live_query(&text.sql, &text.declared, &role, &catalog)?;
             rights.check_live_query(&query.view)?;
             rights.check_bulk(&query.view.relation)?;
             // The binder did not see the views that are hidden from the role.

@@ -15,7 +15,7 @@ use deltaflow_sql::AuditKind;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::audit_files::AuditFiles;
+use super::audit_files::{AuditFiles, AuditSearch};
 use super::sessions::{SessionActivity, shortened};
 use super::wall_clock_ms;
 use crate::access::{Principal, secret};
@@ -138,10 +138,10 @@ impl AuditLog {
         PendingDefinitions { log: self.clone(), events: events.collect(), outcome: "unknown" }
     }
 
-    /// The latest `limit` records of each of these `kinds`, among which are all repeats so far.
-    pub(super) async fn latest(&self, kinds: Vec<AuditKind>, limit: usize) -> Vec<AuditRecord> {
+    /// The latest records that `search` finds, among which are all repeats so far.
+    pub(super) async fn latest(&self, search: AuditSearch) -> Vec<AuditRecord> {
         self.record_repeats();
-        self.files.read(kinds, limit).await
+        self.files.read(search).await
     }
 
     /// Records the repeats at the end of each minute, until the future is dropped.
@@ -190,6 +190,16 @@ impl AuditLog {
         if count > 0 {
             self.files.append(AuditRecord { time_ms: wall_clock_ms(), gateway: self.gateway.clone(), event, count });
         }
+    }
+}
+
+impl AuditRecord {
+    /// Whether any of the record's texts contains `lowercase`, in any case.
+    pub(super) fn contains(&self, lowercase: &str) -> bool {
+        let AuditEvent { kind, token, address, protocol, outcome, detail, .. } = &self.event;
+        let texts =
+            [&self.gateway, kind, outcome].into_iter().chain([token, address, protocol, detail].into_iter().flatten());
+        texts.map(|text| text.to_lowercase()).any(|text| text.contains(lowercase))
     }
 }
 

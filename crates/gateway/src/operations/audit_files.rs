@@ -23,9 +23,16 @@ const READ_BYTES_PER_RECORD: u64 = 1 << 10;
 /// A handle to the thread that owns the files. The thread ends once this is dropped and all records are written.
 pub(super) struct AuditFiles(mpsc::Sender<AuditFileJob>);
 
+/// A request for the latest `limit` records of each of these `kinds` that have the text `containing`, in any case.
+pub(super) struct AuditSearch {
+    pub kinds: Vec<AuditKind>,
+    pub containing: String,
+    pub limit: usize,
+}
+
 enum AuditFileJob {
     Append(AuditRecord),
-    Read { kinds: Vec<AuditKind>, limit: usize, reply: oneshot::Sender<Vec<AuditRecord>> },
+    Read { search: AuditSearch, reply: oneshot::Sender<Vec<AuditRecord>> },
 }
 
 impl AuditFiles {
@@ -40,10 +47,10 @@ impl AuditFiles {
         self.0.send(AuditFileJob::Append(record)).ok();
     }
 
-    /// Reads the latest `limit` records of each kind, after all that have been appended so far are written.
-    pub(super) async fn read(&self, kinds: Vec<AuditKind>, limit: usize) -> Vec<AuditRecord> {
+    /// Reads the records that `search` finds, after all that have been appended so far are written.
+    pub(super) async fn read(&self, search: AuditSearch) -> Vec<AuditRecord> {
         let (reply, records) = oneshot::channel();
-        self.0.send(AuditFileJob::Read { kinds, limit, reply }).ok();
+        self.0.send(AuditFileJob::Read { search, reply }).ok();
         records.await.unwrap_or_default()
     }
 }
@@ -62,7 +69,7 @@ fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
                     serde_json::to_writer(&mut *text, &record).expect("a record is plain data");
                     text.push(b'\n');
                 }
-                AuditFileJob::Read { kinds, limit, reply } => reads.push((kinds, limit, reply)),
+                AuditFileJob::Read { search, reply } => reads.push((search, reply)),
             }
         }
         for (kind, text) in lines {
@@ -70,9 +77,10 @@ fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
                 tracing::warn!("cannot write the audit log in {}: {error}", folder.display());
             }
         }
-        for (kinds, limit, reply) in reads {
+        for (AuditSearch { kinds, containing, limit }, reply) in reads {
+            let lowercase = containing.to_lowercase();
             let names = kinds.iter().flat_map(|kind| [kind.name().to_owned(), of_roles(kind.name())]);
-            reply.send(names.flat_map(|name| latest(folder, &name, limit)).collect()).ok();
+            reply.send(names.flat_map(|name| latest(folder, &name, &lowercase, limit)).collect()).ok();
         }
     }
 }
@@ -103,15 +111,21 @@ fn append(folder: &Path, kind: &str, text: &[u8]) -> io::Result<()> {
     file.sync_data()
 }
 
-/// The latest records of one kind, newest first. Whatever is not a whole record is skipped.
-fn latest(folder: &Path, kind: &str, limit: usize) -> Vec<AuditRecord> {
+/// The latest records of one kind that contain `lowercase`, newest first. Whatever is not a whole record is skipped.
+fn latest(folder: &Path, kind: &str, lowercase: &str, limit: usize) -> Vec<AuditRecord> {
+    // Searching a line is much quicker than parsing it, so only the lines that have the text anywhere are parsed.
+    let quoted = serde_json::to_string(lowercase).expect("a text is plain data");
+    let escaped = &quoted[1..quoted.len() - 1];
+    let may_match = |line: &&[u8]| str::from_utf8(line).is_ok_and(|line| line.to_lowercase().contains(escaped));
     let mut records = Vec::new();
     for path in paths(folder, kind) {
         let wanted = limit - records.len();
         let mut tail_bytes = wanted as u64 * READ_BYTES_PER_RECORD;
         while let Ok((text, is_whole)) = tail(&path, tail_bytes) {
-            let parsed = text.rsplit(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
-            let found: Vec<AuditRecord> = parsed.take(wanted).collect();
+            let lines = text.rsplit(|&byte| byte == b'\n').filter(may_match);
+            let parsed = lines.filter_map(|line| serde_json::from_slice(line).ok());
+            let found: Vec<AuditRecord> =
+                parsed.filter(|record: &AuditRecord| record.contains(lowercase)).take(wanted).collect();
             if is_whole || found.len() == wanted {
                 records.extend(found);
                 break;
@@ -150,7 +164,8 @@ mod tests {
         };
         append(folder.path(), "definition", String::from_iter((0..300).map(line)).as_bytes()).unwrap();
         for (limit, listed) in [(1, 1), (10, 10), (10_000, 300)] {
-            let times = Vec::from_iter(latest(folder.path(), "definition", limit).iter().map(|record| record.time_ms));
+            let times =
+                Vec::from_iter(latest(folder.path(), "definition", "", limit).iter().map(|record| record.time_ms));
             assert_eq!(times, Vec::from_iter((300 - listed..300).rev()));
         }
     }

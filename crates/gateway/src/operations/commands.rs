@@ -23,14 +23,15 @@ impl Gateway {
         time: CommitTime,
     ) -> Result<(StatementOutcome, Option<SqlNotice>)> {
         let token = session.caller().and_then(|caller| Some(caller.limited()?.name.to_string()));
+        let fields = command.fields();
         let (rows, silent) = match command {
             OperatorCommand::ListSessions => {
                 let PeerAnswers::<Vec<SessionListing>> { answers, silent } =
                     self.ask_gateways(&PeerRequest::Sessions { token }).await;
                 (answers.into_iter().flatten().sorted_by_key(|it| it.id).map(session_row).collect_vec(), silent)
             }
-            OperatorCommand::ListAudit { kind, limit } => {
-                let request = PeerRequest::Audit { kind: kind.map(|kind| kind.name().into()), limit };
+            OperatorCommand::ListAudit { kind, containing, limit } => {
+                let request = PeerRequest::Audit { kind: kind.map(|kind| kind.name().into()), containing, limit };
                 let PeerAnswers::<Vec<AuditRecord>> { answers, silent } = self.ask_gateways(&request).await;
                 let newest_first = answers.into_iter().flatten().sorted_by_key(|record| Reverse(record.time_ms));
                 (newest_first.take(limit).map(audit_row).collect(), silent)
@@ -43,7 +44,7 @@ impl Gateway {
                 return cancelled(id, found).map(|()| (StatementOutcome::Done(tag.into()), None));
             }
         };
-        let fields = command.fields().expect("a listing has columns");
+        let fields = fields.expect("a listing has columns");
         let layouts = Vec::from_iter(fields.iter().map(|field| field.ty.layout()));
         let rows = Chunk::from_rows(&layouts, rows.into_iter().map(|row| (row, 1))).into();
         let notice = (!silent.is_empty()).then(|| SqlNotice {

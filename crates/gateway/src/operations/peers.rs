@@ -6,6 +6,7 @@ use deltaflow_sql::AuditKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::audit_files::AuditSearch;
 use crate::Gateway;
 
 /// A question for every gateway. A `token` confines it to the sessions of that token.
@@ -23,6 +24,8 @@ pub(crate) enum PeerRequest {
     /// Asks for the latest records of the audit log, of one kind or of each.
     Audit {
         kind: Option<String>,
+        #[serde(default)]
+        containing: String,
         limit: usize,
     },
     History,
@@ -51,11 +54,10 @@ impl Gateway {
                 }
                 serde_json::to_string(&session.is_some())
             }
-            PeerRequest::Audit { kind, limit } => {
+            PeerRequest::Audit { kind, containing, limit } => {
                 let is_wanted = |each: &AuditKind| kind.as_ref().is_none_or(|kind| kind == each.name());
-                serde_json::to_string(
-                    &self.audit.latest(AuditKind::ALL.into_iter().filter(is_wanted).collect(), limit).await,
-                )
+                let kinds = AuditKind::ALL.into_iter().filter(is_wanted).collect();
+                serde_json::to_string(&self.audit.latest(AuditSearch { kinds, containing, limit }).await)
             }
             PeerRequest::History => serde_json::to_string(&self.monitor.history()),
             PeerRequest::Ready => serde_json::to_string(&self.ready().await.is_ok()),

@@ -75,6 +75,8 @@ struct CurrentWork {
     /// It is `None` until the client has been authenticated.
     caller: Option<Principal>,
     application: Option<String>,
+    /// The name that an HTTP request has given itself, which is listed in the place of `application` until the next.
+    request_name: Option<String>,
     phase: SessionPhase,
     since: Instant,
     /// The running statement or request, or else the last one.
@@ -139,6 +141,7 @@ impl Gateway {
         let current = CurrentWork {
             caller: None,
             application: None,
+            request_name: None,
             phase: SessionPhase::Idle,
             since: Instant::now(),
             work: None,
@@ -172,7 +175,7 @@ impl Gateway {
                 role: caller.role_name().map(String::from),
                 address: session.address.to_string(),
                 protocol: session.protocol.name().into(),
-                application: current.application.clone(),
+                application: current.request_name.clone().or_else(|| current.application.clone()),
                 connected_at_ms: session.connected_at_ms,
                 state: current.phase.name().into(),
                 state_ms: current.since.elapsed().as_millis() as u64,
@@ -197,6 +200,9 @@ impl OpenSession {
         }
         current.caller = Some(caller.clone());
         current.application = application.map(shortened);
+        // A browser keeps its connection for the next user, who may list it but must not see the last user's work.
+        current.work = None;
+        current.request_name = None;
         drop(current);
         self.gateway.audit.login(self);
     }
@@ -211,7 +217,13 @@ impl SessionActivity {
     /// Notes that an HTTP request starts to run.
     pub(crate) fn begin_request(&self, method: Method, uri: Uri) {
         self.cancelled.send_replace(false);
+        self.current.lock().request_name = None;
         self.begin(WorkText::Request(method, uri));
+    }
+
+    /// Lists the running HTTP request under `name`, by which its client can find the session and cancel the request.
+    pub(crate) fn name_request(&self, name: &str) {
+        self.current.lock().request_name = Some(shortened(name));
     }
 
     pub(crate) fn enter(&self, phase: SessionPhase) {

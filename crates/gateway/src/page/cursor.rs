@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 
 /// What is encrypted is padded to a multiple of this, so that its length says little about the values.
 const PADDING_BYTES: usize = 256;
-/// The count that stands for an encrypted place. Releases that encrypt nothing refuse so large a count, and a place that
-/// really has this or a larger one is encrypted.
+/// The count that stands for an encrypted place. A place that really has this or a larger one is encrypted.
 pub(super) const ENCRYPTED: u64 = u32::MAX as u64;
 /// No client could have listed more rows than this. Sums of such counts do not overflow.
 pub(super) const MAX_LISTED: u64 = 1 << 60;
@@ -33,8 +32,8 @@ pub(crate) struct PageCursor {
 /// A [`PagePlace`] as a client has it.
 #[derive(Clone, Debug)]
 pub(super) enum SentPlace {
-    /// A place that has no digest, and the hash of its order. A cursor of release 0.1.0 has no such hash.
-    Plain(PagePlace, Option<OrderHash>),
+    /// A place that has no digest, and the hash of its order.
+    Plain(PagePlace, OrderHash),
     Encrypted(Vec<u8>),
 }
 
@@ -55,7 +54,7 @@ pub(super) struct CursorKey(LessSafeKey);
 impl PageCursor {
     pub(crate) fn encode(&self) -> String {
         let (position, listed, rest): (&[Value], u64, &[u8]) = match &self.place {
-            SentPlace::Plain(place, order) => (&place.position, place.listed, order.as_slice().as_flattened()),
+            SentPlace::Plain(place, order) => (&place.position, place.listed, order),
             SentPlace::Encrypted(bytes) => (&[], ENCRYPTED, bytes),
         };
         let start = postcard::to_stdvec(&(self.time, position, listed)).expect("a cursor is plain data");
@@ -69,7 +68,7 @@ impl PageCursor {
             ENCRYPTED if rest.len() > NONCE_LEN => SentPlace::Encrypted(rest.into()),
             ENCRYPTED.. => return Err(invalid()),
             _ => {
-                let order = (!rest.is_empty()).then(|| rest.try_into().map_err(|_| invalid())).transpose()?;
+                let order = rest.try_into().map_err(|_| invalid())?;
                 SentPlace::Plain(PagePlace { position, listed, digest: None }, order)
             }
         };

@@ -81,7 +81,7 @@ impl Gateway {
         rights.check_login().map_err(|error| {
             error.with_hint("No index serves this read. Filter by a key, create an index, or ALTER ROLE ... LOGIN.")
         })?;
-        let content = self.query(query.relation(), freshness, &rights).await?;
+        let content = self.query(head.catalog.guarded(query.relation()), freshness, &rights).await?;
         self.finish_page(caller, content, query).await
     }
 

@@ -136,9 +136,7 @@ impl PageQuery {
         let mut conditions: Vec<Expr> = request.filters.iter().map(filter).try_collect()?;
         let mut place = match request.cursor.as_ref().map(|cursor| &cursor.place) {
             None => PagePlace::default(),
-            Some(SentPlace::Plain(place, Some(hash)))
-                if *hash != order_hash(place, &order, &source, origin, fields) =>
-            {
+            Some(SentPlace::Plain(place, hash)) if *hash != order_hash(place, &order, &source, origin, fields) => {
                 return Err(cursor::lost());
             }
             Some(SentPlace::Plain(place, _)) if is_visible(place, &order, fields) => place.clone(),
@@ -291,7 +289,7 @@ impl PageQuery {
                 return PageCursor { time, place: self.key.encrypt(&place) };
             }
             let hash = order_hash(&place, &self.order, &self.source, self.origin, &self.fields);
-            PageCursor { time, place: SentPlace::Plain(place, Some(hash)) }
+            PageCursor { time, place: SentPlace::Plain(place, hash) }
         });
         Ok((page, next))
     }

@@ -8,6 +8,7 @@
 //! See `journal/changing-rows-that-were-read.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
@@ -23,6 +24,7 @@ use super::shadow_view::{ShadowViews, shadow_views_for};
 use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
 use crate::access::RateUnit;
+use crate::operations::ClientProtocol;
 
 /// The length of the table lease for each attempt to run a transaction again. A lease ends with its commit, so the
 /// length matters only to slow statements, and if this node fails. The longest is shorter than the time for which a
@@ -41,6 +43,13 @@ impl SqlSession {
         let outcome = self.persist().await;
         if let Some(audited) = audited {
             audited.settle(&outcome);
+        }
+        if outcome.is_ok() {
+            let effect = std::mem::take(&mut self.transaction.effect);
+            self.gateway.counters.rows.accepted.fetch_add(effect.rows() as u64, Relaxed);
+            if self.activity.protocol == ClientProtocol::Http {
+                self.committed.add(effect);
+            }
         }
         self.transaction.discard();
         outcome
@@ -78,6 +87,12 @@ impl SqlSession {
             if self.transaction.commit(Some(table_lease)).await? {
                 return Ok(last);
             }
+        }
+        let expires = self.transaction.read_set.reading().and_then(|reading| reading.expires);
+        if expires.is_some_and(|expires| expires <= self.gateway.writer.latest().time.next()) {
+            return Err(conflict()
+                .with_detail("Rows that it relies on keep expiring before it can commit.")
+                .with_hint("Leave out the rows that are about to expire, by a condition on their event time."));
         }
         let detail =
             "Others keep writing to the tables that it read, and it takes too long for them to be made to wait.";
@@ -212,7 +227,7 @@ impl SqlSession {
         told: Option<OutcomeDigest>,
     ) -> Result<StatementOutcome> {
         let differs = || {
-            let detail = "Others have changed what it read, and one of its statements would now give another answer.";
+            let detail = "What it read has been changed or has expired, and one of its statements would now give another answer.";
             conflict().with_detail(detail)
         };
         let bound = self.transaction.bind_invoked(&call, invocation).await;

@@ -8,8 +8,10 @@
 mod call;
 mod changes;
 mod commit;
+mod committed;
 mod control;
 mod digest;
+mod expiry;
 mod initial_rows;
 mod overlay;
 mod parse;
@@ -44,6 +46,7 @@ pub(crate) use deltaflow_sql::Settings;
 
 pub(crate) use self::call::{MAX_SCRIPT_BYTES, StatementCall};
 pub(crate) use self::commit::MAX_RETIMINGS;
+pub(crate) use self::committed::CommittedWork;
 pub(crate) use self::state::{Block, SqlNotice, SqlSession, StatementOutcome, Subscribe, SubscribeTarget, check_name};
 
 impl SqlSession {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the reads are kept only if each statement would be bound in the same way again, and if no change to the
 //! catalog has removed rows that it read. Rows that were written meanwhile are left to the log's guard. In doubt, the
-//! statements run again. See `journal/bug-found-671-unrelated-definitions-fail-an-alteration.md`.
+//! statements run again. See `journal/bugs/bug-found-671-unrelated-definitions-fail-an-alteration.md`.
 
 use std::collections::BTreeSet;
 use std::mem::discriminant;

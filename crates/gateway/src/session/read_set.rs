@@ -29,6 +29,8 @@ pub(super) struct ReadSet {
     locked: Option<BTreeSet<TableId>>,
     /// What the committed catalog had under each name that the transaction relies on, when it first did so.
     definitions: BTreeMap<String, Option<Item>>,
+    /// When each table loses the first of the rows that the transaction [relies on](super::expiry).
+    expiries: BTreeMap<TableId, CommitTime>,
 }
 
 impl ReadSet {
@@ -42,6 +44,12 @@ impl ReadSet {
         } else {
             self.consulted.extend(tables.into_iter().map(|table| (table.id, table)));
         }
+    }
+
+    /// Notes that the reads of `table` hold only before the time `expires`, if there is one.
+    pub(super) fn note_expiry(&mut self, table: TableId, expires: Option<CommitTime>) {
+        let earliest = expires.into_iter().chain(self.expiries.get(&table).copied()).min();
+        self.expiries.extend(earliest.map(|time| (table, time)));
     }
 
     /// Notes a statement that may change this table, whether or not it finds any rows.
@@ -80,6 +88,11 @@ impl ReadSet {
             && (self.target_ids.contains(&table.id) || self.target_names.contains(&table.name))
     }
 
+    /// Whether the log must check `table` at the commit.
+    pub(super) fn contains(&self, table: &Table) -> bool {
+        self.is_read_and_changed(table) || self.locked.as_ref().is_some_and(|locked| locked.contains(&table.id))
+    }
+
     /// Whether the transaction has read more than once. A single read is consistent with some moment, whatever happens
     /// afterwards.
     pub(super) fn spans_time(&self) -> bool {
@@ -96,6 +109,7 @@ impl ReadSet {
         let changed = self.consulted.values().filter(|table| self.is_read_and_changed(table)).map(|table| table.id);
         let tables = BTreeSet::from_iter(changed.chain(self.locked.iter().flatten().copied()));
         let (time, _) = self.began.filter(|_| !tables.is_empty() || self.locked.is_some())?;
-        Some(Reading { tables: tables.into_iter().collect(), time })
+        let expires = tables.iter().filter_map(|table| self.expiries.get(table)).min().copied();
+        Some(Reading { tables: tables.into_iter().collect(), time, expires })
     }
 }

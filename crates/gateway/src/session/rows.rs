@@ -64,6 +64,7 @@ impl SqlSession {
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks, assignments } => {
                 let matters = self.note_read(&source, &mentions, locks, false);
+                self.rely_on_found_rows(&source, locks).await?;
                 let reads_rows = !matches!(source, SelectSource::Rows(_));
                 let answer = self.read(fields, source).await?;
                 self.check_names_held(&mentions, answer.time).await?;
@@ -77,6 +78,7 @@ impl SqlSession {
             }
             Statement::CopyOut { fields, source, spelling } => {
                 let matters = self.note_read(&source, &mentions, false, false);
+                self.rely_on_found_rows(&source, false).await?;
                 let answer = self.read(fields, source).await?;
                 self.check_names_held(&mentions, answer.time).await?;
                 self.seen = self.seen.max(answer.time);
@@ -181,7 +183,9 @@ impl SqlSession {
         has_read: bool,
         unseen: Option<Box<(StatementCall, Invocation)>>,
     ) -> Result<StatementOutcome> {
+        let found = self.find_rows_for(&write).await?;
         let (time, rows) = self.rows_to_write(&write.source, write.table.fields.len()).await?;
+        self.rely_on_rows_of(&write, found, &rows, time);
         let WriteEffect { changes, returned } = write.effect(&rows)?;
         self.check_constraints(&write.table, &changes).await?;
         match has_read {
@@ -216,7 +220,7 @@ impl SqlSession {
         self.interruptible(self.gateway.sorted(content, fields, order)).await
     }
 
-    async fn query(&self, relation: &Relation) -> Result<Content> {
+    pub(super) async fn query(&self, relation: &Relation) -> Result<Content> {
         let own_bytes = overlay::estimate_bytes(relation, &self.transaction);
         let room = (own_bytes > 0).then(|| self.gateway.charge_statement(&self.caller, own_bytes));
         let _room = room.transpose().map_err(|error| {
@@ -237,7 +241,7 @@ impl SqlSession {
         {
             return Ok(content);
         }
-        self.interruptible(self.gateway.query(relation, self.freshness(), &rights)).await
+        self.interruptible(self.gateway.query(head.catalog.guarded(relation), self.freshness(), &rights)).await
     }
 }
 

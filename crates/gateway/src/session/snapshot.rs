@@ -67,7 +67,7 @@ impl SqlSession {
             return Ok(outcome);
         }
         let tables = items.iter().filter_map(Item::as_table).map(|table| table.id).collect();
-        let reading = Some(Reading { tables, time });
+        let reading = Some(Reading { tables, time, expires: None });
         if self.gateway.writer.transact_if(Vec::new(), items, reading, None).await?.is_none() {
             let earlier = self.read_history(answer, source, time).await;
             *answer = earlier.map_err(|error| if error.code == Code::HistoryGone { changed() } else { error })?;

@@ -10,6 +10,7 @@ use deltaflow_model::{Code, CommitTime, Error, Field, Result, Value, ViewId};
 use deltaflow_sql::{CopyIn, CursorCommand, Settings, Spelling};
 use serde::Serialize;
 
+use super::committed::CommittedWork;
 use super::transaction::Transaction;
 use crate::Gateway;
 use crate::access::Principal;
@@ -38,6 +39,8 @@ pub(crate) struct SqlSession {
     pub has_committed: bool,
     /// Whether any statement of the session has committed changes.
     pub has_ever_committed: bool,
+    /// What the session has committed. Only a session over HTTP keeps this, since it lasts for just one script.
+    pub committed: CommittedWork,
     /// The room that was reserved before the last statement committed, until the protocol takes it to send the answer.
     pub(super) room_for_answer: Option<ReaderRoom>,
     /// Warnings that the protocol has yet to send.
@@ -131,6 +134,7 @@ impl SqlSession {
             has_committed: false,
             room_for_answer: None,
             has_ever_committed: false,
+            committed: CommittedWork::default(),
             notices: Vec::new(),
             activity,
         }

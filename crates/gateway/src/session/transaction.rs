@@ -17,6 +17,7 @@ use deltaflow_sql::{Invocation, Settings, Statement};
 
 use super::call::{BoundCall, CatalogLookups, StatementCall};
 use super::changes::{RowOrigin, TransactionChanges};
+use super::committed::CommittedWork;
 use super::digest::OutcomeDigest;
 use super::read_basis::{ReadBasis, define_the_same};
 use super::read_set::ReadSet;
@@ -64,6 +65,8 @@ pub(super) struct Transaction {
     /// The figures from which new views are planned. They are measured once, so that a view and its shadow view get the
     /// same plan.
     pub statistics: Option<Statistics>,
+    /// What the last attempt to commit has sent to the log.
+    pub effect: CommittedWork,
 }
 
 /// One statement, in the form that is needed to run it again.
@@ -112,6 +115,7 @@ impl Transaction {
             snapshot: None,
             shadow_views: None,
             statistics: None,
+            effect: CommittedWork::default(),
         }
     }
 
@@ -355,6 +359,10 @@ impl Transaction {
             let rights = self.gateway.rights(&self.caller)?;
             self.privileges.iter().try_for_each(|(privilege, table)| rights.check(*privilege, table))?;
             let writes = self.changes.writes();
+            // The copy of a table's rows that a definition makes is no input.
+            let arrivals = self.changes.arrivals();
+            self.effect =
+                CommittedWork::of(self.definitions.len(), arrivals.as_ref().unwrap_or(&writes), &self.catalog);
             let needs_check = !writes.is_empty() || !self.edits.is_empty() || self.read_set.spans_time();
             let reading = self.read_set.reading().filter(|_| needs_check);
             if self.edits.is_empty() {
@@ -377,7 +385,6 @@ impl Transaction {
             } else {
                 // Rows take long to send, so quicker definitions could come first every time.
                 wants_turn = true;
-                let arrivals = self.changes.arrivals();
                 writer.transact_with_change(change, &self.catalog, writes, arrivals, reading, &mut table_lease).await?
             };
             match after {

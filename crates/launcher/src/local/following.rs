@@ -55,7 +55,7 @@ impl LocalCluster {
         let answers = answers.buffer_unordered(ASKED_AT_ONCE).filter_map(|answer| ready(answer.filter(is_recorded)));
         let next = match pin!(answers).next().await {
             Some(other) => self.config.with_pools_of(&other),
-            // The nodes that have such a file may all be down, or be of release 0.1.0, which does not tell it.
+            // The nodes that have such a file may all be down.
             None => self.config.with_pools_swapped(),
         };
         if is_recorded(&next) { self.change_config(next) } else { self.check_is_recorded().await }

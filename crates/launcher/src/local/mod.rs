@@ -30,6 +30,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_quorum::etcd;
+use deltaflow_wire::release::OLDEST_PEER_VERSION;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -39,8 +40,8 @@ use tokio::time::{Instant, sleep};
 use crate::network::{IsolatedNetwork, NetworkLock};
 use crate::status::NodeStatus;
 use crate::{
-    Address, ClusterConfig, ClusterListing, ClusterShape, LaunchedProcess, ListedNode, NodeName, NodeRole, Status,
-    cores, health, layout_on_disk, machine,
+    Address, ClusterConfig, ClusterListing, ClusterShape, ClusterZone, LaunchedProcess, ListedNode, NodeName, NodeRole,
+    Status, cores, health, layout_on_disk, machine,
 };
 
 const CONFIG_FILE: &str = "cluster.toml";
@@ -115,7 +116,7 @@ impl LocalCluster {
             let config = shape.config(name, cores(), host)?;
             config.check_exposure()?;
             // On several machines, each would create an authority of its own, so the operator must provide one.
-            if let Some(certificates) = config.security.certificates().filter(|_| shape.machines.is_empty()) {
+            if let Some(certificates) = config.security.certificates().filter(|_| !shape.names_machines()) {
                 certificates.create_authority()?;
             }
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
@@ -139,6 +140,13 @@ impl LocalCluster {
             shape.nodes.is_none_or(|asked| asked == nodes),
             "{place} holds a cluster of {nodes} nodes already\nhint: `deltaflow cluster resize` adds and drains workers."
         );
+        let has_zone = |asked: &ClusterZone| {
+            cluster.config.zones.iter().any(|zone| zone.name == asked.name && zone.hosts.is_superset(&asked.hosts))
+        };
+        ensure!(
+            shape.zones.iter().all(has_zone),
+            "{place} holds a cluster without these zones\nhint: `deltaflow cluster set-zones` adds them."
+        );
         ensure!(!cluster.names().is_empty(), "none of the cluster's nodes has one of this machine's addresses");
         ensure!(!shape.isolate || cluster.network.is_some(), "{place} holds a cluster whose nodes are not isolated");
         let is_as_asked = shape.tls()?.is_none_or(|asked| Some(asked) == cluster.config.security.tls);
@@ -147,7 +155,7 @@ impl LocalCluster {
     }
 
     /// Fails if the configuration file has been edited so that it contradicts the layout that the cluster's log
-    /// records.
+    /// records, or if nodes are running that this release cannot run beside.
     pub async fn check_layout(&self) -> Result<()> {
         let nodes = self.listing()?.nodes;
         let on_disks = nodes.iter().filter_map(|node| layout_on_disk(&self.folder.join(node.name.to_string())));
@@ -156,7 +164,12 @@ impl LocalCluster {
             self.certify()?;
             recorded = health::ask_for_layout(&self.config).await;
         }
-        let outcome = recorded.map_or(Ok(()), |recorded| self.config.check_layout(&recorded));
+        let Some(recorded) = recorded else { return Ok(()) };
+        if recorded.cluster_version < OLDEST_PEER_VERSION {
+            self.certify()?;
+            health::check_no_old_node(&self.config, &recorded, self.config.nodes().map(|(name, _)| name)).await?;
+        }
+        let outcome = self.config.check_layout(&recorded);
         outcome.with_context(|| format!("cannot use {}", self.folder.join(CONFIG_FILE).display()))
     }
 
@@ -256,7 +269,10 @@ impl LocalCluster {
             let state = if process.is_some_and(LaunchedProcess::is_paused) {
                 Err("paused: send it SIGCONT".into())
             } else if process.is_none_or(LaunchedProcess::is_alive) {
-                health::ask_within(&self.config, name, STATUS_TIMEOUT).await
+                let caught_up = health::ask_within(&self.config, name, STATUS_TIMEOUT);
+                let (caught_up, zoned) =
+                    tokio::join!(caught_up, health::check_zones(&self.config, name, STATUS_TIMEOUT));
+                caught_up.and(zoned)
             } else if has_full_disk(&self.folder.join(name.to_string())) {
                 Err("not running, and its disk is full".into())
             } else {

@@ -1,4 +1,4 @@
-//! Changes a cluster's shards, stores and etcd nodes while it goes on serving.
+//! Changes a cluster's shards, stores, etcd nodes and zones while it goes on serving.
 //!
 //! Each command is a series of edits of the configuration file, with a wait after each. An operator who runs
 //! `deltaflow node` can make the same edits.
@@ -16,7 +16,9 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::{ASKED_AT_ONCE, LocalCluster, POLL_EVERY, REPORT_EVERY, write_config};
-use crate::{Address, ClusterConfig, JoiningStore, LeavingStore, NodeName, NodeRole, Reshard, WorkerPool, health};
+use crate::{
+    Address, ClusterConfig, ClusterZone, JoiningStore, LeavingStore, NodeName, NodeRole, Reshard, WorkerPool, health,
+};
 
 impl LocalCluster {
     /// Changes the number of shards. New workers compute every view beside the old ones, and then take over from them.
@@ -79,6 +81,27 @@ impl LocalCluster {
         }
         announce(&format!("{name} is joining at {address}"));
         self.await_layout_and(NodeRole::Etcd).await?;
+        self.check_is_recorded().await
+    }
+
+    /// Puts machines in `zones`, and waits until the files and the replicas are spread. `announce` is told of each step.
+    pub async fn set_zones(&mut self, zones: &[ClusterZone], announce: impl Fn(&str)) -> Result<()> {
+        self.check_layout().await?;
+        self.certify()?;
+        let steps = self.config.steps_to_zones(zones)?;
+        self.start_dead(|_| true)?;
+        for next in steps {
+            // The log takes one step at a time, and an interrupted command may have left one pending.
+            self.await_layout_and(NodeRole::Store).await?;
+            if next.witnesses != self.config.witnesses {
+                announce("a witness is moving to a zone that has none");
+            }
+            self.change_config(next)?;
+        }
+        announce("the stores are copying files, so that each is in three zones");
+        self.await_layout_and(NodeRole::Store).await?;
+        announce("the workers are forming each shard's replicas in two zones");
+        self.await_nodes(&self.named(NodeRole::Worker)).await?;
         self.check_is_recorded().await
     }
 

@@ -30,8 +30,12 @@ impl LocalCluster {
         let is_rollback = self.await_version(0).await?.cluster_version == own.cluster_version;
         // The pools are examined first, since the command on another machine may soon stop some of their workers.
         let serving = self.config.serving_pool();
-        let same_shards =
-            Reshard { shards: serving.shards(), root_shards: Some(serving.root_shards()), workers: workers.clone() };
+        let same_shards = Reshard {
+            shards: serving.shards(),
+            root_shards: Some(serving.root_shards()),
+            zones: Vec::new(),
+            workers: workers.clone(),
+        };
         let is_serving_done = same_shards.is_met_by(&serving, &self.config) && self.runs(&serving, own).await?;
         let has_standby = match &self.config.standby {
             Some(standby) if !is_serving_done && same_shards.is_met_by(standby, &self.config) => {

@@ -97,6 +97,7 @@ impl Log {
             };
             ledger = offload(extend).await.map_err(unreadable(blob))?;
         }
+        ledger.dedup.receipts.find_dormant(&ledger.position);
         Ok(ledger)
     }
 }

@@ -104,7 +104,13 @@ impl Manifest {
 
     /// The state that a tick must carry to publish this manifest.
     pub(super) fn compaction(&self) -> CompactionState {
-        CompactionState { generation: self.generation, manifest: self.name.clone(), oldest: self.oldest().next }
+        let running = Some(self.position.running);
+        CompactionState {
+            generation: self.generation,
+            manifest: self.name.clone(),
+            oldest: self.oldest().next,
+            running,
+        }
     }
 
     /// The snapshot at which the log starts.
@@ -131,6 +137,12 @@ impl Manifest {
     pub(super) fn contents(&self) -> impl Iterator<Item = &BlobName> {
         let dedup = self.dedup.iter().map(|layer| &layer.blob);
         dedup.chain(&self.script).chain(self.tables.values().flat_map(TableFiles::blobs))
+    }
+
+    /// The prefix at which each key range of each table begins.
+    #[cfg(test)]
+    pub(crate) fn range_starts(&self) -> Vec<super::net::Prefix> {
+        self.tables.values().flat_map(TableFiles::range_starts).collect()
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {

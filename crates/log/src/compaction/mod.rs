@@ -10,8 +10,10 @@
 
 mod backup;
 mod base;
+mod deferred;
 mod duckdb;
 mod file_store;
+mod key_bounds;
 mod key_filter;
 mod layers;
 mod manifest;
@@ -24,6 +26,7 @@ mod size;
 mod steps;
 mod sweep;
 mod table_files;
+mod table_writer;
 mod tables;
 
 use std::sync::Arc;
@@ -211,8 +214,6 @@ impl CompactionTask {
 
         let pinned_from = self.status.borrow().pinned_from;
         let mut manifest = parent.succeed(ledger.position.clone(), files, dedup, script, pinned_from);
-        // The previous release cannot read this record, and does without it.
-        manifest.position.view_names.take_if(|_| self.log.ticks.cluster_version() < 2);
         self.log.check_storable(&manifest)?;
         manifest.name = Some(save(MANIFEST_EXTENSION, manifest.encode()).await?);
         Ok((manifest, ledger))

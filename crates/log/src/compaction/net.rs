@@ -88,12 +88,12 @@ impl NetChanges {
 /// nearly every file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct KeySpan {
-    min: Prefix,
-    max: Prefix,
+    pub min: Prefix,
+    pub max: Prefix,
 }
 
 /// The first bytes of a key. It is long enough to reach the digits that change in `shipment-eu-west-000001234567`.
-type Prefix = [u8; 32];
+pub(super) type Prefix = [u8; 32];
 
 impl KeySpan {
     const EMPTY: Self = Self { min: [u8::MAX; _], max: [0; _] };
@@ -119,12 +119,16 @@ impl KeySpan {
         if table.only_grows() {
             return Self::EMPTY;
         }
-        // The rows may lack columns that the table has gained. Those are null, and so add nothing to a prefix.
-        let identity = Vec::from_iter(identity(table).into_iter().filter(|&column| column < rows.width()));
-        let counted = rows.diffs().iter().enumerate().filter(|&(_, &diff)| counts(diff));
-        let keys = counted.map(|(row, _)| prefix(identity.iter().map(|&column| rows.column(column).get(row))));
+        let keys = prefixes(table, rows).zip(rows.diffs()).filter(|&(_, &diff)| counts(diff)).map(|(key, _)| key);
         keys.fold(Self::EMPTY, |span, key| span.union(Self { min: key, max: key }))
     }
+}
+
+/// The prefix of each row's key.
+pub(super) fn prefixes(table: &Table, rows: &Chunk) -> impl Iterator<Item = Prefix> {
+    // The rows may lack columns that the table has gained. Those are null, and so add nothing to a prefix.
+    let identity = Vec::from_iter(identity(table).into_iter().filter(|&column| column < rows.width()));
+    (0..rows.len()).map(move |row| prefix(identity.iter().map(|&column| rows.column(column).get(row))))
 }
 
 fn identity(table: &Table) -> Vec<usize> {

@@ -13,7 +13,11 @@ use deltaflow_scalar::text::padding_bytes;
 /// fits in memory several times over, and occupies a store's disk for only a fraction of a second.
 pub(super) const FILE_BYTES: usize = 16 << 20;
 /// Every row counts for at least this much, since the time that it takes to encode does not shrink with it.
-pub(super) const MIN_ROW_BYTES: usize = 16;
+const MIN_ROW_BYTES: usize = 16;
+/// Smaller files are merged, once there are enough of them. It is the size of 100,000 narrow rows.
+pub(super) const SMALL_FILE_BYTES: usize = 100_000 * MIN_ROW_BYTES;
+pub(super) const SMALL_FILES_MERGED: usize = 8;
+const _: () = assert!(SMALL_FILES_MERGED * SMALL_FILE_BYTES <= FILE_BYTES, "small files merge into one");
 const PACKING_RATIO: usize = 4;
 /// Padding of up to this much, as every numeric of up to 38 digits has, is covered by the fixed part of the estimate.
 const ORDINARY_PADDING_BYTES: usize = 40;

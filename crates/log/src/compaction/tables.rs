@@ -14,7 +14,8 @@ use deltaflow_model::{Chunk, Op, Result, Table, TableId};
 
 use super::file_store::FileStore;
 use super::periods::Periods;
-use super::table_files::{TableFiles, TableWriter};
+use super::table_files::TableFiles;
+use super::table_writer::TableWriter;
 use super::{Manifest, SequencerStatus};
 use crate::segment::Write;
 use crate::tasks::{Task, joined, spawn};
@@ -25,7 +26,7 @@ use crate::{Log, Position};
 const BUFFER_BYTES_PER_TASK: usize = 32 << 20;
 const MAX_CONCURRENCY: usize = 8;
 /// The share of the process's memory budget that the rows of one step may take. A step holds about five times its rows:
-/// as they were read, joined, netted and encoded, and a file that they hit. With less, keyed tables are rewritten more often.
+/// as they were read, joined, netted and encoded, and a file that they hit. With less, a large table has more key ranges.
 const STEPS_PER_BUDGET: usize = 16;
 /// The smallest step is that of a budget of 256 MiB.
 const MIN_STEP_BYTES: usize = 16 << 20;

@@ -18,6 +18,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use tokio::time::Instant;
 
+use super::compaction_lag::CompactionLag;
 use crate::TickIndex;
 use crate::entry::TickEntry;
 use crate::progress::{ABSENCE_TIMEOUT, AppliedTicks, RESTART_TIMEOUT, Report};
@@ -193,6 +194,8 @@ impl AdmissionControl {
     fn next_accumulated_lag(&self, next: TickIndex, now: Instant) -> Duration {
         let lag = self.lag(next, now);
         match lag.checked_sub(EASY_LAG_TICKS) {
+            // Backoff would otherwise shrink until the faster replica is fully busy, and the other could not gain on it.
+            None if !self.tick_backoff().is_zero() && self.has_replica_catching_up(next, now) => self.accumulated_lag,
             None => self.accumulated_lag.saturating_sub(LAG_STEP / 2),
             // A window of backlog is expected to stall a replica briefly, along with the ticks that queued behind it,
             // so that lag does not accumulate.
@@ -201,12 +204,19 @@ impl AdmissionControl {
         }
     }
 
-    /// What tick `next` may admit. While the views are past a limit on lag that is only light input, and while the
-    /// tables are it is nothing.
-    pub(crate) fn budget(&self, next: TickIndex, now: Instant) -> AdmissionBudget {
+    /// Whether some replica is far behind. One that reports no tick at all is short of memory, and needs no longer ticks.
+    fn has_replica_catching_up(&self, next: TickIndex, now: Instant) -> bool {
+        let living = self.replicas.values().filter(|it| now - it.last_heard < REPORT_TIMEOUT);
+        let far_behind = 1..next.saturating_sub(MAX_LAG_TICKS / 2);
+        living.filter_map(|it| it.report.applied).any(|applied| far_behind.contains(&applied.by_most_views))
+    }
+
+    /// What tick `next` may admit. While the views or `compaction` are past a limit on lag that is only light input,
+    /// and while the tables are it is nothing.
+    pub(crate) fn budget(&self, next: TickIndex, compaction: &CompactionLag, now: Instant) -> AdmissionBudget {
         let lag = self.lag(next, now);
         let unapplied = || self.unapplied(next, lag);
-        if self.is_past_limits(next, lag, now) {
+        if self.is_past_limits(next, lag, now) || compaction.is_excessive() {
             let tables_lag = self.applied_by(now, |it| it.by_tables).map_or(0, |applied| next.saturating_sub(applied));
             let allowed = if self.is_past_limits(next, tables_lag, now) { 0 } else { LIGHT_WEIGHT };
             let recent_weight = self.loads.iter().map(|load| load.weight).sum();
@@ -295,6 +305,23 @@ mod tests {
             control.forget_silent_reporters(at(second));
         }
         control.pinned_from(at(seconds))
+    }
+
+    #[test]
+    fn ticks_that_have_backed_off_stay_so_while_a_replica_catches_up() {
+        let now = Instant::now();
+        let shrinks = |backoff_ms, other_at| {
+            let mut control = AdmissionControl::new(now);
+            control.accumulated_lag = TOLERATED_LAG + Duration::from_millis(backoff_ms);
+            for (replica, next) in [(0, 1000), (1, other_at)] {
+                let applied = Some(AppliedTicks::before(next));
+                control.receive(Report { replica, shard: 0, applied, keep_from: None }, now);
+            }
+            control.next_accumulated_lag(1000, now) < control.accumulated_lag
+        };
+        assert!(!shrinks(50, 800));
+        assert!(shrinks(50, 995));
+        assert!(shrinks(0, 800), "a slow replica costs nothing beside one that has time to spare");
     }
 
     #[test]

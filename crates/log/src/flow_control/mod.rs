@@ -23,6 +23,10 @@
 //!    frequent, which saves the replicas their fixed cost per tick. A lag of two seconds stops all but light input.
 //! 3. **View backpressure** ([`ViewBackpressure`]) decides which tick a replica reports as applied. It leaves out the
 //!    views that are new or slow on their own account, so that they do not hold back the input of all the others.
+//! 4. The **overload watch** ([`OverloadWatch`]) brings back those that were left out only because a flood starved them.
+//!    It goes by the work that they do for a row.
+//!
+//! Apart from this loop, input is slowed if compaction falls minutes behind (`compaction_lag.rs`).
 //!
 //! A view's budget of work, and the suspension of a view, belong to the replica and are not decided here.
 //!
@@ -42,11 +46,14 @@
 
 pub(crate) mod admission;
 pub(crate) mod batcher;
+pub(crate) mod compaction_lag;
 mod linger;
+mod overload;
 mod views;
 
 use deltaflow_model::NARROW_ROW_BYTES;
 
+pub use self::overload::{OverloadWatch, ViewReading};
 pub use self::views::{BackpressureDecision, OtherShards, STRAGGLING_AFTER, ViewBackpressure};
 
 /// A tick's rows may take this fraction of a process's memory budget. The readers of the log, the dataflow and compaction

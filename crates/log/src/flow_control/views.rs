@@ -8,6 +8,7 @@
 //!   catches up. Input does not wait for it.
 //! - Input does not wait for the slowest view in a hundred either.
 //! - But input waits for the median view, since a replica on which most views lag is overloaded.
+//! - Input also waits for the views that the [overload watch](super::OverloadWatch) names, however late they are.
 //! - A view is **set aside**, and counts for no median, while it has long been on one tick, few rows come for its tables
 //!   and some other view keeps up. Holding back the other tables' input would do nothing for it.
 //! - A bulk load has no deadline, so it also waits for every view that has some of it to work through and is not a
@@ -20,7 +21,7 @@
 //!
 //! See `journal/which-views-input-waits-for.md`.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use deltaflow_model::{CommitTime, ViewId};
@@ -48,9 +49,12 @@ const CAUGHT_UP_LAG: Duration = Duration::from_millis(250);
 /// rows a second that comes to 0.9 s, which is well before the sequencer stops admitting rows.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
 /// About ten times what a row costs a single thread under hundreds of views.
-const TIME_PER_WEIGHT: Duration = Duration::from_micros(20);
+pub(super) const TIME_PER_WEIGHT: Duration = Duration::from_micros(20);
+/// For this long after views got stuck, the rows that pile up for them are still kept within [`VIEWS_WINDOW`]. By then
+/// the overload watch has judged them. It is too short for 400,000 rows a second to fill that window.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(2250);
 /// Input does not wait for the slowest view in every this many, rounded up.
-const LONE_IN: usize = 100;
+pub(super) const LONE_IN: usize = 100;
 /// A view is straggling if it has not completed a tick this long after the tick was sent.
 pub const STRAGGLING_AFTER: Duration = Duration::from_secs(10);
 /// A view that is on one tick for this long may be set aside. It has been a straggler for long enough that the replica
@@ -63,19 +67,25 @@ const SET_ASIDE_AFTER: Duration = STRAGGLING_AFTER.saturating_add(Duration::from
 pub struct ViewBackpressure {
     /// The recent ticks sent to the dataflow, by rising time. There is always at least one.
     sent: VecDeque<SentTick>,
-    views: HashMap<ViewId, ViewProgress>,
+    /// By rising id.
+    views: Vec<ViewProgress>,
     /// The time of the latest tick that the log is known to have.
     head: CommitTime,
+    /// The complete time of the slowest view that input waits for because of an overload, or the end of time.
+    overloaded: CommitTime,
     tables_window: LagWindow,
 }
 
 /// What was seen of a view at the last review.
 #[derive(Clone, Copy)]
 struct ViewProgress {
+    view: ViewId,
     complete: CommitTime,
     /// When the view last completed a tick, or had none to work on.
     advanced_at: Duration,
     is_left_behind: bool,
+    /// When the view last advanced without being left behind, if it ever did.
+    kept_up_at: Option<Duration>,
     /// Whether many rows of its own tables are waiting for the view.
     is_loaded: bool,
     is_set_aside: bool,
@@ -126,7 +136,7 @@ impl ViewBackpressure {
     /// Starts at a position in the log, given by the `time` of its last tick and the index of the `next`.
     pub fn new(time: CommitTime, next: TickIndex) -> Self {
         let sent = [SentTick { time, next, weight_so_far: 0, at: Duration::ZERO }].into();
-        Self { sent, views: HashMap::new(), head: time, tables_window: TABLES_WINDOW }
+        Self { sent, views: Vec::new(), head: time, overloaded: CommitTime::END, tables_window: TABLES_WINDOW }
     }
 
     /// Limits the rows that wait for the tables to what fits a process with this memory budget.
@@ -140,6 +150,12 @@ impl ViewBackpressure {
         self.head = time;
     }
 
+    /// Records the complete times of the views that input waits for because of an overload. They hold back no tick, and do
+    /// not make the replica count as behind.
+    pub fn note_overloaded(&mut self, complete_times: impl Iterator<Item = CommitTime>) {
+        self.overloaded = complete_times.min().unwrap_or(CommitTime::END);
+    }
+
     /// Records that the tick at `time`, which precedes tick `next`, was sent to the dataflow with rows of this
     /// `weight`.
     pub fn note_sent(&mut self, now: Duration, time: CommitTime, next: TickIndex, weight: usize) {
@@ -149,8 +165,8 @@ impl ViewBackpressure {
 
     /// Decides which ticks count as applied, and whether there is room for another.
     ///
-    /// The tables are complete at `applied`. `views` has the complete time of each view that has finished its backfill.
-    /// `loaded_at` gives the last tick that brought many rows to the tables of a view.
+    /// The tables are complete at `applied`. `views` has the complete time of each view that has finished its backfill,
+    /// by rising id. `loaded_at` gives the last tick that brought many rows to the tables of a view.
     ///
     /// For example, take five views, and tables at 100 s. If the views are at 92, 100, 100, 100 and 100, the one slow
     /// view is ignored and 100 counts as applied. At 92, 95, 100, 100 and 100 it is 95, unless both slow views are left
@@ -164,54 +180,61 @@ impl ViewBackpressure {
         others: OtherShards,
     ) -> BackpressureDecision {
         let overdue = self.overdue(now);
-        let before = std::mem::take(&mut self.views);
+        let mut before = std::mem::take(&mut self.views).into_iter().peekable();
         let follow = |(view, complete)| {
             let is_loaded = complete < applied && complete < loaded_at(view);
-            let progress = self.follow(before.get(&view), complete, applied, overdue, now);
+            while before.next_if(|it| it.view < view).is_some() {}
+            let progress =
+                self.follow(view, before.next_if(|it| it.view == view).as_ref(), complete, applied, overdue, now);
             let is_set_aside = progress.is_set_aside && loaded_at(view) <= overdue;
             let is_busy = now - progress.advanced_at > STUCK_AFTER
                 && self
                     .after(complete)
                     .is_some_and(|(time, weight)| weight >= HEAVY_TICK_WEIGHT && loaded_at(view) <= time);
-            (view, ViewProgress { is_loaded, is_set_aside, is_busy, ..progress })
+            ViewProgress { is_loaded, is_set_aside, is_busy, ..progress }
         };
         self.views = views.map(follow).collect();
+        debug_assert!(self.views.is_sorted_by_key(|it| it.view), "views come by rising id");
 
         // Find the slowest view that input waits for, and the median view.
         let nth_slowest = |rank: usize, counts: &dyn Fn(&ViewProgress) -> bool| {
-            let lagging = self.views.values().filter(|view| view.complete < applied && counts(view));
+            let lagging = self.views.iter().filter(|view| view.complete < applied && counts(view));
             let mut times: Vec<_> = lagging.map(|view| view.complete).collect();
             if rank < times.len() { *times.select_nth_unstable(rank).1 } else { applied }
         };
         let count = self.views.len() + others.fresh_views;
         let keeping_up = nth_slowest(count.div_ceil(LONE_IN), &|view| !view.is_left_behind);
         let tables = self.at(applied.min(others.applied));
-        let has_prompt_view = others.fresh_views > 0 || self.views.values().any(|view| !view.is_left_behind);
+        let has_prompt_view = others.fresh_views > 0 || self.views.iter().any(|view| !view.is_left_behind);
         let counts = |view: &ViewProgress| !(view.is_set_aside && has_prompt_view);
-        let median =
-            nth_slowest((self.views.values().filter(|it| counts(it)).count() + others.fresh_views) / 2, &counts);
+        let median = nth_slowest((self.views.iter().filter(|it| counts(it)).count() + others.fresh_views) / 2, &counts);
         let done = self.at(keeping_up.min(median).min(tables.time));
-        let slow = self.at(nth_slowest(0, &|view| view.is_loaded && view.complete >= overdue).min(done.time));
+        let is_in_doubt = |view: &ViewProgress| view.kept_up_at.is_some_and(|at| now - at < BENEFIT_OF_DOUBT);
+        let doubted = self.at(nth_slowest(count.div_ceil(LONE_IN), &is_in_doubt));
+        let is_flooded = self.last().weight_so_far - doubted.weight_so_far >= VIEWS_WINDOW.weight;
+        let awaited = self.at(done.time.min(self.overloaded).min(if is_flooded { doubted.time } else { applied }));
+        let slow = self.at(nth_slowest(0, &|view| view.is_loaded && view.complete >= overdue).min(awaited.time));
 
         // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
         let mut has_room = self.is_within(applied, self.tables_window) && self.is_within(keeping_up, VIEWS_WINDOW);
         if self.head.since(self.last().time) > REPLAYING_LAG {
             let are_few_busy =
-                self.views.values().filter(|it| it.is_busy && !it.is_left_behind).count() <= MAX_BUSY_VIEWS;
+                self.views.iter().filter(|it| it.is_busy && !it.is_left_behind).count() <= MAX_BUSY_VIEWS;
             let is_awaited = |view: &ViewProgress| !(view.is_left_behind || view.is_busy && are_few_busy);
             has_room &= self.is_within(nth_slowest(count.div_ceil(LONE_IN), &is_awaited), REPLAY_WINDOW);
         }
         // Forget the ticks that are both applied and overdue, except for the last of them.
-        while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
+        while self.sent.get(1).is_some_and(|second| second.time <= awaited.time.min(overdue)) {
             self.sent.pop_front();
         }
-        let applied = AppliedTicks { by_tables: tables.next, by_most_views: done.next, by_slow_views: slow.next };
+        let applied = AppliedTicks { by_tables: tables.next, by_most_views: awaited.next, by_slow_views: slow.next };
         BackpressureDecision { has_room, done: done.time, applied }
     }
 
     /// The progress of a view that is now `complete`, given what was seen of it `before`.
     fn follow(
         &self,
+        view: ViewId,
         before: Option<&ViewProgress>,
         complete: CommitTime,
         applied: CommitTime,
@@ -230,7 +253,17 @@ impl ViewBackpressure {
         // stops growing.
         let is_left_behind = (applied.since(complete) > CAUGHT_UP_LAG && is_late) || (unmoved.is_some() && is_stuck());
         let is_set_aside = is_left_behind && now - advanced_at > SET_ASIDE_AFTER;
-        ViewProgress { complete, advanced_at, is_left_behind, is_loaded: false, is_set_aside, is_busy: false }
+        let kept_up_at = if is_left_behind { before.and_then(|before| before.kept_up_at) } else { Some(advanced_at) };
+        ViewProgress {
+            view,
+            complete,
+            advanced_at,
+            is_left_behind,
+            kept_up_at,
+            is_loaded: false,
+            is_set_aside,
+            is_busy: false,
+        }
     }
 
     /// The latest time that a view should have completed by now.

@@ -147,6 +147,26 @@ fn stuck_views_hold_back_no_tick_however_little_time_the_ticks_in_the_window_spa
 }
 
 #[test]
+fn a_flood_is_held_back_for_a_moment_after_several_views_are_left_behind() {
+    // Each tick takes 100 ms. The first is light, so that two of five views are soon stuck on it.
+    let ticks_held = |weight| {
+        let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
+        let is_held = |&tick: &u64| {
+            let now = Duration::from_millis(100 * tick);
+            let applied = CommitTime(100 * tick);
+            if tick > 0 {
+                backpressure.note_sent(now, applied, tick, if tick == 1 { 0 } else { weight });
+            }
+            let views = (0..5).map(|view| (ViewId(view), if view < 2 { at(0) } else { applied }));
+            backpressure.review(now, applied, views, |_| applied, OtherShards::NONE).applied.by_most_views < tick
+        };
+        Vec::from_iter((0..40).filter(is_held))
+    };
+    assert_eq!(ticks_held(40_000), Vec::from_iter(1..=5));
+    assert_eq!(ticks_held(250_000), Vec::from_iter(1..23));
+}
+
+#[test]
 fn fewer_rows_may_wait_for_the_tables_under_a_small_budget() {
     let has_room = |budget_bytes, weight| {
         let mut backpressure = ViewBackpressure::new(CommitTime(0), 0).within(budget_bytes);

@@ -49,9 +49,14 @@ impl ConflictTracker {
     }
 
     /// Whether a table that the segment's guard names has been dropped, or may have been written to since it was read,
-    /// or a definition that the segment relies on may have changed since its writer checked it.
-    pub(crate) fn is_outdated(&self, header: &Header, catalog: &Catalog) -> bool {
+    /// or a definition that the segment relies on may have changed since its writer checked it, or a row that
+    /// it relies on would have expired at its stamp if a tick at `time` admitted it.
+    pub(crate) fn is_outdated(&self, header: &Header, catalog: &Catalog, time: CommitTime) -> bool {
         let Some(guard) = header.guard() else { return false };
+        let stamp = if header.is_mixed() { time.next() } else { time };
+        if guard.expires.is_some_and(|expires| expires <= stamp) {
+            return true;
+        }
         let last_write = |table| self.written.get(table).copied().unwrap_or(self.forgotten_through);
         // At cluster version 1, the guard of a batch that has an origin names no table, and stands for the batch's own.
         let has_origin = header.batches().iter().any(|batch| batch.origin.is_some());

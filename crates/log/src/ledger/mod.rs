@@ -2,6 +2,7 @@
 //! the same.
 
 mod conflicts;
+mod loads;
 mod receipt_list;
 mod receipts;
 
@@ -15,6 +16,7 @@ pub(crate) use self::conflicts::ConflictTracker;
 pub(crate) use self::receipts::{LazySequence, Receipts};
 use crate::compaction_lease::CompactionLease;
 use crate::entry::{CompactionState, PassedOver, Stamp, TickEntry};
+use crate::flow_control::compaction_lag::CompactionLag;
 use crate::segment::{Header, Notice};
 use crate::{BlobName, Position};
 
@@ -29,6 +31,7 @@ pub(crate) struct Ledger {
     pub position: Position,
     pub compaction: CompactionState,
     pub compaction_lease: CompactionLease,
+    pub compaction_lag: CompactionLag,
     pub dedup: DedupState,
     pub conflicts: ConflictTracker,
     /// The segment whose catalog change the last tick made, if the segment also has rows. The next tick must admit
@@ -77,6 +80,9 @@ impl Ledger {
         self.unfinished = mixed.map(|(segment, header)| Notice { segment: segment.clone(), header: header.clone() });
         self.compaction.clone_from(&entry.compaction);
         self.compaction_lease = entry.compaction_lease;
+        let weight =
+            entry.admitted.iter().zip(headers).map(|(admission, header)| header.applied_weight(admission)).sum();
+        self.compaction_lag.record(self.position.running, weight, &entry.compaction);
         // Record which tables were written to, and a receipt for each batch that was applied.
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let is_applied = admission.passed_over(0) != Some(PassedOver::Outdated);

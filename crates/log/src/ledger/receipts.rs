@@ -1,7 +1,7 @@
 //! Remembers which sequences each producer has used, and the stamps of its recent batches.
 //!
 //! Invariant: a sequence that was applied is never reported free, until its producer has been idle for a week
-//! of running time.
+//! of running time. The producers of [loaded files](super::loads) are remembered for longer.
 //! Sequences are kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a
 //! hundred. Memory is bounded by refusing batches that would need more, and never by forgetting early.
 
@@ -14,6 +14,7 @@ use itertools::Itertools;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::loads::{self, load_of};
 use super::receipt_list::{Kept, ReceiptList};
 use crate::Position;
 use crate::answer::ReceiptDetail;
@@ -67,6 +68,10 @@ const FIRST_NODE_RANGES: usize = 11;
 const NAME_COPIES: usize = 4;
 /// The part of the budget that is allowed for each recent batch that applied nothing. One takes up to a tenth of that.
 const BUDGET_BYTES_PER_REFUSED: usize = 8 << 10;
+/// A dormant load counts as at least this, which covers the receipts of a small file and its entry among the loads.
+const DORMANT_BYTES: usize = 2 << 10;
+/// Dormant loads may take one part in this many of the budget, which leaves a third of the producers' memory or more.
+const DORMANT_FRACTION: usize = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Receipts {
@@ -78,7 +83,10 @@ pub(crate) struct Receipts {
     bytes: usize,
     /// The room that long lists of refused rows take. Those that are forgotten count until the next [`Self::tidy`].
     #[serde(skip)]
-    lists: ListBytes,
+    lists: OwnedBytes,
+    /// The memory that dormant loads took at the last [`Self::tidy`].
+    #[serde(skip)]
+    dormant: OwnedBytes,
     /// The producers that have loaded each file, by its [name](load_of). It follows from `producers` too.
     #[serde(skip)]
     loads: HashMap<String, Vec<String>>,
@@ -107,9 +115,9 @@ struct RoomTaken {
     by_owner: HashMap<String, usize>,
 }
 
-/// The size of the long lists of refused rows, in all and by [owner](owner_of).
+/// An amount of memory, in all and by [owner](owner_of).
 #[derive(Default)]
-struct ListBytes {
+struct OwnedBytes {
     total: usize,
     by_owner: HashMap<String, usize>,
 }
@@ -125,6 +133,10 @@ struct Producer {
     /// The receipts that are still kept.
     #[serde(skip)]
     kept: ReceiptList,
+    /// Whether this is a load that has been idle for over [`IDLE_LIMIT`]. It then takes no room among the producers, and
+    /// no memory is reserved for further receipts.
+    #[serde(skip)]
+    is_dormant: bool,
 }
 
 impl Receipts {
@@ -137,7 +149,7 @@ impl Receipts {
         running: Duration,
     ) -> Option<PassedOver> {
         let applied_by = |name: &String| {
-            let producer = self.producers.get(name).filter(|producer| producer.is_remembered(stamp.time, running));
+            let producer = self.producers.get(name).filter(|it| it.is_remembered(name, stamp.time, running));
             producer.filter(|producer| producer.has_applied(origin.sequence))
         };
         if let Some(producer) = applied_by(&origin.producer) {
@@ -179,7 +191,13 @@ impl Receipts {
             let limit_bytes = (budget_bytes / 16 * BUDGET_SIXTEENTHS).min((budget_bytes - OTHER_BYTES) / 4 * 3);
             self.has_memory_for(origin, batch.detail.as_ref(), earlier, limit_bytes)
         };
+        let is_new_load = load_of(&origin.producer).is_some() && !self.producers.contains_key(&origin.producer);
+        let has_room_for_load = || {
+            let own = self.dormant.by_owner.get(loads::loader_of(&origin.producer)).unwrap_or(&0);
+            own + self.dormant.total < budget_bytes.max(MIN_ENFORCED_BUDGET_BYTES) / DORMANT_FRACTION
+        };
         (long_list_bytes(batch.detail.as_ref()) == 0 || has_room_for_list())
+            && (!is_new_load || has_room_for_load())
             && self.has_room_for_sequence(origin, earlier, GAPS_PER_PRODUCER * producers)
             && (budget_bytes < MIN_ENFORCED_BUDGET_BYTES || has_memory())
     }
@@ -254,11 +272,12 @@ impl Receipts {
         };
         let room_before = producer.room();
         self.bytes -= producer.charged_bytes(name);
-        if !producer.is_remembered(stamp.time, running) {
+        producer.is_dormant = false;
+        if !producer.is_remembered(name, stamp.time, running) {
             *producer = Producer { since: stamp.time, ..Producer::default() };
         }
         if producer.has_applied(sequence) {
-            // Release 0.1.0 counted outages as idle time, so the tick's author may have forgotten the producer.
+            // The tick's author may have forgotten the producer: 0.1.0 counted outages as idle time, and 0.2.0 forgot loads.
             assert!(stamp.time.since(producer.since) > IDLE_LIMIT, "sequence {sequence} was applied twice");
             producer.kept = producer.kept.iter().filter(|kept| kept.sequence != sequence).collect();
         } else {
@@ -279,10 +298,20 @@ impl Receipts {
 
     /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
     pub(crate) fn tidy(&mut self, now: &Position) {
-        self.producers.retain(|_, producer| {
+        let targets = loads::LoadTargets::new(now, self.producers.iter().map(|(name, it)| (&**name, &it.applied)));
+        self.producers.retain(|name, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
-            producer.is_remembered(now.time, now.running)
+            producer.is_active(now.time, now.running)
+                || producer.kept.last().is_some_and(|(last_stamp, _)| targets.may_hold_rows_of(name, last_stamp))
         });
+        self.find_dormant(now);
+    }
+
+    /// Notes which loads are dormant, which is not saved.
+    pub(crate) fn find_dormant(&mut self, now: &Position) {
+        for (name, producer) in &mut self.producers {
+            producer.is_dormant = !producer.is_active(now.time, now.running) && load_of(name).is_some();
+        }
         self.count_room();
     }
 
@@ -336,8 +365,12 @@ impl Receipts {
         self.taken = RoomTaken::default();
         self.producers.iter().for_each(|(name, producer)| self.taken.change(name, 0, producer.room()));
         self.bytes = self.producers.iter().map(|(name, producer)| producer.charged_bytes(name)).sum();
-        self.lists = ListBytes::default();
+        self.lists = OwnedBytes::default();
         self.producers.iter().for_each(|(name, producer)| self.lists.add(name, producer.kept.long_list_bytes()));
+        self.dormant = OwnedBytes::default();
+        for (name, producer) in self.producers.iter().filter(|(_, producer)| producer.is_dormant) {
+            self.dormant.add(loads::loader_of(name), producer.charged_bytes(name));
+        }
         self.loads.clear();
         self.producers.keys().for_each(|name| note_load(&mut self.loads, name));
     }
@@ -407,8 +440,8 @@ impl RoomTaken {
     }
 }
 
-impl ListBytes {
-    /// Counts `bytes` of lists for the producer that has this `name`.
+impl OwnedBytes {
+    /// Counts `bytes` for the producer that has this `name`.
     fn add(&mut self, name: &str, bytes: usize) {
         if bytes > 0 {
             self.total += bytes;
@@ -428,14 +461,6 @@ fn owner_of(name: &str) -> &str {
     name.split_once('/').map_or(name, |(owner, _)| owner)
 }
 
-/// The name of a producer without its owner, if `deltaflow load` derived it from a table and a file. It is `load-` and
-/// 16 hexadecimal digits, which more may follow.
-fn load_of(name: &str) -> Option<&str> {
-    let load = name.split_once('/').map_or(name, |(_, load)| load);
-    let hash = load.strip_prefix("load-")?.get(..16)?;
-    hash.bytes().all(|digit| digit.is_ascii_hexdigit()).then_some(load)
-}
-
 fn note_load(loads: &mut HashMap<String, Vec<String>>, producer: &str) {
     if let Some(load) = load_of(producer) {
         loads.entry(load.to_owned()).or_default().push(producer.to_owned());
@@ -443,9 +468,14 @@ fn note_load(loads: &mut HashMap<String, Vec<String>>, producer: &str) {
 }
 
 impl Producer {
+    /// Whether the sequences of the producer that has this `name` still count. Those of a load do until it is tidied away.
+    fn is_remembered(&self, name: &str, now: CommitTime, running: Duration) -> bool {
+        self.is_active(now, running) || !self.applied.is_empty() && load_of(name).is_some()
+    }
+
     /// Whether the producer has been active within [`IDLE_LIMIT`]. The answer does not depend on when the receipts were
     /// last tidied, so all sequencers agree.
-    fn is_remembered(&self, now: CommitTime, running: Duration) -> bool {
+    fn is_active(&self, now: CommitTime, running: Duration) -> bool {
         self.kept.last().is_some_and(|(time, running_seconds)| {
             // Running time is kept in whole seconds, so it alone could forget a producer a moment early.
             now.since(time) <= IDLE_LIMIT || running.as_secs() <= running_seconds + IDLE_LIMIT.as_secs()
@@ -454,7 +484,11 @@ impl Producer {
 
     /// The room that the producer takes, counted in gaps. It takes none until it has applied a sequence.
     fn room(&self) -> usize {
-        if self.applied.is_empty() { 0 } else { GAPS_PER_PRODUCER + self.applied.len().saturating_sub(FREE_RANGES) }
+        if self.applied.is_empty() || self.is_dormant {
+            0
+        } else {
+            GAPS_PER_PRODUCER + self.applied.len().saturating_sub(FREE_RANGES)
+        }
     }
 
     fn kept_in(&self, span: &Range<CommitTime>) -> impl Iterator<Item = Kept> {
@@ -468,7 +502,8 @@ impl Producer {
 
     /// The memory that counts for the producer of this `name`. None does until it has applied a sequence.
     fn charged_bytes(&self, name: &str) -> usize {
-        if self.applied.is_empty() { 0 } else { NAME_COPIES * name.len() + self.used_bytes().max(RESERVED_BYTES) }
+        let reserved_bytes = if self.is_dormant { DORMANT_BYTES } else { RESERVED_BYTES };
+        if self.applied.is_empty() { 0 } else { NAME_COPIES * name.len() + self.used_bytes().max(reserved_bytes) }
     }
 
     /// Whether applying `sequence` would extend a range, and not start one.

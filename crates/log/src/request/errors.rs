@@ -48,6 +48,7 @@ pub(crate) fn no_room_for_receipt() -> Error {
     .with_hint(
         "Give each sender one lasting producer name, and number its batches consecutively. Leave out the rows that would be refused. \
          Names that are the same up to a slash share at most half of the room. \
-         A producer is forgotten after a week without batches, and a larger --memory makes room at once.",
+         A producer is forgotten after a week without batches, but a loaded file only once its table has been dropped or \
+         truncated, or its rows have expired. A larger --memory makes room at once.",
     )
 }

@@ -32,6 +32,8 @@ pub(crate) enum Request {
         origin: Option<Origin>,
         /// What else the receipt of a batch that has an origin is made from. Such a request has at most one write.
         sent: Option<BatchAsSent>,
+        /// Whether the origin's sequence is used up although there are no rows.
+        is_mark: bool,
         /// Whether one refused row prevents all the others from being applied.
         all_or_nothing: bool,
         guard: Option<Guard>,
@@ -206,10 +208,11 @@ impl SegmentDraft {
                 Request::Mixed { change, writes, arrivals, guard } => {
                     return self.pack_mixed(change, writes, arrivals.as_ref().unwrap_or(writes), guard, sharding);
                 }
-                Request::Rows { writes, origin, sent, all_or_nothing, .. } => {
+                Request::Rows { writes, origin, sent, is_mark, all_or_nothing, .. } => {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
                     let rows: usize = judged.iter().map(|(.., rows)| rows.len()).sum();
                     let weight = if *all_or_nothing && rows < request.rows() { 0 } else { weight_of(&judged) };
+                    let weight = weight.max((*is_mark).into());
                     let detail = sent.as_ref().map(|sent| self.receipt_detail(sent, writes.first(), rows));
                     batches.push(BatchHeader { weight, origin: origin.clone(), record: None, detail });
                     accepted.extend(judged.into_iter().filter(|_| weight > 0).map(accept));

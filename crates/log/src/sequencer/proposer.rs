@@ -174,12 +174,12 @@ impl Proposer {
         }
         let time = clock?.max(position.time.next());
 
-        let budget = self.admission.budget(position.next, now);
+        let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
         let throttled = budget.live_weight == 0;
         // A change whose guard has a conflict goes with the rows, where it is passed over, so that its writer is told.
         let mut conflicts = self.ledger.conflicts.clone();
         let goes_with_rows =
-            |header: &Header| header.change().is_none() || conflicts.is_outdated(header, &position.catalog);
+            |header: &Header| header.change().is_none() || conflicts.is_outdated(header, &position.catalog, time);
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| goes_with_rows(&notice.header)).collect();
         rows.sort_by_key(|notice| precedence(&notice.header));
 
@@ -302,7 +302,7 @@ impl Proposer {
             let judged_at = header.judged_at;
             // The header does not say which batch is for which table, so the writer must check them all again.
             let is_redefined = header.guard().is_none() && conflicts.is_redefined(header);
-            let is_outdated = conflicts.is_outdated(header, &self.ledger.position.catalog);
+            let is_outdated = conflicts.is_outdated(header, &self.ledger.position.catalog, time);
             let mut passed_over = Vec::new();
             for (place, batch) in (0..).zip(header.batches()) {
                 next_order += 1;
@@ -366,7 +366,9 @@ impl Proposer {
     fn choose_change(&self, time: CommitTime, conflicts: &ConflictTracker) -> Option<BlobName> {
         let catalog = &self.ledger.position.catalog;
         let rows_can_follow = |header: &Header| {
-            time < header.admit_by() && !conflicts.holds_back(header, time) && !conflicts.is_outdated(header, catalog)
+            time < header.admit_by()
+                && !conflicts.holds_back(header, time)
+                && !conflicts.is_outdated(header, catalog, time)
         };
         let is_ready = |header: &Header| header.change().is_some() && (!header.is_mixed() || rows_can_follow(header));
         self.admissible(time).find(|notice| is_ready(&notice.header)).map(|notice| notice.segment.clone())

@@ -21,14 +21,14 @@ async fn start(table: Table) -> (Memory, Server) {
 }
 
 /// The base, checked against the whole history.
-async fn base(stores: &Memory) -> PlainTables {
+pub(super) async fn base(stores: &Memory) -> PlainTables {
     let mut base = stores.log().base().await.unwrap();
     let tables = PlainTables::load(&mut base).await.unwrap();
     assert!(tables == replay(&stores.history(), &base.position).await);
     tables
 }
 
-fn count(stores: &Memory, extension: &str) -> usize {
+pub(super) fn count(stores: &Memory, extension: &str) -> usize {
     stores.names("tables").iter().filter(|name| name.extension() == extension).count()
 }
 

@@ -81,6 +81,9 @@ async fn rows_that_were_read_from_a_view_before_a_purge_are_passed_over() {
         dependencies: [table.name.clone()].into(),
         table_widths: Default::default(),
         resolution: Default::default(),
+        emits_final: false,
+        bound_by: deltaflow_model::BinderVersion::CURRENT,
+        doubt: None,
     };
     server.edit(Edit::Create(Item::View(Arc::new(view)))).await;
     let commit = async |revision, view| {

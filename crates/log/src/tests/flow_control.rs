@@ -3,15 +3,18 @@
 //! Time advances in steps of a millisecond and nothing is random, so each run gives the same figures. The tests record
 //! the present behaviour, with a small margin. A change of policy is expected to move them.
 
+mod overload;
+
 use std::collections::VecDeque;
 
 use deltaflow_model::{Code, ViewId};
 use tokio::sync::oneshot;
 
+use self::overload::CostlyViews;
 use super::*;
 use crate::TICK;
 use crate::flow_control::batcher::{Batcher, Effect, Event, Outcome};
-use crate::flow_control::{OtherShards, STRAGGLING_AFTER, ViewBackpressure};
+use crate::flow_control::{OtherShards, OverloadWatch, STRAGGLING_AFTER, ViewBackpressure, ViewReading};
 use crate::ledger::Ledger;
 use crate::link::Message;
 use crate::progress::Report;
@@ -41,6 +44,10 @@ struct FlowScenario {
     /// How many of the views are slower than the rest of the replica, and their speed in rows a second.
     slow_views: usize,
     slow_view_speed: usize,
+    /// The microseconds that a row costs each of some further views, which share the replica's one thread.
+    costly_view_micros: &'static [u64],
+    /// Whether the replica does without its overload watch.
+    is_unwatched: bool,
 }
 
 /// What the clients and the readers of views saw in one run.
@@ -57,6 +64,8 @@ struct FlowMeasurements {
     backlog_finished_at: Option<Duration>,
     /// The furthest that the slow views were behind the present.
     max_slow_view_lag: Duration,
+    /// The same for each of the costly views.
+    max_costly_view_lags: Vec<Duration>,
 }
 
 /// A model of a dataflow, which applies one tick after another at a fixed speed.
@@ -117,7 +126,11 @@ struct FlowSimulation {
     unread: VecDeque<(Position, usize)>,
     dataflow: ModelDataflow,
     slow_view: ModelDataflow,
+    /// How long each of the slow views has worked.
+    slow_view_work: Duration,
+    costly_views: CostlyViews,
     backpressure: ViewBackpressure,
+    overload: OverloadWatch,
 }
 
 impl FlowSimulation {
@@ -132,6 +145,7 @@ impl FlowSimulation {
                 writes,
                 origin: None,
                 sent: None,
+                is_mark: false,
                 all_or_nothing: false,
                 guard: None,
                 bound_to: Vec::new(),
@@ -155,7 +169,10 @@ impl FlowSimulation {
             unread: VecDeque::new(),
             dataflow: ModelDataflow::new(REPLICA_SPEED),
             slow_view: ModelDataflow::new(scenario.slow_view_speed.max(1)),
+            slow_view_work: Duration::ZERO,
+            costly_views: CostlyViews::new(scenario.costly_view_micros),
             backpressure: ViewBackpressure::new(START, 0),
+            overload: OverloadWatch::default(),
             scenario,
         }
     }
@@ -170,7 +187,7 @@ impl FlowSimulation {
             simulation.step_replica();
             simulation.read_answers();
         }
-        simulation.measured
+        FlowMeasurements { max_costly_view_lags: simulation.costly_views.max_lags(), ..simulation.measured }
     }
 
     fn now(&self) -> Instant {
@@ -258,9 +275,18 @@ impl FlowSimulation {
     fn step_replica(&mut self) {
         let now = self.elapsed;
         let applied = self.dataflow.complete_at(now);
-        let mut views: Vec<_> = (0..VIEWS).map(|view| (ViewId(view), applied)).collect();
         let slow = self.slow_view.complete_at(now);
-        views.iter_mut().take(self.scenario.slow_views).for_each(|(_, complete)| *complete = slow);
+        self.slow_view_work += Duration::from_millis((!self.slow_view.queue.is_empty()).into());
+        self.costly_views.work_for_a_millisecond(now, applied, !self.dataflow.queue.is_empty());
+        let mut progress = vec![(applied, Duration::ZERO); VIEWS as usize];
+        progress[..self.scenario.slow_views].fill((slow, self.slow_view_work));
+        progress.extend(self.costly_views.progress());
+        let views = Vec::from_iter((0..).map(ViewId).zip(progress.iter().map(|&(complete, _)| complete)));
+        if now.subsec_millis() == 1 && !self.scenario.is_unwatched {
+            let reading = |(view, (complete, work))| ViewReading { view, complete, work, tables: &[SCANS] };
+            self.overload.review(now, applied, &Vec::from_iter((0..).map(ViewId).zip(progress).map(reading)));
+        }
+        self.backpressure.note_overloaded(self.overload.awaited().map(|view| views[view.0 as usize].1));
         self.measured.max_staleness = self.measured.max_staleness.max(START.saturating_add(now).since(applied));
         self.measured.max_slow_view_lag = self.measured.max_slow_view_lag.max(START.saturating_add(now).since(slow));
 
@@ -272,6 +298,10 @@ impl FlowSimulation {
             self.backpressure.note_sent(now, position.time, position.next, rows);
             self.dataflow.send(now, position.time, rows);
             self.slow_view.send(now, position.time, rows);
+            self.costly_views.send(position.time, rows);
+            if rows > 0 {
+                self.overload.note_sent(position.time, SCANS, rows);
+            }
         }
     }
 }

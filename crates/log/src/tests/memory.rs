@@ -28,7 +28,6 @@ pub(super) struct Memory {
     refuses_writes: bool,
     refuses_deletions: bool,
     may_be_shared: bool,
-    is_before_finalization: bool,
 }
 
 #[derive(Default)]
@@ -49,16 +48,6 @@ impl Memory {
     /// A new log that keeps its blobs in these stores, as in a bucket.
     pub(super) fn as_bucket(&self) -> Log {
         Log { blobs: Arc::new(Self { may_be_shared: true, ..self.clone() }), ..Self::default().log() }
-    }
-
-    /// The log of a cluster whose upgrade to this release has not been finalized.
-    pub(super) fn before_finalization(&self) -> Log {
-        self.unfinalized().log()
-    }
-
-    /// The stores as seen by a cluster whose upgrade to this release has not been finalized.
-    pub(super) fn unfinalized(&self) -> Self {
-        Self { is_before_finalization: true, ..self.clone() }
     }
 
     /// The log as if nothing had ever been removed.
@@ -102,6 +91,14 @@ impl Memory {
         self.with(|contents| {
             let blobs = contents.blobs.iter().chain(&contents.deleted);
             blobs.filter(|(name, _)| name.as_str().starts_with(folder)).map(|(_, bytes)| bytes.len()).max().unwrap()
+        })
+    }
+
+    /// The size of all the blobs that have ever been in a folder.
+    pub(super) fn bytes_ever(&self, folder: &str) -> usize {
+        self.with(|contents| {
+            let blobs = contents.blobs.iter().chain(&contents.deleted);
+            blobs.filter(|(name, _)| name.as_str().starts_with(folder)).map(|(_, bytes)| bytes.len()).sum()
         })
     }
 
@@ -186,10 +183,6 @@ impl BlobStore for Memory {
 
 #[async_trait]
 impl TickStore for Memory {
-    fn cluster_version(&self) -> u32 {
-        deltaflow_wire::release::CLUSTER_VERSION - u32::from(self.is_before_finalization)
-    }
-
     async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
         if self.cannot_append.load(Ordering::Relaxed) {
             return Err(Error::new(Code::Unavailable, "cut off"));

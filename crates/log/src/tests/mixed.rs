@@ -72,7 +72,8 @@ async fn a_late_row_keeps_the_definitions_out_too() {
 #[tokio::test(start_paused = true)]
 async fn a_broken_guard_keeps_the_definitions_out_too() {
     let server = Server::with(scans()).await;
-    let read = async || Some(Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time });
+    let read =
+        async || Some(Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time, expires: None });
     let outdated = read().await;
     server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
     assert_eq!(server.create_and_fill(START, outdated, None).await, Ok(false));

@@ -8,7 +8,7 @@ use super::*;
 use crate::Reading;
 
 /// Purges the rows whose id is `from` or more.
-fn purge_ids(table: Table, from: i64) -> Edit {
+pub(super) fn purge_ids(table: Table, from: i64) -> Edit {
     let condition = Expr::bigint(from).compare(Comparison::Le, Expr::Column(0, Type::Int8));
     Edit::Purge(Arc::new(Purge { table: Arc::new(table), condition }))
 }
@@ -54,8 +54,11 @@ async fn rows_that_rest_on_a_read_from_before_a_purge_are_passed_over() {
     let time = server.writer.head().await.unwrap().time;
     server.edit(purge_ids(scans(), 0)).await;
     let writes = vec![(SCANS, Op::Upsert, rows([(1, time)]))];
-    let stamp =
-        server.writer.transact_if(writes, Vec::new(), Some(Reading { tables: vec![SCANS], time }), None).await.unwrap();
+    let stamp = server
+        .writer
+        .transact_if(writes, Vec::new(), Some(Reading { tables: vec![SCANS], time, expires: None }), None)
+        .await
+        .unwrap();
     assert_eq!(stamp, None);
 }
 

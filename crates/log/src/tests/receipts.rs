@@ -319,3 +319,71 @@ async fn batches_that_apply_nothing_wait_while_too_many_are_remembered() {
     assert!(began.elapsed() < 2 * crate::lateness::ADMISSION_WINDOW);
     assert_eq!(server.writer.submit(numbered(0, rows([(1, START)]))).await.unwrap().accepted, 1);
 }
+
+/// The position after this many `days` of running, with the catalog of `position`.
+fn days_on(position: &crate::Position, days: u64) -> crate::Position {
+    let running = Duration::from_hours(24 * days);
+    crate::Position { time: START.saturating_add(running), running, ..position.clone() }
+}
+
+fn batch_of(producer: &str, sequence: i64) -> BatchHeader {
+    BatchHeader {
+        weight: 1,
+        origin: Some(Origin { producer: producer.into(), sequence, digest: 0 }),
+        ..BatchHeader::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loaded_file_is_remembered_while_its_table_may_have_its_rows() {
+    const FILE: &str = "etl/load-0123456789abcdef";
+    let month = Some(Duration::from_hours(30 * 24));
+    let expiring = Table { retention: month, earliness: Some(LATENESS), ..scans() };
+    // Each case has a table, the origin in the file's mark, and the last of the days below on which the file is known.
+    for (table, origin, last_day) in [
+        (Table { retention: None, ..scans() }, Some(SCANS.0), 1_000),
+        (Table { earliness: None, ..expiring.clone() }, Some(SCANS.0), 1_000),
+        (expiring.clone(), None, 1_000),
+        (expiring, Some(SCANS.0), 30),
+        (scans(), Some(SCANS.0 + 99), 7),
+    ] {
+        let position = Server::with(table).await.writer.head().await.unwrap();
+        let mut receipts = Receipts::default();
+        let batches = [batch_of(FILE, 1), batch_of(&format!("{FILE}-parts"), 1)];
+        let mark = origin.map(|origin| batch_of(FILE, 1 << 60 | origin as i64));
+        for batch in batches.iter().chain(&mark) {
+            receipts.record(batch, Stamp { time: START, order: 0, judged_at: START }, Duration::ZERO);
+        }
+        for day in [7, 8, 30, 40, 1_000] {
+            let now = days_on(&position, day);
+            receipts.tidy(&now);
+            let stamp = Stamp { time: now.time, order: 0, judged_at: now.time };
+            for origin in batches.iter().flat_map(|batch| &batch.origin) {
+                let is_known = receipts.objection(origin, None, stamp, now.running).is_some();
+                assert_eq!(is_known, day <= last_day, "{origin:?} on day {day} of {last_day}");
+            }
+        }
+    }
+}
+
+#[test]
+fn old_files_keep_out_only_their_owners_new_files() {
+    const BUDGET_BYTES: usize = 256 << 20;
+    let mut receipts = Receipts::default();
+    let has_room =
+        |receipts: &Receipts, name: &str| receipts.has_room_for(&batch_of(name, 1), &Receipts::default(), BUDGET_BYTES);
+    let mut files = 0;
+    for round in 0..8 {
+        let now = days_on(&crate::Position::default(), 8 * round);
+        receipts.tidy(&now);
+        for name in (files..files + 5_000).map(|file| format!("load-{file:016x}")) {
+            if has_room(&receipts, &name) {
+                receipts.record(&batch_of(&name, 1), Stamp { time: now.time, order: 0, judged_at: START }, now.running);
+                files += 1;
+            }
+        }
+    }
+    // An eighth of the budget holds 15,738 dormant files, so the fourth round is the last that gets in.
+    assert_eq!(files, 20_000);
+    assert!(has_room(&receipts, "scanner") && has_room(&receipts, "etl/load-0123456789abcdef"));
+}

@@ -29,6 +29,9 @@ fn view(id: u64, name: &str) -> Item {
         dependencies: [scans().name].into(),
         table_widths: Default::default(),
         resolution: Default::default(),
+        emits_final: false,
+        bound_by: deltaflow_model::BinderVersion::CURRENT,
+        doubt: None,
     }))
 }
 
@@ -52,7 +55,7 @@ async fn commits_despite(stores: Memory, edits: Vec<Edit>) -> bool {
     }
     assert_eq!(lagging.latest().catalog.version(), before.catalog.version(), "the writer has yet to read the edits");
     let writes = vec![(SCANS, Op::Upsert, rows([(1, START)]))];
-    let reading = Reading { tables: vec![SCANS], time: before.time };
+    let reading = Reading { tables: vec![SCANS], time: before.time, expires: None };
     let stamp = lagging.transact_if(writes, vec![view(1, "read")], Some(reading), None).await.unwrap();
     assert_eq!(server.ids().await.unwrap().len(), usize::from(stamp.is_some()));
     stamp.is_some()
@@ -94,7 +97,7 @@ async fn a_transaction_from_a_writer_that_has_not_heard_of_a_new_definition_is_o
     let lagging = Writer::start(stores.distant(Duration::from_secs(1)), server.sequencer.link());
     sleep(Duration::from_secs(8)).await;
 
-    let reading = Reading { tables: vec![SCANS], time: lagging.latest().time };
+    let reading = Reading { tables: vec![SCANS], time: lagging.latest().time, expires: None };
     server.edit(rename("scans", "old_scans")).await;
     assert!(lagging.latest().catalog.get("scans").is_some(), "the writer has yet to read the change");
     let commit = |reading| {
@@ -121,16 +124,9 @@ async fn a_transaction_is_outdated_if_a_view_or_a_table_that_it_has_read_is_rede
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transaction_relies_on_every_definition_before_an_upgrade_is_finalized() {
-    for name in ["read", "unread"] {
-        assert!(!commits_despite(Memory::default().unfinalized(), vec![Edit::Drop(name.into())]).await);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_guarded_batch_is_applied_although_a_view_is_dropped() {
     let (server, lagging) = with_lagging_writer(&Memory::default()).await;
-    let reading = Reading { tables: vec![SCANS], time: lagging.latest().time };
+    let reading = Reading { tables: vec![SCANS], time: lagging.latest().time, expires: None };
     server.edit(Edit::Drop("unread".into())).await;
     assert!(lagging.latest().catalog.get("unread").is_some(), "the writer has yet to read the change");
     lagging.submit_if(decoded(1), reading, None).await.unwrap();
@@ -140,8 +136,11 @@ async fn a_guarded_batch_is_applied_although_a_view_is_dropped() {
 #[tokio::test(start_paused = true)]
 async fn the_progress_of_a_backfill_outlasts_other_definitions_but_not_its_view_or_its_build() {
     let id = ViewId(1);
-    let endings =
-        [Edit::Drop("v".into()), Edit::Suspend { view: id, reason: String::new() }, Edit::Rebuild { pool: 0, base: 0 }];
+    let endings = [
+        Edit::Drop("v".into()),
+        Edit::Suspend { view: id, reason: String::new(), cause: None },
+        Edit::Rebuild { pool: 0, base: 0 },
+    ];
     for ending in endings {
         let server = Server::with(scans()).await;
         server.edit(Edit::Create(view(id.0, "v"))).await;

@@ -111,7 +111,7 @@ async fn a_receipt_of_the_previous_release_still_recognises_its_batch() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_whose_guard_has_a_conflict_gets_no_receipt() {
     let server = Server::with(scans()).await;
-    let reading = Reading { tables: vec![SCANS], time: server.writer.latest().time };
+    let reading = Reading { tables: vec![SCANS], time: server.writer.latest().time, expires: None };
     server.writer.submit(batch(rows([(2, START)]))).await.unwrap();
     let guarded = server.writer.submit_if(decoded("scanner", 1, []), reading, None);
     let (guarded, copy) = tokio::join!(guarded, server.writer.submit(decoded("scanner", 1, [])));

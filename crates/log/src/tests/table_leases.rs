@@ -16,7 +16,7 @@ impl Server {
         sleep(2 * TICK).await;
         let writes = vec![(SCANS, Op::Upsert, rows([(id, time)]))];
         self.writer
-            .transact_if(writes, Vec::new(), Some(Reading { tables: vec![SCANS], time }), lease)
+            .transact_if(writes, Vec::new(), Some(Reading { tables: vec![SCANS], time, expires: None }), lease)
             .await
             .unwrap()
             .is_some()
@@ -75,7 +75,7 @@ async fn a_table_lease_ends_when_it_is_dropped_or_else_lapses() {
 #[tokio::test(start_paused = true)]
 async fn a_new_sequencer_does_not_trust_a_table_whose_writes_were_compacted_away() {
     let server = Server::with(scans()).await;
-    let reading = Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time };
+    let reading = Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time, expires: None };
     server.wait().await;
     sleep(Duration::from_secs(30)).await;
 
@@ -87,11 +87,12 @@ async fn a_new_sequencer_does_not_trust_a_table_whose_writes_were_compacted_away
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_does_not_rely_on_an_outdated_reading_before_an_upgrade_is_finalized() {
-    let server = Server::start(Memory::default().before_finalization(), RuntimeClock::from(START));
+async fn a_batch_does_not_rely_on_an_outdated_reading() {
+    let server = Server::start(Memory::default().log(), RuntimeClock::from(START));
     server.create(scans()).await;
     for batch in [batch(rows([(1, START)])), numbered(1, rows([(2, START)]))] {
-        let reading = async || Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time };
+        let reading =
+            async || Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time, expires: None };
         // The other writer waits until the lease has expired.
         for lease in [Some(server.lease().await), None] {
             let outdated = reading().await;
@@ -107,15 +108,15 @@ async fn a_batch_does_not_rely_on_an_outdated_reading_before_an_upgrade_is_final
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_that_is_delayed_past_its_lease_is_guarded_before_an_upgrade_is_finalized() {
+async fn a_batch_that_is_delayed_past_its_lease_is_guarded() {
     use std::sync::atomic::Ordering::Relaxed;
 
     let memory = Memory::default();
-    let server = Server::start(memory.before_finalization(), RuntimeClock::from(START));
+    let server = Server::start(memory.log(), RuntimeClock::from(START));
     server.create(scans()).await;
     let expired = server.lease().await;
     let lease = server.lease().await;
-    let reading = Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time };
+    let reading = Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time, expires: None };
 
     // No tick is made until the lease has expired. Another writer's row is then admitted just before the batch.
     memory.cannot_append.store(true, Relaxed);

@@ -159,7 +159,7 @@ async fn under_a_small_budget_large_transactions_do_not_keep_live_rows_waiting()
     let time = server.writer.head().await.unwrap().time;
     let transact = async |id: i64| {
         let writes = vec![(SCANS, Op::Upsert, wide_rows(id * 5..(id + 1) * 5, MIB))];
-        let reading = crate::Reading { tables: Vec::new(), time };
+        let reading = crate::Reading { tables: Vec::new(), time, expires: None };
         server.writer.transact_if(writes, Vec::new(), Some(reading), None).await.unwrap().unwrap()
     };
     let submit = async { server.writer.submit(batch(wide_rows(100..101, 10))).await.unwrap().time };

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item};
+use deltaflow_catalog::{Catalog, CatalogChange, Item};
 use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::Expr;
@@ -54,6 +54,7 @@ struct Shared {
     latest: watch::Receiver<Position>,
     former_catalogs: FormerCatalogs,
     throttled_ticks: Arc<AtomicU64>,
+    snapshot_lag_ms: Arc<AtomicU64>,
     head: Head,
     log: Log,
     link: SequencerLink,
@@ -129,6 +130,7 @@ impl Writer {
             latest,
             former_catalogs,
             throttled_ticks,
+            snapshot_lag_ms: shell.snapshot_lag_ms.clone(),
             head,
             log,
             link,
@@ -153,9 +155,10 @@ impl Writer {
         let request = Request::Rows {
             writes: vec![(id, op, rows.clone())],
             origin: origin.map(|origin| self.with_target(origin, Some(id), op)),
-            sent: fingerprint.and_then(|fingerprint| self.sent(fingerprint, &malformed)),
+            sent: fingerprint.map(|fingerprint| as_sent(fingerprint, &malformed)),
+            is_mark: false,
             all_or_nothing: false,
-            guard: guard.map(|guard| self.with_definitions(guard, &bound_to)),
+            guard: guard.map(|guard| with_definitions(guard, &bound_to)),
             bound_to,
             defaults_as_of,
         };
@@ -189,20 +192,43 @@ impl Writer {
         origin: Origin,
         fingerprint: BatchFingerprint,
     ) -> Result<Option<Receipt>> {
-        let request = Request::Rows {
-            writes: Vec::new(),
-            origin: Some(self.with_target(origin, table, op)),
-            sent: self.sent(fingerprint, &[]),
-            all_or_nothing: false,
-            guard: None,
-            bound_to: Vec::new(),
-            defaults_as_of: None,
-        };
-        match self.ask(request).await {
+        match self.ask(self.without_rows(table, op, origin, fingerprint, false)).await {
             Ok(Outcome::Applied { stamp, first: Some(first), .. }) => repeat(stamp, &first, Vec::new()).map(Some),
             Ok(Outcome::Applied { stamp, duplicate: true, .. }) => Err(answer_forgotten(stamp.time)),
             Err(error) if error.code != Code::SequenceConflict => Err(error),
             _ => Ok(None),
+        }
+    }
+
+    /// How much running time the log has had since its last snapshot, which is how far compaction is behind.
+    pub fn snapshot_lag(&self) -> Duration {
+        Duration::from_millis(self.0.snapshot_lag_ms.load(Ordering::Relaxed))
+    }
+
+    /// Uses up a producer's sequence as a batch for `table` would, but applies nothing.
+    pub async fn mark(&self, table: TableId, origin: Origin, fingerprint: BatchFingerprint) -> Result<Receipt> {
+        let request = self.without_rows(Some(table), Op::Upsert, origin, fingerprint, true);
+        let Outcome::Applied { stamp, duplicate, .. } = self.ask(request).await? else { return Err(redefined()) };
+        Ok(Receipt { time: stamp.time, order: stamp.order, accepted: 0, expired: 0, refused: Vec::new(), duplicate })
+    }
+
+    fn without_rows(
+        &self,
+        table: Option<TableId>,
+        op: Op,
+        origin: Origin,
+        fingerprint: BatchFingerprint,
+        is_mark: bool,
+    ) -> Request {
+        Request::Rows {
+            writes: Vec::new(),
+            origin: Some(self.with_target(origin, table, op)),
+            sent: Some(as_sent(fingerprint, &[])),
+            is_mark,
+            all_or_nothing: false,
+            guard: None,
+            bound_to: Vec::new(),
+            defaults_as_of: None,
         }
     }
 
@@ -238,7 +264,7 @@ impl Writer {
     /// Applies `change` if the catalog still [admits](Catalog::admits) it, and returns the position after it. `None` means that
     /// the catalog has changed, so the statement must be bound again.
     pub async fn change_catalog(&self, change: CatalogChange) -> Result<Option<Position>> {
-        self.attempt(Request::Change(self.storable(change))).await
+        self.attempt(Request::Change(Arc::new(change))).await
     }
 
     /// Stores `record` and applies `writes` at one stamp, and returns the position after it. `None` means that the
@@ -309,6 +335,11 @@ impl Writer {
         self.0.head.read().await
     }
 
+    /// Like [`Self::head`], but it does not wait for definitions that [need rebinding](Catalog::needs_rebinding).
+    pub async fn head_as_stored(&self) -> Result<Position> {
+        self.0.head.read_as_stored().await
+    }
+
     /// Opens a reader of all past and future writes to these tables.
     pub async fn replay(&self, tables: Vec<TableId>) -> Result<Replay> {
         Replay::open(self.0.log.clone(), self.0.link.clone(), tables).await
@@ -320,27 +351,6 @@ impl Writer {
         let table = table.map_or(u64::MAX, |table| self.0.latest.borrow().catalog.table_origin(table).0);
         let target = [table, op as u64].map(u64::to_le_bytes);
         Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin }
-    }
-
-    /// What a receipt's detail is made from, unless the cluster may go back to a release that cannot read that.
-    fn sent(&self, fingerprint: BatchFingerprint, malformed: &[Refusal]) -> Option<BatchAsSent> {
-        let malformed = malformed.iter().map(|refusal| refusal.row).collect();
-        (self.0.log.ticks.cluster_version() >= 2).then_some(BatchAsSent { fingerprint, malformed })
-    }
-
-    /// Names in `guard` the definitions that its rows are `bound_to`, so that a change of any other does not conflict with
-    /// it, unless the cluster may go back to a release that cannot read them.
-    fn with_definitions(&self, guard: Guard, bound_to: &[Item]) -> Guard {
-        let ids = || bound_to.iter().map(Item::id).collect();
-        Guard { definitions: (self.0.log.ticks.cluster_version() >= 2).then(ids), ..guard }
-    }
-
-    /// Leaves out of `change` what no statement asked for, and what the cluster's version cannot store.
-    fn storable(&self, mut change: CatalogChange) -> Arc<CatalogChange> {
-        if self.0.log.ticks.cluster_version() < 2 {
-            change.edits.retain(|edit| !matches!(edit, Edit::KeepOrigin { .. } | Edit::WhileRunning { .. }));
-        }
-        Arc::new(change)
     }
 
     /// The definition of a table. It reads the head of the log if the rows are for a table or column that this process
@@ -372,8 +382,9 @@ impl Writer {
             writes: writes.clone(),
             origin: None,
             sent: None,
+            is_mark: false,
             all_or_nothing: true,
-            guard: guard.map(|guard| self.with_definitions(guard, &bound_to)),
+            guard: guard.map(|guard| with_definitions(guard, &bound_to)),
             bound_to,
             defaults_as_of: None,
         };
@@ -398,6 +409,16 @@ impl Writer {
         self.0.requests.send_timeout((Arc::new(request), caller), SILENCE_LIMIT).await.map_err(|_| overloaded())?;
         timeout(ANSWER_LIMIT, answer).await.ok().and_then(Result::ok).unwrap_or_else(|| Err(in_doubt()))
     }
+}
+
+/// What a receipt's detail is made from.
+fn as_sent(fingerprint: BatchFingerprint, malformed: &[Refusal]) -> BatchAsSent {
+    BatchAsSent { fingerprint, malformed: malformed.iter().map(|refusal| refusal.row).collect() }
+}
+
+/// Names in `guard` the definitions that its rows are `bound_to`, so that a change of any other does not conflict with it.
+fn with_definitions(guard: Guard, bound_to: &[Item]) -> Guard {
+    Guard { definitions: Some(bound_to.iter().map(Item::id).collect()), ..guard }
 }
 
 /// The receipt that a batch got at `stamp`, given the rows that it `would_refuse` as it has been decoded now.

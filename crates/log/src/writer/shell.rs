@@ -37,6 +37,8 @@ pub(super) struct WriterShell {
     pub(super) former_catalogs: FormerCatalogs,
     /// Counts the ticks that held back live rows.
     pub(super) throttled_ticks: Arc<AtomicU64>,
+    /// The running time from the last snapshot to the latest tick, in milliseconds.
+    pub(super) snapshot_lag_ms: Arc<AtomicU64>,
 }
 
 /// A tick, and the position after it.
@@ -69,6 +71,7 @@ impl WriterShell {
             latest,
             former_catalogs,
             throttled_ticks: Arc::default(),
+            snapshot_lag_ms: Arc::default(),
         }
     }
 
@@ -101,6 +104,7 @@ impl WriterShell {
                         self.publish(&position);
                     }
                     self.throttled_ticks.fetch_add(entry.throttled.into(), Ordering::Relaxed);
+                    self.snapshot_lag_ms.store(entry.compaction.lag(position.running).as_millis() as u64, Ordering::Relaxed);
                     Event::Tick(entry, position)
                 }
                 Some(written) = self.writes.join_next() => {

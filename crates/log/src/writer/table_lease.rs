@@ -1,10 +1,11 @@
 //! Optimistic transactions, whose rows apply only if the tables that they read are unchanged, and table leases, which
 //! keep tables unchanged.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Item};
-use deltaflow_model::{Code, CommitTime, Error, Result, TableId};
+use deltaflow_model::{CommitTime, Result, TableId};
 
 use super::{Batch, Receipt, Writer, check_in_time};
 use crate::Position;
@@ -14,9 +15,6 @@ use crate::segment::Write;
 use crate::segment::{Claim, Guard};
 use crate::tasks::unique_id;
 
-/// A batch that relies on a lease alone needs this much of it to be left. It is four ticks.
-const MIN_LEASE_LEFT: Duration = Duration::from_millis(200);
-
 /// What a transaction has read.
 #[derive(Clone, Debug)]
 pub struct Reading {
@@ -24,6 +22,15 @@ pub struct Reading {
     pub tables: Vec<TableId>,
     /// The time of the earliest read. A write with a later stamp is a conflict.
     pub time: CommitTime,
+    /// The time at which a row that was read leaves its table by the retention. A stamp from then on is a conflict.
+    pub expires: Option<CommitTime>,
+}
+
+impl Reading {
+    /// The guard of rows that depend on this reading, and with which the lease of the claim `ends` is given up.
+    fn into_guard(self, ends: Option<u64>) -> Guard {
+        Guard { tables: self.tables, since: self.time, ends, definitions: None, expires: self.expires }
+    }
 }
 
 /// A lease that keeps other writers' rows out of some tables. It ends when it is used or dropped, or when it expires.
@@ -31,7 +38,6 @@ pub struct TableLease {
     writer: Writer,
     /// The id of the lease's claim, or `None` once the lease has been used.
     claim: Option<u64>,
-    expires: CommitTime,
 }
 
 /// Why a change to the catalog and its rows were not applied.
@@ -46,8 +52,7 @@ pub enum NotApplied {
 impl Writer {
     /// Like [`transact`](Self::transact), but returns `None` and applies nothing if a table has been written to since
     /// it was read, or if one of the definitions that the transaction is `bound_to` is no longer in force. With a
-    /// `reading`, a change of sequencer may also give `None`, and so may that of another definition until an upgrade from
-    /// cluster version 1 has been finalized.
+    /// `reading`, a change of sequencer may also give `None`.
     pub async fn transact_if(
         &self,
         writes: Vec<Write>,
@@ -56,7 +61,7 @@ impl Writer {
         mut lease: Option<TableLease>,
     ) -> Result<Option<CommitTime>> {
         let ends = lease.as_ref().and_then(|lease| lease.claim);
-        let guard = reading.map(|Reading { tables, time }| Guard { tables, since: time, ends, definitions: None });
+        let guard = reading.map(|reading| reading.into_guard(ends));
         let guard = guard.or_else(|| ends.map(|_| Guard { ends, ..Guard::default() }));
         let stamp = self.all_or_nothing(writes, bound_to, guard).await?;
         // Rows that are outdated may not have reached the sequencer, so their lease is left to be ended when it is dropped.
@@ -67,16 +72,7 @@ impl Writer {
     /// Like [`submit`](Self::submit), but fails with `Conflict` if a table has been written to since it was read.
     pub async fn submit_if(&self, batch: Batch, reading: Reading, mut lease: Option<TableLease>) -> Result<Receipt> {
         let ends = lease.as_ref().and_then(|lease| lease.claim);
-        let mut guard = Guard { tables: reading.tables, since: reading.time, ends, definitions: None };
-        // A sequencer of release 0.1.0 would give a receipt even to a batch whose guard has a conflict. So the guard of a
-        // batch that gets a receipt names no table. A later sequencer checks the batch's table all the same, and an upgrade
-        // reaches the sequencers before the gateways. Should one of 0.1.0 still lead, the batch relies on a lease alone.
-        if batch.origin.is_some() && self.0.log.ticks.cluster_version() < 2 {
-            if lease.as_ref().is_none_or(|lease| lease.expires.since(self.latest().time) < MIN_LEASE_LEFT) {
-                return Err(Error::new(Code::Conflict, "the table may have been written to since it was read"));
-            }
-            guard.tables.clear();
-        }
+        let guard = reading.into_guard(ends);
         let receipt = self.submit_guarded(batch, Some(guard)).await?;
         lease.iter_mut().for_each(|lease| lease.claim = None);
         Ok(receipt)
@@ -99,12 +95,9 @@ impl Writer {
     ) -> Result<Result<Position, NotApplied>> {
         let judged = arrivals.as_ref().unwrap_or(&writes).clone();
         let tables = judged.iter().map(|&(id, ..)| table(changed, id).cloned()).collect::<Result<Vec<_>>>()?;
-        let mut guard = Guard { ends: lease.as_ref().and_then(|lease| lease.claim), ..Guard::default() };
-        if let Some(reading) = reading {
-            guard.tables = reading.tables;
-            guard.since = reading.time;
-        }
-        let request = Request::Mixed { change: self.storable(change), writes, arrivals, guard };
+        let ends = lease.as_ref().and_then(|lease| lease.claim);
+        let guard = reading.map_or(Guard { ends, ..Guard::default() }, |reading| reading.into_guard(ends));
+        let request = Request::Mixed { change: Arc::new(change), writes, arrivals, guard };
         match self.ask(request).await? {
             Outcome::Applied { stamp, position, .. } => {
                 lease.iter_mut().for_each(|lease| lease.claim = None);
@@ -119,11 +112,8 @@ impl Writer {
     /// the head of the log includes every write that precedes the lease.
     pub async fn lease_tables(&self, tables: Vec<TableId>, length: Duration) -> Result<TableLease> {
         let id = unique_id();
-        let expires = match self.ask(Request::Claim(Claim { id, tables, length })).await? {
-            Outcome::Applied { stamp, .. } => stamp.time.saturating_add(length),
-            Outcome::Outdated | Outcome::Conflict => CommitTime::default(),
-        };
-        Ok(TableLease { writer: self.clone(), claim: Some(id), expires })
+        self.ask(Request::Claim(Claim { id, tables, length })).await?;
+        Ok(TableLease { writer: self.clone(), claim: Some(id) })
     }
 }
 

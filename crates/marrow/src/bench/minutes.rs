@@ -48,6 +48,16 @@ pub(super) struct MinuteFigures {
     disk_written_bytes: Option<u64>,
 }
 
+/// What a scan cost the engine over the whole measurement. A figure is absent if the engine did not report it.
+#[derive(Debug, Serialize)]
+pub(super) struct ScanCosts {
+    pub cpu_us: Option<f64>,
+    pub disk_read_bytes: Option<f64>,
+    pub disk_written_bytes: Option<f64>,
+    /// The size of all state at the end, divided by the scans that were held then.
+    pub state_bytes: Option<f64>,
+}
+
 /// What the engine reported at the boundary between two minutes.
 pub(super) struct EngineReading {
     at_ms: u64,
@@ -147,7 +157,7 @@ impl MinuteFigures {
             held_scans: after.held_scans,
             cores: after.growth_since(before, CPU).map(|cpu_seconds| cpu_seconds / seconds),
             resident_bytes: after.total(RESIDENT),
-            state_bytes: STATE.into_iter().filter_map(|name| after.total(name)).sum1(),
+            state_bytes: after.state_bytes(),
             disk_read_bytes: after.growth_since(before, READ).map(|bytes| bytes as u64),
             disk_written_bytes: after.growth_since(before, WRITTEN).map(|bytes| bytes as u64),
         }
@@ -172,6 +182,25 @@ impl MinuteFigures {
 
     fn byte_figures(&self) -> [Option<u64>; 4] {
         [self.resident_bytes, self.state_bytes, self.disk_read_bytes, self.disk_written_bytes]
+    }
+}
+
+impl ScanCosts {
+    /// Divides what the engine used between the first and the last of `readings` among `rate` scans a second.
+    pub(super) fn new(readings: &[EngineReading], rate: u64) -> Self {
+        let per_scan = |counter| {
+            let spans = readings.iter().tuple_windows().filter_map(|(before, after)| {
+                Some((after.growth_since(before, counter)?, after.at_ms.saturating_sub(before.at_ms)))
+            });
+            let (growth, ms) = spans.fold((0.0, 0), |total, span| (total.0 + span.0, total.1 + span.1));
+            ratio(growth, rate * ms / 1000)
+        };
+        Self {
+            cpu_us: per_scan(CPU).map(|seconds| seconds * 1e6),
+            disk_read_bytes: per_scan(READ),
+            disk_written_bytes: per_scan(WRITTEN),
+            state_bytes: readings.last().and_then(|last| ratio(last.state_bytes()? as f64, last.held_scans?)),
+        }
     }
 }
 
@@ -200,6 +229,10 @@ impl EngineReading {
         Self { at_ms, held_scans, metrics }
     }
 
+    fn state_bytes(&self) -> Option<u64> {
+        STATE.into_iter().filter_map(|name| self.total(name)).sum1()
+    }
+
     fn total(&self, gauge: &str) -> Option<u64> {
         Some(self.metrics.get(gauge)?.values().sum::<f64>() as u64)
     }
@@ -224,6 +257,10 @@ impl TimedBatch {
     }
 }
 
+fn ratio(total: f64, scans: u64) -> Option<f64> {
+    (scans > 0).then(|| total / scans as f64)
+}
+
 fn spans(measured_ms: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
     measured_ms.clone().step_by(MINUTE_MS as usize).map(|from_ms| from_ms..measured_ms.end.min(from_ms + MINUTE_MS))
 }
@@ -241,5 +278,24 @@ mod tests {
         let readings = [reading(0, &[("a", 100), ("b", 900)]), reading(60_000, &[("a", 220), ("b", 30), ("c", 5000)])];
         let [minute] = &summarise(&(0..60_000), &[], &Sightings::default(), &readings)[..] else { panic!() };
         assert_eq!((minute.cores, minute.resident_bytes), (Some(2.5), None));
+    }
+
+    #[test]
+    fn a_scan_costs_its_share_of_the_counters_growth_and_of_the_last_state() {
+        let reading = |at_ms, held, values: [u64; 4]| {
+            let samples = [CPU, WRITTEN, STATE[0], STATE[1]].into_iter().zip(values);
+            let page = samples.map(|(name, value)| format!("{name}{{node=\"a\"}} {value}")).join("\n");
+            EngineReading::parse(at_ms, Some(held), &page)
+        };
+        let readings = [
+            reading(0, 1, [7, 100, 1, 1]),
+            reading(3000, 1, [8, 9000, 1, 1]),
+            reading(4000, 50, [9, 12_100, 700, 300]),
+        ];
+        let ScanCosts { cpu_us, disk_read_bytes, disk_written_bytes, state_bytes } = ScanCosts::new(&readings, 1000);
+        assert_eq!(
+            [cpu_us, disk_read_bytes, disk_written_bytes, state_bytes],
+            [Some(500.0), None, Some(3.0), Some(20.0)]
+        );
     }
 }

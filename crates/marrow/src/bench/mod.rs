@@ -29,7 +29,14 @@ use self::report::TrialReport;
 
 /// Runs the benchmark and prints its report. Fails if an answer was wrong or a limit was missed. Dropping this future
 /// stops the engine that it started.
-pub async fn run(mut options: BenchOptions) -> Result<()> {
+///
+/// The future is boxed so that the benchmark is compiled in this crate (`journal/a-quick-loop.md`).
+#[inline(never)]
+pub fn run(options: BenchOptions) -> futures::future::LocalBoxFuture<'static, Result<()>> {
+    Box::pin(measure_and_report(options))
+}
+
+async fn measure_and_report(mut options: BenchOptions) -> Result<()> {
     options.load.lane.count *= options.load.processes;
     let BenchOptions { load, target, .. } = &options;
     if options.sql {

@@ -59,7 +59,8 @@ pub(super) struct TrafficOptions {
     /// Identifies parcels by barcodes, which are 14 characters of text in no order, in place of serial numbers.
     #[arg(long)]
     pub barcodes: bool,
-    /// How many parcels each scan picks among, if not five seconds' worth of scans. Their manifests are loaded first.
+    /// How many parcels each scan picks among, if not five seconds' worth of scans. Their manifests are loaded first,
+    /// and are rerouted and cancelled at any moment of their journeys.
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1000..=MAX_LIVE_PARCELS))]
     pub live_parcels: Option<u64>,
     /// Moves routes to other regions, and all their parcels with them.
@@ -181,7 +182,14 @@ impl TrafficOptions {
         };
         let usual = ParcelTraffic::new(self.rate, schema);
         let traffic = usual.with_live_parcels(self.live_parcels.unwrap_or(usual.live_parcels));
-        ParcelTraffic { seed: self.seed, trucks: self.trucks, steady: self.steady, replanning: self.replan, ..traffic }
+        ParcelTraffic {
+            seed: self.seed,
+            changes_mid_journey: self.live_parcels.is_some(),
+            trucks: self.trucks,
+            steady: self.steady,
+            replanning: self.replan,
+            ..traffic
+        }
     }
 
     /// The options that another lane needs, to send its share of the same stream.

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::disk::DiskUsage;
 use super::lookups::TimedLookup;
-use super::minutes::{self, MinuteFigures};
+use super::minutes::{self, EngineReading, MinuteFigures, ScanCosts};
 use super::options::TrafficOptions;
 use super::usage::ResourceUsage;
 use super::watcher::Sightings;
@@ -32,6 +32,7 @@ pub(super) struct TrialRecord {
     pub pages: PageFigures,
     pub lookups: Option<LookupFigures>,
     pub killed_at_ms: Option<u64>,
+    pub readings: Vec<EngineReading>,
     pub minutes: Vec<MinuteFigures>,
     pub answers: CheckVerdict,
 }
@@ -62,6 +63,7 @@ pub(super) struct TrialReport {
     pub own_delay: Option<Delays>,
     pub usage: Option<ResourceUsage>,
     pub disk: Option<DiskUsage>,
+    pub per_scan: ScanCosts,
     pub minutes: Vec<MinuteFigures>,
     pub answers: CheckVerdict,
 }
@@ -113,12 +115,13 @@ impl TrialReport {
         };
         let scans =
             || record.measured(|content| content == BatchContent::Scans).map(|sent| sent.applied.receipt.accepted);
+        let accepted_rate = scans().sum::<u64>() / load.seconds;
         Self {
             seed: load.seed,
             views: load.views,
             seconds: load.seconds,
             offered_rate: load.rate,
-            accepted_rate: scans().sum::<u64>() / load.seconds,
+            accepted_rate,
             batch_rate: scans().count() as u64 / load.seconds,
             live: freshness(|content| !matches!(content, BatchContent::Backlog(_))),
             worst_ms_by_second: record.worst_ms_by_second(),
@@ -133,6 +136,7 @@ impl TrialReport {
             own_delay: Delays::of(record.measured(|_| true).map(|sent| (sent.own_delay_ms, 1))),
             usage,
             disk,
+            per_scan: ScanCosts::new(&record.readings, accepted_rate),
             minutes: record.minutes,
             answers: record.answers,
         }
@@ -215,6 +219,7 @@ impl fmt::Display for TrialReport {
             write_disk(f, disk)?;
         }
         writeln!(f, "  scans held       {}", grouped(self.answers.held_scans))?;
+        write_scan_costs(f, &self.per_scan)?;
         if self.pages.checked > 0 {
             writeln!(f, "  pages checked    {}", grouped(self.pages.checked as u64))?;
         }
@@ -250,6 +255,20 @@ fn write_disk(f: &mut fmt::Formatter<'_>, disk: &DiskUsage) -> fmt::Result {
         write!(f, "; {each:.1} bytes for each of the {} scans in table files", grouped(disk.scan_rows))?;
     }
     writeln!(f)
+}
+
+fn write_scan_costs(f: &mut fmt::Formatter<'_>, costs: &ScanCosts) -> fmt::Result {
+    for (label, figure, unit) in [
+        ("read", costs.disk_read_bytes, "bytes a scan"),
+        ("written", costs.disk_written_bytes, "bytes a scan"),
+        ("CPU", costs.cpu_us, "microseconds a scan"),
+        ("state", costs.state_bytes, "bytes a scan held"),
+    ] {
+        if let Some(figure) = figure {
+            writeln!(f, "  {label:16} {figure:.1} {unit}")?;
+        }
+    }
+    Ok(())
 }
 
 fn megabytes(bytes: u64) -> String {

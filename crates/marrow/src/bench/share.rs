@@ -59,7 +59,9 @@ pub(super) async fn perform(
         RunStep::LoadScans { start_ms, ref ms, is_first } => {
             let opening = traffic.opening(start_ms, lane).filter(|dispatch| is_first && is_scans(dispatch));
             let history = |content| traffic.history(start_ms, ms.clone(), content, lane);
-            opening.chain(history(BatchContent::Cancellations)).chain(history(BatchContent::Scans)).collect()
+            let reroutes = history(BatchContent::Reroutes).filter(|_| traffic.changes_mid_journey);
+            let changes = reroutes.chain(history(BatchContent::Cancellations));
+            opening.chain(changes).chain(history(BatchContent::Scans)).collect()
         }
         RunStep::Stream { begin_ms, history_ms } => {
             let streaming = stream(client, load, begin_ms, history_ms, observe);

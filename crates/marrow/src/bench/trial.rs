@@ -134,6 +134,7 @@ impl Trial<'_> {
             pages,
             lookups,
             killed_at_ms,
+            readings,
             minutes,
             answers,
         }))

@@ -10,7 +10,8 @@
 //!   cache.
 //! - Every 20 s a truck uploads 80,000 five-hour-old scans, which fall on about three routes.
 //! - Every 20 s one batch is too late altogether, and another is partly so.
-//! - 2% of manifests are rerouted, 0.1% cancelled, and 0.5% come after their parcel's first scans.
+//! - 2% of manifests are rerouted, 0.1% cancelled, and 0.5% come after their parcel's first scans. A manifest
+//!   changes 5 s after its booking or, on request, at any moment of the parcel's journey.
 //! - Five routes a second change, now and then to another region, and take their parcels along.
 //! - On request, the busiest route changes region every 20 s, and once all routes do.
 
@@ -50,6 +51,9 @@ pub(crate) struct ParcelTraffic {
     pub rate: u64,
     /// How many parcels a scan picks among. Nothing is stored for a parcel, so there may be any number.
     pub live_parcels: u64,
+    /// Whether parcels are rerouted and cancelled at any moment of their journeys, and not soon after they are booked.
+    /// In a long journey, only then do they have scans that must be joined again.
+    pub changes_mid_journey: bool,
     pub schema: MarrowSchema,
     /// How many trucks upload their backlogs within one second, once in each cycle.
     pub trucks: u64,
@@ -88,6 +92,8 @@ pub(crate) enum BatchContent {
     /// One scan for each parcel that is live at the start, beginning with the parcel of this number.
     FirstScans(u64),
     Bookings,
+    /// New routes for parcels that are under way. Without `changes_mid_journey` they are among the bookings.
+    Reroutes,
     Cancellations,
     Scans,
     RouteChange,
@@ -106,13 +112,27 @@ impl ParcelTraffic {
     /// Returns the usual traffic at `rate` scans a second.
     pub(crate) fn new(rate: u64, schema: MarrowSchema) -> Self {
         let live_parcels = (LIVE_S * rate).max(1000);
-        Self { seed: 1, rate, live_parcels, schema, trucks: 1, steady: false, replanning: None }
+        Self {
+            seed: 1,
+            rate,
+            live_parcels,
+            changes_mid_journey: false,
+            schema,
+            trucks: 1,
+            steady: false,
+            replanning: None,
+        }
     }
 
     /// Returns this traffic with another number of live parcels, whose journeys are longer or shorter to match.
     pub(crate) fn with_live_parcels(self, live_parcels: u64) -> Self {
         let journey_s = (live_parcels * SCANS_PER_PARCEL).div_ceil(self.rate) as u32;
         Self { live_parcels, schema: MarrowSchema { journey_s, ..self.schema }, ..self }
+    }
+
+    /// Returns this traffic with as many live parcels as make each journey last as long as the schema says.
+    pub(crate) fn with_whole_journeys(self) -> Self {
+        Self { live_parcels: (u64::from(self.schema.journey_s) * self.rate / SCANS_PER_PARCEL).max(1000), ..self }
     }
 
     /// Returns a lane's share of the initial batches: the network, and the live parcels with one scan each. Some rows
@@ -204,6 +224,7 @@ impl ParcelTraffic {
     /// What a lane sends in the slot that begins this far into a cycle.
     fn contents(&self, phase_ms: u64, lane: TrafficLane) -> Vec<BatchContent> {
         let mut contents = BatchContent::ORDINARY.to_vec();
+        contents.extend(self.changes_mid_journey.then_some(BatchContent::Reroutes));
         if lane.is_first() && phase_ms.is_multiple_of(ROUTE_CHANGE_EVERY_MS) {
             contents.push(BatchContent::RouteChange);
         }

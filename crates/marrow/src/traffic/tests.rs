@@ -110,3 +110,30 @@ fn scans_pick_among_as_many_parcels_as_are_asked_for() {
     assert!((all.len() / 3..all.len() * 2 / 3).contains(&older.len()));
     assert_eq!(older, all.into_iter().filter(|scan| scan.parcel_id < 150_000_000).collect_vec());
 }
+
+#[test]
+fn long_journeys_are_rerouted_and_cancelled_at_any_moment_whatever_the_lanes() {
+    const LIVE: u64 = 100_000_000;
+    let traffic = ParcelTraffic { rate: 600_000, changes_mid_journey: true, ..traffic() }.with_live_parcels(LIVE);
+    // For each change, the tenth of its parcel's journey in which it comes.
+    let tenths = |content, lanes| {
+        let of = |dispatch: Dispatch| {
+            let parcels = match traffic.rows(&dispatch) {
+                GeneratedRows::Manifests(manifests) => manifests.iter().map(|it| it.parcel_id).collect(),
+                GeneratedRows::Cancellations(parcels) => parcels,
+                rows => panic!("{rows:?}"),
+            };
+            assert!(parcels.iter().all(|&parcel| traffic.parcels_in(&dispatch).contains(&(parcel as u64))));
+            let oldest = traffic.live_at(dispatch.slot.start).start;
+            parcels.into_iter().map(move |parcel| (parcel as u64 - oldest) * 10 / LIVE)
+        };
+        cycle(traffic, lanes).filter(|dispatch| dispatch.content == content).flat_map(of).counts()
+    };
+    // A million parcels are booked in the cycle.
+    for (content, total) in [(BatchContent::Reroutes, 20_000), (BatchContent::Cancellations, 1000)] {
+        let counts = tenths(content, 1);
+        assert_eq!((counts.len(), counts.values().sum::<usize>()), (10, total));
+        assert!(counts.values().all(|count| (total / 15..total / 7).contains(count)), "{counts:?}");
+        assert_eq!(tenths(content, 7), counts);
+    }
+}

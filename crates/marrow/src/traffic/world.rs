@@ -17,6 +17,8 @@ pub(super) const SCANS_PER_PARCEL: u64 = 12;
 const PROMISED_HOURS: [i64; 4] = [12, 24, 48, 96];
 const MANIFEST_DELAY_MS: u64 = 3_000;
 const MANIFEST_CHANGE_MS: u64 = 5_000;
+const BOOKINGS_PER_REROUTE: u64 = 50;
+const BOOKINGS_PER_CANCELLATION: u64 = 1000;
 /// The trucks are in this many convoys, and each cycle one convoy is out of signal.
 const CONVOYS: i32 = 50;
 /// The most that the API takes in one batch.
@@ -43,13 +45,16 @@ enum Fate {
     Cancelled,
 }
 
-/// The facts about a parcel or a route that are drawn independently of each other.
+/// The facts about a parcel, a route or a change that are drawn independently of each other.
+#[derive(Clone, Copy)]
 enum Fact {
     Fate,
     Route,
     SecondRoute,
     Contents,
     Ends,
+    Reroute,
+    Cancellation,
 }
 
 struct Odds {
@@ -92,9 +97,8 @@ impl<'a> World<'a> {
                 GeneratedRows::Scans(self.bulk(first).map(|parcel| self.first_scan(parcel)).collect())
             }
             BatchContent::Bookings => GeneratedRows::Manifests(self.bookings()),
-            BatchContent::Cancellations => {
-                GeneratedRows::Cancellations(self.changing(Fate::Cancelled).map(|p| p as i64).collect())
-            }
+            BatchContent::Reroutes => GeneratedRows::Manifests(self.reroutes()),
+            BatchContent::Cancellations => GeneratedRows::Cancellations(self.cancellations()),
             BatchContent::Scans => GeneratedRows::Scans(self.fresh_scans(&self.live.clone())),
             BatchContent::RouteChange => GeneratedRows::Routes(vec![self.route_change()]),
             BatchContent::Replan { routes, edition } => {
@@ -115,12 +119,13 @@ impl<'a> World<'a> {
         match self.dispatch.content {
             Hubs | Routes | RouteChange | Replan { .. } => 0..0,
             FirstManifests(first) | FirstScans(first) => self.bulk(first),
+            Cancellations if self.traffic.changes_mid_journey => self.live.clone(),
             Bookings | Cancellations => {
                 booked_by(self.traffic, slot.start.saturating_sub(MANIFEST_CHANGE_MS))
                     ..booked_by(self.traffic, slot.end)
             }
             Backlog(_) if self.traffic.steady => self.oldest_tenth(),
-            Scans | Backlog(_) | TooLate | PartlyTooLate => self.live.clone(),
+            Reroutes | Scans | Backlog(_) | TooLate | PartlyTooLate => self.live.clone(),
         }
     }
 
@@ -153,6 +158,19 @@ impl<'a> World<'a> {
             |parcel| ManifestRow { route_id: self.route_of(parcel, Fact::SecondRoute), ..self.manifest(parcel) };
         let rerouted = self.changing(Fate::Rerouted).map(reroute);
         prompt.chain(delayed).map(|parcel| self.manifest(parcel)).chain(rerouted).collect()
+    }
+
+    fn reroutes(&self) -> Vec<ManifestRow> {
+        let reroute = |(parcel, mut dice)| ManifestRow {
+            route_id: self.odds.routes.draw(&mut dice).into(),
+            ..self.manifest(parcel)
+        };
+        self.changing_mid_journey(Fact::Reroute, BOOKINGS_PER_REROUTE).map(reroute).collect()
+    }
+
+    fn cancellations(&self) -> Vec<i64> {
+        let under_way = self.changing_mid_journey(Fact::Cancellation, BOOKINGS_PER_CANCELLATION);
+        self.changing(Fate::Cancelled).chain(under_way.map(|(parcel, _)| parcel)).map(|parcel| parcel as i64).collect()
     }
 
     fn manifest(&self, parcel: u64) -> ManifestRow {
@@ -194,8 +212,22 @@ impl<'a> World<'a> {
         self.dispatch.lane.share(by(self.dispatch.slot.start)..by(self.dispatch.slot.end))
     }
 
+    /// This lane's share of the parcels that meet `fate` in this slot, soon after they were booked.
     fn changing(&self, fate: Fate) -> impl Iterator<Item = u64> {
-        self.booked(MANIFEST_CHANGE_MS).filter(move |&parcel| self.fate(parcel) == fate)
+        let booked = (!self.traffic.changes_mid_journey).then(|| self.booked(MANIFEST_CHANGE_MS));
+        booked.into_iter().flatten().filter(move |&parcel| self.fate(parcel) == fate)
+    }
+
+    /// This lane's share of the slot's changes to parcels that are under way, each with dice for the rest of the change.
+    /// Changes are numbered, and each picks evenly among the live parcels, so a parcel may have several.
+    fn changing_mid_journey(&self, change: Fact, bookings_per_change: u64) -> impl Iterator<Item = (u64, Dice)> {
+        let Dispatch { slot, lane, .. } = self.dispatch;
+        let by = |ms| booked_by(self.traffic, ms) / bookings_per_change;
+        let numbers = self.traffic.changes_mid_journey.then(|| lane.share(by(slot.start)..by(slot.end)));
+        numbers.into_iter().flatten().map(move |number| {
+            let mut dice = self.fact(change, number);
+            (dice.one_of(&self.live), dice)
+        })
     }
 
     fn fate(&self, parcel: u64) -> Fate {
@@ -289,7 +321,7 @@ impl<'a> World<'a> {
         first..self.live.end.min(first + BULK_ROWS)
     }
 
-    /// Returns the random generator that decides one fact about a parcel or route, which is the same for every batch.
+    /// Returns the random generator that decides one fact, which is the same for every batch.
     fn fact(&self, fact: Fact, about: u64) -> Dice {
         Dice::new(&[self.traffic.seed, fact as u64, about])
     }

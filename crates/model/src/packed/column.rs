@@ -8,7 +8,7 @@ use super::bits::{BitField, BitPacker, BitRows};
 use super::dictionary;
 use super::symbols::Symbols;
 use super::texts::Texts;
-use crate::column::Values;
+use crate::column::{ValueSlice, Values};
 use crate::{Column, ColumnBuilder, Layout, Strings, Value, prefetch};
 
 /// The fields of the packed rows that hold one column, and any dictionary that they refer to.
@@ -36,8 +36,8 @@ impl PackedColumn {
     pub(super) fn new<'a>(column: &'a Column, rows: Range<usize>, packer: &mut BitPacker<'a>) -> Self {
         let nulls = column.nulls().map(|nulls| &nulls[rows.clone()]).filter(|nulls| nulls.contains(&true));
         let values = match (column.values(), nulls) {
-            (Values::Words(words), None) => Encoding::Words(packer.add(&words[rows])),
-            (Values::Words(words), Some(nulls)) => {
+            (ValueSlice::Words(words), None) => Encoding::Words(packer.add(&words[rows])),
+            (ValueSlice::Words(words), Some(nulls)) => {
                 // A null's zero may be far from every value and widen the field, so a real value is stored in its
                 // place.
                 let words = words[rows].iter().zip(nulls);
@@ -45,11 +45,11 @@ impl PackedColumn {
                 let words: Vec<i64> = words.map(|(&word, &null)| if null { stand_in } else { word }).collect();
                 Encoding::Words(packer.add(words))
             }
-            (Values::Strings(strings), _) if !strings.are_inline(rows.clone()) => {
+            (ValueSlice::Strings(strings), _) if !strings.are_inline(rows.clone()) => {
                 let (distinct, positions) = dictionary::of_long(strings, rows);
                 Encoding::Long(packer.add(positions), Box::new(Texts::new(&distinct)))
             }
-            (Values::Strings(strings), _) => match dictionary::of_short(strings, rows.clone()) {
+            (ValueSlice::Strings(strings), _) => match dictionary::of_short(strings, rows.clone()) {
                 Some((distinct, positions)) => Encoding::Listed(packer.add(positions), Box::new(distinct)),
                 None => Encoding::Symbols(Symbols::new(strings, rows, packer).into()),
             },
@@ -69,6 +69,14 @@ impl PackedColumn {
             Encoding::Listed(positions, list) => Value::Bytes(list.get(packed.get(*positions, row) as usize).into()),
             Encoding::Long(positions, texts) => Value::Bytes(texts.get(packed.get(*positions, row) as usize).concat()),
             Encoding::Symbols(symbols) => value_of(symbols.reader(packed)(row)),
+        }
+    }
+
+    #[inline]
+    pub(super) fn plain_word(&self, packed: &BitRows, row: usize) -> Option<i64> {
+        match self {
+            Self { values: Encoding::Words(words), nulls: None } => Some(packed.get(*words, row)),
+            _ => None,
         }
     }
 

@@ -84,6 +84,19 @@ impl Packed {
         self.columns[column].get(&self.rows, row)
     }
 
+    /// Reads one value of a column of words without nulls, which is faster than [`get`](Self::get). Any other column gives
+    /// `None`.
+    #[inline]
+    pub fn plain_word(&self, column: usize, row: usize) -> Option<i64> {
+        self.columns[column].plain_word(&self.rows, row)
+    }
+
+    /// Reads the diff of one row.
+    #[inline]
+    pub fn diff(&self, row: usize) -> Diff {
+        self.rows.get(self.diffs, row)
+    }
+
     /// The memory that the packed rows and their dictionaries take.
     pub fn heap_bytes(&self) -> usize {
         self.rows.bytes() + self.columns.iter().map(PackedColumn::heap_bytes).sum::<usize>()

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::bits::{BitField, BitPacker, BitRows};
 use crate::Strings;
+use crate::strings::common_prefix;
 
 /// Below this size, moving a heap costs too little memory to be worth a pass that measures the strings.
 const LARGE_BYTES: usize = 1 << 20;
@@ -117,17 +118,4 @@ impl Texts {
         let part = |start: usize, len| start..start.saturating_add(len);
         [part(number(0), number(1)), part(number(2), number(3))]
     }
-}
-
-#[inline]
-fn common_prefix(left: &[u8], right: &[u8]) -> usize {
-    let mut shared = 0;
-    for (&left, &right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
-        let differences = u64::from_le_bytes(left) ^ u64::from_le_bytes(right);
-        if differences != 0 {
-            return shared + differences.trailing_zeros() as usize / 8;
-        }
-        shared += 8;
-    }
-    shared + left[shared..].iter().zip(&right[shared..]).take_while(|(left, right)| left == right).count()
 }

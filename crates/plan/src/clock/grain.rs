@@ -6,7 +6,7 @@
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Function, TimeFunction, Unit, text};
 
-use super::micros::{DAY, instant, months_and_micros};
+use super::micros::{DAY, RECENT, instant, months_and_micros};
 use super::solve::turning_points;
 use crate::exprs::{call, intern};
 
@@ -28,8 +28,6 @@ pub(crate) fn read_clock<'a>(exprs: impl Iterator<Item = &'a mut Expr>, clock: &
 /// The condition that `exprs` read `now()` in a zone that is not a whole number of quarter hours from UTC. Only an
 /// offset such as `+00:07` can be that, and every offset is a whole number of minutes.
 pub(crate) fn is_in_odd_zone<'a>(exprs: impl Iterator<Item = &'a Expr>) -> Expr {
-    /// The start of 2020, by when every named zone had given up its odd offset.
-    const RECENT: i64 = 1_577_836_800 * SECOND;
     let mut tests = Vec::new();
     let mut note = |part: &Expr| {
         if let Expr::Call(Function::Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)), operands, _) = part

@@ -4,15 +4,17 @@
 //! `date_trunc('day', now()) >= x + '1 hour'`. Then undo the truncation: `now() >=` the first midnight at or after
 //! that.
 //!
-//! The value's representation follows the type of the remaining expression: a timestamp for a timestamp or a date, a
-//! count of microseconds for an interval, and a numeric for a number.
+//! The value's representation follows the type of the remaining expression: a timestamp for a timestamp or a date, and
+//! a count of microseconds for an interval. `numbers.rs` undoes the arithmetic on numbers.
 
-use deltaflow_model::{Type, Value};
-use deltaflow_scalar::{Comparison, Expr, Function, MathFunction, TimeFunction, Unit};
+use deltaflow_model::Type;
+use deltaflow_scalar::{Comparison, Expr, Function, TimeFunction, Unit};
 
+use super::doubt::ClockDoubt;
 use super::micros::{
-    DAY, as_numeric, as_span, as_timestamp, instant, months_and_micros, negate, number, shift, shift_by, times, whole,
+    DAY, LONGEST_SPAN, as_span, as_timestamp, instant, months_and_micros, months_of, negate, shift, shift_by, times,
 };
+use super::numbers::{CountThreshold, NumberThreshold, is_exact_number, overflows};
 use crate::exprs::{call, case};
 
 /// The instants at which `moving >= value` can change its result.
@@ -22,24 +24,38 @@ pub(super) struct TurningPoints {
     is_rising: bool,
 }
 
-/// The kinds of value that can be inverted, each with its own representation.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Domain {
-    Instant,
-    Span,
-    Number,
-}
-
 impl TurningPoints {
     /// The turning points of `moving >= fixed`, and those of `moving > fixed`.
     pub(super) fn of_both(moving: &Expr, fixed: &Expr) -> Option<[Self; 2]> {
-        let domain = Domain::of(moving).filter(|&domain| Domain::of(fixed) == Some(domain))?;
-        let value = match domain {
-            Domain::Instant => as_timestamp(fixed.clone()),
-            Domain::Span => as_span(fixed.clone()),
-            Domain::Number => as_numeric(fixed.clone()),
+        let both = |test: fn(Type) -> bool| test(moving.ty()) && test(fixed.ty());
+        if both(is_exact_number) {
+            let of = |is_strict| Self::of_count(NumberThreshold::new(fixed.clone(), is_strict).undo(moving)?);
+            return Some([of(false)?, of(true)?]);
+        }
+        let [value, next] = if both(is_instant) {
+            let value = as_timestamp(fixed.clone());
+            [value.clone(), shift(value, 1)]
+        } else if both(|ty| ty == Type::Interval) {
+            let value = as_span(fixed.clone());
+            [value.clone(), value.shift_count(1).fold()]
+        } else {
+            return None;
         };
-        Some([Self::of(moving, value.clone())?, Self::of(moving, domain.next(value))?])
+        Some([Self::of(moving, value)?, Self::of(moving, next)?])
+    }
+
+    /// The instants at which the arithmetic of `moving` begins or ceases to overflow, if they are known.
+    pub(super) fn of_overflows(moving: &Expr) -> Option<Vec<Expr>> {
+        let is_never_passed = |limit: &CountThreshold<'_>| {
+            limit.micros.as_word().is_some_and(|micros| micros.abs() >= LONGEST_SPAN && (micros > 0) == limit.is_rising)
+        };
+        let points = overflows(moving)?.into_iter().filter(|limit| !is_never_passed(limit)).map(|limit| {
+            // A row comes into doubt before it reaches such a limit. Until then it overflows always or never.
+            let is_always_in_doubt =
+                ClockDoubt::of_quotient(&limit).is_some_and(|doubt| doubt.rows == Expr::boolean(true));
+            Some(if is_always_in_doubt { vec![instant(0)] } else { Self::of_count(limit)?.points })
+        });
+        Some(points.collect::<Option<Vec<_>>>()?.concat())
     }
 
     /// The comparison as a bound on `now()`, if it has exactly one turning point.
@@ -50,27 +66,31 @@ impl TurningPoints {
 
     /// The turning points of `moving >= value`. Undoes the outermost call, of which only one operand may mention
     /// `now()`.
-    fn of(moving: &Expr, value: Expr) -> Option<Self> {
+    pub(super) fn of(moving: &Expr, value: Expr) -> Option<Self> {
         let Expr::Call(function, operands, ty) = moving else {
             return (*moving == Expr::Now).then(|| Self { points: vec![value.fold()], is_rising: true });
         };
         if operands.iter().filter(|operand| operand.mentions_now()).count() != 1 {
             return None;
         }
-        match (Domain::of(moving)?, Domain::of(&operands[0])?, function, &operands[..]) {
-            (.., Function::Canonical, [inner]) => Self::of(inner, value),
-            (Domain::Instant, Domain::Instant, ..) => Self::of_instant(*function, operands, *ty, value),
-            (Domain::Span, Domain::Instant, Function::Subtract, [end, start]) => Self::of_difference(end, start, value),
-            (Domain::Number, Domain::Instant, Function::Subtract, [end, start]) => {
-                Self::of_difference(end, start, whole(times(call("ceil", [value]), DAY)))
-            }
-            (Domain::Number, domain, Function::Time(TimeFunction::Extract(Unit::Epoch)), [inner]) => {
-                let micros = whole(times(value, 1_000_000));
-                Self::of(inner, if domain == Domain::Instant { shift_by(instant(0), micros) } else { micros })
-            }
-            (Domain::Number, Domain::Number, ..) => Self::of_number(*function, operands, *ty, value),
+        match (function, &operands[..]) {
+            (Function::Canonical, [inner]) => Self::of(inner, value),
+            _ if !is_instant(operands[0].ty()) => None,
+            _ if is_instant(*ty) => Self::of_instant(*function, operands, *ty, value),
+            (Function::Subtract, [end, start]) if *ty == Type::Interval => Self::of_difference(end, start, value),
             _ => None,
         }
+    }
+
+    /// The turning points of a condition on a count of days or seconds.
+    pub(super) fn of_count(CountThreshold { count, micros, is_rising, .. }: CountThreshold<'_>) -> Option<Self> {
+        let reached = match Vec::from_iter(count.children())[..] {
+            [end, start] => Self::of_difference(end, start, micros),
+            [time] if is_instant(time.ty()) => Self::of(time, shift_by(instant(0), micros)),
+            [span] if span.ty() == Type::Interval => Self::of(span, micros),
+            _ => None,
+        }?;
+        Some(Self { is_rising: reached.is_rising == is_rising, ..reached })
     }
 
     /// Undoes a call that takes an instant and returns one.
@@ -92,61 +112,13 @@ impl TurningPoints {
         if end.mentions_now() {
             return Self::of(end, shift_by(as_timestamp(start.clone()), micros));
         }
-        Self::until_past(start, shift_by(as_timestamp(end.clone()), negate(micros)))
-    }
-
-    /// Undoes a call that takes numbers and returns one.
-    fn of_number(function: Function, operands: &[Expr], ty: Type, value: Expr) -> Option<Self> {
-        let is_numeric = matches!(ty, Type::Numeric(_));
-        let less = |left: Expr, right: &Expr| call("-", [left, as_numeric(right.clone())]);
-        match (function, operands) {
-            (Function::Cast, [inner]) if keeps_decimals(inner.ty(), ty) => Self::of(inner, value),
-            (Function::Cast, [inner]) if !is_numeric => Self::of(inner, least_that_rounds_to(call("ceil", [value]))),
-            (Function::Math(MathFunction::Floor), [inner]) => Self::of(inner, call("ceil", [value])),
-            (Function::Add, [inner, other] | [other, inner]) if inner.mentions_now() => {
-                Self::of(inner, less(value, other))
-            }
-            (Function::Subtract, [inner, other]) if inner.mentions_now() => {
-                Self::of(inner, call("+", [value, as_numeric(other.clone())]))
-            }
-            (Function::Subtract, [other, inner]) => Self::until_past(inner, less(as_numeric(other.clone()), &value)),
-            (Function::Multiply, [inner, factor] | [factor, inner]) if is_positive(factor) => {
-                let precise = call("round", [value, Expr::Literal(30.into(), Type::Int4)]);
-                Self::of(inner, call("/", [precise, as_numeric(factor.clone())]))
-            }
-            (Function::Divide, [inner, divisor]) if is_numeric && is_positive(divisor) => {
-                Self::of(inner, call("*", [value, divisor.clone()]))
-            }
-            _ => None,
-        }
-    }
-
-    /// The turning points of `moving <= value`.
-    fn until_past(moving: &Expr, value: Expr) -> Option<Self> {
-        let past = Self::of(moving, Domain::of(moving)?.next(value))?;
+        let past = Self::of(start, shift(shift_by(as_timestamp(end.clone()), negate(micros)), 1))?;
         Some(Self { is_rising: !past.is_rising, ..past })
     }
 }
 
-impl Domain {
-    /// The domain of an expression's type. Floats have none, since their rounding cannot be undone.
-    fn of(expr: &Expr) -> Option<Self> {
-        match expr.ty() {
-            Type::Date | Type::Timestamp | Type::TimestampTz => Some(Self::Instant),
-            Type::Interval => Some(Self::Span),
-            Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric(_) => Some(Self::Number),
-            _ => None,
-        }
-    }
-
-    /// A value above `value`, and so close that nothing made from a count of microseconds falls between them.
-    fn next(self, value: Expr) -> Expr {
-        match self {
-            Self::Instant => shift(value, 1),
-            Self::Span => call("+", [value, Expr::bigint(1)]).fold(),
-            Self::Number => call("+", [value, number("1e-20")]).fold(),
-        }
-    }
+pub(super) fn is_instant(ty: Type) -> bool {
+    matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz)
 }
 
 /// The values of `x` at which `x + step >= value` can change between true and false. `step` is an interval, or a number
@@ -163,8 +135,7 @@ fn undo_step(value: Expr, step: Expr) -> Vec<Expr> {
     if months == Expr::bigint(0) {
         return vec![value];
     }
-    let month = Expr::parse("1 month", Type::Interval).expect("it is an interval");
-    let plain = call("-", [value.clone(), call("*", [month, months])]).fold();
+    let plain = call("-", [value.clone(), months_of(months)]).fold();
 
     // Near a month's end, each of the next four midnights, and the same time on each of those days, may be a point.
     let is_month_end = truncate(shift(value.clone(), 4 * DAY), Unit::Month).compare(Comparison::Gt, value);
@@ -182,21 +153,4 @@ fn round_up(value: Expr, unit: Unit) -> Option<Expr> {
 
 fn truncate(value: Expr, unit: Unit) -> Expr {
     Expr::Call(Function::Time(TimeFunction::DateTrunc(unit)), vec![value], Type::TimestampTz)
-}
-
-/// The least numeric that rounds to `integer`, given that halves round away from zero.
-fn least_that_rounds_to(integer: Expr) -> Expr {
-    let half_below = call("-", [integer.clone(), number("0.5")]);
-    case(call(">", [integer, number("0")]), half_below.clone(), Domain::Number.next(half_below))
-}
-
-/// Whether a cast between these types of number never rounds.
-fn keeps_decimals(from: Type, to: Type) -> bool {
-    let scale = |ty| if let Type::Numeric(fixed) = ty { fixed.map_or(u16::MAX, |(_, scale)| scale) } else { 0 };
-    scale(from) <= scale(to)
-}
-
-fn is_positive(constant: &Expr) -> bool {
-    let is_literal = matches!(constant, Expr::Literal(Value::Word(_) | Value::Bytes(_), _));
-    is_literal && call(">", [constant.clone(), number("0")]).fold() == Expr::boolean(true)
 }

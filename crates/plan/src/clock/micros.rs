@@ -1,12 +1,18 @@
 //! Arithmetic on instants and spans in plain microseconds. In UTC every day is as long as any other.
 
 use deltaflow_model::{Type, Value};
-use deltaflow_scalar::{Coercion, Expr, Function, TimeFunction};
+use deltaflow_scalar::{Coercion, Expr, Function, TimeFunction, Unit};
 
-use crate::exprs::call;
+use crate::exprs::{call, fails_itself};
 
 /// The length of a day in microseconds.
 pub(super) const DAY: i64 = 86_400_000_000;
+
+/// A count of microseconds that is longer than any span between `now()` and a timestamp.
+pub(super) const LONGEST_SPAN: i64 = 9_000_000_000_000_000_000;
+
+/// The start of 2020, by when every named zone had given up its odd offset.
+pub(super) const RECENT: i64 = 1_577_836_800_000_000;
 
 /// A timestamp literal for this many microseconds since the Unix epoch.
 pub(crate) fn instant(micros: i64) -> Expr {
@@ -42,16 +48,14 @@ pub(super) fn as_span(interval: Expr) -> Expr {
     whole(call("+", [call("+", [times(months, 30 * DAY), times(days, DAY)]), micros]))
 }
 
-/// The least bigint that is not below a numeric count of microseconds. A count that is longer than any span between
-/// `now()` and a timestamp is cut down to one that is still that long.
+/// Converts a whole numeric count of microseconds to a bigint. A count beyond [`LONGEST_SPAN`] is cut down to that.
 pub(super) fn whole(micros: Expr) -> Expr {
-    const LIMIT: i64 = 9_000_000_000_000_000_000;
-    let exact = call("ceil", [micros.clone()]).cast(Type::Int8, Coercion::Explicit).expect("it is a number").fold();
-    if !exact.can_fail() {
-        return exact;
+    let exact = micros.clone().cast(Type::Int8, Coercion::Explicit).expect("it is a number");
+    if !fails_itself(&exact) && !micros.columns().is_empty() {
+        return exact.fold();
     }
     let beyond = |comparison, limit| (call(comparison, [micros.clone(), Expr::bigint(limit)]), Expr::bigint(limit));
-    Expr::Case(vec![beyond(">", LIMIT), beyond("<", -LIMIT)], Box::new(exact)).fold()
+    Expr::Case(vec![beyond(">", LONGEST_SPAN), beyond("<", -LONGEST_SPAN)], Box::new(exact)).fold()
 }
 
 pub(super) fn as_numeric(value: Expr) -> Expr {
@@ -64,8 +68,27 @@ pub(super) fn number(text: &str) -> Expr {
 
 /// Splits an interval into its months and the rest, in microseconds.
 pub(super) fn months_and_micros(interval: Expr) -> (Expr, Expr) {
+    let has_none = lacks_months(&interval);
     let [months, days, micros] = interval.split_interval();
-    (months.fold(), call("+", [times(days, DAY), micros]).fold())
+    (if has_none { Expr::bigint(0) } else { months.fold() }, call("+", [times(days, DAY), micros]).fold())
+}
+
+/// Whether an interval is known to have no months, as `n * interval '1 minute'` is.
+fn lacks_months(interval: &Expr) -> bool {
+    match interval {
+        Expr::Call(Function::Multiply | Function::Divide | Function::Negate, operands, _) => lacks_months(&operands[0]),
+        _ => interval.as_interval().is_some_and(|literal| literal.months == 0),
+    }
+}
+
+/// The interval of this `count` of months.
+pub(super) fn months_of(count: Expr) -> Expr {
+    call("*", [Expr::parse("1 month", Type::Interval).expect("it is an interval"), count])
+}
+
+/// The first whole millisecond that is not before an instant. `now()` is always a whole millisecond.
+pub(crate) fn next_tick(value: Expr) -> Expr {
+    Expr::Call(Function::Time(TimeFunction::DateTrunc(Unit::Millisecond)), vec![shift(value, 999)], Type::TimestampTz)
 }
 
 /// Adds `micros` to an instant, merging it with any constant shift that the instant already has.

@@ -1,14 +1,18 @@
 //! Analyses expressions of `now()`, to find when their values change. See `journal/planning-now.md`.
 //!
-//! A *turning point* is an instant at which a comparison with `now()` can change its result. `solve.rs` restates
-//! comparisons in terms of their turning points, which `invert.rs` computes. If they cannot be computed, `grain.rs`
-//! finds how often the expression must be evaluated again.
+//! A *turning point* is an instant at which a comparison with `now()` can change its result, or begin or cease to
+//! fail. `solve.rs` restates comparisons in terms of their turning points, which `invert.rs` computes, and `doubt.rs`
+//! finds the rows that need more of them. If they cannot be computed, `grain.rs` finds how often the expression must be
+//! evaluated again.
 
+mod doubt;
 mod grain;
 mod invert;
 mod micros;
+mod numbers;
 mod solve;
 
+pub(crate) use self::doubt::{ClockDoubt, doubts};
 pub(crate) use self::grain::{is_in_odd_zone, read_clock};
-pub(crate) use self::micros::{instant, offset_from_column, split_offset};
-pub(crate) use self::solve::{Bound, solve_for_now, turning_points};
+pub(crate) use self::micros::{instant, next_tick, offset_from_column, split_offset};
+pub(crate) use self::solve::{Bound, solve_for_now, solve_within_range, turning_points};

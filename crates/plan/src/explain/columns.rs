@@ -17,7 +17,7 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use deltaflow_ir::{Band, Fold, Framed, Graph, Node, NodeId, PercentileRounding, Ranking};
+use deltaflow_ir::{Band, Fold, Framed, Graph, KeyFunction, Node, NodeId, PercentileRounding, Ranking};
 use deltaflow_model::Value;
 use deltaflow_scalar::{Expr, Function};
 
@@ -118,6 +118,12 @@ impl ColumnNames {
             }
             Node::Window { framing, .. } => {
                 input.iter().cloned().chain(framing.calls.iter().map(|call| name_of_call(call, input))).collect()
+            }
+            Node::Derive { derivation, .. } => {
+                let mapped = Vec::from_iter(derivation.map.project.iter().map(|expr| name_of(expr, input)));
+                let calls =
+                    if let KeyFunction::Window(framing) = &derivation.function { &framing.calls[..] } else { &[] };
+                mapped.iter().cloned().chain(calls.iter().map(|call| name_of_call(call, &mapped))).collect()
             }
             Node::Recursion { recursion, .. } => [&input[..recursion.step.project.len()], &error()].concat(),
             Node::Broadcast { .. }

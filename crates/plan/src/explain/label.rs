@@ -3,7 +3,7 @@
 use deltaflow_ir::{
     BandEdge, Edge, Expiry, Fold, Framed, Framing, Graph, JoinKind, Losers, Node, NodeId, Ranking, Route, Tier, Top,
 };
-use deltaflow_model::{SortKey, Value};
+use deltaflow_model::{SortKey, Table, Value};
 use deltaflow_scalar::{Expr, Map};
 use itertools::Itertools;
 
@@ -27,10 +27,21 @@ impl<'a> NodeLabels<'a> {
     pub fn label(&self, id: NodeId) -> String {
         let node = self.graph.node(id);
         let input = InputNames(node.inputs().first().map(|&input| self.columns.shown(input)).unwrap_or_default());
-        let output = self.columns.shown(id);
+        let operator = self.operator(node, &input, self.columns.shown(id));
+        let route = node.route().map(|route| input.route(route)).unwrap_or_default();
+        let state = match node {
+            Node::Top { top, .. } => input.retained(top),
+            Node::Arrange { expiry, .. } | Node::Window { expiry, .. } => input.expiring(*expiry),
+            _ => String::new(),
+        };
+        operator + &route + &state
+    }
+
+    /// What `node` computes, given the names of the columns of its `input` and its `output`.
+    fn operator(&self, node: &Node, input: &InputNames, output: Vec<String>) -> String {
         let from_end = |distance: usize| &input.0[input.0.len() - distance];
         let added = || output[input.0.len()..].join(", ");
-        let operator = match node {
+        match node {
             Node::Table(table) => format!("Table {}", table.name),
             Node::Constant { rows, .. } if rows.len() == 1 => {
                 let values = rows[0].iter().zip(&output).map(|(value, name)| format!("{} AS {name}", stored(value)));
@@ -60,6 +71,9 @@ impl<'a> NodeLabels<'a> {
                 )
             }
             Node::Temporal { .. } => format!("Temporal filter {} <= now() < {}", from_end(2), from_end(1)),
+            Node::Clock { is_for_rare_rows: true, .. } => {
+                format!("Clock into ({}), for rows with extreme values", added())
+            }
             Node::Clock { grain_ms: 1, .. } => format!("Clock into ({}), updating every row at every tick", added()),
             Node::Clock { grain_ms, .. } => {
                 format!("Clock into ({}), updating every row every {} s", added(), *grain_ms as f64 / 1e3)
@@ -100,14 +114,28 @@ impl<'a> NodeLabels<'a> {
             Node::Number { group, order, ranking, .. } => {
                 format!("Number {} into ({})", input.window(group, order, *ranking), added())
             }
-        };
-        let route = node.route().map(|route| input.route(route)).unwrap_or_default();
-        let state = match node {
-            Node::Top { top, .. } => input.retained(top),
-            Node::Arrange { expiry, .. } => input.expiring(*expiry),
-            _ => String::new(),
-        };
-        operator + &route + &state
+            Node::Derive { source, derivation } => {
+                let mapped = InputNames(output[..derivation.map.project.len()].to_vec());
+                format!(
+                    "{} of {}, derived from the rows of each {}",
+                    self.operator(&node.as_stored(), &mapped, output.clone()),
+                    input.mapping(&derivation.map, Some(&mapped.0)),
+                    input.list(&self.graph.arranged_by(*source).unwrap_or_default())
+                )
+            }
+        }
+    }
+}
+
+/// How the rows of `table` are kept.
+pub(super) fn storage(table: &Table) -> String {
+    let names = InputNames(table.fields.iter().map(|field| field.name.clone()).collect());
+    let expiry = Expiry::of_table(table);
+    match (table.stream_key(), expiry) {
+        _ if !table.key.is_empty() => format!(", stored by {}", names.list(&table.key)),
+        (Some(key), _) => format!(", stored by {}{}", names.list(key), names.expiring(expiry)),
+        (None, Some(expiry)) if table.only_grows() => format!(", stored in order of {}", names.0[expiry.column]),
+        (None, _) => format!(", stored by all its columns{}", names.expiring(expiry)),
     }
 }
 
@@ -183,6 +211,9 @@ impl InputNames {
             Route::Stay => String::new(),
             Route::Hash(by) if by.is_empty() => ", gathered on one worker".to_owned(),
             Route::Hash(by) => format!(", partitioned by {}", self.list(by)),
+            Route::Assigned { worker, by } if *worker == worker.with_neighbours() && !by.is_empty() => {
+                format!(", partitioned by {} on a third of the workers", self.list(by))
+            }
             Route::Assigned { .. } => ", gathered on the query's assigned worker".to_owned(),
             Route::Scatter(by) => format!(", partitioned by {} with salting", self.list(by)),
             Route::Cover(by) => format!(", partitioned by {} with a copy for each salt", self.list(by)),

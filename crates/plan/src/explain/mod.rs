@@ -92,6 +92,9 @@ fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
         dependencies: relation.views().filter_map(|read| Some(draft.view(read)?.name.clone())).collect(),
         table_widths: BTreeMap::new(),
         resolution: Default::default(),
+        emits_final: false,
+        bound_by: deltaflow_model::BinderVersion::CURRENT,
+        doubt: None,
     };
     let id = view.id;
     draft.edit(&Edit::Create(Item::View(Arc::new(view))))?;
@@ -159,6 +162,9 @@ impl Drawing<'_> {
             self.text += &format!("{id} ");
         }
         self.text += &self.labels.label(id);
+        if let (Node::Table(table), true) = (node, self.options.verbose) {
+            self.text += &label::storage(table);
+        }
         if let Some(usage) = &self.options.usage {
             self.text += &format!("  ({})", usage.get(&id).copied().unwrap_or_default());
         }

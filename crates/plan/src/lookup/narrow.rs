@@ -61,6 +61,12 @@ impl<'a> Narrowing<'a> {
             Some(first_rows) => narrowing.down_to_limit(relation, first_rows)?,
             None => narrowing.narrow(relation, Vec::new(), None)?.relation,
         };
+        // The guards of the tables are probed at the same time as the tables.
+        let mut inputs = vec![narrowed];
+        for guard in catalog.guards_of(relation) {
+            inputs.push(narrowing.narrow(&guard.check(relation.types()), Vec::new(), None)?.relation);
+        }
+        let narrowed = if inputs.len() == 1 { inputs.remove(0) } else { Operator::Union { inputs }.into() };
         Some((narrowed, narrowing.inputs))
     }
 

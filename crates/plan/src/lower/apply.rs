@@ -86,9 +86,15 @@ impl Lowering<'_> {
     /// Composes `next` with the stream's deferred map.
     fn fuse(&mut self, stream: Stream, next: &Map) -> Stream {
         let nullable = |column| self.facts(&stream).is_nullable_after(&stream.map.filter, column);
-        let fused = |expr: &Expr| simplify(inline(expr, &stream.map.project), &nullable);
-        let filter = conjuncts(stream.map.filter.iter().cloned().chain(next.filter.iter().map(fused)));
-        let project = next.project.iter().map(fused).collect();
+        let inlined = |expr: &Expr| inline(expr, &stream.map.project);
+        let terms = next.filter.iter().map(|term| simplify(inlined(term), &nullable, &[]));
+        let filter = conjuncts(stream.map.filter.iter().cloned().chain(terms));
+
+        // A value that can fail is recognized among the others only once they are all in their simplest form.
+        let computed = Vec::from_iter(next.project.iter().map(|expr| simplify(inlined(expr), &nullable, &[])));
+        let again =
+            |expr: &Expr| if expr.can_fail() { simplify(expr.clone(), &nullable, &computed) } else { expr.clone() };
+        let project = computed.iter().map(again).collect();
         let fused = Stream { node: stream.node, map: Map { filter, project } };
         if self.is_empty(&fused) || fused.map.filter.iter().any(is_never_true) {
             return self.constant(&fused.types(), Vec::new());

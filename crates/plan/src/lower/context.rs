@@ -1,9 +1,8 @@
 //! The inputs and the working state of one lowering pass.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use deltaflow_ir::{AssignedWorker, Graph, LegacyIds, Node, NodeId, Relation, SharingCandidates, Statistics, ViewPlan};
+use deltaflow_ir::{AssignedWorker, Graph, Node, NodeId, Relation, SharingCandidates, Statistics, ViewPlan};
 use deltaflow_model::{Type, Value, ViewId};
 use deltaflow_scalar::Expr;
 
@@ -24,6 +23,8 @@ pub(crate) struct LoweringContext<'a> {
     pub(crate) is_survey: bool,
     /// Whether each grouping runs on one assigned worker. See `placement.rs`.
     pub(crate) places_per_query: bool,
+    /// Whether the groupings that look light run on a third of the workers, unless each runs on one.
+    pub(crate) narrows_light_groupings: bool,
     /// The figures from which sizes and rates are estimated.
     pub(crate) statistics: &'a Statistics,
 }
@@ -44,21 +45,18 @@ pub(super) struct Lowering<'a> {
     /// The worker that groups the rows of a node that pass a filter, by that node and filter.
     pub(super) assigned_workers: HashMap<(NodeId, Vec<Expr>), AssignedWorker>,
     pub(super) candidates: SharingCandidates,
+    /// Whether the candidates depend on those of other queries, as in `derive.rs` and `dimensions/chain.rs`.
+    pub(super) depends_on_demand: bool,
+    /// The candidates that the plan uses, and that stand for no node.
+    pub(super) used_candidates: BTreeSet<NodeId>,
     /// For each node that appends a shared expression, the sharing candidate that stands for it. See `computed.rs`.
     pub(super) shared_expressions: HashMap<NodeId, NodeId>,
-    pub(super) legacy_ids: RefCell<LegacyIds>,
 }
 
 impl Lowering<'_> {
     /// A stream of fixed rows.
     pub(super) fn constant(&mut self, types: &[Type], rows: Vec<Vec<Value>>) -> Stream {
         Stream::of(self.add(Node::Constant { layouts: types.iter().map(|ty| ty.layout()).collect(), rows }), types)
-    }
-
-    /// The id that release 0.1.0 gave to a node. Its choices name nodes by these ids, and fit only plans whose ties are
-    /// broken by them too.
-    pub(super) fn legacy_id(&self, id: NodeId) -> NodeId {
-        self.legacy_ids.borrow_mut().of(&self.graph, id)
     }
 
     /// Adds a node to the graph, and derives its facts.

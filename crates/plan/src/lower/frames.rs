@@ -1,23 +1,47 @@
 //! Lowers window functions and series, the operators that append columns to the rows of their one input.
 
-use deltaflow_ir::{Fold, Framed, Framing, Node, Operator, Relation, RoutedInput};
+use std::collections::BTreeSet;
+
+use deltaflow_ir::{Edge, Fold, Framed, Framing, KeyFunction, Node, NodeId, Operator, Relation, RoutedInput};
 use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Expr, Map};
 
 use super::context::Lowering;
 use super::request::{Needed, columns_read, guards, take_filters};
 use super::stream::Stream;
-use crate::exprs::{can_fail, intern};
+use crate::exprs::{as_column, can_fail, intern};
 use crate::ties::tie_breakers;
 
 impl Lowering<'_> {
-    pub(super) fn lower_frames(&mut self, input: &Relation, framing: &Framing, mut request: Map) -> Stream {
-        // Keep only the calls whose results are read.
-        let mut columns = columns_read(&request);
-        let wanted = columns.split_off(&input.width());
+    pub(super) fn lower_frames(&mut self, input: &Relation, framing: &Framing, request: Map) -> Stream {
+        let wanted = columns_read(&request).split_off(&input.width());
         if wanted.is_empty() {
             return self.lower(input, request);
         }
+
+        // Queries that read different calls of one window can share a node that has them all. A call that looks a few
+        // rows away costs little beside the sorting. Only the lowest window is tried, since its input is lowered twice.
+        let near = (input.width()..).zip(&framing.calls).filter(|(_, call)| looks_nearby(call));
+        let all = BTreeSet::from_iter(near.map(|(column, _)| column).chain(wanted.iter().copied()));
+        let is_window = |part: &Relation| matches!(part.operator(), Operator::Frames { .. });
+        if all != wanted && !can_fail(input) && !input.parts().into_iter().any(is_window) {
+            let (whole, rows) = self.lower_calls(input, framing, &all, request.clone());
+            if self.shares(whole, (1.0 + wanted.len() as f64 / all.len() as f64) / 2.0) {
+                return rows;
+            }
+        }
+        self.lower_calls(input, framing, &wanted, request).1
+    }
+
+    /// Lowers a window with only the calls whose columns are `wanted`. Returns its node, and the requested rows.
+    fn lower_calls(
+        &mut self,
+        input: &Relation,
+        framing: &Framing,
+        wanted: &BTreeSet<usize>,
+        mut request: Map,
+    ) -> (NodeId, Stream) {
+        let mut columns = BTreeSet::from_iter(columns_read(&request).range(..input.width()).copied());
         let calls = wanted.iter().map(|column| framing.calls[column - input.width()]).collect();
         let mut framing = Framing { calls, ..framing.clone() };
         columns.extend(framing.columns());
@@ -36,20 +60,27 @@ impl Lowering<'_> {
         let filter = take_filters(&mut request, |column| framing.group.contains(&column));
         let mut needed = Needed::new(columns);
         let rows = self.lower(input, needed.request(input, filter));
-        let mut rows = self.settle(&rows);
+        let rows = self.window(&rows, &framing.remap(|column| needed.position(column)));
+        needed.0.extend(wanted);
+        (rows.node, self.apply(rows, needed.relocate_map(&request)))
+    }
 
-        // Restate the window over the columns of the input's node.
-        let added = framing.calls.iter().zip(self.graph.layouts(rows.node).len()..);
-        let added: Vec<Expr> = added.map(|(call, at)| Expr::Column(at, call.fold.ty(input.types()))).collect();
-        let mut framing = framing.remap(|column| rows.settled_column(needed.position(column)));
+    /// Appends to `rows` the value of each call of `framing`.
+    fn window(&mut self, rows: &Stream, framing: &Framing) -> Stream {
+        let (stored, mut map) = rows.each_column_once();
+        let mut framing = framing.remap(|column| as_column(&map.project[column]).expect("each is one of those stored"));
         for column in std::mem::take(&mut framing.group) {
             intern(&mut framing.group, column);
         }
-        let input = RoutedInput { node: rows.node, route: self.facts(&rows).route_to(&framing.group) };
-        rows.node = self.add(Node::Window { input, framing });
-        rows.map.project.extend(added);
-        needed.0.extend(wanted);
-        self.apply(rows, needed.relocate_map(&request))
+        let added = framing.calls.iter().zip(stored.width()..);
+        map.project.extend(added.map(|(call, at)| Expr::Column(at, call.fold.ty(&stored.types()))));
+        let node = self.derive(&stored, KeyFunction::Window(framing.clone())).unwrap_or_else(|| {
+            let node = self.materialize(&stored);
+            let input = RoutedInput { node, route: self.facts[&node].route_to(&framing.group) };
+            let expiry = framing.reach().and(self.facts[&node].expiry);
+            self.add(Node::Window { input, framing, expiry })
+        });
+        Stream { node, map }
     }
 
     pub(super) fn lower_series(&mut self, input: &Relation, count: usize, mut request: Map) -> Stream {
@@ -67,6 +98,12 @@ impl Lowering<'_> {
         needed.0.push(input.width());
         self.apply(rows, needed.relocate_map(&request))
     }
+}
+
+/// Whether the call picks a value from a few rows away, as `lag` and `lead` do. It then cannot overflow, and a change to one
+/// row changes its value for few others.
+fn looks_nearby(call: &Framed) -> bool {
+    matches!((call.fold, call.start, call.end), (Fold::Nth { .. }, Edge::Rows(-4..=4), Edge::Rows(-4..=4)))
 }
 
 /// If `framing` is an as-of join, returns the terms that break the ties among its inner rows.

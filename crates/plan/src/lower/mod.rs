@@ -9,7 +9,7 @@
 //! Each module adds the methods for its operators to [`Lowering`], and they recurse through [`Lowering::lower`].
 //!
 //! Invariant: an expression that can fail is never moved below an operator that might have removed the failing row,
-//! unless it is the key of a join.
+//! unless it is the key of a join. `partners.rs` keeps the rows that a join would remove from such a key.
 
 mod aggregate;
 mod apply;
@@ -17,9 +17,12 @@ mod barriers;
 mod computed;
 mod context;
 mod demand;
+mod derive;
 mod dimensions;
 mod frames;
 mod join;
+mod magnitudes;
+mod partners;
 mod placement;
 mod recursion;
 mod request;
@@ -58,13 +61,17 @@ pub(crate) struct Lowered {
     pub(crate) facts: HashMap<NodeId, Facts>,
     /// The whole nodes that the query could share.
     pub(crate) candidates: SharingCandidates,
+    /// Whether the candidates depend on those of other queries, as in `derive.rs` and `dimensions/chain.rs`.
+    pub(crate) depends_on_demand: bool,
+    /// The candidates that the plan uses, and that stand for no node.
+    used_candidates: BTreeSet<NodeId>,
     /// For each node that appends a shared expression, the candidate that stands for it.
     shared_expressions: HashMap<NodeId, NodeId>,
 }
 
 /// Plans a relation that has been [prepared](crate::prepare).
 pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
-    let relation = &join::regroup_joins(relation);
+    let relation = &partners::drop_failing_strays(&join::regroup_joins(relation));
     let [barriers, barriers_for_now] = barriers::find(relation);
     let mut lowering = Lowering {
         context,
@@ -76,8 +83,9 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
         probes: HashMap::new(),
         assigned_workers: HashMap::new(),
         candidates: SharingCandidates::new(),
+        depends_on_demand: false,
+        used_candidates: BTreeSet::new(),
         shared_expressions: HashMap::new(),
-        legacy_ids: Default::default(),
     };
     let stream = lowering.lower(relation, everything(relation));
     let root = lowering.materialize(&stream);
@@ -86,6 +94,8 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
         root,
         facts: lowering.facts,
         candidates: lowering.candidates,
+        depends_on_demand: lowering.depends_on_demand,
+        used_candidates: lowering.used_candidates,
         shared_expressions: lowering.shared_expressions,
     }
 }
@@ -175,6 +185,6 @@ impl Lowered {
     pub(crate) fn whole_nodes(&self) -> BTreeSet<NodeId> {
         let candidate = |node| self.shared_expressions.get(&node).copied().unwrap_or(node);
         let used = self.graph.reachable([self.root]).into_iter().map(candidate);
-        used.filter(|node| self.candidates.contains_key(node)).collect()
+        used.filter(|node| self.candidates.contains_key(node)).chain(self.used_candidates.iter().copied()).collect()
     }
 }

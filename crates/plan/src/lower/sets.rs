@@ -1,6 +1,6 @@
 //! Lowers `DISTINCT`, `EXCEPT` and `INTERSECT`.
 
-use deltaflow_ir::{Node, Ranking, Relation, Window};
+use deltaflow_ir::{KeyFunction, Node, Ranking, Relation, Window};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
@@ -45,6 +45,10 @@ impl Lowering<'_> {
         if self.is_unique_on(&rows, &rows.columns()) {
             return rows;
         }
+        let (stored, map) = rows.each_column_once();
+        if let Some(node) = self.derive(&stored, KeyFunction::Distinct) {
+            return Stream { node, map };
+        }
         if self.is_worth_keeping_latest_copies(&rows) {
             // The top-k breaks ties by the time at which rows expire, with the latest first.
             let window = Window { group: (0..rows.width()).collect(), order: Vec::new(), ranking: Ranking::RowNumber };
@@ -52,7 +56,6 @@ impl Lowering<'_> {
             // The time is dropped at once, or a reader that shares the whole node would take each new copy for a change.
             return self.settle(&latest);
         }
-        let (stored, map) = rows.each_column_once();
         let input = self.gather(&stored, &Vec::from_iter(0..stored.width()));
         Stream { node: self.add(Node::Distinct { input }), map }
     }

@@ -26,15 +26,16 @@ impl Lowering<'_> {
 
     /// Whether the node `whole` will exist regardless of this query.
     pub(super) fn is_built(&self, whole: NodeId) -> bool {
-        let legacy_id = || self.legacy_id(whole);
         match self.context.sharing {
-            Sharing::By(demand) => {
-                let total = |id| demand.0.get(&id).copied().unwrap_or(0);
-                total(whole) >= WHOLE || total(legacy_id()) >= WHOLE
-            }
-            Sharing::These(nodes) => nodes.contains(&whole) || !nodes.is_empty() && nodes.contains(&legacy_id()),
+            Sharing::By(demand) => demand.0.get(&whole).is_some_and(|&total| total >= WHOLE),
+            Sharing::These(nodes) => nodes.contains(&whole),
             Sharing::Existing(graph) => graph.contains(whole),
         }
+    }
+
+    /// Whether any query could use the node `whole`.
+    pub(super) fn is_in_demand(&self, whole: NodeId) -> bool {
+        self.is_built(whole) || matches!(self.context.sharing, Sharing::By(demand) if demand.0.contains_key(&whole))
     }
 
     /// Runs `lower` as a survey, that is, as if every whole node were shared.

@@ -15,8 +15,15 @@ use itertools::Itertools;
 use super::context::Lowering;
 use super::request::{Needed, columns_read, guards};
 use super::stream::Stream;
-use crate::clock::{Bound, instant, is_in_odd_zone, offset_from_column, read_clock, solve_for_now, turning_points};
+use crate::clock::{
+    Bound, ClockDoubt, doubts, instant, is_in_odd_zone, next_tick, offset_from_column, read_clock, solve_for_now,
+    solve_within_range, turning_points,
+};
 use crate::exprs::{call, case, conjuncts, inline, intern, opaque_columns};
+
+/// Rows in doubt take a clock rather than more turning points than this, since a plan grows with their square. It is enough
+/// for one comparison with a quotient. A clock costs nothing without rows, but keeps a view from sharing a plan.
+const MAX_POINTS_IN_DOUBT: usize = 40;
 
 impl Lowering<'_> {
     /// Applies a `request` that mentions `now()`.
@@ -30,23 +37,23 @@ impl Lowering<'_> {
         let rows = self.filter(rows, sure);
         bounds.retain(|bound| !self.outlasts_retention(&rows, bound));
 
+        // Windows share a schedule only if one of their ends is open (`windows.rs`), so two ends become two filters.
+        // That would hide that rows leave only by expiring, which is worth more.
+        let may_divide = !rows.map.can_fail() && !self.facts(&rows).only_expires;
+        if let Some([first, second]) = in_order_of_offset(&bounds).filter(|_| may_divide) {
+            let read = columns_read(&request).into_iter().chain(second.at().columns());
+            let needed = Needed::new(read.collect());
+            let kept = needed.0.iter().map(|&column| rows.column(column));
+            let project = kept.chain(lifetime(std::slice::from_ref(first))).collect();
+            let dated = self.apply(rows, Map { filter: vec![!first.at().clone().test_null()], project });
+            let living = self.temporal_filter(&dated);
+            request.filter.push(second.as_term());
+            return self.apply(living, needed.relocate_map(&request));
+        }
+
         match (bounds.is_empty(), request.filter.iter().chain(&request.project).any(Expr::mentions_now)) {
             (true, false) => self.apply(rows, request),
-            (true, true) => match request.filter.iter().chain(&request.project).map(turning_points).collect() {
-                Some::<Vec<_>>(points) => self.apply_by_stretches(rows, &request, points.concat()),
-                None if request.filter.iter().chain(&request.project).any(is_solvable_in_stages) => {
-                    self.apply_in_stages(&rows, &request)
-                }
-                None => {
-                    // Only the rows in odd zones need a clock that moves every minute.
-                    let is_odd = is_in_odd_zone(request.filter.iter().chain(&request.project));
-                    let branches = [(!is_odd.clone(), false), (is_odd, true)].map(|(test, has_odd_zone)| {
-                        let rows = self.filter(rows.clone(), vec![test]);
-                        self.apply_by_clock(rows, &request, has_odd_zone)
-                    });
-                    self.union(branches.into())
-                }
-            },
+            (true, true) => self.apply_around_doubts(rows, &request),
             (false, _) => {
                 // Append each row's lifetime, filter by it, and apply the rest of the request afterwards.
                 // A bound that fails leaves its end open, and is computed again afterwards to report its error.
@@ -59,6 +66,97 @@ impl Lowering<'_> {
                 let dated = self.apply(rows, Map { filter, project });
                 let living = self.temporal_filter(&dated);
                 self.apply(living, request)
+            }
+        }
+    }
+
+    /// Applies a `request` that has no plain bounds. The rows that are in [`ClockDoubt`] take a branch of their own.
+    fn apply_around_doubts(&mut self, rows: Stream, request: &Map) -> Stream {
+        let doubts = Vec::from_iter(request.filter.iter().chain(&request.project).flat_map(doubts));
+        if doubts.is_empty() {
+            return self.apply_within_range(rows, request);
+        }
+        let is_suspect = Expr::or(doubts.iter().map(|doubt| doubt.rows.clone())).fold();
+        let is_in_doubt = Expr::or(doubts.iter().map(|it| Expr::and([it.rows.clone(), it.when.clone()]))).fold();
+        let mut sure = self.filter(rows.clone(), conjuncts([(!is_suspect.clone()).fold()]));
+        let mut in_doubt = self.filter(rows.clone(), conjuncts([is_suspect]));
+
+        // Only the suspects wait for the time at which they come into doubt, with just the columns that are read.
+        if is_in_doubt.mentions_now() {
+            let needed = Needed::new(columns_read(request));
+            let project = Vec::from_iter(needed.0.iter().map(|&column| rows.column(column)));
+            let [not_yet, due] = [(!is_in_doubt.clone()).fold(), is_in_doubt]
+                .map(|test| self.apply(in_doubt.clone(), Map { filter: conjuncts([test]), project: project.clone() }));
+            sure = self.project(sure, project);
+            sure = self.union(vec![sure, not_yet]);
+
+            // Put the columns back in their places. The others are not read.
+            let place = |(column, ty)| match needed.0.iter().position(|&read| read == column) {
+                Some(at) => Expr::Column(at, ty),
+                None => Expr::null(ty),
+            };
+            let restore = Vec::from_iter(rows.types().into_iter().enumerate().map(place));
+            sure = self.project(sure, restore.clone());
+            in_doubt = self.project(due, restore);
+        }
+        let branches = vec![self.apply_within_range(sure, request), self.apply_in_doubt(in_doubt, request, doubts)];
+        self.union(branches)
+    }
+
+    /// Applies `request` to `rows` for which its `doubts` hold.
+    fn apply_in_doubt(&mut self, rows: Stream, request: &Map, doubts: Vec<ClockDoubt>) -> Stream {
+        let usual = request.filter.iter().chain(&request.project).map(turning_points);
+        let points: Option<Vec<_>> = usual.chain(doubts.into_iter().map(|doubt| doubt.points)).collect();
+        let points = points.map(|points| Vec::from_iter(points.into_iter().flatten().map(next_tick).sorted().dedup()));
+        match points.filter(|points| points.len() <= MAX_POINTS_IN_DOUBT) {
+            Some(points) => self.apply_by_stretches(rows, request, points),
+            None => self.apply_by_clock(rows, request, true, |exprs, clock| {
+                exprs.into_iter().for_each(|expr| expr.replace_now(clock));
+                1
+            }),
+        }
+    }
+
+    /// Applies a `request` to rows that are not in doubt. A term such as `extract(epoch FROM now())::bigint - seconds < 300`
+    /// is a plain bound for all the rows whose arithmetic never overflows, so those take the cheaper way.
+    fn apply_within_range(&mut self, rows: Stream, request: &Map) -> Stream {
+        let mut solved = request.clone();
+        let mut tests = Vec::new();
+        for term in &mut solved.filter {
+            if let Some((bounds, is_in_range)) = solve_within_range(term) {
+                *term = bounds;
+                tests.push(is_in_range);
+            }
+        }
+        if tests.is_empty() {
+            return self.apply_unsolved(rows, request);
+        }
+        let is_in_range = Expr::and(tests).fold();
+        let [within, beyond] = [is_in_range.clone(), !is_in_range].map(|test| self.filter(rows.clone(), vec![test]));
+        let within = self.apply(within, Map { filter: conjuncts(solved.filter), ..solved });
+        if self.is_empty(&beyond) {
+            return within;
+        }
+        let beyond = self.apply_unsolved(beyond, request);
+        self.union(vec![within, beyond])
+    }
+
+    /// Applies a `request` whose comparisons with `now()` cannot be made plain bounds.
+    fn apply_unsolved(&mut self, rows: Stream, request: &Map) -> Stream {
+        let exprs = || request.filter.iter().chain(&request.project);
+        match exprs().map(turning_points).collect() {
+            Some::<Vec<_>>(points) => self.apply_by_stretches(rows, request, points.concat()),
+            None if exprs().any(is_solvable_in_stages) => self.apply_in_stages(&rows, request),
+            None => {
+                // Only the rows in odd zones need a clock that moves every minute.
+                let is_odd = is_in_odd_zone(exprs());
+                let branches = [(!is_odd.clone(), false), (is_odd, true)].map(|(test, has_odd_zone)| {
+                    let rows = self.filter(rows.clone(), vec![test]);
+                    self.apply_by_clock(rows, request, false, |exprs, clock| {
+                        read_clock(exprs.into_iter(), clock, has_odd_zone)
+                    })
+                });
+                self.union(branches.into())
             }
         }
     }
@@ -107,8 +205,15 @@ impl Lowering<'_> {
         }
     }
 
-    /// Applies `request` by appending a clock column, which stands for `now()`.
-    fn apply_by_clock(&mut self, rows: Stream, request: &Map, has_odd_zone: bool) -> Stream {
+    /// Applies `request` by appending a clock column, which stands for `now()`. `read` puts that column into the request's
+    /// expressions, and returns the grain in milliseconds.
+    fn apply_by_clock(
+        &mut self,
+        rows: Stream,
+        request: &Map,
+        is_for_rare_rows: bool,
+        read: impl FnOnce(Vec<&mut Expr>, &Expr) -> u64,
+    ) -> Stream {
         if self.is_empty(&rows) {
             return self.constant(&Vec::from_iter(request.project.iter().map(Expr::ty)), Vec::new());
         }
@@ -116,9 +221,8 @@ impl Lowering<'_> {
         let rows = self.settle(&rows.select(needed.0.iter().copied()));
         let mut request = needed.relocate_map(request);
         let clock = |column| Expr::Column(column, Type::TimestampTz);
-        let grain_ms =
-            read_clock(request.filter.iter_mut().chain(&mut request.project), &clock(rows.width()), has_odd_zone);
-        let mut timed = rows.on(self.add(Node::Clock { input: rows.node, grain_ms }));
+        let grain_ms = read(request.filter.iter_mut().chain(&mut request.project).collect(), &clock(rows.width()));
+        let mut timed = rows.on(self.add(Node::Clock { input: rows.node, grain_ms, is_for_rare_rows }));
         timed.map.project.push(clock(self.graph.layouts(rows.node).len()));
         self.apply(timed, request)
     }
@@ -149,6 +253,7 @@ impl Lowering<'_> {
     ///
     /// For `CASE WHEN now() >= due THEN 'late' END`, the points are the epoch and `due`. Each row is copied for the
     /// stretches `[epoch, due)` and `[due, forever)`, and each copy is evaluated with its stretch's start as `now()`.
+    /// An age that overflows at the epoch has a point where it ceases to, so that stretch is over before any row comes.
     fn apply_by_stretches(&mut self, rows: Stream, request: &Map, points: Vec<Expr>) -> Stream {
         let mut points: Vec<Expr> = points.into_iter().map(within_time).collect();
         points.push(instant(0));
@@ -217,6 +322,19 @@ fn split_off_sure_columns(rows: &Stream, request: Map) -> (Vec<Expr>, Map) {
     }
     let needed = Needed::new(columns_read(&request));
     (needed.0.iter().map(|&column| rows.column(column)).collect(), needed.relocate_map(&request))
+}
+
+/// If the `bounds` are a start and an end at fixed distances from one column, returns them with the nearer first. Queries
+/// such as `due BETWEEN now() AND now() + interval '5 minutes'` tend to agree on that one, and to differ in the other.
+fn in_order_of_offset(bounds: &[Bound]) -> Option<[&Bound; 2]> {
+    let ([from @ Bound::From(_), until @ Bound::Until(_)] | [until @ Bound::Until(_), from @ Bound::From(_)]) = bounds
+    else {
+        return None;
+    };
+    let offset = |bound: &Bound| offset_from_column(bound.at()).filter(|_| !bound.at().can_fail());
+    let (column, start_micros) = offset(from)?;
+    let (_, end_micros) = offset(until).filter(|&(other, _)| other == column)?;
+    Some(if start_micros.unsigned_abs() < end_micros.unsigned_abs() { [from, until] } else { [until, from] })
 }
 
 /// The latest start and the earliest end among `bounds`.

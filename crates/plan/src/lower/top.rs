@@ -3,7 +3,7 @@
 //! A node breaks ties by the columns that reach it, so those include the [`tie_breakers`], whether or not they are read.
 
 use deltaflow_ir::{
-    Expiry, Framed, Framing, Losers, Node, Operator, Ranking, Relation, Route, RoutedInput, Top, Window,
+    Expiry, Framed, Framing, KeyFunction, Losers, Node, Operator, Ranking, Relation, Route, RoutedInput, Top, Window,
 };
 use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Comparison, Expr, Function, Map};
@@ -127,16 +127,21 @@ impl Lowering<'_> {
         let width = rows.width();
         let rows = self.with_window_time(rows);
         let (rows, window) = self.with_expiry(&rows, window);
-        let (rows, mut input, Window { group, order, ranking }) = self.gather_ranked(&rows, &window);
-        let losers = losers(self.facts(&rows), &order, ranking);
-        let mut top = Top { group, order, limit, ranking, losers, expiry: self.facts(&rows).expiry };
+        let (stored, map, Window { group, order, ranking }) = with_each_column_once(&rows, &window);
+        let facts = self.facts(&stored).mapped(&stored.map);
+        let losers = losers(&facts, &order, ranking);
+        let mut top = Top { group, order, limit, ranking, losers, expiry: facts.expiry };
+        if let Some(node) = self.derive(&stored, KeyFunction::Top(top.clone())) {
+            return Stream { node, map }.select(0..width);
+        }
+        let mut input = self.gather(&stored, &top.group);
 
         // Add the first phase, which runs where the rows are.
-        if matches!(input.route, Route::Hash(_)) && !self.facts(&rows).small && !top.can_prune_batches() {
+        if matches!(input.route, Route::Hash(_)) && !facts.small && !top.can_prune_batches() {
             input.node = self.add(Node::Top { input: RoutedInput { route: Route::Stay, ..input }, top: top.clone() });
             top = top.among_winners();
         }
-        rows.on(self.add(Node::Top { input, top })).select(0..width)
+        Stream { node: self.add(Node::Top { input, top }), map }.select(0..width)
     }
 
     /// If rows are retracted only by expiry but lack the expiry column, appends that column and makes it the last
@@ -158,19 +163,18 @@ impl Lowering<'_> {
 
     /// Appends each row's rank in its group.
     fn number(&mut self, rows: &Stream, window: &Window) -> Stream {
-        let (mut rows, input, Window { group, order, ranking }) = self.gather_ranked(rows, window);
-        rows.map.project.push(Expr::Column(self.graph.layouts(rows.node).len(), Type::Int8));
-        rows.on(self.add(Node::Number { input, group, order, ranking }))
+        let (stored, mut map, Window { group, order, ranking }) = with_each_column_once(rows, window);
+        let input = self.gather(&stored, &group);
+        map.project.push(Expr::Column(stored.width(), Type::Int8));
+        Stream { node: self.add(Node::Number { input, group, order, ranking }), map }
     }
+}
 
-    /// Returns the settled rows, the input that brings each group to one worker, and the window over the node's
-    /// columns.
-    fn gather_ranked(&mut self, rows: &Stream, window: &Window) -> (Stream, RoutedInput, Window) {
-        let (stored, map) = rows.each_column_once();
-        let window = moved(window, |column| as_column(&map.project[column]).expect("each is one of those stored"));
-        let input = self.gather(&stored, &window.group);
-        (Stream { node: input.node, map }, input, window)
-    }
+/// Returns what [`Stream::each_column_once`] does, and the `window` over the columns that are left.
+fn with_each_column_once(rows: &Stream, window: &Window) -> (Stream, Map, Window) {
+    let (stored, map) = rows.each_column_once();
+    let window = moved(window, |column| as_column(&map.project[column]).expect("each is one of those stored"));
+    (stored, map, window)
 }
 
 /// Decides which rows beyond the limit a `Top` must store, from how its input's rows are retracted.

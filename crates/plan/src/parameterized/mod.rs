@@ -91,8 +91,7 @@ impl ParameterizedPlan {
         };
         let (shape, literals) = shape_of(relation);
         let (_, recorded) = choice.instances.iter().find(|&&(instance, _)| instance == id)?;
-        let is_understood = recorded.literals == literals
-            && (recorded.shape == shape.digest() || recorded.shape == shape.legacy_digest());
+        let is_understood = recorded.literals == literals && recorded.shape == shape.digest();
         let templates = choice.instances.iter().map(|(_, template)| template);
         let plan = is_understood.then(|| Self::new(relation, &choice.parameters, templates))??;
         Some(Self { windows: choice.windows.clone(), ..plan })

@@ -17,7 +17,7 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -42,6 +42,8 @@ pub struct Stores {
     reads: Arc<Hedging>,
     /// A permit for each byte that may yet be added to the trailing writes.
     trailing_bytes: Arc<Semaphore>,
+    /// The zone that this process is in, if it has one.
+    own_zone: watch::Receiver<Option<String>>,
 }
 
 /// The stores of one version of the layout.
@@ -55,7 +57,13 @@ impl Stores {
     /// Creates a client that connects on demand to whichever stores the layout names.
     pub fn connect(layout: &CurrentLayout) -> Self {
         let trailing_bytes = Arc::new(Semaphore::new(MAX_TRAILING_BYTES));
-        Self { connections: Connections::new(layout), reads: Arc::default(), trailing_bytes }
+        let own_zone = watch::channel(None).1;
+        Self { connections: Connections::new(layout), reads: Arc::default(), trailing_bytes, own_zone }
+    }
+
+    /// Has each read begin with the copy in `own_zone`, since traffic between zones is slower and is often charged for.
+    pub fn in_zone(self, own_zone: watch::Receiver<Option<String>>) -> Self {
+        Self { own_zone, ..self }
     }
 
     /// Fails unless every store that `layout` assigns blobs to answers.
@@ -118,7 +126,9 @@ impl StoreSet {
         F: Future<Output = Result<Option<T>>>,
     {
         let hedging = &self.stores.reads;
-        let reads = assigned_stores(name, &self.layout).map(|store| hedging.time(from(store)));
+        let is_remote = |store: &usize| self.layout.store_zones.get(store) != self.stores.own_zone.borrow().as_ref();
+        let reads =
+            assigned_stores(name, &self.layout).sorted_by_cached_key(is_remote).map(|store| hedging.time(from(store)));
         let mut answers = pin!(hedged(reads, hedging.delay()));
         let mut denials = 0;
         let mut failures = Vec::new();

@@ -14,6 +14,8 @@ mod recent;
 mod repair;
 mod store;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use deltaflow_ir::Place;
 use deltaflow_log::BlobName;
@@ -36,8 +38,13 @@ const QUORUM: usize = 2;
 
 /// The stores that keep a blob, in the order in which to ask them. Rendezvous hashing spreads the blobs over all
 /// stores, and reassigns only a fair share of them when a store comes or goes.
+///
+/// With zones, only the first store of each zone is taken, so that losing a zone loses one copy.
 fn assigned_stores(name: &BlobName, layout: &ClusterLayout) -> impl Iterator<Item = usize> + use<> {
-    layout.active_stores().k_smallest_by_key(COPIES, |&store| xxh3_64_with_seed(name.as_str().as_bytes(), store as u64))
+    let hash = |&store: &usize| xxh3_64_with_seed(name.as_str().as_bytes(), store as u64);
+    let mut zones = BTreeSet::new();
+    let is_first_of_zone = |store: &usize| layout.store_zones.get(store).is_none_or(|zone| zones.insert(zone));
+    layout.active_stores().sorted_by_cached_key(hash).filter(is_first_of_zone).take(COPIES).collect_vec().into_iter()
 }
 
 pub(crate) struct StoreProtocol;

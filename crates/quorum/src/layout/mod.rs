@@ -8,10 +8,11 @@
 mod current;
 mod ticks;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_wire::ClusterId;
+use deltaflow_wire::release::OLDEST_PEER_VERSION;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,9 +23,6 @@ pub use self::ticks::TicksWithLayout;
 pub(crate) use self::ticks::content_of_tick;
 use crate::Witnesses;
 use crate::blobs::COPIES;
-
-/// The first cluster version whose releases count a witness together with its successor.
-const JOINT_QUORUM_SINCE_VERSION: u32 = 2;
 
 /// What all the nodes of a cluster must agree on. Most fields have the names of the configuration file's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +37,8 @@ pub struct ClusterLayout {
     pub first_worker: usize,
     /// The address of every store that the cluster has had. A blob's name picks its stores by their places in this list.
     pub stores: Vec<String>,
+    /// The zone of each store that has not left, by its number. It is empty in a cluster without zones.
+    pub store_zones: BTreeMap<usize, String>,
     /// The store that is assigned no more blobs, but whose copies the others may still need.
     pub retiring_store: Option<usize>,
     /// The stores that have left the cluster.
@@ -69,9 +69,9 @@ pub struct LayoutLineage {
 
 impl ClusterLayout {
     /// The id with which the nodes of this cluster greet each other. It covers the cluster's first layout, so nodes that
-    /// would create the cluster with different layouts never cooperate.
+    /// would create the cluster with different layouts never cooperate. Nor do releases that cannot run side by side.
     pub fn cluster_id(&self, name: &str) -> ClusterId {
-        ClusterId::named(name).qualified(&self.origin().to_le_bytes())
+        ClusterId::named(name).qualified(&self.origin().to_le_bytes()).qualified(&OLDEST_PEER_VERSION.to_le_bytes())
     }
 
     /// Fails if this layout contradicts the `recorded` one, and then names each key that differs.
@@ -90,7 +90,7 @@ impl ClusterLayout {
         let message = format!("the configuration differs from the cluster's: {}", differences.format("; "));
         Err(Error::new(Code::InvalidArgument, message).with_hint(
             "Put the configuration back. To change these keys, use `deltaflow cluster reshard`, `add-store`, \
-             `retire-store`, `replace-store` or `move-etcd`.",
+             `retire-store`, `replace-store`, `move-etcd` or `set-zones`.",
         ))
     }
 
@@ -108,6 +108,7 @@ impl ClusterLayout {
     /// Fails unless a cluster can change from this layout to `next` in one step, and lose nothing.
     pub fn check_successor(&self, next: &Self) -> Result<()> {
         let changed = |these: &[String], those: &[String]| these.iter().zip(those).filter(|(a, b)| a != b).count();
+        let zones: Option<BTreeSet<_>> = next.active_stores().map(|store| next.store_zones.get(&store)).collect();
         let rules = [
             (next.version > self.version, "`layout-version` must rise"),
             (next.bucket == self.bucket, "the `bucket` cannot change"),
@@ -118,6 +119,10 @@ impl ClusterLayout {
             (next.retired_stores.is_superset(&self.retired_stores), "a retired store cannot return"),
             (next.retired_stores.len() <= self.retired_stores.len() + 1, "only one store can be retired at a time"),
             (next.bucket.is_some() || next.active_stores().count() >= COPIES, "three stores must stay"),
+            (
+                next.store_zones.is_empty() || zones.is_some_and(|it| it.len() >= COPIES),
+                "the stores need three `zones`",
+            ),
             (changed(&self.witnesses, &next.witnesses) <= 1, "only one of the `witnesses` can change at a time"),
             (self.bucket.is_none() || next.witnesses == self.witnesses, "the first three `sequencers` cannot change"),
             (next.etcd.len() == self.etcd.len(), "the number of `etcd` nodes cannot change"),
@@ -145,7 +150,7 @@ impl ClusterLayout {
     }
 
     /// The addresses of the witnesses that must agree in order to count as the one with this number. While that is being
-    /// replaced, they are the old and the new one, or in a cluster of version 1 there are none.
+    /// replaced, they are the old and the new one, or in a tick of cluster version 1 there are none.
     pub(crate) fn witnesses_at(&self, number: usize) -> Vec<&str> {
         match &self.lineage.former_witness {
             _ if self.lineage.vacant_witness != Some(number) => vec![&self.witnesses[number]],
@@ -171,8 +176,7 @@ impl ClusterLayout {
         }
         let proposal = proposal.filter(|proposal| self.check_successor(proposal).is_ok())?;
         let vacant_witness = self.replaced_witness(proposal);
-        let former = vacant_witness.filter(|_| self.cluster_version >= JOINT_QUORUM_SINCE_VERSION);
-        let former_witness = former.map(|number| self.witnesses[number].clone());
+        let former_witness = vacant_witness.map(|number| self.witnesses[number].clone());
         Some(Self {
             lineage: LayoutLineage { origin, vacant_witness, former_witness },
             cluster_version: self.cluster_version.max(proposal.cluster_version),
@@ -185,11 +189,13 @@ impl ClusterLayout {
     }
 
     fn origin(&self) -> u64 {
-        self.lineage.origin.unwrap_or_else(|| xxh3_64(self.keys().map(|(_, value)| value).join("\n").as_bytes()))
+        // A cluster without zones keeps the id that it was created with, before that key existed.
+        let keys = || self.keys().into_iter().filter(|&(key, _)| key != "zones" || !self.store_zones.is_empty());
+        self.lineage.origin.unwrap_or_else(|| xxh3_64(keys().map(|(_, value)| value).join("\n").as_bytes()))
     }
 
     /// Each key of the configuration file that the layout covers, with its value.
-    fn keys(&self) -> [(&'static str, String); 10] {
+    fn keys(&self) -> [(&'static str, String); 11] {
         let witnesses = if self.bucket.is_some() { "sequencers" } else { "witnesses" };
         [
             ("layout-version", self.version.to_string()),
@@ -202,6 +208,7 @@ impl ClusterLayout {
             ("bucket", self.bucket.clone().unwrap_or_else(|| "none".into())),
             (witnesses, format!("{:?} as witnesses", self.witnesses)),
             ("etcd", format!("{:?}", self.etcd)),
+            ("zones", format!("{:?} for the stores", self.store_zones)),
         ]
     }
 }

@@ -106,6 +106,18 @@ async fn the_cluster_version_rises_only_when_it_is_asked_to_and_then_shuts_out_t
 }
 
 #[tokio::test]
+async fn the_first_tick_after_a_full_stop_shuts_out_the_old_release() {
+    let ticks = InMemory::default();
+    let old = ClusterLayout { cluster_version: 1, ..first_layout() };
+    let format = deltaflow_wire::Format::tagged("tick with its layout");
+    ticks.0.lock().push(format.encode(&(&old, Bytes::from("unchained"))));
+    let (sequencer, current) = node(&ticks, old);
+    sequencer.append(1, "chained".into()).await.unwrap();
+    assert_eq!(sequencer.read(0).await.unwrap(), ["unchained", "chained"]);
+    assert_eq!(current.get().check_release(2).unwrap_err().code, Code::UnknownVersion);
+}
+
+#[tokio::test]
 async fn the_first_release_can_read_the_cluster_version_of_a_chained_tick() {
     let ticks = InMemory::default();
     let (sequencer, _) = node(&ticks, first_layout());
@@ -131,4 +143,21 @@ fn a_change_that_could_lose_data_is_refused() {
     assert!(refusal(|next| next.retired_stores.extend([1, 2])).contains("only one store"));
     assert!(refusal(|next| next.retired_stores.extend([1])).contains("three stores must stay"));
     assert!(refusal(|next| next.witnesses[1] = "e:1".into()).contains("only one of the `witnesses`"));
+}
+
+#[test]
+fn zones_are_part_of_the_layout_only_if_there_are_any() {
+    let keys = r#"0|2|0|0|["a:1", "b:1", "c:1"]|none|[]|none|["a:1", "b:1", "c:1"] as witnesses|[]"#;
+    assert_eq!(first_layout().origin(), xxh3_64(keys.replace('|', "\n").as_bytes()));
+
+    let zoned = |version, zones: &str| {
+        let store_zones = zones.chars().map(String::from).enumerate().collect();
+        ClusterLayout { version, store_zones, ..first_layout() }
+    };
+    assert_ne!(zoned(0, "abc").cluster_id("test"), first_layout().cluster_id("test"));
+    assert!(zoned(0, "abc").check_against(&first_layout()).unwrap_err().message.contains("`zones`"));
+    first_layout().check_successor(&zoned(1, "abc")).unwrap();
+    for too_few in ["aab", "ab"] {
+        assert!(first_layout().check_successor(&zoned(1, too_few)).unwrap_err().message.contains("three `zones`"));
+    }
 }

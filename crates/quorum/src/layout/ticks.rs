@@ -10,11 +10,11 @@ use bytes::Bytes;
 use deltaflow_log::{Appended, TickIndex, TickStore};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_wire::Format;
-use deltaflow_wire::release::CLUSTER_VERSION;
+use deltaflow_wire::release::{CLUSTER_VERSION, OLDEST_PEER_VERSION};
 use parking_lot::Mutex;
 
-use super::{ClusterLayout, CurrentLayout, JOINT_QUORUM_SINCE_VERSION};
-use crate::ticks::chain::{self, CHAINED_SINCE_VERSION, ChainLink};
+use super::{ClusterLayout, CurrentLayout};
+use crate::ticks::chain::{self, ChainLink};
 use crate::{Stores, Witnesses};
 
 const FORMAT: Format = Format::tagged("tick with its layout");
@@ -89,11 +89,9 @@ async fn check_ready(
     current.check_successor(next)?;
     if let Some(replaced) = current.replaced_witness(next) {
         witnesses.check_others(replaced).await?;
-        if current.cluster_version >= JOINT_QUORUM_SINCE_VERSION {
-            witnesses.check_caught_up(&next.witnesses[replaced]).await?;
-        }
+        witnesses.check_caught_up(&next.witnesses[replaced]).await?;
     }
-    if !current.active_stores().eq(next.active_stores()) {
+    if !current.active_stores().eq(next.active_stores()) || current.store_zones != next.store_zones {
         stores.check_reachable(next).await?;
     }
     Ok(())
@@ -113,8 +111,11 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
         if index == 0 {
             Arc::make_mut(&mut layout).cluster_version = self.release;
         }
+        if layout.cluster_version < OLDEST_PEER_VERSION {
+            Arc::make_mut(&mut layout).cluster_version = OLDEST_PEER_VERSION;
+        }
         layout.check_release(self.release)?;
-        if let Some(previous) = index.checked_sub(1).filter(|_| layout.cluster_version >= CHAINED_SINCE_VERSION) {
+        if let Some(previous) = index.checked_sub(1) {
             let latest = self.latest.lock().clone();
             let previous = match latest {
                 Some((read, tick)) if read == previous => tick,
@@ -157,7 +158,7 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
     }
 
     fn cluster_version(&self) -> u32 {
-        self.layout.get().cluster_version
+        self.layout.get().cluster_version.max(OLDEST_PEER_VERSION)
     }
 }
 

@@ -14,8 +14,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::layout::content_of_tick;
 
 const FORMAT: Format = Format::tagged("chained tick");
-/// The first cluster version whose releases can read a chained tick.
-pub(crate) const CHAINED_SINCE_VERSION: u32 = 2;
 
 /// What a tick says of the history that it continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,12 +27,18 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
                 _ => text,
             }
         }),
+        (_, TypeFamily::Array) if from == Type::Int2Vector => {
+            call.map(|_: &[u8]| Err::<i64, _>(errors::array_from_zero()))
+        }
         (TypeFamily::Array, TypeFamily::Array) => each_element(call, cast),
         (TypeFamily::Bytea, _) => call.map(|bytes: &[u8]| {
             check_growth(bytes.len()).map(|()| written(move |out| text::print(ValueRef::Bytes(bytes), from, out)))
         }),
         (TypeFamily::Bool, TypeFamily::Text) => call.map(|boolean: i64| if boolean == 0 { "false" } else { "true" }),
         (_, TypeFamily::Text) => call.map(|value| written(move |out| text::print(value, from, out))),
+        (_, TypeFamily::Integer) if from == Type::SingleByte => {
+            call.map(|text: &str| text.bytes().next().map_or(0, |byte| i64::from(byte.cast_signed())))
+        }
         (TypeFamily::Text, _) | (TypeFamily::Json, TypeFamily::Json) => {
             call.map(|text| text::parse(text, to, &mut Vec::new()).map(ValueRef::to_value))
         }

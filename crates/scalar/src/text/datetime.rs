@@ -1,9 +1,10 @@
-//! Dates and times in ISO 8601 order, such as `2027-01-31 09:30:00.25+01`. Other [spellings] are read more slowly.
+//! Dates and times in ISO 8601 order, such as `2027-01-31 09:30:00.25+01`. Other [spellings](super::spellings) are read more slowly.
 
 use chrono::{Datelike, NaiveDate};
 use deltaflow_model::{Code, Error, Result, Type};
 
-use super::{print_integer, spellings};
+use super::print_integer;
+use super::spellings::DateFields;
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
 use crate::zones::Zone;
 use crate::{check_range, errors};
@@ -76,21 +77,13 @@ fn two_digits(number: u32) -> [u8; 2] {
 pub(super) fn parse(text: &str, ty: Type) -> Result<i64> {
     let cursor = Cursor(text.trim_ascii().as_bytes());
     let written = if ty == Type::Time { cursor.time_of_day() } else { cursor.timestamp() };
-    let Some(written) = written.or_else(|| spellings::read(text, ty)) else { return parse_name(text, ty) };
-    let overflow =
-        |what: &str| Error::new(Code::DatetimeOverflow, format!("{what} out of range: {}", errors::quoted(text)));
-    let (days, time) = written.validate().ok_or_else(|| overflow("date/time field value"))?;
-    let word = match ty {
-        Type::Date => days,
-        Type::Time => time,
-        Type::Timestamp => days * DAY + time,
-        _ if let Some(zone) = &written.zone => zone.instant(days * DAY + time),
-        _ => days * DAY + time - written.offset,
-    };
-    check_range(word, ty).map_err(|_| overflow(if ty == Type::Date { "date" } else { "timestamp" }))
+    match written.or_else(|| DateFields::read(text, ty)?.in_order(None)) {
+        Some(written) => written.word(text, ty),
+        None => parse_name(text, ty),
+    }
 }
 
-fn parse_name(text: &str, ty: Type) -> Result<i64> {
+pub(super) fn parse_name(text: &str, ty: Type) -> Result<i64> {
     let refusal = errors::invalid_text(ty, text);
     match text.trim_ascii().to_ascii_lowercase().as_str() {
         "epoch" if ty != Type::Time => Ok(0),
@@ -105,7 +98,7 @@ fn parse_name(text: &str, ty: Type) -> Result<i64> {
 }
 
 /// The fields of a timestamp, not yet checked.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct WrittenDateTime {
     /// The year, where 0 is 1 BC. It is `None` if the text names a year that does not exist.
     pub year: Option<i64>,
@@ -119,6 +112,21 @@ pub(super) struct WrittenDateTime {
 }
 
 impl WrittenDateTime {
+    /// The value of type `ty` that the fields stand for. They have been read from `text`.
+    pub(super) fn word(&self, text: &str, ty: Type) -> Result<i64> {
+        let overflow =
+            |what: &str| Error::new(Code::DatetimeOverflow, format!("{what} out of range: {}", errors::quoted(text)));
+        let (days, time) = self.validate().ok_or_else(|| overflow("date/time field value"))?;
+        let word = match ty {
+            Type::Date => days,
+            Type::Time => time,
+            Type::Timestamp => days * DAY + time,
+            _ if let Some(zone) = &self.zone => zone.instant(days * DAY + time),
+            _ => days * DAY + time - self.offset,
+        };
+        check_range(word, ty).map_err(|_| overflow(if ty == Type::Date { "date" } else { "timestamp" }))
+    }
+
     /// Checks the fields, and returns the days since 1970 and the microseconds since midnight. `24:00:00` and a leap
     /// second carry into the next day or minute.
     fn validate(&self) -> Option<(i64, i64)> {
@@ -133,7 +141,7 @@ impl WrittenDateTime {
 pub(super) struct Cursor<'a>(pub &'a [u8]);
 
 impl Cursor<'_> {
-    fn timestamp(mut self) -> Option<WrittenDateTime> {
+    pub(super) fn timestamp(mut self) -> Option<WrittenDateTime> {
         let mut written = self.date()?;
         if (self.eat("T") || self.skip_spaces()) && self.0.first().is_some_and(u8::is_ascii_digit) {
             self.time(&mut written)?;
@@ -205,7 +213,10 @@ impl Cursor<'_> {
             return Some(0);
         }
         let Some(sign) = self.sign() else { return Some(0) };
-        let hours = self.number(2)?.0;
+        self.skip_spaces();
+        // Three digits are one of hours and two of minutes.
+        let is_short = self.0.iter().take_while(|byte| byte.is_ascii_digit()).count() == 3;
+        let hours = self.number(if is_short { 1 } else { 2 })?.0;
         let [minutes, seconds] = [(); 2].map(|()| {
             self.eat(":");
             self.number(2).unwrap_or_default().0

@@ -6,6 +6,7 @@ use deltaflow_model::{Code, Error, Result, Type};
 
 use super::datetime::print_time;
 use super::print_integer;
+use super::spellings::is_gap;
 use crate::calendar::{DAY, Unit};
 use crate::{Interval, errors};
 
@@ -39,8 +40,9 @@ impl FromStr for Interval {
         let trimmed = text.trim_ascii();
         let mut total = Total::default();
         let understood = match trimmed.strip_prefix('P') {
+            Some(designated) if designated.contains(is_gap) => None,
             Some(designated) => total.add_iso(designated),
-            None => total.add_words(trimmed.strip_prefix('@').unwrap_or(trimmed)),
+            None => total.add_words(trimmed),
         };
         understood.filter(|()| !total.units.is_empty()).ok_or_else(|| errors::invalid_text(Type::Interval, text))?;
         Self::from_parts(total.months, total.days, total.micros).map_err(|_| {
@@ -88,7 +90,7 @@ impl Total {
     }
 
     fn finish(&mut self, rest: &str) -> Option<()> {
-        if rest.eq_ignore_ascii_case("ago") {
+        if rest.trim_end_matches(is_gap).eq_ignore_ascii_case("ago") {
             (self.months, self.days, self.micros) = (-self.months, -self.days, -self.micros);
             return Some(());
         }
@@ -159,13 +161,12 @@ fn runs_on(text: &str) -> bool {
     match rest.bytes().next() {
         _ if unit.is_empty() => false,
         Some(b'0'..=b'9' | b'+') => !is_known_from_dates,
-        next => matches!(next, Some(b'-' | b'.')),
+        next => matches!(next, Some(b'-' | b'.' | b'/')),
     }
 }
 
-/// Takes the first run of `wanted` characters off `text`, with the spaces and commas around it.
+/// Takes the first run of `wanted` characters off `text`, with the spaces and punctuation around it.
 fn take<'a>(text: &mut &'a str, wanted: impl Fn(char) -> bool) -> &'a str {
-    let is_gap = |c: char| c.is_ascii_whitespace() || c == ',';
     let start = text.trim_start_matches(is_gap);
     let (run, rest) = start.split_at(start.find(|c| !wanted(c)).unwrap_or(start.len()));
     *text = rest.trim_start_matches(is_gap);

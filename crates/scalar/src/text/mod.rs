@@ -7,6 +7,7 @@ mod interval;
 mod scan;
 mod spellings;
 mod template;
+mod time_format;
 
 use std::io::Write;
 use std::num::IntErrorKind;
@@ -17,6 +18,7 @@ pub(crate) use digits::{check_number_template, format_float, format_number, scan
 pub(crate) use scan::{check_scan_template, scan_timestamp};
 pub use template::template_resolution;
 pub(crate) use template::{format_interval, format_timestamp};
+pub use time_format::{DateOrder, TimeFormat, count_in_micros};
 
 use crate::numeric::{Numeric, implied_zeros};
 use crate::{Interval, array, check_range, errors, json, record, regproc};
@@ -48,7 +50,7 @@ pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<Va
         Type::Bytea => bytes::parse_bytea(text, scratch)?,
         Type::Json => return json::check(text).map(|()| ValueRef::Bytes(text.as_bytes())),
         Type::Jsonb => json::normalise(text, scratch)?,
-        Type::Array(_) | Type::Int2Vector => array::parse_text(text, ty, scratch)?,
+        Type::Array(_) | Type::Int2Vector => array::parse_text(text, ty, scratch, parse)?,
     }
     Ok(ValueRef::Bytes(scratch))
 }

@@ -94,8 +94,8 @@ impl ScannedTime {
                     skipped += skip_spaces(&mut rest);
                     // A minus that was skipped as a spare separator is the sign of a zone.
                     let follows_minus = skipped > 0 && text[..text.len() - rest.len()].ends_with('-');
-                    scanned.is_west |=
-                        pattern.field == TemplateField::ZoneHours && (follows_minus || rest.starts_with('-'));
+                    scanned.is_west |= pattern.field == TemplateField::ZoneHours
+                        && (follows_minus && !rest.starts_with('+') || rest.starts_with('-'));
                     let is_delimited = match tokens.peek() {
                         Some(Token::Pattern(next)) => !is_numeric(next.field),
                         Some(Token::Literal(next)) => !next.is_ascii_digit(),
@@ -120,6 +120,10 @@ impl ScannedTime {
     /// number of digits, and any other must have its full width.
     fn take(&mut self, rest: &mut &str, field: TemplateField, is_delimited: bool) -> Option<()> {
         use TemplateField as Field;
+        if field == Field::ZoneHours {
+            // The sign does not count towards the width.
+            *rest = rest.strip_prefix(['+', '-', ' ']).unwrap_or(rest);
+        }
         let before = rest.len();
         let mut number = |width| take_number(rest, (!is_delimited).then_some(width));
         self.is_iso |= matches!(field, Field::IsoYear(_) | Field::IsoWeek | Field::IsoDayOfYear | Field::IsoDayOfWeek);
@@ -147,7 +151,7 @@ impl ScannedTime {
             Field::Minute => (Part::Minute, number(2)?),
             Field::Second => (Part::Second, number(2)?),
             Field::SecondOfDay => (Part::SecondOfDay, number(5)?),
-            Field::ZoneHours => (Part::ZoneHours, take_number(rest, None)?.abs()),
+            Field::ZoneHours => (Part::ZoneHours, number(2)?),
             Field::ZoneMinutes => (Part::ZoneMinutes, number(2)?),
             Field::Quarter | Field::DayOfWeek => (Part::Ignored, number(1).map(|_| 0)?),
             Field::Fraction(width) => {

@@ -4,6 +4,7 @@
 use chrono::{Datelike, NaiveDate};
 use deltaflow_model::Type;
 
+use super::DateOrder;
 use super::datetime::{Cursor, WrittenDateTime};
 use super::template::{DAYS, JULIAN_EPOCH, MONTHS};
 use crate::calendar::{DAY, HOUR, MINUTE, SECOND};
@@ -14,11 +15,12 @@ const MAX_BYTES: usize = 128;
 
 /// What the fields that have been read so far say. Its methods return `None` for a field that does not fit.
 #[derive(Default)]
-struct DateFields {
+pub(super) struct DateFields {
     year: Option<i64>,
     month: Option<i64>,
     day: Option<i64>,
     has_short_year: bool,
+    has_year_last: bool,
     has_month_name: bool,
     has_time: bool,
     has_zone: bool,
@@ -27,45 +29,70 @@ struct DateFields {
     is_afternoon: Option<bool>,
     /// The time and the zone.
     written: WrittenDateTime,
+    /// Why the text may not mean what it does to PostgreSQL, whatever the order of its date.
+    pub doubt: Option<&'static str>,
 }
 
-/// Reads a value of type `ty`, without checking that its fields are in range.
-pub(super) fn read(text: &str, ty: Type) -> Option<WrittenDateTime> {
-    let text = (text.len() <= MAX_BYTES && text.is_ascii()).then(|| text.to_ascii_lowercase())?;
-    let mut fields = DateFields::default();
-    // A time needs no date, and then a run of digits is a time.
-    if ty == Type::Time && text.split_ascii_whitespace().next()?.matches(['-', '/']).count() < 2 {
-        fields.set_date(NaiveDate::default());
-    }
-    let mut rest = &*text;
-    loop {
-        rest = rest.trim_start_matches(|c: char| c == ',' || c.is_ascii_whitespace());
-        match rest.bytes().next() {
-            None => break,
-            Some(b'0'..=b'9') => fields.digits(&mut rest)?,
-            Some(b'+' | b'-') => fields.offset(&mut rest)?,
-            Some(b'a'..=b'z') => fields.word(&mut rest)?,
-            Some(_) => return None,
-        }
-    }
-    if ty == Type::Time && !fields.has_time {
-        return None;
-    }
-
-    let year = match fields.year? {
-        year @ 1.. if fields.is_before_christ => Some(1 - year),
-        year @ 0..70 if fields.has_short_year => Some(2000 + year),
-        year if fields.has_short_year => Some(1900 + year),
-        year => (year != 0).then_some(year),
-    };
-    if let Some(is_afternoon) = fields.is_afternoon {
-        let hour = &mut fields.written.clock[0];
-        *hour = if *hour > 12 { 99 } else { *hour % 12 + 12 * i64::from(is_afternoon) };
-    }
-    Some(WrittenDateTime { year, month: fields.month?, day: fields.day?, ..fields.written })
+/// Whether PostgreSQL passes over this character between the fields of a time or an interval, as it does over the first
+/// colon of `09/Jun/2026:08:15:00`.
+pub(super) fn is_gap(c: char) -> bool {
+    c.is_ascii_whitespace() || c.is_ascii_punctuation() && !matches!(c, '+' | '-' | '.')
 }
 
 impl DateFields {
+    /// Reads the fields of a value of type `ty`.
+    pub(super) fn read(text: &str, ty: Type) -> Option<Self> {
+        let text = (text.len() <= MAX_BYTES && text.is_ascii()).then(|| text.to_ascii_lowercase())?;
+        let mut fields = Self::default();
+        // A time needs no date, and then a run of digits is a time.
+        if ty == Type::Time && text.split_ascii_whitespace().next()?.matches(['-', '/']).count() < 2 {
+            fields.set_date(NaiveDate::default());
+        }
+        let mut rest = &*text;
+        loop {
+            rest = rest.trim_start_matches(is_gap);
+            match rest.bytes().next() {
+                None => break,
+                Some(b'0'..=b'9') => fields.digits(&mut rest)?,
+                Some(b'+' | b'-') => fields.offset(&mut rest)?,
+                Some(b'a'..=b'z') => fields.word(&mut rest, ty)?,
+                Some(_) => return None,
+            }
+        }
+        if let Some(is_afternoon) = fields.is_afternoon {
+            let hour = &mut fields.written.clock[0];
+            *hour = if *hour > 12 { 99 } else { *hour % 12 + 12 * i64::from(is_afternoon) };
+        }
+        (ty != Type::Time || fields.has_time).then_some(fields)
+    }
+
+    /// Whether the date is three numbers, of which the first may be the day, the month or the year.
+    pub(super) fn has_open_order(&self) -> bool {
+        !self.has_month_name && (self.has_year_last || self.has_short_year)
+    }
+
+    /// The time, if the numbers of its date are in this `order`, or else in PostgreSQL's. Its fields may be out of range.
+    pub(super) fn in_order(&self, order: Option<DateOrder>) -> Option<WrittenDateTime> {
+        let [year, month, day] = [self.year?, self.month?, self.day?];
+        let [first, second, third] = if self.has_year_last { [month, day, year] } else { [year, month, day] };
+        let [year, month, day] = match order {
+            Some(DateOrder::YearFirst) if self.has_month_name && self.has_short_year => [day, month, year],
+            Some(order) if self.has_open_order() => match order {
+                DateOrder::DayFirst => [third, second, first],
+                DateOrder::MonthFirst => [third, first, second],
+                DateOrder::YearFirst => self.has_short_year.then_some([first, second, third])?,
+            },
+            _ => [year, month, day],
+        };
+        let year = match year {
+            1.. if self.is_before_christ => Some(1 - year),
+            0..70 if self.has_short_year => Some(2000 + year),
+            _ if self.has_short_year => Some(1900 + year),
+            _ => (year != 0).then_some(year),
+        };
+        Some(WrittenDateTime { year, month, day, ..self.written.clone() })
+    }
+
     /// Reads a field that begins with a digit.
     fn digits(&mut self, rest: &mut &str) -> Option<()> {
         let whole = *rest;
@@ -78,9 +105,8 @@ impl DateFields {
                 *rest = &whole[whole.len() - cursor.0.len()..];
                 Some(())
             }
-            Some(separator @ ('-' | '/' | '.'))
-                if rest[1..].trim_start_matches(char::is_alphanumeric).starts_with(separator) && !self.has_date() =>
-            {
+            // Until the date is complete, a separator after a number belongs to it, and is never the sign of a zone.
+            Some(separator @ ('-' | '/' | '.')) if !(self.has_date() || separator == '.' && is_decimal(rest)) => {
                 *rest = whole;
                 let is_numeric = !whole[digits.len() + 1..].starts_with(char::is_alphabetic);
                 self.date(take(rest, |c| {
@@ -104,6 +130,10 @@ impl DateFields {
             _ if digits.len() >= 6 && [self.year, self.month, self.day] == [None; 3] => {
                 let packed: i64 = digits.parse().ok()?;
                 self.has_short_year = digits.len() == 6;
+                if !matches!(digits.len(), 6 | 8) {
+                    self.doubt =
+                        Some("begins with a number that is no date; only a bare number can be read by epoch_unit");
+                }
                 [self.year, self.month, self.day] = [packed / 10_000, packed / 100 % 100, packed % 100].map(Some);
                 Some(())
             }
@@ -114,7 +144,7 @@ impl DateFields {
     /// Reads a whole date with separators, such as `8-jan-99`. The name of a month settles what the numbers are.
     fn date(&mut self, field: &str) -> Option<()> {
         let (names, numbers): (Vec<&str>, Vec<&str>) =
-            field.split(['-', '/', '.']).partition(|part| part.starts_with(char::is_alphabetic));
+            field.split_terminator(['-', '/', '.', '_']).partition(|part| part.starts_with(char::is_alphabetic));
         names.into_iter().try_for_each(|name| self.month_name(month(name)?))?;
         numbers.into_iter().try_for_each(|digits| self.number(digits))?;
         self.has_date().then_some(())
@@ -132,6 +162,7 @@ impl DateFields {
             (None, ..) => {
                 self.year = Some(number);
                 self.has_short_year = !is_long;
+                self.has_year_last = true;
             }
             _ => return None,
         }
@@ -156,7 +187,7 @@ impl DateFields {
     }
 
     /// Reads a field that begins with a letter.
-    fn word(&mut self, rest: &mut &str) -> Option<()> {
+    fn word(&mut self, rest: &mut &str, ty: Type) -> Option<()> {
         let whole = *rest;
         let word = take(rest, |c| c.is_ascii_alphabetic());
         let is_before_digit = rest.starts_with(|c: char| c.is_ascii_digit());
@@ -177,15 +208,23 @@ impl DateFields {
             "ad" | "at" | "on" => {}
             _ if month(word).is_some() && rest.starts_with(['-', '/', '.']) => {
                 *rest = whole;
-                self.date(take(rest, |c| c.is_ascii_alphanumeric() || "-/.".contains(c)))?;
+                self.date(take(rest, |c| c.is_ascii_alphanumeric() || "-/._".contains(c)))?;
             }
             _ if let Some(month) = month(word) => self.month_name(month)?,
             _ if DAYS.iter().any(|day| abbreviates(word, day)) => {}
             _ => {
                 *rest = whole;
                 first_time(&mut self.has_zone)?;
-                self.written.zone =
-                    Some(Zone::named(take(rest, |c| c.is_ascii_alphanumeric() || "/_+-:".contains(c))).ok()?);
+                // Only a name that goes on with one of these characters is more than its letters.
+                let goes_on = whole[word.len()..].starts_with(|c: char| c.is_ascii_digit() || "/+-".contains(c));
+                let name = take(rest, |c| c.is_ascii_alphanumeric() || goes_on && "/_+-:".contains(c));
+                self.written.zone = Some(Zone::named(name).ok()?);
+                // POSIX counts hours west of Greenwich, so to PostgreSQL `UTC+1` is an hour behind UTC.
+                let is_posix = name[word.len()..].starts_with(['+', '-'])
+                    && name.contains(['1', '2', '3', '4', '5', '6', '7', '8', '9']);
+                if ty == Type::TimestampTz && (is_posix || name == "ist") {
+                    self.doubt = Some("has a zone with more than one meaning; write just the offset, as in +01:00");
+                }
             }
         }
         Some(())
@@ -200,6 +239,12 @@ impl DateFields {
         self.is_before_christ = !is_common_era;
         [self.year, self.month, self.day] = [year, date.month(), date.day()].map(|part| Some(part.into()));
     }
+}
+
+/// Whether `rest` is a point and digits that no second point follows.
+fn is_decimal(rest: &str) -> bool {
+    let after = rest[1..].trim_start_matches(|c: char| c.is_ascii_digit());
+    after.len() + 1 < rest.len() && !after.starts_with('.')
 }
 
 /// Sets a flag, and returns `None` if it was set already.

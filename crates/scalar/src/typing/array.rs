@@ -1,6 +1,6 @@
 //! The functions that take an array of any type, or an enum of any type.
 
-use deltaflow_model::{Code, Result, Type, ValueRef};
+use deltaflow_model::{Code, Element, Result, Type, ValueRef};
 
 use super::cast::{base, common_type};
 use super::forms::{self, Builder, Form, Meaning};
@@ -18,6 +18,41 @@ impl Expr {
     }
 }
 
+impl Expr {
+    /// Makes an `int2vector`, or its cast to an array, fit to be an argument of `function`.
+    ///
+    /// In PostgreSQL the result of that cast still counts from 0, which no array here does, so computing the cast fails.
+    /// But a function that goes by subscripts can read the vector instead, and one that ignores them can read its elements.
+    pub fn adapt_vector_for(&mut self, function: &str) {
+        let (vector, ty) = match &*self {
+            Self::Call(Function::Cast, from, to) if from[0].ty() == Type::Int2Vector => (&from[0], *to),
+            _ if self.ty() == Type::Int2Vector => (&*self, Type::Array(Element::Int2)),
+            _ => return,
+        };
+        let Some(element) = ty.element() else { return };
+        *self = match function {
+            "array_lower" | "array_upper" | "array_dims" | "generate_subscripts" => vector.clone(),
+            "subscript" | "slice" | "array_position" | "array_positions"
+                if TypeFamily::of(element) == TypeFamily::Integer =>
+            {
+                vector.clone()
+            }
+            "any"
+            | "@>"
+            | "<@"
+            | "&&"
+            | "unnest"
+            | "information_schema._pg_expandarray"
+            | "cardinality"
+            | "array_length"
+            | "array_ndims"
+            | "array_to_string"
+            | "trim_array" => vector.clone().relabel(Type::Array(Element::Int2)).convert(ty),
+            _ => return,
+        };
+    }
+}
+
 /// The overload of `name` that suits these arguments, if it takes an array of any type, or an enum. `a[i]` has the name
 /// `subscript`, and `a[i:j]` the name `slice`.
 pub(super) fn form(name: &str, arguments: &[Option<Type>]) -> Option<Form> {
@@ -31,6 +66,8 @@ pub(super) fn form(name: &str, arguments: &[Option<Type>]) -> Option<Form> {
         let element = base(common_type(name, &elements.collect::<Vec<_>>()).ok()?);
         Some((element.array()?, element))
     };
+    // An `int2vector` is searched as it is, since an array in its place would count from 1.
+    let searched = || if given == Some(Type::Int2Vector) { Some((Type::Int2Vector, Type::Int8)) } else { shared(2) };
     let (parameters, meaning) = match (name, arguments) {
         ("subscript", &[Some(ty), _]) => (vec![ty, Type::Int4], call(Subscript, ty.element()?)),
         ("slice", &[Some(ty), _, _]) => (vec![ty, Type::Int4, Type::Int4], call(Slice, ty.element()?.array()?)),
@@ -84,11 +121,11 @@ pub(super) fn form(name: &str, arguments: &[Option<Type>]) -> Option<Form> {
             (vec![element, ty], Meaning::Built(|both| concatenate(both, 0)))
         }
         ("array_position", [_, _, first @ ..]) if first.len() <= 1 => {
-            let (ty, element) = shared(2)?;
+            let (ty, element) = searched()?;
             ([vec![ty, element], vec![Type::Int4; first.len()]].concat(), call(ArrayPosition, Type::Int4))
         }
         ("array_positions", [_, _]) => {
-            (<[Type; 2]>::from(shared(2)?).into(), call(ArrayPositions, Type::Int4.array()?))
+            (<[Type; 2]>::from(searched()?).into(), call(ArrayPositions, Type::Int4.array()?))
         }
         ("array_remove", [_, _]) => (<[Type; 2]>::from(shared(2)?).into(), call(ArrayRemove, shared(2)?.0)),
         ("array_replace", [_, _, _]) => {

@@ -162,6 +162,9 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
         (_, Type::Array(_), Category::Array, _) => required(from.element()?, to.element()?),
         (Type::Enum(this), Type::Enum(that), ..) => (this.id() == that.id()).then_some(Coercion::Implicit),
         (Time, Interval, ..) => Some(Coercion::Implicit),
+        // A `"char"` is a byte with a code, so it is never converted to or from another type by way of its text.
+        (Type::SingleByte, Int4, ..) => Some(Coercion::Explicit),
+        (Type::SingleByte, _, _, other) | (_, Type::SingleByte, other, _) if other != Category::String => None,
         (Type::Oid | Type::RegProc, Type::Numeric(_) | Type::Float4 | Type::Float8, ..)
         | (Type::Numeric(_) | Type::Float4 | Type::Float8, Type::Oid | Type::RegProc, ..) => None,
         (Timestamp | TimestampTz | Interval, Time, ..) | (Json, Jsonb, ..) | (Jsonb, Json, ..) => {

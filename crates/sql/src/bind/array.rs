@@ -44,7 +44,10 @@ impl Binder<'_> {
     /// constants.
     pub(super) fn any_element(&mut self, value: &ast::Expr, how: Comparison, list: &ast::Expr) -> Result<Expr> {
         let value = self.operand(value)?;
-        let list = self.operand(list)?;
+        let mut list = self.operand(list)?;
+        if let BoundOperand::Typed(list) = &mut list {
+            list.adapt_vector_for("any");
+        }
         let ty = list.ty().map_or_else(|| array::type_of(value.ty().unwrap_or(Type::Text)), Ok)?;
         let not_one = || Error::new(Code::WrongObjectType, "op ANY/ALL (array) requires array on right side");
         let element = ty.element().ok_or_else(not_one)?;

@@ -95,7 +95,12 @@ impl Binder<'_> {
     }
 
     /// Calls the overload of a function or operator that suits the arguments.
-    pub(super) fn apply(&mut self, name: &str, arguments: Vec<BoundOperand>) -> Result<Expr> {
+    pub(super) fn apply(&mut self, name: &str, mut arguments: Vec<BoundOperand>) -> Result<Expr> {
+        for argument in &mut arguments {
+            if let BoundOperand::Typed(argument) = argument {
+                argument.adapt_vector_for(name);
+            }
+        }
         // A parameter that is compared with an OID is one too, and some drivers refuse to send it as a `bigint`.
         let types = Vec::from_iter(arguments.iter().map(BoundOperand::ty));
         let has_oid = types.contains(&Some(Type::Oid));

@@ -115,6 +115,7 @@ impl Binder<'_> {
                 let relation = match view.materialized {
                     true => Operator::View { id: view.id, types: view.relation.types().to_vec() }.into(),
                     false => {
+                        crate::define::check_may_inline(self.catalog, view)?;
                         budget::add_view(self.catalog, view, &mut self.inlined_views);
                         view.relation.clone()
                     }

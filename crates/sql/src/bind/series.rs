@@ -184,7 +184,8 @@ impl Binder<'_> {
             ("generate_series", 2 | 3) => self.generate_series(arguments),
             ("unnest" | "information_schema._pg_expandarray", 1) | ("generate_subscripts", 2) => {
                 arguments.resize(2, Expr::number("1")?.into());
-                let array = self.settle(arguments[0].clone())?;
+                let mut array = self.settle(arguments[0].clone())?;
+                array.adapt_vector_for(name);
                 let count = self.apply("array_length", arguments)?;
                 parts_of_array(name, array, count)
             }
@@ -228,12 +229,16 @@ impl Binder<'_> {
                     format!("function generate_series({}) does not exist", first.ty()),
                 ));
             }
-            let wide = if first.ty() == Type::Int4 {
-                first.clone().cast(Type::Int8, Coercion::Implicit)?
-            } else {
-                first.clone()
+            // The distance between two values may not fit in their own type.
+            let wider = if first.ty() == Type::Int4 { Type::Int8 } else { Type::Numeric(None) };
+            let wide = match first.ty() {
+                Type::Numeric(_) => first.clone(),
+                _ => first.clone().cast(wider, Coercion::Implicit)?,
             };
-            let value = call("+", &wide, &call("*", &BEFORE, &step)?)?;
+            let value = match first.ty() {
+                Type::Int8 => bigint_after_steps(&first, &step)?,
+                _ => call("+", &wide, &call("*", &BEFORE, &step)?)?,
+            };
             let value = match first.ty() {
                 Type::Int4 => value.cast(Type::Int4, Coercion::Explicit)?,
                 // The first value keeps its own number of decimals.
@@ -301,6 +306,19 @@ fn parts_of_json(function: &str, json: Expr) -> Result<SeriesFunction> {
         (keys, if function.ends_with("_object_keys") { vec![(None, key)] } else { pair })
     };
     Ok(SeriesFunction { count: Expr::call(length, vec![list])?, columns })
+}
+
+/// The `bigint` that is [`BEFORE`] steps after `first`.
+///
+/// That distance may be up to 2^64, so it is covered in two equal halves and perhaps one more step. Each part is below
+/// 2^63, and each sum lies between `first` and the result. For example, 5 steps are taken as 2, 2 and 1.
+fn bigint_after_steps(first: &Expr, step: &Expr) -> Result<Expr> {
+    let part = |operator| Expr::call(operator, vec![BEFORE, Expr::bigint(2)]);
+    // With a step of one, the distance is no more than the number of rows.
+    let is_unit = matches!(step.as_word(), Some(1 | -1));
+    let counts = if is_unit { vec![BEFORE] } else { vec![part("/")?, part("/")?, part("%")?] };
+    let advance = |from, count| Expr::call("+", vec![from, Expr::call("*", vec![count, step.clone()])?]);
+    counts.into_iter().try_fold(first.clone(), advance)
 }
 
 /// The number of multiples of `step`, from zero, that do not pass `distance`.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit, Purge};
+use deltaflow_catalog::{Catalog, Edit, Purge, SuspensionCause};
 use deltaflow_model::{Code, Error, Result, ViewId};
 
 use crate::{OperatorCommand, SESSION_IDS, Statement};
@@ -15,7 +15,7 @@ pub(crate) fn purge(purge: Purge) -> Statement {
 /// Withdraws an ad-hoc query from the log, stops a live query, or cancels the statement of the session with this id.
 pub(crate) fn cancel_query(catalog: &Catalog, id: ViewId) -> Result<Statement> {
     if catalog.live_queries().contains_key(&id) {
-        let stop = Edit::Suspend { view: id, reason: "an administrator has cancelled it".into() };
+        let stop = Edit::suspend(id, SuspensionCause::Stopped, "an administrator has cancelled it");
         return Ok(Statement::Define { tag: "CANCEL QUERY", edits: vec![stop] });
     }
     if !catalog.ad_hoc_queries().contains_key(&id) {

@@ -9,16 +9,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit, Item, NameEdit, View};
-use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, EnumType, Error, Result, Type, Value};
+use deltaflow_catalog::{Catalog, Doubt, Edit, Item, NameEdit, SuspensionCause, View};
+use deltaflow_ir::Relation;
+use deltaflow_model::{Code, EnumType, Error, Result, ViewId};
 use deltaflow_scalar::{Expr, Function};
-use sqlparser::ast::{Ident, ViewColumnDef};
 
 use super::archive::check_replacement;
 use super::invalid;
-use super::view::{bind_query, bind_view};
-use crate::bind::Query;
+use super::view::{bind_query, bind_text};
 use crate::parse::{ViewSyntax, with_view_syntax};
 
 /// The edits that put `view` in the place of the one with its name.
@@ -54,7 +52,7 @@ fn affected_views(catalog: &Catalog, is_stale: impl Fn(&View) -> bool) -> (BTree
 }
 
 /// The edits that make `change`, and then create the `dependents` anew. `refusal` is the error if one of them would fail.
-/// Those that an administrator has suspended stay suspended.
+/// Those that are in doubt, or that an administrator has suspended, stay suspended.
 fn with_dependents(
     catalog: &Catalog,
     change: Edit,
@@ -74,6 +72,12 @@ fn with_dependents(
             return Err(Error::new(Code::DependentObjects, refusal).with_hint("Ask an administrator."));
         }
         draft.edit(&edits[edits.len() - 1])?;
+        if let Some(doubt) = dependent.doubt {
+            let view = dependent.in_doubt(ViewId(draft.next_id()), doubt);
+            suspensions.push(Edit::suspend(view.id, SuspensionCause::InDoubt, doubt.cause()));
+            edits.push(Edit::Replace(Arc::new(view)));
+            continue;
+        }
         let bind = |syntax: &_| bind_again(dependent, syntax, catalog, &draft);
         let view = with_view_syntax(&dependent.sql, dependent.materialized, bind).map_err(|error| {
             Error::new(Code::DependentObjects, refusal)
@@ -81,13 +85,11 @@ fn with_dependents(
                 .with_hint("Keep the columns that it reads, or drop it first.")
         })?;
         check_replacement(&draft, &view)?;
-        if let Some(reason @ Catalog::SUSPENDED_BY_ADMINISTRATOR) = catalog.suspension(dependent.id) {
-            suspensions.push(Edit::Suspend { view: view.id, reason: reason.into() });
-        }
+        suspensions.extend(catalog.carry_suspension(dependent.id, view.id, |it| it == SuspensionCause::Administrator));
         edits.push(Edit::Replace(Arc::new(view)));
     }
-    // These come last, since no view can be created on a suspended one.
-    edits.extend(suspensions);
+    // These come last, since no view can be created on a suspended one. A reader goes first, so as to keep its own reason.
+    edits.extend(suspensions.into_iter().rev());
     Ok(edits)
 }
 
@@ -101,53 +103,31 @@ fn lists_labels(view: &View, definition: &EnumType) -> bool {
         || view.relation.parts().into_iter().flat_map(|part| part.operator().exprs()).any(|expr| expr.any(&parses))
 }
 
+/// Binds the stored text of `view` again. Fails if the text no longer gives the view's columns.
+pub fn bind_stored_text(catalog: &Catalog, view: &View) -> Result<Relation> {
+    let bound = with_view_syntax(&view.sql, view.materialized, |syntax| bind_again(view, syntax, catalog, catalog));
+    let layouts = |view: &View| Vec::from_iter(view.relation.types().iter().map(|ty| ty.layout()));
+    let differs = || invalid(Doubt::OtherColumns.cause());
+    let bound = bound.and_then(|bound| (layouts(&bound) == layouts(view)).then_some(bound).ok_or_else(differs));
+    let explain =
+        |error: Error| Error { message: format!("cannot bind view \"{}\": {}", view.name, error.message), ..error };
+    bound.map(|bound| bound.relation).map_err(explain)
+}
+
 /// Binds a dependent view against the catalog `after` the replacement. A view's text lacks its list of column names, so
 /// that list is recovered by comparing the view's names with those of its query.
 fn bind_again(view: &View, syntax: &ViewSyntax, before: &Catalog, after: &Catalog) -> Result<View> {
-    let bound_in = |catalog: &Catalog| {
+    let fields_in = |catalog: &Catalog| {
         let (query, relations) = bind_query(&catalog.known_to(view), syntax)?;
-        relations.values().all(|name| view.dependencies.contains(name)).then_some(query).ok_or_else(misprinted)
+        let reads_no_more = relations.values().all(|name| view.dependencies.contains(name));
+        reads_no_more.then_some(query.fields).ok_or_else(|| invalid("it would read what it has not read so far"))
     };
-    let Query { relation, fields: own, .. } = bound_in(before)?;
-    let may_lack_quotes = view.sql.contains("''") || view.sql.contains("\\'");
-    if own.len() != view.fields.len() || may_lack_quotes && strings_in(&relation) != strings_in(&view.relation) {
-        return Err(misprinted());
-    }
-    let new = bound_in(after)?.fields;
+    let own = fields_in(before)?;
+    let new = fields_in(after)?;
     let renamed =
         view.fields.iter().zip(&own).rposition(|(given, own)| given.name != own.name).map_or(0, |last| last + 1);
     if !own[..renamed].iter().map(|field| &field.name).eq(new.iter().take(renamed).map(|field| &field.name)) {
         return Err(invalid("the names that it gives to its columns would go to others"));
     }
-    let column = |name: &str| ViewColumnDef { name: Ident::with_quote('"', name), data_type: None, options: None };
-    let mut syntax = syntax.clone();
-    syntax.statement.columns = view.fields[..renamed].iter().map(|field| column(&field.name)).collect();
-    bind_view(&after.known_to(view), &view.name, &syntax).map(|view| after.on_whole_tables(view))
-}
-
-/// The error for a view of release 0.1.0, which stored a print of the query that could mean something else.
-fn misprinted() -> Error {
-    invalid("its stored text is not the query that it was created with, so replace it with that query first")
-}
-
-/// The constants of `relation` that are stored as bytes. Intervals in expressions are left out, since they hold no
-/// quotes, and [a check of a date's range](deltaflow_scalar::drift) adds one that the text lacks.
-fn strings_in(relation: &Relation) -> BTreeSet<&Value> {
-    let mut constants = BTreeSet::new();
-    for part in relation.parts() {
-        if let Operator::Constant { rows, .. } = part.operator() {
-            constants.extend(rows.iter().flatten());
-        }
-        for expr in part.operator().exprs() {
-            expr.visit(&mut |part| {
-                if let Expr::Literal(value, ty) = part
-                    && *ty != Type::Interval
-                {
-                    constants.insert(value);
-                }
-            });
-        }
-    }
-    constants.retain(|value| matches!(value, Value::Bytes(_)));
-    constants
+    bind_text(after, view, syntax, &view.fields[..renamed])
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Item, NameResolution, View};
-use deltaflow_model::{Code, Error, Result, ViewId};
+use deltaflow_model::{BinderVersion, Code, Error, Field, Result, ViewId};
 use deltaflow_plan::{check_cost, check_heights};
-use sqlparser::ast;
+use sqlparser::ast::{self, Ident, ViewColumnDef};
 
 use super::create;
 use super::replace::replace;
@@ -53,6 +53,14 @@ pub(super) fn bind_query(
     Ok((query, binder.mentions))
 }
 
+/// Binds the text of `view` against `catalog`, and gives its first columns the names of these `fields`.
+pub(super) fn bind_text(catalog: &Catalog, view: &View, written: &ViewSyntax, fields: &[Field]) -> Result<View> {
+    let column = |name: &str| ViewColumnDef { name: Ident::with_quote('"', name), data_type: None, options: None };
+    let mut written = written.clone();
+    written.statement.columns = fields.iter().map(|field| column(&field.name)).collect();
+    bind_view(&catalog.known_to(view), &view.name, &written).map(|view| catalog.on_whole_tables(view))
+}
+
 pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> Result<View> {
     let ViewSyntax { statement, text, is_final } = written;
     let (Query { relation, mut fields, order, .. }, relations) = bind_query(catalog, written)?;
@@ -81,5 +89,8 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> 
         table_widths: tables.map(|table| (table.id, table.fields.len())).collect(),
         dependencies,
         resolution: NameResolution { relations, ..catalog.resolution().clone() },
+        emits_final: *is_final,
+        bound_by: BinderVersion::CURRENT,
+        doubt: None,
     })
 }

@@ -208,7 +208,7 @@ impl Parsed {
         }
     }
 
-    /// The statement as it was written, or its first few kilobytes.
+    /// The statement as it was written, or its first few kilobytes. One that writes or erases rows lacks its constants.
     pub fn excerpt(&self) -> &Arc<str> {
         &self.excerpt
     }

@@ -15,11 +15,13 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<OperatorCommand>, 
         OperatorCommand::ListSessions
     } else if take_words(parser, &["show", "audit", "log"]) {
         let kind = take_words(parser, &["of"]).then(|| audit_kind(parser)).transpose()?;
+        let containing =
+            if take_words(parser, &["containing"]) { parser.parse_literal_string()? } else { String::new() };
         let limit = if take_words(parser, &["limit"]) { parser.parse_literal_uint()? } else { USUAL_AUDIT_RECORDS };
         if limit > MAX_AUDIT_RECORDS {
             return Err(ParserError::ParserError(format!("the limit may be at most {MAX_AUDIT_RECORDS}")));
         }
-        OperatorCommand::ListAudit { kind, limit: limit as usize }
+        OperatorCommand::ListAudit { kind, containing, limit: limit as usize }
     } else if take_words(parser, &["cancel", "session"]) {
         let written = parser.peek_token();
         let Ok(session) = parser.parse_literal_uint()?.try_into() else {

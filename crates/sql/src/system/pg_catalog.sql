@@ -62,7 +62,7 @@ SELECT constraint_oid AS oid, name AS conname, namespace AS connamespace, 'p'::"
   false AS condeferred, true AS convalidated, table_oid AS conrelid, 0::oid AS contypid, index_oid AS conindid,
   0::oid AS conparentid, 0::oid AS confrelid, ' '::"char" AS confupdtype, ' '::"char" AS confdeltype,
   ' '::"char" AS confmatchtype,
-  true AS conislocal, true AS connoinherit, positions::int2[] AS conkey, NULL::int2[] AS confkey, NULL::text AS conbin
+  true AS conislocal, true AS connoinherit, positions[0:] AS conkey, NULL::int2[] AS confkey, NULL::text AS conbin
 FROM pg_df_keys
 UNION ALL
 SELECT k.oid, k.name, namespace, 'c', false, false, true, table_oid, 0, 0, 0, 0, ' ', ' ', ' ', true, false, NULL, NULL, condition

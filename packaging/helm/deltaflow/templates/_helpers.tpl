@@ -27,6 +27,37 @@ gateway {{ if not .Values.etcdUrls }}etcd {{ end }}sequencer {{ if not .Values.b
 {{- end }}
 
 {{/*
+The nodes of each zone, as JSON. Unless the zones list them, each role's nodes go to the zones in turn, and each shard's
+workers alternate between two. A node's zone does not depend on how many there are, since its volume cannot move.
+*/}}
+{{- define "deltaflow.zones" -}}
+{{- $nodes := dict }}
+{{- $listed := list }}
+{{- range .Values.zones }}
+{{- $_ := set $nodes .name (.nodes | default list) }}
+{{- $listed = concat $listed (.nodes | default list) }}
+{{- end }}
+{{- if $nodes }}
+{{- if or (lt (len $nodes) 3) (ne (len $nodes) (len .Values.zones)) }}{{ fail "give three or more zones, with different names" }}{{ end }}
+{{- range $role := include "deltaflow.roles" . | splitList " " }}
+{{- $settings := index $.Values $role }}
+{{- if not (or $settings.storage (eq $role "gateway")) }}{{ fail (printf "to stay in its zone, each %s needs storage" $role) }}{{ end }}
+{{- $shards := int ($.Values.config.shards | default 1) }}
+{{- range $number := until (int $settings.replicas) }}
+{{- $node := printf "%s-%d" $role $number }}
+{{- if not $listed }}
+{{- $turn := ternary (add (mul 2 (mod $number $shards)) (mod (div $number $shards) 2)) $number (eq $role "worker") }}
+{{- $zone := (index $.Values.zones (mod $turn (len $nodes))).name }}
+{{- $_ := set $nodes $zone (append (get $nodes $zone) $node) }}
+{{- else if not (has $node $listed) }}{{ fail (printf "%s is in none of the zones" $node) }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- toJson $nodes }}
+{{- end }}
+
+{{/*
 The cluster's configuration file.
 
 A pod's IP address may pass to another pod while DNS still gives it for the old one. Each node therefore has ports of
@@ -59,6 +90,17 @@ bucket = {{ toJson . }}
 {{- end }}
 {{- range $key, $value := .Values.config }}
 {{ $key }} = {{ toJson $value }}
+{{- end }}
+{{- with include "deltaflow.zones" . | fromJson }}
+
+[zones]
+{{- range $zone, $nodes := . }}
+{{ toJson $zone }} = [
+{{- range $nodes }}
+  "{{ include "deltaflow.name" $ }}-{{ . }}.{{ include "deltaflow.domain" $ }}",
+{{- end }}
+]
+{{- end }}
 {{- end }}
 
 [security]

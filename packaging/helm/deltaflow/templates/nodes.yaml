@@ -44,6 +44,13 @@ spec:
           {{- else }}
           preferredDuringSchedulingIgnoredDuringExecution: [{ weight: 100, podAffinityTerm: {{ toJson $peers }} }]
           {{- end }}
+      {{- if and $.Values.zones (not $settings.storage) }}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector: {{ toJson $peers.labelSelector }}
+      {{- end }}
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{Command, EngineReport, MemoryBudget, Opening};
+use deltaflow_dataflow::{Command, EngineReport, Install, MemoryBudget, Opening};
 use deltaflow_ir::{Graph, Losers, Node, NodeId, Ranking, Route, RoutedInput, Selection, Top, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Field, Op, SortKey, Table, TableId, Type, Value, ViewId};
 
@@ -40,7 +40,7 @@ fn start(processes: usize, threads: usize, folder: &tempfile::TempDir) -> Replic
         Replica::start(processes, threads, &MemoryBudget::new(BUDGET_BYTES, folder.path().into()), Vec::new());
     replica.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
     let views = vec![view(BYSTANDER, numbers), view(EXPENSIVE, greatest)];
-    replica.send(Command::Install { graph, tables: vec![numbers], views });
+    replica.send(Install { graph, tables: vec![numbers], views, ..Install::default() }.into());
     replica.await_views(CommitTime(1), &mut BTreeMap::from([(BYSTANDER, Rows::new()), (EXPENSIVE, Rows::new())]));
     replica
 }

@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use deltaflow_dataflow::{Command, CrashRecord, Engine, EngineReport, Opening, Shape};
+use deltaflow_dataflow::{Command, CrashRecord, Engine, EngineReport, Install, Opening, Shape};
 use deltaflow_ir::{Graph, Node, Selection, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Field, Op, Table, TableId, Type, ViewId};
 use deltaflow_scalar::{Comparison, Expr, Map};
@@ -60,11 +60,11 @@ fn start(shape: Shape) -> (Engine, mpsc::Receiver<EngineReport>) {
     let (sender, reports) = mpsc::channel();
     let mut engine = Engine::start(shape, Vec::new(), move |report| drop(sender.send(report)));
     engine.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
-    engine.send(Command::Install { graph: graph.clone(), tables: vec![bounds], views: Vec::new() });
+    engine.send(Install { graph: graph.clone(), tables: vec![bounds], ..Install::default() }.into());
     let bound = Chunk::new(vec![vec![1 << 60].into()], vec![1]);
     engine.send(Command::Tick { time: CommitTime(2), batches: vec![(TableId(0), Op::Upsert, bound)] });
     let views = vec![(ViewId(0), ViewPlan { rows, errors: Vec::new() }, Opening::Content)];
-    engine.send(Command::Install { graph, tables: Vec::new(), views });
+    engine.send(Install { graph, views, ..Install::default() }.into());
     engine.send(Command::Tick { time: CommitTime(3), batches: Vec::new() });
     (engine, reports)
 }

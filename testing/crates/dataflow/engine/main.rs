@@ -11,7 +11,7 @@ mod replica;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deltaflow_dataflow::{Command, EngineReport, MemoryBudget, Opening};
+use deltaflow_dataflow::{Command, EngineReport, Install, MemoryBudget, Opening};
 use deltaflow_ir::{
     Expiry, Graph, JoinKind, Losers, Node, NodeId, Ranking, Route, RoutedInput, Selection, Top, ViewPlan,
 };
@@ -47,7 +47,7 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     let timely = graph.add(Node::Temporal { input: multiset });
     let by_event_time = Expiry { column: EVENT_TIME, retention: RETENTION };
     let expiry = Some(by_event_time);
-    let arranged = graph.add(Node::Arrange { input: by(events, &[0]), key: vec![0], expiry });
+    let arranged = graph.add(Node::Arrange { input: by(events, &[0]), key: vec![0], expiry, is_ordered: false });
     let sums = graph.add(Node::Sum { input: by(timely, &[0]), keys: 1, widened: 0 });
     views.extend([timely, sums, graph.add(Node::Distinct { input: by(timely, &[0, 1]) })]);
     for is_start in [false, true] {
@@ -67,8 +67,8 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
         views.extend([keyed, sums].map(|right| graph.add(Node::Join { left: arranged, right, kind })));
     }
     // Both sides of this join expire, and the rows of one are also replaced and deleted.
-    let left = graph.add(Node::Arrange { input: by(events, &[0, 1]), key: vec![0, 1], expiry });
-    let right = graph.add(Node::Arrange { input: by(keyed, &[0, 1]), key: vec![0, 1], expiry });
+    let left = graph.add(Node::Arrange { input: by(events, &[0, 1]), key: vec![0, 1], expiry, is_ordered: false });
+    let right = graph.add(Node::Arrange { input: by(keyed, &[0, 1]), key: vec![0, 1], expiry, is_ordered: false });
     views.push(graph.add(Node::Join { left, right, kind: JoinKind::Inner }));
     let outlasting = Losers::Outlasting(by_event_time);
     let kinds = [
@@ -123,7 +123,9 @@ fn check(seed: u64, processes: usize, threads: usize, outage_ms: u64) {
     let mut random = Rng::with_seed(seed);
     let folder = tempfile::tempdir().unwrap();
     let memory = MemoryBudget::new(if seed.is_multiple_of(2) { 1 << 20 } else { usize::MAX }, folder.path().into());
-    let definitions = [table(0, &[], true), table(1, &[0], false), table(2, &[], false)];
+    // With a partition key, the events are kept by that key in slabs, and otherwise as a schedule.
+    let events = Table { partition_by: if seed % 3 == 1 { Vec::new() } else { vec![0] }, ..table(0, &[], true) };
+    let definitions = [events, table(1, &[0], false), table(2, &[], false)];
     let (graph, tables, nodes) = plan(&definitions);
     let install = |views: &[ViewId], opening| {
         let plan = |view: ViewId| ViewPlan {
@@ -131,7 +133,7 @@ fn check(seed: u64, processes: usize, threads: usize, outage_ms: u64) {
             errors: vec![],
         };
         let views = views.iter().map(|&view| (view, plan(view), opening)).collect();
-        Command::Install { graph: graph.clone(), tables: tables.clone(), views }
+        Install { graph: graph.clone(), tables: tables.clone(), views, ..Install::default() }.into()
     };
 
     let mut now = CommitTime(1_000_000);
@@ -200,7 +202,7 @@ fn a_replica_that_loses_a_process_fails_rather_than_completing() {
     let mut replica = Replica::start(2, 1, &MemoryBudget::unbounded(), Vec::new());
     let (graph, tables, _) = plan(&[table(0, &[], true), table(1, &[0], false), table(2, &[], false)]);
     replica.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
-    replica.send(Command::Install { graph, tables, views: Vec::new() });
+    replica.send(Install { graph, tables, ..Install::default() }.into());
     replica.lose_last_process();
     replica.send(Command::Tick { time: CommitTime(2), batches: Vec::new() });
     loop {
@@ -223,7 +225,7 @@ fn an_operator_that_panics_fails_the_views_that_need_it_and_no_others() {
     let install = |views: &[(u64, NodeId)]| {
         let plan = |node| ViewPlan { rows: Selection { node, instance: vec![] }, errors: vec![] };
         let views = views.iter().map(|&(id, node)| (ViewId(id), plan(node), Opening::Content)).collect();
-        Command::Install { graph: graph.clone(), tables: vec![rows], views }
+        Install { graph: graph.clone(), tables: vec![rows], views, ..Install::default() }.into()
     };
     let mut replica = Replica::start(2, 2, &MemoryBudget::unbounded(), Vec::new());
     replica.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });

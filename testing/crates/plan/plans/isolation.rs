@@ -1,10 +1,6 @@
 //! A view shares no node that could be overwhelmed by rows which the view does not ask for.
 
-use std::sync::Arc;
-
-use deltaflow_catalog::{Catalog, Edit};
-use deltaflow_ir::{Choice, Node, Parameters};
-use deltaflow_plan::Planner;
+use deltaflow_ir::Node;
 use itertools::Itertools;
 
 use crate::database::Database;
@@ -45,17 +41,4 @@ fn work_in_proportion_to_the_rows_is_still_shared() {
     for template in ["SELECT sum(6 / n) FROM t WHERE k = $", "SELECT s FROM t ORDER BY k, s LIMIT $"] {
         assert_ne!(first_plan(template, &[1, 2, 3]), first_plan(template, &[1]), "{template}");
     }
-}
-
-#[test]
-fn a_recorded_choice_to_share_such_work_is_not_followed() {
-    let view = |k| format!("CREATE MATERIALIZED VIEW v{k} AS SELECT string_agg(s, ',') FROM t WHERE k = {k};");
-    let database = Database::with(&format!("{TABLE} {}", [1, 2, 3].map(view).join("")));
-    let mut catalog = Catalog::default();
-    database.catalog.items().for_each(|item| catalog.edit(&Edit::Create(item.clone())).unwrap());
-    let instances = database.catalog.choices().flat_map(|choice| choice.instances.clone()).collect();
-    let first = Choice::clone(database.catalog.choices().next().unwrap());
-    catalog.edit(&Edit::Plan(Arc::new(Choice { instances, parameters: Parameters(vec![Some(0)]), ..first }))).unwrap();
-    let views = Planner::default().follow(&catalog).views;
-    assert_eq!(views.iter().map(|(_, plan)| plan.rows.node).unique().count(), 3);
 }

@@ -3,7 +3,6 @@
 mod database;
 mod growth;
 mod isolation;
-mod releases;
 mod replanning;
 mod standing;
 mod stories;

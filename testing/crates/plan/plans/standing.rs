@@ -6,9 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, channel};
 
-use deltaflow_dataflow::{Changes, Command, Engine, EngineReport, Opening, Shape};
-use deltaflow_ir::Relation;
+use deltaflow_catalog::View;
+use deltaflow_dataflow::{Changes, Command, Engine, EngineReport, Install, Opening, Shape};
+use deltaflow_ir::{Node, Relation};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, Value, ViewId};
+use deltaflow_plan::{Migration, Planner};
+use deltaflow_sql::bind_stored_text;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -90,6 +93,95 @@ fn comparisons_against_now() {
 }
 
 #[test]
+fn arithmetic_on_now_rounds_and_fails_as_it_does_ad_hoc() {
+    let days = "(current_date - at::date)";
+    let seconds = "extract(epoch FROM now() - at)";
+    let sides = [
+        format!("{days} / 30.0 ? v / 30.0"),
+        format!("{days} / 7.0 ? v / 7.0"),
+        format!("{days} / 30.0 * 45 ? v * 1.5"),
+        format!("{days} * 3 ? v + 1e-40"),
+        format!("({days} / 2.0)::int ? v - 2"),
+        format!("floor(v - {days} / 3.0) ? k"),
+        format!("{days} * 100000000 ? v"),
+        format!("{days} - v * 715827882 ? k"),
+        format!("least({days} * 150000, 900000) ? v * 150000"),
+        format!("{seconds} / 7 / 3600 ? v * 10800.000000 / 7 / 3600"),
+        format!("{seconds} * 1e-25 ? v * 10800e-25"),
+        format!("{seconds}::int * 1000 ? v * 10800000"),
+        format!("CASE WHEN v = 1 AND at < now() + interval '9 days' THEN {seconds}::int * 100 ELSE 0 END ? k"),
+        format!("coalesce(({seconds} * 100)::int, 0) ? v * 1080000"),
+        "extract(epoch FROM now())::bigint - extract(epoch FROM at)::bigint ? v * 10800".into(),
+        "extract(epoch FROM now())::bigint + (v / 3) * 9223372036854775807 ? 1802000000".into(),
+        "current_date + (v / 3) * 100000000 ? at::date".into(),
+        "v >= 0 AND at > '2000-01-01' AND at + 6 / v * interval '1 hour' ? now()".into(),
+    ];
+    let conditions = sides.iter().flat_map(|sides| [">=", ">", "="].map(|operator| sides.replace('?', operator)));
+    check(40, conditions.map(|condition| format!("SELECT id FROM t WHERE id < 5 AND {condition}")).collect());
+}
+
+#[test]
+fn great_ages_and_long_steps_turn_when_they_do_ad_hoc() {
+    let age = "extract(epoch FROM now() - (at - interval '1800000 days'))";
+    let sides = [
+        format!("{age} / 1500 / 3600 ? (155520000000 + v * 10800.000000) / 1500 / 3600"),
+        format!("{age} / 15000000 ? (155520000000 + 10800.000000) / 15000000 OR k = 0"),
+        format!("({age} / 3600)::int ? 43200003"),
+        "(current_date - at::date + 1000000000000000000) / 900000.0 ? (1000000000000000000 + v * 20) / 900000.0".into(),
+        "(extract(epoch FROM now()) + 1e30)::bigint ? v".into(),
+        "(extract(epoch FROM now() - at) / 60)::int ? v * 180".into(),
+        // The calendar begins 2,461,431 days before the first tick, and ends 72,308,129 days after it.
+        "current_date - (2461431 + v * 3) ? at::date".into(),
+        "current_date + (72308120 - v * 3) ? at::date".into(),
+        "now() - (80870 * interval '1 month' + v * interval '3 days') ? at OR k = 0".into(),
+        "now() - (2461431 + v * 3) * interval '1 day' ? at".into(),
+    ];
+    let conditions = sides.iter().flat_map(|sides| [">=", ">", "="].map(|operator| sides.replace('?', operator)));
+    check(40, conditions.map(|condition| format!("SELECT id FROM t WHERE id < 8 AND ({condition})")).collect());
+}
+
+#[test]
+fn rows_in_doubt_need_no_clock() {
+    for condition in [
+        "at > now() - v * interval '1 day' OR at < now() - k * interval '1 hour'",
+        "extract(epoch FROM now() - at) / 60 / 60 > v",
+        "(extract(epoch FROM now() - at) / 60)::int > 30",
+        "(extract(epoch FROM now()) - extract(epoch FROM at)) / 60 > v OR k = 1",
+    ] {
+        let view = format!("CREATE MATERIALIZED VIEW late AS SELECT id FROM t WHERE {condition}");
+        let Migration { graph, views, .. } = Database::with(&format!("{TABLES} {view}")).planner.everything();
+        let nodes = graph.reachable(views[0].1.nodes());
+        assert!(!nodes.into_iter().any(|id| matches!(graph.node(id), Node::Clock { .. })), "{condition}");
+    }
+}
+
+#[test]
+fn a_rows_own_months_send_only_rare_rows_to_a_clock_and_keep_the_plan_small() {
+    let view = "CREATE MATERIALIZED VIEW late AS SELECT id FROM t WHERE at > now() - make_interval(0, v, 0, k)";
+    let Migration { graph, views, .. } = Database::with(&format!("{TABLES} {view}")).planner.everything();
+    let nodes = graph.reachable(views[0].1.nodes());
+    assert!(nodes.iter().all(|&id| !matches!(graph.node(id), Node::Clock { is_for_rare_rows: false, .. })));
+    assert!(nodes.len() < 50, "the plan has {} nodes", nodes.len());
+}
+
+#[test]
+fn verification_plans_the_text_of_a_view_without_a_clock() {
+    let views = "CREATE MATERIALIZED VIEW due AS SELECT id FROM t WHERE at < now();
+        CREATE MATERIALIZED VIEW late AS SELECT id FROM due JOIN u USING (id) WHERE extract(hour FROM now()) > v";
+    let catalog = Database::with(&format!("{TABLES} {views}")).catalog;
+    let text_of = |view: &View| {
+        let misbound = View { relation: view.relation.clone().distinct(), ..view.clone() };
+        let relation = bind_stored_text(&catalog, &misbound).unwrap();
+        assert_eq!(relation, view.relation);
+        (view.id, relation)
+    };
+    let queries = catalog.materialized_views().map(|view| text_of(view)).collect();
+    let Migration { graph, views, .. } = Planner::alone_at(&catalog, &queries, START);
+    let nodes = graph.reachable(views[0].1.nodes());
+    assert!(!nodes.into_iter().any(|id| matches!(graph.node(id), Node::Temporal { .. } | Node::Clock { .. })));
+}
+
+#[test]
 fn parameterized_plans() {
     let templates = [
         "SELECT id, v FROM t WHERE k = $",
@@ -165,7 +257,7 @@ impl Run {
         engine.send(Command::Tick { time: START, batches: Vec::new() });
         let all = database.planner.everything();
         let views = all.views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
-        engine.send(Command::Install { graph: all.graph, tables: all.tables, views });
+        engine.send(Install { graph: all.graph, tables: all.tables, views, ..Install::default() }.into());
         Self { database, engine, reports, time: START, contents: BTreeMap::new(), next_query: 1 << 32 }
     }
 
@@ -191,7 +283,7 @@ impl Run {
         let (graph, plan) = self.database.planner.query(relation, Some(self.time), Default::default()).unwrap();
         self.next_query += 1;
         let id = ViewId(self.next_query);
-        self.engine.send(Command::Install { graph, tables: Vec::new(), views: vec![(id, plan, Opening::Content)] });
+        self.engine.send(Install { graph, views: vec![(id, plan, Opening::Content)], ..Install::default() }.into());
         id
     }
 

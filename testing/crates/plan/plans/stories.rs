@@ -26,6 +26,11 @@ fn dimensions() {
 }
 
 #[test]
+fn derived() {
+    tell("derived");
+}
+
+#[test]
 fn time() {
     tell("time");
 }
@@ -56,6 +61,11 @@ fn sharing() {
 }
 
 #[test]
+fn joins_in_place() {
+    tell("in_place");
+}
+
+#[test]
 fn sharding() {
     tell_of(Database { sharding: Sharding { leaves: 4, root_shards: 2 }, ..Database::with(SCHEMA) }, "sharding");
 }
@@ -63,6 +73,16 @@ fn sharding() {
 #[test]
 fn placement() {
     tell_of(Database { places_per_query: true, ..Database::with(SCHEMA) }, "placement");
+}
+
+#[test]
+fn light_groupings() {
+    let crowd = (1..40).map(|step| format!("CREATE MATERIALIZED VIEW crowd_{step} AS SELECT id % {step} FROM orders"));
+    let early = "CREATE MATERIALIZED VIEW early AS SELECT shop, count(*) FROM orders GROUP BY shop";
+    let mut database = Database::with(SCHEMA);
+    database.define(early).unwrap();
+    database.define(&crowd.collect_vec().join(";")).unwrap();
+    tell_of(database, "light_groupings");
 }
 
 fn tell(name: &str) {

@@ -135,3 +135,17 @@ async fn blobs_that_their_new_stores_lack_can_be_read_and_outlast_a_lost_disk() 
     eventually(|| rig.store(1).repair()).await;
     assert_eq!(rig.disk(1).list("").await.unwrap().len(), names.len(), "only store 0 has the others");
 }
+
+#[tokio::test]
+async fn once_stores_have_gained_zones_each_zone_has_every_blob() {
+    let rig = GrowingRig::new().await;
+    let names = rig.put_many().await;
+    let zones = "aaaabc";
+    let store_zones = zones.chars().map(String::from).enumerate().collect();
+    let zoned = ClusterLayout { version: 1, stores: rig.addresses.to_vec(), store_zones, ..ClusterLayout::default() };
+    rig.layouts.iter().for_each(|layout| layout.adopt(&zoned));
+    for alone_in_its_zone in [4, 5] {
+        eventually(|| rig.store(alone_in_its_zone).repair()).await;
+        assert_eq!(rig.disk(alone_in_its_zone).list("tables").await.unwrap().len(), names.len());
+    }
+}

@@ -74,9 +74,10 @@ impl Rig {
         let mut parts = Vec::new();
         for (shard, share) in shares {
             let replica = dice.among(self.replicas.iter().filter(|replica| replica.place.shard == shard));
-            let engines = &replica.expect("each shard has a replica").engines;
-            let snapshots = Vec::from_iter(engines.iter().map(Engine::table_snapshots));
-            for (process, share) in share.divide(Among::Workers(snapshots.len())) {
+            let replica = replica.expect("each shard has a replica");
+            let place = replica.place;
+            let snapshots = Vec::from_iter(replica.engines.iter().map(Engine::table_snapshots));
+            for (process, share) in share.divide(place.workers(snapshots.len())) {
                 let probes = match self.block_on(snapshots[process].find(index, &share, ReadTime::Exactly(self.time())))
                 {
                     Ok((_, probes)) => probes,

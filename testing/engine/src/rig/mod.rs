@@ -81,8 +81,7 @@ struct Position {
 #[derive(Clone)]
 enum Entry {
     Tick(CommitTime, Vec<(TableId, Op, Chunk)>),
-    Migration(Migration),
-    Hold(HeldNodes),
+    Migration(Box<Migration>, Option<HeldNodes>),
     Slices(Vec<Slice>),
 }
 
@@ -202,9 +201,9 @@ impl Rig {
         };
         let (graph, plan) =
             self.position.planner.query(&relation, self.is_whole().then_some(self.time()), self.statistics())?;
-        self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() });
+        self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() }, None);
         self.wait_until(|rig| rig.history.contains_key(&id));
-        self.migrate(Migration { dropped_views: vec![id], ..Migration::default() });
+        self.migrate(Migration { dropped_views: vec![id], ..Migration::default() }, None);
         Ok(Some((fields.iter().map(|field| field.ty).collect(), self.history[&id][&self.time()].clone())))
     }
 
@@ -220,7 +219,9 @@ impl Rig {
             let rows = Chunk::from_rows(&table.layouts(), [(lease, 1)]);
             batches.extend(self.catalog().table(table.id).map(|table| (table.id, Op::Upsert, rows)));
         }
-        std::mem::take(&mut self.due_drops).into_iter().for_each(|drops| self.append(Entry::Migration(drops)));
+        std::mem::take(&mut self.due_drops)
+            .into_iter()
+            .for_each(|drops| self.append(Entry::Migration(Box::new(drops), None)));
         for replica in std::mem::take(&mut self.due_checkpoints).into_iter().unique() {
             self.begin_checkpoint(replica);
         }
@@ -274,8 +275,7 @@ impl Rig {
     fn change_catalog(&mut self, change: &CatalogChange) -> Result<()> {
         self.position.catalog.apply(change)?;
         let migration = self.position.planner.follow(&self.position.catalog);
-        self.append(Entry::Hold(self.position.held(self.replicas[0].place)));
-        self.migrate(migration);
+        self.migrate(migration, Some(self.position.held(self.replicas[0].place)));
         Ok(())
     }
 
@@ -299,7 +299,7 @@ impl Rig {
         self.history.get(&view).is_some_and(|times| times.contains_key(&time))
     }
 
-    fn migrate(&mut self, mut migration: Migration) {
+    fn migrate(&mut self, mut migration: Migration, held: Option<HeldNodes>) {
         self.running.extend(migration.views.iter().map(|(view, _)| view));
         self.running.retain(|view| !migration.dropped_views.contains(view));
         if !self.is_whole() {
@@ -307,7 +307,7 @@ impl Rig {
             let dropped_views = std::mem::take(&mut migration.dropped_views);
             self.due_drops.push(Migration { dropped_tables, dropped_views, ..Migration::default() });
         }
-        self.append(Entry::Migration(migration));
+        self.append(Entry::Migration(Box::new(migration), held));
     }
 
     fn append(&mut self, entry: Entry) {

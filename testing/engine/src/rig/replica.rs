@@ -7,18 +7,19 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
 use deltaflow_dataflow::{
-    Command, DirectoryLoader, Engine, EngineReport, Lease, MemoryBudget, Opening, PageBlock, PageFile, Run, Shape,
-    WorkerState,
+    Command, Engine, EngineReport, Install, MemoryBudget, Opening, Shape, TableSizes, WorkerState,
 };
 use deltaflow_ir::Place;
 use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::Migration;
+use deltaflow_state::{DirectoryLoader, Lease, PageBlock, PageFile, Run};
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Entry, Position};
+use crate::dice::Dice;
 
 /// The resources of one replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,9 @@ pub struct Size {
     pub memory_bytes: usize,
     /// If this is set, every time reaches each operator in small pieces, in an order that follows from it.
     pub scramble_seed: Option<u64>,
+    /// If this is set, key tables have tiny parts, and it decides at each start how soon they turn into runs. So each form
+    /// restores its own checkpoints and the other's.
+    pub key_table_seed: Option<u64>,
 }
 
 pub(super) struct Replica {
@@ -59,7 +63,7 @@ pub(super) struct Checkpoint {
 impl Size {
     /// Returns the size of a replica that has one process with this many worker threads.
     pub fn one_process(threads: usize) -> Self {
-        Self { processes: 1, threads, memory_bytes: usize::MAX, scramble_seed: None }
+        Self { processes: 1, threads, memory_bytes: usize::MAX, scramble_seed: None, key_table_seed: None }
     }
 
     /// Returns the number of worker threads in all the processes.
@@ -77,7 +81,19 @@ impl Replica {
         name: usize,
         reports: &mpsc::Sender<(usize, EngineReport)>,
     ) -> Self {
-        let Size { processes, threads, memory_bytes, scramble_seed } = size;
+        let Size { processes, threads, memory_bytes, scramble_seed, key_table_seed } = size;
+        let start_number = from.as_ref().map_or(0, |checkpoint| checkpoint.entries as u64);
+        let key_tables = match key_table_seed {
+            Some(seed) => {
+                let dice = Dice::new(seed.wrapping_add(start_number));
+                if dice.percent(50) {
+                    TableSizes::TINY
+                } else {
+                    TableSizes::TINY.up_to([0, 2, 8, 30, 5000][dice.roll(5)])
+                }
+            }
+            None => TableSizes::USUAL,
+        };
         let memory = MemoryBudget::new(memory_bytes, std::env::temp_dir());
         let saved = from.iter().flat_map(|checkpoint| checkpoint.states.values());
         let saved = saved.map(|state| through_bytes(state.clone(), &memory)).collect_vec();
@@ -91,7 +107,7 @@ impl Replica {
                 }
             };
             let memory = Arc::clone(&memory);
-            let shape = Shape { place, memory, process, peers, scramble_seed, ..Shape::alone(threads) };
+            let shape = Shape { place, memory, process, peers, scramble_seed, key_tables, ..Shape::alone(threads) };
             let reports = reports.clone();
             Engine::start(shape, states, move |report| drop(reports.send((name, report))))
         };
@@ -101,8 +117,8 @@ impl Replica {
         let mut replica = Self { place, size, engines, applied, sent_before, taking: None, taken: from.clone() };
         if let Some(Checkpoint { position, opened, .. }) = from {
             replica.send(Command::Tick { time: position.time, batches: Vec::new() });
-            replica.send(Command::Hold { held: position.held(place), opening: Opening::Changes });
-            replica.migrate(position.planner.everything(), &opened);
+            let install = Install { held: Some(position.held(place)), opening: Opening::Changes, ..Install::default() };
+            replica.migrate(position.planner.everything(), install, &opened);
         }
         replica
     }
@@ -110,8 +126,7 @@ impl Replica {
     pub(super) fn follow(&mut self, entry: &Entry) {
         match entry.clone() {
             Entry::Tick(time, batches) => self.send(Command::Tick { time, batches }),
-            Entry::Migration(migration) => self.migrate(migration, &[]),
-            Entry::Hold(held) => self.send(Command::Hold { held, opening: Opening::Content }),
+            Entry::Migration(migration, held) => self.migrate(*migration, Install { held, ..Install::default() }, &[]),
             Entry::Slices(slices) => self.send(Command::Backfill(slices)),
         }
     }
@@ -120,12 +135,11 @@ impl Replica {
         self.engines[0].send(command);
     }
 
-    fn migrate(&mut self, migration: Migration, opened: &[ViewId]) {
+    fn migrate(&mut self, migration: Migration, install: Install, opened: &[ViewId]) {
         let Migration { graph, tables, indexes, views, dropped_tables, dropped_views } = migration;
         let opening = |view| if opened.contains(&view) { Opening::Changes } else { Opening::Content };
         let views = views.into_iter().map(|(view, plan)| (view, plan, opening(view))).collect();
-        indexes.into_iter().for_each(|indexes| self.send(Command::Index(indexes)));
-        self.send(Command::Install { graph, tables, views });
+        self.send(Install { graph, tables, indexes, views, ..install }.into());
         self.send(Command::Drop { tables: dropped_tables, views: dropped_views });
     }
 }
@@ -144,7 +158,7 @@ fn mesh(processes: usize) -> Vec<Vec<Option<Duplex>>> {
 fn through_bytes(mut state: WorkerState, memory: &Arc<MemoryBudget>) -> WorkerState {
     let file = PageFile::new(tempfile::tempfile().expect("a temporary file"), PathBuf::new());
     let mut start = 0;
-    for (_, runs) in &mut state.traces {
+    for (_, image) in &mut state.traces {
         let mut directories = HashMap::new();
         let mut reopen = |run: &Arc<Run>| {
             let PageBlock { headers, bodies } = PageBlock::new(run.pages()).expect("the pages can be read");
@@ -162,7 +176,8 @@ fn through_bytes(mut state: WorkerState, memory: &Arc<MemoryBudget>) -> WorkerSt
             });
             Run::listed(memory, pages, directory.member(member.id))
         };
-        *runs = runs.iter().map(|run| Arc::new(reopen(run))).collect();
+        let runs = std::mem::take(image).into_runs();
+        *image = runs.iter().map(|run| Arc::new(reopen(run))).collect_vec().into();
     }
     state
 }

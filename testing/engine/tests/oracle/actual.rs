@@ -80,7 +80,8 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice
 pub(crate) fn any_size(dice: &Dice) -> Size {
     let (processes, threads) = dice.pick(&[(1, 2), (1, 3), (1, 4), (1, 4), (2, 1), (2, 2), (1, 1)]);
     // Under the second budget, nearly every page that is read comes from a file.
-    Size { processes, threads, memory_bytes: dice.pick(&[1 << 20, 16 << 10, 1 << 30]), scramble_seed: None }
+    let memory_bytes = dice.pick(&[1 << 20, 16 << 10, 1 << 30]);
+    Size { processes, threads, memory_bytes, scramble_seed: None, key_table_seed: Some(dice.seed()) }
 }
 
 struct Player<'a> {

@@ -19,7 +19,7 @@ const IDS: usize = 700;
 const GAPS: [u64; 12] = [700, 1, 1500, 900, 2500, 1300, 600, 11_000, 800, 3000, 4000, 60_000];
 
 /// `e` is a stream with a retention, `k` a keyed table with one, and `w` a stream that is read through sliding windows.
-const QUERIES: [&str; 17] = [
+const QUERIES: [&str; 21] = [
     // Both sides of joins, of each kind.
     "SELECT e.id, e.v, e.at < k.at FROM e JOIN k USING (id)",
     "SELECT a.id, a.g, b.v FROM e a JOIN e b ON a.v = b.id AND a.at < b.at WHERE a.g < 2 AND b.g = 3",
@@ -41,6 +41,12 @@ const QUERIES: [&str; 17] = [
     "SELECT g, count(DISTINCT id) FROM e GROUP BY g",
     "SELECT DISTINCT id, g % 2 FROM w WHERE at > now() - interval '4 seconds'",
     "SELECT id FROM k WHERE EXISTS (SELECT FROM e WHERE e.id = k.id)",
+    // Short frames. Of the two queries that have the same window, the later is backfilled from the other's state.
+    "SELECT id, lead(v, 2) OVER (ORDER BY id), at > now() FROM k",
+    "SELECT g, lag(v) OVER (PARTITION BY g ORDER BY at, id, v) FROM e",
+    "SELECT id - v, lag(v) OVER (PARTITION BY g ORDER BY at, id, v) FROM e",
+    "SELECT g, max(v) OVER (PARTITION BY g ORDER BY v, at ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING) FROM w
+     WHERE at > now() - interval '4 seconds'",
 ];
 
 #[test]

@@ -11,9 +11,11 @@
 
 mod actual;
 mod check;
+mod derived;
 mod expected;
 mod expiry;
 mod generate;
+mod in_place;
 mod live;
 mod pieces;
 mod script;

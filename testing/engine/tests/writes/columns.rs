@@ -33,7 +33,7 @@ fn versions_that_no_view_reads_are_freed() {
 }
 
 fn play(dice: &Dice, seed: u64) {
-    let size = || Size::one_process(1 + dice.roll(3));
+    let size = || Size { key_table_seed: Some(dice.seed()), ..Size::one_process(1 + dice.roll(3)) };
     let shards = dice.several(1..=3, || vec![size()]);
     let mut altered = Rig::layered(&shards, dice.roll(2).min(shards.len() - 1), Dice::new(seed), CommitTime(1));
     let mut plain = Rig::start(Size::one_process(1), CommitTime(1));

@@ -4,6 +4,7 @@
 mod columns;
 mod copy;
 mod definition_races;
+mod expiry;
 mod isolation;
 mod large_writes;
 mod pair;

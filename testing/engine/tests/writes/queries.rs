@@ -119,6 +119,63 @@ fn unusual_casts_agree_or_are_refused() {
 }
 
 #[test]
+fn a_single_byte_is_cast_by_its_code() {
+    compare_in_order(&[
+        r#"SELECT '3'::"char"::int AS a, ''::"char"::int AS b, ARRAY['7'::"char"]::int[] AS c, '3'::"char"::text::int AS d"#,
+        r#"SELECT route::text::"char"::int FROM r ORDER BY route"#,
+    ]);
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    for ty in ["bigint", "smallint", "numeric", "float8", "bool", "jsonb", "bytea", "oid", "interval"] {
+        assert_eq!(ask(&mut pair.ours, &format!(r#"SELECT '1'::"char"::{ty}"#)), Err("42804".into()), "{ty}");
+    }
+    assert!(ask(&mut pair.ours, r#"SELECT ARRAY[65]::"char"[]"#).is_err());
+}
+
+#[test]
+fn a_vector_of_the_catalog_counts_from_zero_after_a_cast() {
+    compare_in_order(&[
+        "SELECT (v::int2[])[0] AS a, (v::int2[])[0:1] AS b, array_lower(v::int[], 1), array_upper(v::int2[], 1),
+                array_position(v, 6::int2) AS c, array_position(v::int[], 7) AS d, array_positions(v, 5::int2)
+         FROM (SELECT ('5 6 ' || g)::int2vector FROM generate_series(7, 8) g ORDER BY g) t (v)",
+        "SELECT ('5 6'::int2vector::int2[])[0] AS a, array_upper('5 6'::int2vector::int[], 1), array_to_string(trim_array(v, 1), ' ') AS f,
+                6 = ANY (v::int[]) AS b, v::int2[] @> ARRAY[7::int2] AS c, array_to_string(v::text[], ','),
+                ARRAY(SELECT unnest(v::int2[])) AS d, ARRAY(SELECT generate_subscripts(v::int2[], 1)) AS e
+         FROM (SELECT ('5 6 ' || g)::int2vector FROM generate_series(7, 8) g ORDER BY g) t (v)",
+    ]);
+}
+
+#[test]
+fn an_array_that_would_count_from_zero_is_refused() {
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    for query in [
+        "SELECT a[1] FROM (SELECT ('5 ' || g)::int2vector::int2[] FROM generate_series(7, 8) g) t (a)",
+        "SELECT ('5 6'::int2vector || 7::int2)[1]",
+        "SELECT '5 6'::int2vector::int2[] = '{5,6}'",
+    ] {
+        let refusal = format!("{:?}", ask(&mut pair.ours, query).unwrap_err());
+        assert!(refusal.contains("0A000"), "{query}: {refusal}");
+    }
+}
+
+#[test]
+fn a_series_of_bigints_may_span_their_whole_range() {
+    compare_in_order(&[
+        "SELECT g FROM (VALUES
+             (1, -9223372036854775807, 9223372036854775807, 4611686018427387904),
+             (2, -9223372036854775808, 9223372036854775807, 9223372036854775807),
+             (3, 9223372036854775807, -9223372036854775808, -9223372036854775808),
+             (4, 9223372036854775807, -9223372036854775808, -3074457345618258603),
+             (5, 9223372036854775807, -9223372036854775808, 1),
+             (6, -9223372036854775808, 9223372036854775807, -1),
+             (7, 9223372036854775805, 9223372036854775807, 1)) t (id, low, high, stride),
+           generate_series(low, high, stride) g ORDER BY id, g",
+        "SELECT generate_series(-9223372036854775807, 9223372036854775807, 6148914691236517204)",
+    ]);
+}
+
+#[test]
 fn a_constant_that_no_row_could_use_is_refused_when_the_view_is_created() {
     let server = server();
     let mut client = server.connect().unwrap();

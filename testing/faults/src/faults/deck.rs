@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use super::{
     Nemesis, backfills, backups, brokers, clients, definitions, degraded, disks, drives, expensive, illness, intruders,
-    laggard, networks, operators, processes, reshaping,
+    laggard, networks, operators, processes, reshaping, zones,
 };
 
 pub(crate) struct Fault {
@@ -27,6 +27,7 @@ pub(super) enum Needs {
     /// Such a cluster, which also has stores.
     StoresWithoutDrives,
     Isolation,
+    Zones,
     Kafka,
     /// An engine with TLS and a token.
     Tokens,
@@ -51,6 +52,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("kill-role", Needs::Cluster, 4, processes::kill_role),
     fault("kill-all", Needs::Cluster, 2, processes::kill_all),
     fault("lose-machine", Needs::Cluster, 3, processes::lose_machine),
+    fault("lose-zone", Needs::Zones, 2, zones::lose_each),
     fault("long-outage", Needs::LongRun, 1, processes::long_outage),
     fault("long-absence", Needs::LongRun, 1, processes::long_absence),
     fault("storm", Needs::Cluster, 3, processes::storm),

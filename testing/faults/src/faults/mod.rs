@@ -20,6 +20,7 @@ mod networks;
 mod operators;
 mod processes;
 mod reshaping;
+mod zones;
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -109,6 +110,7 @@ impl<'a> Nemesis<'a> {
             Needs::NoDrives => self.is_cluster() && !self.has_drives(),
             Needs::StoresWithoutDrives => self.is_cluster() && !self.has_drives() && self.system.bucket.is_none(),
             Needs::LongRun => self.is_cluster() && duration.as_secs() >= 300,
+            Needs::Zones => self.system.shape == Shape::Zones,
             Needs::Isolation => self.is_cluster() && self.system.is_isolated,
         }
     }

@@ -123,7 +123,7 @@ pub(super) fn congest(nemesis: &mut Nemesis) -> Result<()> {
     nodes.iter().try_for_each(|&node| network::unthrottle(nemesis.node(node)))
 }
 
-fn split(nemesis: &Nemesis, side: &[usize]) -> Result<()> {
+pub(super) fn split(nemesis: &Nemesis, side: &[usize]) -> Result<()> {
     let others = others(nemesis, side);
     deafen(nemesis, side, &others)?;
     deafen(nemesis, &others, side)
@@ -134,7 +134,7 @@ fn deafen(nemesis: &Nemesis, hearers: &[usize], senders: &[usize]) -> Result<()>
     hearers.iter().try_for_each(|&hearer| network::deafen(nemesis.node(hearer), senders()))
 }
 
-fn mend(nemesis: &Nemesis) -> Result<()> {
+pub(super) fn mend(nemesis: &Nemesis) -> Result<()> {
     nemesis.system.nodes.iter().try_for_each(network::mend)
 }
 

@@ -10,6 +10,7 @@ mod process;
 mod shape;
 pub(crate) mod shim;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
@@ -148,7 +149,7 @@ impl System {
     }
 
     pub(crate) fn size_arguments(&self, layout: Layout) -> Vec<String> {
-        let nodes = layout.workers + if self.bucket.is_some() { 8 } else { 10 };
+        let nodes = layout.workers + if self.bucket.is_some() { 8 } else { 7 + self.shape.stores() };
         vec![format!("--nodes={nodes}"), format!("--processes-per-replica={}", layout.processes_per_replica)]
     }
 
@@ -171,6 +172,15 @@ impl System {
             }
             _ => false,
         })
+    }
+
+    /// The nodes of each zone that the configuration file names.
+    pub(crate) fn zones(&self) -> Result<Vec<Vec<usize>>> {
+        let file: toml::Table = fs::read_to_string(self.configuration_file())?.parse()?;
+        let zones: BTreeMap<String, Vec<String>> = file["zones"].clone().try_into()?;
+        let nodes_on =
+            |hosts: &Vec<String>| (0..self.nodes.len()).filter(|&it| hosts.contains(&self.nodes[it].address)).collect();
+        Ok(zones.values().map(nodes_on).collect())
     }
 
     /// The port that the etcd node with this `number` is created with. Each node takes three, and two gateways come first.
@@ -315,7 +325,10 @@ impl System {
         let layout = self.shape.layout();
         let mut arguments = self.size_arguments(layout);
         arguments.extend([format!("--shards={}", layout.shards), format!("--root-shards={}", layout.root_shards)]);
-        arguments.push("--threads=2".to_owned());
+        arguments.extend(["--threads=2".to_owned(), format!("--stores={}", self.shape.stores())]);
+        if self.shape == Shape::Zones {
+            arguments.extend(["a", "b", "c"].map(|zone| format!("--zone={zone}")));
+        }
         arguments.extend([format!("--memory={}", self.memory), format!("--base-port={}", self.base_port)]);
         arguments.extend(self.bucket.iter().map(|bucket| format!("--bucket={bucket}")));
         arguments.extend(self.is_isolated.then(|| "--isolate".to_owned()));

@@ -15,6 +15,8 @@ pub enum Shape {
     RootShards,
     /// Twenty-five nodes: five such shards, two that merge, and a spare.
     ManyShards,
+    /// Eighteen nodes in three zones: five stores, and two shards with a spare each.
+    Zones,
 }
 
 /// How a cluster's workers are arranged.
@@ -27,12 +29,17 @@ pub(crate) struct Layout {
 }
 
 impl Shape {
+    pub(crate) fn stores(self) -> usize {
+        if self == Self::Zones { 5 } else { 3 }
+    }
+
     pub(crate) fn layout(self) -> Layout {
         match self {
             Self::Serve | Self::Cluster => Layout { workers: 2, shards: 1, root_shards: 0, processes_per_replica: 1 },
             Self::WideCluster => Layout { workers: 5, shards: 1, root_shards: 0, processes_per_replica: 2 },
             Self::Shards => Layout { workers: 5, shards: 2, root_shards: 0, processes_per_replica: 1 },
             Self::RootShards => Layout { workers: 7, shards: 3, root_shards: 1, processes_per_replica: 1 },
+            Self::Zones => Layout { workers: 6, shards: 2, root_shards: 0, processes_per_replica: 1 },
             Self::ManyShards => Layout { workers: 15, shards: 7, root_shards: 2, processes_per_replica: 1 },
         }
     }

@@ -199,7 +199,12 @@ impl Broker {
     }
 
     pub(super) async fn compact(&self, topic: &str) {
-        let change = AlterConfig::new(ResourceSpecifier::Topic(topic)).set("cleanup.policy", "compact");
+        self.alter(topic, &[("cleanup.policy", "compact")]).await;
+    }
+
+    pub(super) async fn alter(&self, topic: &str, settings: &[(&str, &str)]) {
+        let change = AlterConfig::new(ResourceSpecifier::Topic(topic));
+        let change = settings.iter().fold(change, |change, (name, value)| change.set(name, value));
         self.admin().alter_configs([&change], &patiently()).await.unwrap().remove(0).unwrap();
     }
 

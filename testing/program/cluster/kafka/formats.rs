@@ -6,11 +6,13 @@ use std::process::Stdio;
 
 use deltaflow_tests::tools;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 
 use super::broker::Broker;
 use super::until;
-use crate::engine::Sql;
+use crate::engine::{Engine, Sql};
 
 const COLUMNS: &str = "id bigint PRIMARY KEY, hub text, is_open boolean, share float8, price numeric(8, 2), day date, \
     at timestamptz, mood text, extra jsonb, driver text";
@@ -147,6 +149,54 @@ async fn a_record_is_refused_for_its_schema_only_while_the_registry_lacks_it() {
     assert_eq!(request.send().await.unwrap().text().await.unwrap(), r#"{"id":1}"#);
     producer.send("scans", 0, "", record);
     sql.comes_to("TABLE t", json!([[7]])).await;
+}
+
+/// Apicurio's registry has no contexts, so this one answers as Confluent's does for a topic whose subjects are in `erp`.
+fn answer_with_contexts(path: &str) -> Option<Value> {
+    let record =
+        |name, ty: Value| json!({"type": "record", "name": "r", "fields": [{"name": name, "type": ty}]}).to_string();
+    let hubs = |hub| json!({"type": "enum", "name": "Hub", "symbols": [hub]}).to_string();
+    let references = json!([{"name": "Hub", "subject": "hubs", "version": 1}]);
+    Some(match path {
+        "/schemas/ids/1?subject=scans-value" => {
+            json!({"subject": ":.erp:scans-value", "schema": record("hub", json!("Hub")), "references": references})
+        }
+        "/schemas/ids/1" => json!({"schema": record("other", json!("int"))}),
+        "/subjects/:.erp:hubs/versions/1" => json!({"schema": hubs("north")}),
+        "/subjects/hubs/versions/1" => json!({"schema": hubs("south")}),
+        // This schema is under another subject than its topic's.
+        "/schemas/ids/2" => {
+            json!({"schema": record("took", json!({"type": "long", "connect.name": "io.debezium.time.MicroDuration"}))})
+        }
+        _ => return None,
+    })
+}
+
+#[tokio::test]
+async fn a_schema_and_its_references_are_taken_from_the_context_of_the_topic() {
+    let broker = Broker::with(&["scans"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options = format!("{}, avro_registry = 'http://{}'", broker.topic("scans"), listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut connection, _)) = listener.accept().await {
+            let mut lines = BufReader::new(&mut connection).lines();
+            let Ok(Some(request)) = lines.next_line().await else { continue };
+            while lines.next_line().await.is_ok_and(|line| line.is_some_and(|line| !line.is_empty())) {}
+            let answer = answer_with_contexts(request.split(' ').nth(1).unwrap());
+            let (status, body) = answer.map_or((404, json!({"error_code": 40403})), |body| (200, body));
+            _ = connection.write_all(format!("HTTP/1.0 {status} -\r\n\r\n{body}").as_bytes()).await;
+        }
+    });
+    let producer = broker.producer(&[]);
+    producer.send("scans", 0, "", b"\0\0\0\0\x01\0");
+    producer.send("scans", 0, "", b"\0\0\0\0\x02\x02");
+    sql.run(&format!(
+        "CREATE TABLE t (hub text, other int, took interval); CREATE SOURCE s INTO t FROM KAFKA ({options})"
+    ))
+    .await;
+    sql.comes_to("SELECT message LIKE '%interval.handling.mode=string%' FROM s_refused", json!([[true]])).await;
+    assert_eq!(sql.rows("TABLE t").await, json!([["north", null, null]]));
 }
 
 #[tokio::test]

@@ -219,10 +219,25 @@ async fn a_keyed_sink_sends_a_row_that_its_topic_has_lost_though_the_last_checks
     let Engine { sql, .. } = &broker.engine();
     let sink = deliver_and_replace(&broker, sql, "SELECT id, weight AS share FROM parcels WHERE id < 5").await;
     broker.trim("loads", [0], 1).await;
-    sql.has_delivered("k", sql.run(&sink).await).await;
+    let created = sql.run(&sink).await;
+    sql.fails_with("k", "set cleanup.policy=compact").await;
+    broker.compact("loads").await;
+    sql.has_delivered("k", created).await;
     let source = format!("CREATE SOURCE s INTO copied FROM KAFKA ({})", broker.topic("loads"));
     sql.run(&format!("CREATE TABLE copied (id int PRIMARY KEY); {source}")).await;
     sql.comes_to("SELECT count(*) FROM copied", json!([[4]])).await;
+}
+
+#[tokio::test]
+async fn a_keyed_sink_stops_if_it_must_compare_with_a_topic_whose_records_have_all_expired() {
+    let broker = Broker::with(&["loads"]).await;
+    broker.recreate("loads", 1).await;
+    let Engine { sql, .. } = &broker.engine();
+    let sink = deliver_and_replace(&broker, sql, "SELECT id, weight AS share FROM parcels WHERE id > 1").await;
+    // The topic has four rows and the marker of their transaction.
+    broker.trim("loads", [0], 5).await;
+    sql.run(&sink).await;
+    sql.fails_with("k", "set cleanup.policy=compact").await;
 }
 
 #[tokio::test]

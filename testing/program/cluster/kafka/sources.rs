@@ -112,56 +112,146 @@ async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() 
 }
 
 #[tokio::test]
-async fn an_update_is_refused_if_its_null_may_stand_for_a_large_value() {
-    let broker = Broker::with(&["readings"]).await;
-    let engine = broker.engine();
+async fn a_create_is_reported_if_its_key_is_taken_unless_it_is_a_repeat() {
+    let broker = Broker::with(&["routes"]).await;
+    let mut engine = broker.engine();
     let producer = broker.producer(&[]);
-    let send = |event: Value| producer.send("readings", 0, "", event.to_string());
-    let row = |id: u32, version: u32, column: &str, value: &Value| {
-        let mut row = json!({"id": id, "version": version, "floats": null, "exact": null, "ints": null, "shape": null});
-        row[column] = value.clone();
-        row
+    let send = |events: &[(&str, u32, u32, u32)]| {
+        for &(op, id, last_commit, lsn) in events {
+            let sequence = json!([last_commit.to_string(), lsn.to_string()]).to_string();
+            let source = json!({"connector": "postgresql", "lsn": lsn, "sequence": sequence});
+            let event = json!({"op": op, "before": {"id": id}, "after": {"id": id}, "source": source});
+            producer.send("routes", 0, "", event.to_string());
+        }
     };
-    let large = json!(vec![1; 3000]);
-    let values = [
-        ("floats", &large),
-        ("exact", &json!("7".repeat(900))),
-        ("shape", &json!({"wkb": "A".repeat(9000)})),
-        ("floats", &json!([1, 2, 3])),
-        ("exact", &json!("12.5")),
-        ("ints", &large),
-    ];
-    let schema = json!({"fields": [{"field": "after", "fields": [{"field": "shape", "type": "struct"}]}]});
-    let create = |first| {
-        (first..).zip(values).for_each(|(id, (name, value))| send(json!({"op": "c", "after": row(id, 1, name, value)})))
-    };
-    let update = |id| json!({"op": "u", "after": row(id, 2, "id", &json!(id)), "source": {"connector": "postgresql"}});
-    let update_all = |first| (first..first + 6).for_each(|id| send(json!({"schema": schema, "payload": update(id)})));
+    let ordinary = [("r", 1, 0, 10), ("c", 2, 0, 10), ("d", 1, 15, 20), ("c", 1, 15, 30), ("c", 3, 15, 30)];
+    send(&ordinary);
+    send(&ordinary);
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("routes"));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 10).await;
+    engine.crash_and_restart().await;
+    send(&ordinary);
 
-    println!("the earlier value may be in the same commit, or in the table");
-    create(0);
-    update_all(0);
-    create(10);
+    // A transaction that commits later may have begun earlier, and the rows of a COPY have one position.
+    send(&[("c", 2, 35, 25), ("c", 4, 35, 40), ("c", 3, 35, 40), ("c", 4, 35, 50)]);
+    engine.sql.fails_with("s", "at offset 15 of partition 0").await;
+    assert_eq!(engine.sql.rows("SELECT max(id) FROM t").await, json!([[3]]));
+    engine.sql.run("ALTER SOURCE s SET (on_divergence = 'continue')").await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 19).await;
+    let reported = engine.sql.rows("SELECT kafka_offset::int, code FROM s_refused ORDER BY 1").await;
+    assert_eq!(reported, json!([[15, "unique_violation"], [17, "unique_violation"], [18, "unique_violation"]]));
+}
+
+#[tokio::test]
+async fn a_source_that_was_away_for_longer_than_tombstones_are_kept_reports_the_gaps_of_a_compacted_topic() {
+    let topics = ["brief", "lasting"];
+    let broker = Broker::with(&topics).await;
+    broker.alter("brief", &[("cleanup.policy", "compact"), ("delete.retention.ms", "1")]).await;
+    broker.compact("lasting").await;
+    let mut engine = broker.engine();
+    let producer = broker.producer(&[]);
+    for name in topics {
+        producer.send(name, 0, "1", r#"{"id": 1}"#);
+        let source = format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({})", broker.topic(name));
+        engine.sql.run(&format!("CREATE TABLE {name} (id int PRIMARY KEY); {source}")).await;
+        engine.sql.comes_to(&format!("TABLE {name}"), json!([[1]])).await;
+        engine.sql.run(&format!("ALTER SOURCE {name} PAUSE")).await;
+    }
+    engine.crash_and_restart().await;
+
+    // To a consumer, the offsets of an aborted transaction look as if compaction had emptied them.
+    let aborting = broker.producer(&[("transactional.id", "upstream")]);
+    aborting.0.init_transactions(TIMEOUT).and_then(|()| aborting.0.begin_transaction()).unwrap();
+    topics.iter().for_each(|name| aborting.send(name, 0, "1", ""));
+    aborting.flush();
+    aborting.0.abort_transaction(TIMEOUT).unwrap();
+    for (name, reports) in [("brief", json!([[1, "history_gone"]])), ("lasting", json!([]))] {
+        producer.send(name, 0, "2", r#"{"id": 2}"#);
+        engine.sql.run(&format!("ALTER SOURCE {name} RESUME")).await;
+        if name == "brief" {
+            engine.sql.fails_with(name, "deletes may have been missed").await;
+            assert_eq!(engine.sql.rows("TABLE brief").await, json!([[1]]));
+            engine.sql.run("ALTER SOURCE brief SET (on_divergence = 'continue')").await;
+        }
+        engine.sql.comes_to(&format!("SELECT count(*) FROM {name}"), json!([[2]])).await;
+        let first = format!("SELECT kafka_offset::int, code FROM {name}_refused ORDER BY 1 LIMIT 1");
+        assert_eq!(engine.sql.rows(&first).await, reports, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_table_that_follows_debezium_does_not_pass_a_change_that_it_cannot_apply() {
+    let topics = ["unfit", "trimmed"];
+    let broker = Broker::with(&topics).await;
+    let mut engine = broker.engine();
+    let sql = &engine.sql;
+    let producer = broker.producer(&[]);
+    let event = |op: &str, id: u32, due: &str| json!({"op": op, "after": {"id": id, "due": due}}).to_string();
+    for name in topics {
+        producer.send(name, 0, "", event("c", 1, "2027-01-01"));
+        let source =
+            format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({}, format = 'debezium')", broker.topic(name));
+        sql.run(&format!("CREATE TABLE {name} (id int PRIMARY KEY, due date); {source}")).await;
+        sql.comes_to(&format!("SELECT id FROM {name}"), json!([[1]])).await;
+    }
+    sql.run("ALTER SOURCE trimmed PAUSE").await;
+    engine.crash_and_restart().await;
+    let sql = &engine.sql;
+    for name in topics {
+        producer.send(name, 0, "", event("u", 1, if name == "unfit" { "infinity" } else { "2027-02-02" }));
+        producer.send(name, 0, "", event("c", 2, "2027-01-01"));
+    }
     producer.flush();
-    let table =
-        "CREATE TABLE t (id int PRIMARY KEY, version int, floats float8[], exact numeric, ints int[], shape jsonb)";
-    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
-    engine.sql.run(&format!("{table}; {source}")).await;
-    engine.sql.comes_to("SELECT count(*) FROM t", json!([[12]])).await;
-    update_all(10);
-    let kept = "SELECT id FROM t WHERE version = 1 ORDER BY id";
-    engine.sql.comes_to(kept, json!([[0], [1], [2], [10], [11], [12]])).await;
-    let refused = "SELECT count(*), count(*) FILTER (WHERE message LIKE '%REPLICA IDENTITY FULL%') FROM s_refused";
-    assert_eq!(engine.sql.rows(refused).await, json!([[6, 6]]));
+    broker.trim("trimmed", [0], 2).await;
+    sql.run("ALTER SOURCE trimmed RESUME").await;
 
-    println!("a null is real if the event has the old row, and a small value of a wide row is in doubt");
-    send(json!({"op": "u", "before": row(0, 1, "floats", &large), "after": update(0)["after"]}));
-    send(json!({"op": "c", "after": row(20, 1, "floats", &json!([1, 2, 3]))}));
-    let mut wide = update(20);
-    (0..100).for_each(|column| wide["after"][format!("other{column}")] = json!("text"));
-    send(wide);
-    engine.sql.comes_to(refused, json!([[7, 7]])).await;
-    assert_eq!(engine.sql.rows(kept).await, json!([[1], [2], [10], [11], [12], [20]]));
+    for (name, code) in [("unfit", "bad_row"), ("trimmed", "history_gone")] {
+        sql.fails_with(name, "the table may become wrong at offset 1 of partition 0").await;
+        assert_eq!(sql.rows(&format!("SELECT id FROM {name}")).await, json!([[1]]));
+        let refusals = format!("SELECT kafka_offset::int, code FROM {name}_refused");
+        assert_eq!(sql.rows(&refusals).await, json!([[1, code]]));
+        sql.run(&format!("ALTER SOURCE {name} SET (on_divergence = 'continue')")).await;
+        sql.comes_to(&format!("SELECT count(*) FROM {name}"), json!([[2]])).await;
+        assert_eq!(sql.rows(&refusals).await, json!([[1, code]]));
+    }
+}
+
+#[tokio::test]
+async fn an_update_takes_the_values_that_it_leaves_out_from_the_earlier_row() {
+    const LEFT_OUT: &str = "__debezium_unavailable_value";
+    let broker = Broker::with(&["notes"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    let producer = broker.producer(&[]);
+    let send = |op: &str, id: u32, version: u32, body: &str, ratio: Value| {
+        let row = json!({"id": id, "version": version, "body": body, "ratio": ratio});
+        let event = json!({"op": op, if op == "d" { "before" } else { "after" }: row});
+        producer.send("notes", 0, "", event.to_string());
+    };
+    send("c", 1, 0, "first", Value::Null);
+    send("c", 2, 0, "second", json!(2));
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("notes"));
+    sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, version int, body text NOT NULL, ratio numeric); {source}"))
+        .await;
+    sql.comes_to("SELECT count(*) FROM t", json!([[2]])).await;
+
+    // The earlier row is in the table, in an earlier batch or in the same one.
+    (1..=30).for_each(|version| send("u", 1, version, LEFT_OUT, Value::Null));
+    for id in 3..=4 {
+        send("c", id, 0, "gone", Value::Null);
+        send("u", id, 1, LEFT_OUT, Value::Null);
+        send("d", id, 1, "", Value::Null);
+    }
+    send("c", 3, 2, "third", Value::Null);
+    send("u", 3, 3, LEFT_OUT, json!(3));
+    let rows = "SELECT id, version, body, ratio::int FROM t ORDER BY id";
+    let expected = json!([[1, 30, "first", null], [2, 0, "second", 2], [3, 3, "third", 3]]);
+    sql.comes_to(rows, expected.clone()).await;
+
+    // A null that follows a value may be real or not.
+    send("u", 2, 1, LEFT_OUT, Value::Null);
+    sql.fails_with("s", "at offset 40 of partition 0").await;
+    assert_eq!(sql.rows(rows).await, expected);
 }
 
 #[tokio::test]
@@ -182,7 +272,8 @@ async fn changes_of_key_that_are_repeated_after_a_restart_lose_no_row() {
     };
     rows.iter().for_each(|(id, floats)| producer.send("readings", 0, "", event("c", "after", 0, *id, floats)));
     add_one_to_each_key();
-    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
+    let options = broker.topic("readings") + ", format = 'debezium', replica_identity = 'full'";
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({options})");
     engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
     engine.sql.shows("s", |line| line["offsets"][0] == 9).await;
 

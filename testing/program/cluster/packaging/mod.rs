@@ -13,7 +13,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use deltaflow_launcher::ClusterListing;
+use deltaflow_launcher::{ClusterConfig, ClusterListing};
 use rustix::process::Signal;
 use serde_json::json;
 use tempfile::TempDir;
@@ -108,10 +108,35 @@ fn the_chart_validates_with_every_option_and_refuses_what_cannot_work() {
         (json!({"bucket": {"url": "s3://b"}, "sequencer": {"replicas": 2}}), "three sequencers"),
         (json!({"store": {"storage": ""}}), "need storage"),
         (json!({"store": {"replicas": 2}}), "replicas"),
+        (json!({"zones": [{"name": "a", "storageClass": "a"}]}), "three or more zones"),
         (json!({"workers": {}}), "workers"),
     ] {
         let output = RenderedChart::helm("template", &values, folder.path()).output().unwrap();
         assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(reason), "{values}");
+    }
+}
+
+#[test]
+fn the_chart_keeps_each_volume_in_the_zone_that_its_node_is_given() {
+    let folder = TempDir::new().unwrap();
+    let zones = ["a", "b", "c"].map(|name| json!({"name": name, "storageClass": name}));
+    let values = json!({
+        "zones": zones,
+        "config": {"shards": 3, "processes-per-replica": 2},
+        "gateway": {"storage": "1Gi"},
+        "store": {"replicas": 5},
+        "worker": {"replicas": 13},
+    });
+    let chart = RenderedChart::new(&values, folder.path());
+    let of_kind = |kind: &'static str| chart.objects.iter().filter(move |object| object["kind"] == kind);
+    let file = folder.path().join("cluster.toml");
+    fs::write(&file, of_kind("ConfigMap").find_map(|it| it["data"]["cluster.toml"].as_str()).unwrap()).unwrap();
+    let config = ClusterConfig::read(&file).unwrap();
+    config.check().unwrap();
+    for (node, address) in config.nodes() {
+        let mut claims = of_kind("PersistentVolumeClaim");
+        let claim = claims.find(|it| it["metadata"]["name"].as_str().unwrap().ends_with(&format!("-{node}"))).unwrap();
+        assert_eq!(claim["spec"]["storageClassName"], config.zone_of(&address.host).unwrap());
     }
 }
 
@@ -294,7 +319,7 @@ fn mounted(container: &Container, target: &str) -> PathBuf {
 fn can_contain() -> bool {
     let is_allowed = Command::new("unshare").args(["--mount", "--net", "true"]).status().is_ok_and(|it| it.success());
     if !is_allowed {
-        eprintln!("skipped: running containers needs root");
+        deltaflow_tests::skipping::skip("running containers needs root");
     }
     is_allowed
 }

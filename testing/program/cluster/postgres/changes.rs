@@ -19,7 +19,7 @@ const PARTITIONED: &str = "
 const WHOLE: &str = "TABLE t WITH (publish_via_partition_root)";
 
 /// Starts a source of what is `published` once `schema` has been run, and waits until it streams.
-async fn replicating(schema: &str, published: &str) -> (Database, Engine) {
+pub(super) async fn replicating(schema: &str, published: &str) -> (Database, Engine) {
     let database = Database::start().await;
     let engine = database.engine(&[]);
     database.connect_as("oracle").await.batch_execute("ALTER USER erp SUPERUSER").await.unwrap();
@@ -118,117 +118,12 @@ async fn a_label_that_is_renamed_upstream_is_renamed_in_the_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_object_that_is_renamed_upstream_is_renamed_in_the_rows_that_name_it() {
-    let objects = "CREATE SCHEMA s; CREATE TABLE s.old (id int PRIMARY KEY); CREATE DOMAIN named AS regtype";
-    let rename = "ALTER TABLE s.old RENAME TO new";
-    let undone = "ALTER TABLE s.new RENAME TO brief; UPDATE t SET id = 2; ALTER TABLE s.brief RENAME TO new";
-    for (ty, value) in [("regclass", "s.old"), ("named[]", "{s.old}")] {
-        let schema =
-            format!("{objects}; CREATE TABLE t (id int PRIMARY KEY, n {ty}); INSERT INTO t VALUES (1, '{value}')");
-        let (database, engine) = replicating(&schema, "TABLE t").await;
-        let first = slot(&engine.sql).await;
-        let harmless = "TRUNCATE s.old; CREATE TEMP TABLE scratch (note text); UPDATE t SET id = 3";
-        catches_up_after(&database, &engine.sql, &[harmless]).await;
-        assert_eq!(slot(&engine.sql).await, first);
-        catches_up_after(&database, &engine.sql, &[rename, undone, "ALTER SCHEMA s RENAME TO other"]).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_name_that_came_and_went_upstream_is_not_kept() {
-    let objects = "CREATE TYPE pair AS (n int, named regclass); CREATE SEQUENCE kept; CREATE ROLE kept";
-    let dropped = "CREATE TABLE brief (); INSERT INTO t VALUES (3, '$'); DROP TABLE brief";
-    let renamed = |kind| {
-        format!("ALTER {kind} kept RENAME TO brief; INSERT INTO t VALUES (3, '$'); ALTER {kind} brief RENAME TO kept")
-    };
-    let cases = [
-        ("regclass", "kept", dropped.into()),
-        ("regclass[]", "{kept,NULL,0,9}", renamed("SEQUENCE")),
-        ("pair", "(1,kept)", dropped.into()),
-        ("regrole", "kept", renamed("ROLE")),
-    ];
-    for (ty, value, script) in cases {
-        let schema = format!("{objects}; CREATE TABLE t (id int PRIMARY KEY, n {ty})");
-        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
-        let first = slot(sql).await;
-        catches_up_after(database, sql, &[&format!("INSERT INTO t VALUES (1, '{value}'), (2, NULL)")]).await;
-        assert_eq!(slot(sql).await, first);
-        catches_up_after(database, sql, &[&script.replace('$', &value.replace("kept", "brief"))]).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn names_that_were_exchanged_twice_upstream_are_not_confused() {
-    let cases = [
-        ("regclass", "SEQUENCE", "CREATE SEQUENCE a; CREATE SEQUENCE b"),
-        ("regclass", "INDEX", "CREATE INDEX a ON t (id); CREATE INDEX b ON t (id)"),
-        ("regclass", "INDEX", "ALTER TABLE t ADD CONSTRAINT a UNIQUE (id), ADD CONSTRAINT b UNIQUE (id, n)"),
-        ("regrole", "ROLE", "CREATE ROLE a; CREATE ROLE b"),
-    ];
-    for (ty, kind, objects) in cases {
-        let schema = format!("CREATE TABLE t (id int PRIMARY KEY, n {ty}); {objects}");
-        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
-        let exchange = format!("ALTER {kind} a RENAME TO c; ALTER {kind} b RENAME TO a; ALTER {kind} c RENAME TO b");
-        catches_up_after(database, sql, &[&format!("{exchange}; INSERT INTO t VALUES (1, 'a'); {exchange}")]).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_change_of_names_that_only_the_statistics_show_leads_to_a_snapshot() {
-    let exchange = "ALTER ROLE a RENAME TO c; ALTER ROLE b RENAME TO a; ALTER ROLE c RENAME TO b";
-    let function = |ty| format!("CREATE FUNCTION f({ty}) RETURNS int LANGUAGE sql AS 'SELECT 1'");
-    let cases = [
-        (
-            "regrole",
-            "CREATE ROLE a; CREATE ROLE b".into(),
-            format!("{exchange}; INSERT INTO t VALUES (1, 'a'); {exchange}"),
-        ),
-        (
-            "regproc",
-            ["int", "text"].map(function).join("; "),
-            format!("{}; INSERT INTO t VALUES (1, 'f(date)'::regprocedure); DROP FUNCTION f(date)", function("date")),
-        ),
-    ];
-    for (ty, objects, script) in cases {
-        let schema = format!("CREATE TABLE t (id int PRIMARY KEY, n {ty}); {objects}; ALTER USER erp NOSUPERUSER");
-        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
-        // A session adds its counts to the statistics when it ends.
-        database.connect_as("oracle").await.batch_execute(&script).await.unwrap();
-        database.is_replicated(sql, "t", "id n").await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_source_needs_no_right_to_the_statistics() {
     let schema = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
         REVOKE EXECUTE ON FUNCTION pg_stat_get_tuples_updated, pg_stat_get_tuples_deleted FROM PUBLIC;
         ALTER USER erp NOSUPERUSER";
     let (database, Engine { sql, .. }) = &replicating(schema, "TABLE t").await;
     database.is_replicated(sql, "t", "id").await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_name_of_a_temporary_table_upstream_goes_when_the_table_does() {
-    for ty in ["regclass", "regtype"] {
-        let schema = format!("CREATE TABLE t (id int PRIMARY KEY, n {ty})");
-        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
-        let session = database.connect_as("erp").await;
-        session.batch_execute("CREATE TEMP TABLE brief (); INSERT INTO t VALUES (1, 'brief')").await.unwrap();
-        database.is_replicated(sql, "t", "id n").await;
-        session.batch_execute("DROP TABLE brief; CREATE TEMP TABLE brief ()").await.unwrap();
-        database.is_replicated(sql, "t", "id n").await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_name_that_cannot_be_read_back_leads_to_no_snapshot() {
-    let schema = "CREATE TYPE hook AS (n int, called regproc); CREATE TABLE t (id int PRIMARY KEY, n hook)";
-    let (database, Engine { sql, .. }) = &replicating(schema, "TABLE t").await;
-    let first = slot(sql).await;
-    // Several functions have this name.
-    catches_up_after(database, sql, &["INSERT INTO t VALUES (1, (1, 'abs(int)'::regprocedure))"]).await;
-    catches_up_after(database, sql, &["UPDATE t SET id = 2"]).await;
-    assert_eq!(slot(sql).await, first);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -407,8 +302,8 @@ async fn a_source_follows_what_is_altered_here() {
         .await;
     let first_slot = slot(sql).await;
 
-    println!("a label that is added here is taken at once");
-    sql.run("ALTER TYPE state ADD VALUE 'held'").await;
+    println!("a label that is added here needs no snapshot");
+    sql.run("ALTER TYPE state ADD VALUE 'lost'").await;
     database.run("UPDATE t SET state = 'held'").await;
     database.is_replicated(sql, "t", "id state").await;
     assert_eq!(slot(sql).await, first_slot);

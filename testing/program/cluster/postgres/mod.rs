@@ -2,6 +2,8 @@
 
 mod changes;
 mod faults;
+mod meaning;
+mod refused;
 mod sinks;
 mod sources;
 
@@ -51,6 +53,11 @@ impl Database {
         format!("CREATE SOURCE erp FROM POSTGRES ({}, publication = 'erp')", self.options())
     }
 
+    /// The same for a source whose tables may be read while they lack rows.
+    fn source_setting_aside(&self) -> String {
+        self.source().replace("publication =", "on_refused = 'set_aside', publication =")
+    }
+
     async fn connect_as(&self, user: &str) -> Client {
         connect(self.ports.first, user).await.unwrap()
     }
@@ -87,6 +94,15 @@ impl Database {
     async fn is_delivered(&self, sql: &Sql, view: &str, columns: &str) {
         self.comes_to(&listing(&format!("live.{view}"), columns), &sql.rows(&listing(view, columns)).await).await;
     }
+}
+
+/// Starts a server and runs `script` there. Returns what keeps the server running, and the statement that creates the
+/// source `erp`, of the publication `erp`.
+pub(crate) async fn database_with(script: &str) -> (impl Sized + use<>, String) {
+    let database = Database::start().await;
+    database.run(script).await;
+    let source = database.source();
+    (database, source)
 }
 
 async fn connect(port: u16, user: &str) -> Result<Client, tokio_postgres::Error> {

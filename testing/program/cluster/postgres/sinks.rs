@@ -275,3 +275,51 @@ async fn a_sink_that_gets_no_answer_as_it_takes_up_a_replaced_view_is_not_shown_
     sql.shows("boards", |line| line["status"] == "running").await;
     all_are_delivered(&database, sql).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_final_window_stays_in_its_table_after_it_has_expired() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    // A window is in the view for 30 s.
+    let table = "CREATE TABLE scans (at timestamptz NOT NULL)
+        WITH (append_only = true, event_time = 'at', lateness = '1 second', retention = '37 seconds')";
+    let view = |name: &str, columns: &str| {
+        let windows = "TUMBLE(scans, at, '1 second') GROUP BY window_start, window_end";
+        format!("CREATE OR REPLACE MATERIALIZED VIEW {name} AS SELECT {columns} FROM {windows} EMIT FINAL")
+    };
+    let sink = |name| format!("CREATE SINK {name} FROM {name} INTO POSTGRES ({}, schema = 'live')", database.options());
+    for statement in [table, &view("bill", "window_end, count(*) AS n"), &view("anonymous", "count(*)")] {
+        sql.run(statement).await;
+    }
+    let refusal = sql.0.sql(&sink("anonymous")).await.err().unwrap().to_string();
+    assert!(refusal.contains("must select window_start"), "{refusal}");
+    sql.run(&format!("{}; {}; {}", sink("bill"), view("paused", "window_start, 1 AS n"), sink("paused"))).await;
+    sql.has_delivered("paused", sql.run("INSERT INTO scans VALUES (now())").await).await;
+    sql.run("ALTER SINK paused PAUSE").await;
+    let held = "SELECT n FROM live.bill ORDER BY window_end";
+    database.comes_to(held, &json!([["1"]])).await;
+    sql.comes_to("TABLE bill", json!([])).await;
+    sql.run("INSERT INTO scans VALUES (now()), (now())").await;
+    database.comes_to(held, &json!([["1"], ["2"]])).await;
+
+    println!("a reload replaces only the windows that the view still has");
+    sql.run(&view("bill", "window_end, 10 * count(*) AS n")).await;
+    database.comes_to(held, &json!([["1"], ["20"]])).await;
+
+    println!("a sink that may have missed a window stops until it is told to carry on");
+    sql.run(&view("paused", "window_start, 2 AS n")).await;
+    sql.run("ALTER SINK paused RESUME").await;
+    sql.fails_with("paused", "may have expired since the sink last wrote").await;
+    database.run("UPDATE live.deltaflow_sink_progress SET complete = NULL WHERE table_name = 'paused'").await;
+    sql.has_delivered("paused", sql.run("INSERT INTO scans VALUES (now())").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_that_has_missed_a_long_session_stops() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    let target = |_: &str| format!("POSTGRES ({}, schema = 'live')", database.options());
+    crate::long_sessions::check_a_missed_session_stops_its_sink(sql, target).await;
+}

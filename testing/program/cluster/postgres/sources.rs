@@ -195,7 +195,7 @@ async fn a_source_reports_the_rows_that_it_has_set_aside_until_they_are_dealt_wi
         INSERT INTO prices SELECT generate_series(1, 4); INSERT INTO offers VALUES ('2027-01-01');
         CREATE PUBLICATION erp FOR TABLE prices, offers";
     database.run(schema).await;
-    sql.run(&database.source()).await;
+    sql.run(&database.source_setting_aside()).await;
     sql.shows("erp", |line| line["status"] == "running" && line["refused_rows"] == 0).await;
 
     let changes = "
@@ -216,7 +216,7 @@ async fn rows_that_do_not_fit_are_set_aside_and_a_lost_slot_is_explained() {
     let database = Database::start().await;
     let Engine { sql, .. } = &database.engine(&[]);
     sql.run("CREATE TABLE loads (id int, parcels smallint, note text)").await;
-    sql.run(&database.source()).await;
+    sql.run(&database.source_setting_aside()).await;
     sql.fails_with("erp", "publication \"erp\" does not exist").await;
     let schema = "
         CREATE TABLE loads (id int PRIMARY KEY, parcels int, note text, left_out int); CREATE PUBLICATION erp FOR TABLE loads;
@@ -273,7 +273,7 @@ async fn a_row_whose_numbers_expand_too_far_is_set_aside_alone() {
         CREATE TABLE t (id int PRIMARY KEY, extra json); CREATE PUBLICATION erp FOR TABLE t;
         INSERT INTO t VALUES (1, '1'), (2, ('[' || repeat('1e100000,', 700) || '1]')::json), (3, '3')";
     database.run(schema).await;
-    sql.run(&database.source()).await;
+    sql.run(&database.source_setting_aside()).await;
     slot(sql).await;
     assert_eq!(sql.rows("SELECT id FROM t ORDER BY id").await, json!([[1], [3]]));
     assert_eq!(sql.rows("SELECT key::jsonb ->> 'id' FROM erp_refused").await, json!([["2"]]));
@@ -302,7 +302,7 @@ async fn a_row_that_comes_to_fit_arrives_with_the_large_value_that_its_update_le
         ALTER TABLE t ALTER body SET STORAGE EXTERNAL; CREATE PUBLICATION erp FOR TABLE t;
         INSERT INTO t VALUES (1, 'infinity', repeat('x', 16000)), (2, '2027-01-01', repeat('x', 2000000))";
     database.run(&format!("{table}; {rows}")).await;
-    sql.run(&format!("{table}; {}", database.source())).await;
+    sql.run(&format!("{table}; {}", database.source_setting_aside())).await;
     slot(sql).await;
     database.run("UPDATE t SET due = '2027-01-02'").await;
     sql.comes_to("SELECT id, length(body) FROM t", json!([[1, 16000]])).await;
@@ -333,7 +333,7 @@ async fn a_character_that_has_no_equivalent_in_utf_8_sets_only_its_row_aside() {
         client.batch_execute(&format!("{schema}; {}", rows(1))).await.unwrap();
         let options =
             format!("host = '{}', database = '{name}', username = 'erp', publication = '{word}'", database.host());
-        sql.run(&format!("CREATE SOURCE {name} FROM POSTGRES ({options})")).await;
+        sql.run(&format!("CREATE SOURCE {name} FROM POSTGRES ({options}, on_refused = 'set_aside')")).await;
         let first = sql.shows(name, |line| line["status"] == "running").await;
         client.batch_execute(&rows(3)).await.unwrap();
         sql.comes_to(&format!("TABLE {name} ORDER BY id"), json!([[2, word], [4, word]])).await;

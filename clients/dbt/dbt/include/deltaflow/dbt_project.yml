@@ -1,4 +1,4 @@
 name: dbt_deltaflow
-version: 0.1.0
+version: 0.3.0
 config-version: 2
 macro-paths: [macros]

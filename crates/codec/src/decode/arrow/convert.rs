@@ -128,6 +128,13 @@ impl Cells<'_, '_> {
                 Microsecond => self.words::<TimestampMicrosecondType>(Some),
                 Nanosecond => self.words::<TimestampNanosecondType>(|time| micros(time, Nanosecond)),
             },
+            (number, Type::Timestamp | Type::TimestampTz) if number.is_numeric() => match self.builder.times.epoch_unit
+            {
+                Some(_) => self.numbers(),
+                None => {
+                    Err(self.mismatch().with_hint("If it counts from 1970, set epoch_unit (--epoch-unit for load)."))
+                }
+            },
             (_, Type::Interval) => self.spans(),
             _ => Err(self.mismatch()),
         }

@@ -1,19 +1,20 @@
 //! Decodes a batch of records into rows to upsert, keys to delete, and reasons to refuse the other records. This module
 //! does no I/O.
 //!
-//! Invariant: each record ends up in exactly one of the three, whatever its bytes, so no record can stop a source.
+//! Invariant: each record ends up in exactly one of the three, whatever its bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
 use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Op, Result, Table, Value};
-use serde::de::IgnoredAny;
+use deltaflow_scalar::text::TimeFormat;
+use itertools::Itertools;
 
-use super::debezium::{DebeziumEvents, PartialUpdates};
+use super::debezium::{DebeziumEvents, NotableEvent};
 use super::offsets::Offsets;
-use crate::kafka::registry::AvroTranscoder;
+use crate::kafka::registry::{AvroTranscoder, RecordPart};
 use crate::refused::{RefusedRecord, bad};
 
 /// A record is refused unread if it is this many times larger than a row may be. A change event holds the row twice,
@@ -35,7 +36,10 @@ pub(super) struct SourceBatch {
     /// The decoded rows, in the order in which they must be applied.
     pub runs: Vec<RowRun>,
     pub malformed: Malformed,
-    pub partial: PartialUpdates,
+    /// The change events that add a row or leave out values, by their index.
+    pub notable: BTreeMap<u32, NotableEvent>,
+    /// The most that a partial update takes once it has all its values.
+    max_row_bytes: usize,
     /// The offsets that follow the batch's last records.
     pub offsets: Offsets,
     /// How many records the topic held beyond those offsets.
@@ -54,20 +58,36 @@ pub(super) struct RowRun {
 }
 
 /// One record as a source received it, with its position in the topic.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct SourceRecord<'a> {
     pub partition: usize,
     pub offset: i64,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
+    pub context: RecordContext,
+}
+
+/// What is known of a record besides its key and its value.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RecordContext {
+    /// Whether it has the header by which Debezium marks the second half of a change of key.
+    pub has_old_key: bool,
+    /// Whether it has the header which says that a null is sent as null.
+    pub keeps_nulls: bool,
+    /// Whether it is in Avro, and its row has a field that may be null and has another default.
+    pub has_nullable_default: bool,
+    /// Whether compaction may have removed earlier records of its key before they were read.
+    pub may_follow_compaction: bool,
+    /// Whether it stands for missing offsets that may have held deletes.
+    pub may_hide_deletes: bool,
 }
 
 /// Raw records, stored end to end in one buffer.
 #[derive(Clone, Default)]
 pub(super) struct Records {
     bytes: Vec<u8>,
-    /// Each record's partition and offset, and the ranges of `bytes` that hold its key and its value.
-    index: Vec<(usize, i64, [Span; 2])>,
+    /// Each record's partition, offset and context, and the ranges of `bytes` that hold its key and its value.
+    index: Vec<(usize, i64, RecordContext, [Span; 2])>,
     /// If the records are in Avro, the ranges of `bytes` that hold each one's key and value as JSON, or why it has
     /// none.
     transcoded: Vec<Result<[Span; 2]>>,
@@ -87,7 +107,8 @@ impl SourceBatch {
             now,
             runs: Vec::new(),
             malformed: Vec::new(),
-            partial: PartialUpdates::default(),
+            notable: BTreeMap::new(),
+            max_row_bytes: table.max_row_bytes,
             offsets: Offsets::default(),
             records_behind: 0,
             topic_id: None,
@@ -124,11 +145,57 @@ impl SourceBatch {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.records.bytes() + self.runs.iter().map(|run| run.rows.heap_bytes()).sum::<usize>()
+        let reserved_bytes = self.partial_updates().count() * self.max_row_bytes;
+        self.records.bytes() + self.runs.iter().map(|run| run.rows.heap_bytes()).sum::<usize>() + reserved_bytes
     }
 
     pub(super) fn record(&self, at: u32) -> SourceRecord<'_> {
         self.records.get(at)
+    }
+
+    /// The refused records, each with the reason.
+    pub(super) fn refusals(&self) -> impl Iterator<Item = (SourceRecord<'_>, &Error)> {
+        self.malformed.iter().map(|(at, why)| (self.record(*at), why))
+    }
+
+    /// The index of each update that is refused for want of its earlier row.
+    pub(super) fn partial_updates(&self) -> impl Iterator<Item = u32> {
+        let is_partial = |at: &u32| matches!(self.notable.get(at), Some(NotableEvent::PartialUpdate));
+        self.malformed.iter().map(|&(at, _)| at).filter(is_partial)
+    }
+
+    /// Decodes the change event at this index by itself, with the values of an `earlier` row where it has none. With
+    /// `Op::Delete` it gives only the key.
+    pub(super) fn decode_event(
+        &self,
+        at: u32,
+        op: Op,
+        earlier: &[Value],
+        inflow: &Inflow,
+        table: &Table,
+    ) -> Option<Chunk> {
+        let mut notable = BTreeMap::new();
+        let mut events = DebeziumEvents::new(inflow, !self.records.transcoded.is_empty(), &mut notable);
+        let (_, json, notations) = events.read(at, self.records.json(at).ok()?, self.records.get(at).context).ok()?;
+        let mut objects = decoder(op, inflow, table, self.now);
+        objects.set_earlier_row(earlier);
+        objects.push(json, notations).ok()?;
+        Some(objects.finish().rows).filter(|rows| !rows.is_empty())
+    }
+
+    /// Accepts some records that were refused, as these `upserts` of one row each.
+    pub(super) fn accept(&mut self, upserts: BTreeMap<u32, Chunk>, table: &Table) {
+        self.malformed.retain(|(at, _)| !upserts.contains_key(at));
+        self.runs.extend(upserts.into_iter().map(|(at, rows)| RowRun { op: Op::Upsert, rows, records: vec![at] }));
+        let [upserts, deletes] = [Op::Upsert, Op::Delete].map(|op| {
+            let runs = self.runs.iter().filter(|run| run.op == op);
+            let records = runs.clone().flat_map(|run| run.records.iter().copied());
+            let (records, order): (Vec<u32>, Vec<u32>) = records.zip(0..).sorted_unstable().unzip();
+            let parts = runs.map(|run| run.rows.clone()).chain([Chunk::empty(&table.layouts())]);
+            RowRun { op, rows: Chunk::concat(&parts.collect_vec()).gather(&order), records }
+        });
+        self.runs = in_order(upserts, deletes, table);
+        self.runs.retain(|run| !run.records.is_empty());
     }
 
     pub(super) fn refuse(&mut self, record: SourceRecord<'_>, why: Error) {
@@ -136,31 +203,11 @@ impl SourceBatch {
         self.records.push(record);
     }
 
-    /// Takes the rows of these records out of the runs, and refuses the records.
-    pub(super) fn refuse_rows(&mut self, refused: Malformed) {
-        let records = BTreeSet::from_iter(refused.iter().map(|&(at, _)| at));
-        for run in self.runs.iter_mut().filter(|run| run.records.iter().any(|at| records.contains(at))) {
-            run.rows = run.rows.filter(|row| !records.contains(&run.records[row]));
-            run.records.retain(|at| !records.contains(at));
-        }
-        self.runs.retain(|run| !run.records.is_empty());
-        self.malformed.extend(refused);
-    }
-
-    /// How many members the row of a change event has, including those that name no column.
-    pub(super) fn count_members(&self, at: u32) -> usize {
-        const WAS_DECODED: &str = "the record has become a row";
-        let [key, value] = self.records.json(at).expect(WAS_DECODED);
-        let mut partial = PartialUpdates::default();
-        let (_, row, _) = DebeziumEvents::new(None, &mut partial).read(at, key, value).expect(WAS_DECODED);
-        serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(row).map_or(1, |members| members.len())
-    }
-
     /// Decodes a range of the records. If the range is too large to decode, it is split in halves, until a record that
     /// is too large by itself is alone and can be refused. Stops early once the values have passed `max_bytes`, and
     /// returns the index after the last record that it has decoded.
     fn decode_some(&mut self, some: Range<u32>, inflow: &Inflow, table: &Table, max_bytes: usize) -> u32 {
-        match self.records.decode(some.clone(), inflow, table, self.now, max_bytes, &mut self.partial) {
+        match self.records.decode(some.clone(), inflow, table, self.now, max_bytes, &mut self.notable) {
             Ok((runs, malformed, end)) => {
                 self.runs.extend(runs.into_iter().filter(|run| !run.records.is_empty()));
                 self.malformed.extend(malformed);
@@ -199,25 +246,28 @@ impl Records {
         self.bytes.len()
     }
 
-    pub(super) fn push(&mut self, SourceRecord { partition, offset, key, value }: SourceRecord<'_>) {
+    pub(super) fn push(&mut self, SourceRecord { partition, offset, key, value, context }: SourceRecord<'_>) {
         let spans = [key, value].map(|part| self.keep(part));
-        self.index.push((partition, offset, spans));
+        self.index.push((partition, offset, context, spans));
     }
 
     /// Adds an Avro record for `table`, with its JSON. Fails only if its schemas cannot be fetched.
     pub(super) fn push_avro(
         &mut self,
-        record: SourceRecord<'_>,
+        mut record: SourceRecord<'_>,
         avro: &mut AvroTranscoder,
         inflow: &Inflow,
         table: &Table,
     ) -> Result<()> {
-        let mut transcode =
-            |part: Option<&[u8]>| part.map(|part| avro.transcode(part, max_record_bytes(table))).transpose();
-        let value = transcode(record.value)?.transpose();
+        let transcode = |avro: &mut AvroTranscoder, part, bytes: Option<&[u8]>| {
+            bytes.map(|it| avro.transcode(part, it, max_record_bytes(table))).transpose()
+        };
+        let value = transcode(avro, RecordPart::Value, record.value)?.transpose();
+        let schema = record.value.and_then(|value| avro.cached_schema(RecordPart::Value, value));
+        record.context.has_nullable_default = schema.is_some_and(|schema| schema.has_nullable_default_in("after"));
         // Only a delete needs its key. A key that is not Avro is read as it would be beside JSON.
         let may_delete = record.value.is_none() || inflow.envelope == Envelope::Debezium;
-        let key = transcode(record.key.filter(|_| may_delete))?.and_then(Result::ok);
+        let key = transcode(avro, RecordPart::Key, record.key.filter(|_| may_delete))?.and_then(Result::ok);
         let spans = value.map(|value| [key.as_deref().or(record.key), value.as_deref()].map(|part| self.keep(part)));
         self.transcoded.push(spans);
         self.push(record);
@@ -245,14 +295,14 @@ impl Records {
     /// Returns a record's key and value as JSON.
     fn json(&self, at: u32) -> Result<[Option<&[u8]>; 2]> {
         let spans =
-            self.transcoded.get(at as usize).cloned().unwrap_or_else(|| Ok(self.index[at as usize].2.clone()))?;
+            self.transcoded.get(at as usize).cloned().unwrap_or_else(|| Ok(self.index[at as usize].3.clone()))?;
         Ok(spans.map(|span| Some(&self.bytes[span?])))
     }
 
     fn get(&self, at: u32) -> SourceRecord<'_> {
-        let (partition, offset, spans) = self.index[at as usize].clone();
+        let (partition, offset, context, spans) = self.index[at as usize].clone();
         let [key, value] = spans.map(|span| Some(&self.bytes[span?]));
-        SourceRecord { partition, offset, key, value }
+        SourceRecord { partition, offset, key, value, context }
     }
 
     /// Decodes a range of the records until their values have passed `max_bytes`, and also returns the index at which it
@@ -264,21 +314,22 @@ impl Records {
         table: &Table,
         now: CommitTime,
         max_bytes: usize,
-        partial: &mut PartialUpdates,
+        notable: &mut BTreeMap<u32, NotableEvent>,
     ) -> Result<(Vec<RowRun>, Malformed, u32)> {
-        let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, Objects::new(table, op), Vec::new()));
-        builders.iter_mut().for_each(|(_, objects, _)| objects.set_now(now));
+        let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, decoder(op, inflow, table, now), Vec::new()));
         // Avro has no type for JSON, so as in Debezium's events, a string holds it.
         let plain = match self.transcoded.is_empty() {
             true => Notations::plain(inflow.epoch_unit),
             false => Notations::of_debezium(inflow.epoch_unit, Vec::new()),
         };
         let mut malformed = Vec::new();
-        let mut events = DebeziumEvents::new(inflow.epoch_unit, partial);
+        let mut partial_updates = Vec::new();
+        let mut events = DebeziumEvents::new(inflow, !self.transcoded.is_empty(), notable);
         // Sort each record into the upserts, the deletes or the refused.
         let mut end = some.end;
         for at in some {
-            if builders.iter().map(|(_, objects, _)| objects.value_bytes()).sum::<usize>() > max_bytes {
+            let value_bytes: usize = builders.iter().map(|(_, objects, _)| objects.value_bytes()).sum();
+            if value_bytes + partial_updates.len() * table.max_row_bytes > max_bytes {
                 end = at;
                 break;
             }
@@ -293,7 +344,7 @@ impl Records {
             let change = match (inflow.envelope, key, value) {
                 _ if record_bytes > max_record_bytes(table) => Err(table.row_too_large()),
                 (_, None, None) => Err(bad("the record has neither a key nor a value")),
-                (Envelope::Debezium, _, _) => events.read(at, key, value),
+                (Envelope::Debezium, _, _) => events.read(at, [key, value], self.get(at).context),
                 (Envelope::Json, _, Some(value)) => Ok((Op::Upsert, value, &plain)),
                 (Envelope::Json, Some(key), None) if !table.key.is_empty() && !table.append_only => {
                     Ok((Op::Delete, key, &plain))
@@ -307,6 +358,7 @@ impl Records {
                     let (_, objects, records) = &mut builders[op as usize];
                     objects.push(json, notations)?;
                     records.push(at);
+                    partial_updates.extend(objects.lacks_earlier_row().then_some((at, NotableEvent::PartialUpdate)));
                 }
                 Err(error) => malformed.push((at, error)),
             }
@@ -320,8 +372,16 @@ impl Records {
             records.retain(|&at| at != u32::MAX);
             RowRun { op, rows, records }
         });
+        notable.extend(partial_updates);
         Ok((in_order(upserts, deletes, table), malformed, end))
     }
+}
+
+fn decoder<'a>(op: Op, inflow: &Inflow, table: &'a Table, now: CommitTime) -> Objects<'a> {
+    let mut objects = Objects::new(table, op);
+    objects.set_now(now);
+    objects.set_times(TimeFormat { date_order: inflow.date_order, epoch_unit: inflow.epoch_unit });
+    objects
 }
 
 fn max_record_bytes(table: &Table) -> usize {

@@ -3,31 +3,38 @@
 //! An update is an upsert of its `after`, since Debezium sends a change of key as a delete and a create. So the table's
 //! primary key must be that of the table upstream, and `before` is needed only for a delete.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use deltaflow_codec::decode::{Notation, Notations};
+use deltaflow_catalog::Inflow;
+use deltaflow_codec::decode::{DeclaredMember, EventEvidence, Notation, NotationAmbiguity, Notations};
 use deltaflow_model::{Code, Error, Op, Result};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::batch::RecordContext;
+use super::offsets::WalPosition;
 use crate::refused::bad;
 
 /// Reads a sequence of change events, and caches what their schemas say.
 pub(super) struct DebeziumEvents<'a> {
-    epoch_unit: Option<u32>,
+    inflow: &'a Inflow,
+    /// Whether the events were in Avro, and so have been read by their schemas already.
+    were_avro: bool,
     /// The last schema of a key and the last schema of a value, each with the notations that it declares. Nearly every
     /// record repeats them.
     known: [(&'a str, Notations); 2],
-    partial: &'a mut PartialUpdates,
+    notable: &'a mut BTreeMap<u32, NotableEvent>,
 }
 
-/// The updates from which PostgreSQL may have left out a value, since they have no `before`.
-#[derive(Clone, Default)]
-pub(super) struct PartialUpdates {
-    /// The index of each in its batch.
-    pub records: BTreeSet<u32>,
-    /// The members for which, by their schemas, Debezium then sends null.
-    pub members_without_placeholder: BTreeSet<String>,
+/// An event that must be compared with the table. Those that add a row of a table in PostgreSQL have their place in the order in
+/// which Debezium sends events.
+#[derive(Clone, Copy)]
+pub(super) enum NotableEvent {
+    /// A read of a snapshot, which precedes the changes at its position.
+    Read(WalPosition),
+    Create(WalPosition),
+    /// An update that leaves out some values, which the earlier row of its key has.
+    PartialUpdate,
 }
 
 #[derive(Deserialize)]
@@ -41,9 +48,14 @@ struct DebeziumEvent<'a> {
     source: Option<&'a RawValue>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct EventSource<'a> {
     connector: Option<&'a str>,
+    #[serde(borrow)]
+    snapshot: Option<&'a RawValue>,
+    lsn: Option<&'a RawValue>,
+    /// A string that holds a list of the position of the last commit and that of the change.
+    sequence: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -60,6 +72,8 @@ struct Schema {
     #[serde(rename = "type")]
     kind: String,
     name: Option<String>,
+    optional: bool,
+    default: Option<Box<RawValue>>,
     parameters: Option<DebeziumParameters>,
     fields: Vec<Schema>,
     /// The schema of an array's elements.
@@ -72,8 +86,10 @@ struct DebeziumParameters {
 }
 
 impl<'a> DebeziumEvents<'a> {
-    pub(super) fn new(epoch_unit: Option<u32>, partial: &'a mut PartialUpdates) -> Self {
-        Self { epoch_unit, known: [(); 2].map(|()| ("null", Notations::of_debezium(epoch_unit, Vec::new()))), partial }
+    /// Prepares to read the events of a batch. Some are noted in `notable`, by their index in the batch.
+    pub(super) fn new(inflow: &'a Inflow, were_avro: bool, notable: &'a mut BTreeMap<u32, NotableEvent>) -> Self {
+        let known = [(); 2].map(|()| ("null", Notations::of_debezium(inflow.epoch_unit, Vec::new())));
+        Self { inflow, were_avro, known, notable }
     }
 
     /// Returns a record's operation, the JSON of its row, and the notations that the row is written in. `at` is its
@@ -81,8 +97,8 @@ impl<'a> DebeziumEvents<'a> {
     pub(super) fn read(
         &mut self,
         at: u32,
-        key: Option<&'a [u8]>,
-        value: Option<&'a [u8]>,
+        [key, value]: [Option<&'a [u8]>; 2],
+        context: RecordContext,
     ) -> Result<(Op, &'a [u8], &Notations)> {
         let parse = |json| serde_json::from_slice(json).map_err(|fault| bad(format!("not a change event: {fault}")));
         let Some(outer): Option<DebeziumEvent<'a>> = value.map(parse).transpose()? else { return self.delete(key) };
@@ -98,10 +114,39 @@ impl<'a> DebeziumEvents<'a> {
             (Some("t"), ..) => return Err(Error::new(Code::NotSupported, "a source can't truncate its table")),
             _ => return Err(bad("not a change event: it needs an \"op\" of c, r or u with an \"after\", or of d")),
         };
-        if event.op == Some("u") && event.before.is_none() && event.may_be_from_postgres() {
-            self.partial.records.insert(at);
+        let source: EventSource<'_> = event.source.and_then(parsed).unwrap_or_default();
+        let is_from_postgres = source.connector == Some("postgresql");
+        match (event.op, is_from_postgres) {
+            (Some("r"), true) => self.notable.extend(source.position().map(|it| (at, NotableEvent::Read(it)))),
+            (Some("c"), true) => self.notable.extend(source.position().map(|it| (at, NotableEvent::Create(it)))),
+            _ => {}
         }
-        Ok((op, row.get().as_bytes(), self.notations(1, schema)?))
+        // Under a full replica identity an update has a `before`. But an update of the key is sent as a delete and a
+        // create, and that create is the same under any identity.
+        let may_lack_identity = match event.op {
+            Some("u") => event.before.is_none(),
+            Some("c") => context.has_old_key && !self.inflow.has_full_identity,
+            _ => false,
+        };
+        // Outside a snapshot Debezium leaves `snapshot` null, and "false" is its default. A snapshot shows nothing.
+        let is_vouched_for = context.keeps_nulls || self.inflow.keeps_nulls;
+        let shows_replacement = source.snapshot.is_some_and(|snapshot| snapshot.get() == r#""false""#);
+        let replaces_nulls = shows_replacement || source.snapshot.is_some() && !is_vouched_for;
+        if context.has_nullable_default && replaces_nulls && !is_vouched_for && op == Op::Upsert {
+            return Err(bad("a column has a default, which the converter may send for a null; set \
+                 value.converter.ignore.default.for.nullables=true in Debezium, take a new snapshot if it was not set, and set \
+                 nulls = 'kept' on the source"));
+        }
+        let evidence = EventEvidence {
+            is_from_connector: source.connector.is_some(),
+            lacks_schema: schema.is_none() && !self.were_avro,
+            replaces_nulls,
+            may_omit_values: may_lack_identity && (is_from_postgres || event.source.is_none()),
+            is_update: event.op == Some("u"),
+        };
+        let notations = self.notations(1, schema)?;
+        notations.evidence = evidence;
+        Ok((op, row.get().as_bytes(), notations))
     }
 
     /// Reads a delete from a record's key. A tombstone counts as a delete, because compaction may have removed the
@@ -114,32 +159,44 @@ impl<'a> DebeziumEvents<'a> {
     }
 
     /// Returns the notations that `schema` declares. `part` is 0 for a key and 1 for a value.
-    fn notations(&mut self, part: usize, schema: Option<&'a RawValue>) -> Result<&Notations> {
+    fn notations(&mut self, part: usize, schema: Option<&'a RawValue>) -> Result<&mut Notations> {
         let known = &mut self.known[part];
         let text = schema.map_or("null", RawValue::get);
         if known.0 != text {
             let schema: Option<Schema> = serde_json::from_str(text).map_err(|it| bad(format!("not a schema: {it}")))?;
             let schema = schema.unwrap_or_default();
             let row = schema.fields.iter().find(|field| field.field == "after").unwrap_or(&schema);
-            let declared = row.fields.iter().filter_map(|field| Some((field.field.clone(), field.notation()?)));
-            let without_placeholder = row.fields.iter().filter(|field| field.lacks_placeholder());
-            self.partial.members_without_placeholder.extend(without_placeholder.map(|field| field.field.clone()));
-            let strings = row.fields.iter().filter(|field| field.items.as_deref().unwrap_or(field).kind == "string");
-            let strings = strings.map(|field| field.field.clone()).collect();
-            *known = (text, Notations::of_debezium(self.epoch_unit, declared.collect()).with_strings(strings));
+            let declared = row.fields.iter().map(Schema::member).collect();
+            *known = (text, Notations::of_debezium(self.inflow.epoch_unit, declared));
         }
-        Ok(&known.1)
+        Ok(&mut known.1)
     }
 }
 
-impl DebeziumEvent<'_> {
-    fn may_be_from_postgres(&self) -> bool {
-        let source = self.source.and_then(|source| serde_json::from_str::<EventSource<'_>>(source.get()).ok());
-        source.is_none_or(|source| source.connector == Some("postgresql"))
+impl EventSource<'_> {
+    fn position(&self) -> Option<WalPosition> {
+        let last_commit = || {
+            let sequence: String = parsed(self.sequence?)?;
+            serde_json::from_str::<[Option<&str>; 2]>(&sequence).ok()?[0]?.parse().ok()
+        };
+        Some(WalPosition(last_commit().unwrap_or(0), parsed(self.lsn?)?))
     }
 }
 
 impl Schema {
+    fn member(&self) -> DeclaredMember {
+        let value = self.items.as_deref().unwrap_or(self);
+        let connect_type = value.name.as_deref().and_then(|name| name.strip_prefix("org.apache.kafka.connect.data."));
+        DeclaredMember {
+            name: self.field.clone(),
+            notation: value.notation(),
+            is_string: value.kind == "string",
+            is_connect_time: matches!(connect_type, Some("Time" | "Timestamp")),
+            lacks_placeholder: self.lacks_placeholder(),
+            default: self.default.as_ref().filter(|_| self.optional).map(|default| default.get().into()),
+        }
+    }
+
     /// Whether Debezium sends null for a value of this schema that PostgreSQL has left out.
     fn lacks_placeholder(&self) -> bool {
         let value = self.items.as_deref().unwrap_or(self);
@@ -152,21 +209,25 @@ impl Schema {
     }
 
     fn notation(&self) -> Option<Notation> {
-        if let Some(items) = &self.items {
-            return items.notation();
-        }
+        let Some(name) = &self.name else { return (self.kind == "bytes").then_some(Notation::Base64) };
         let scale = || self.parameters.as_ref()?.scale.as_ref()?.parse().ok();
-        Some(match self.name.as_ref()?.rsplit('.').next()? {
+        Some(match name.rsplit('.').next()? {
+            "Date" => Notation::Days,
             "Timestamp" => Notation::Epoch(1_000),
             "MicroTimestamp" => Notation::Epoch(1_000_000),
             "NanoTimestamp" => Notation::Epoch(1_000_000_000),
             "Time" => Notation::TimeOfDay(1_000),
             "MicroTime" => Notation::TimeOfDay(1_000_000),
             "NanoTime" => Notation::TimeOfDay(1_000_000_000),
-            "MicroDuration" => Notation::Microseconds,
+            "MicroDuration" => Notation::Ambiguous(NotationAmbiguity::MicroDuration),
+            "Bits" => Notation::Ambiguous(NotationAmbiguity::Bits),
             "Decimal" => Notation::Base64Decimal(scale()),
             "VariableScaleDecimal" => Notation::Base64Decimal(None),
             _ => return None,
         })
     }
+}
+
+fn parsed<'a, T: Deserialize<'a>>(json: &'a RawValue) -> Option<T> {
+    serde_json::from_str(json.get()).ok()
 }

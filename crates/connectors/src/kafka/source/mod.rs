@@ -1,30 +1,35 @@
 //! Copies a topic into a table.
 //!
 //! Invariant: every record before the offsets in the log is in the table or among the refused records, exactly once,
-//! and no later record is. Rows, refused records and offsets are committed together, as the next revision of one
+//! and no later record is, apart from one at which the source has stopped. Rows, refused records and offsets are committed together, as the next revision of one
 //! connector record, so an instance that another has overtaken commits nothing.
 
 mod batch;
+mod compaction;
 mod debezium;
+mod held_rows;
 mod offsets;
-mod omitted;
+mod partial_updates;
 mod reader;
+mod shared_keys;
 mod unreadable;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use deltaflow_catalog::{Catalog, Connector, Inflow};
+use deltaflow_catalog::{Catalog, Connector, Envelope, Inflow};
 use deltaflow_log::{Divert, Write};
-use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
-use self::batch::SourceBatch;
+use self::batch::{SourceBatch, SourceRecord};
 use self::offsets::Offsets;
 use self::reader::TopicReader;
+use self::shared_keys::{SeenCreates, shared_key};
 use crate::context::{ConnectorContext, required_table};
 use crate::kafka::registry::{AvroTranscoder, RegistryClient};
 use crate::offsets::{SourceCommitter, recorded_identity};
@@ -57,6 +62,9 @@ struct TopicIdentity {
     /// The brokers at which a partition was found to have lost records that were read. The evidence does not last, so
     /// this is remembered. It holds only for those brokers, since they may have been named by mistake.
     lost_records_at: Option<String>,
+    /// By partition, the offset of the last record at which the source has stopped. That is among the refused records already.
+    #[serde(default)]
+    stopped_at: BTreeMap<usize, i64>,
 }
 
 /// Runs one instance of a source until it fails. Reading and committing overlap.
@@ -69,6 +77,7 @@ pub(crate) async fn run(
     let head = context.writer.head().await?;
     let tables = SourceTables::of(inflow, &head.catalog)?;
     let mut committed = Offsets::at(&head, source.id);
+    let mut seen = SeenCreates::up_to(committed.as_ref().map(|it| it.added_at.clone()).unwrap_or_default());
     let mut committer = SourceCommitter::at(context, source.id, &head);
     let mut identity: TopicIdentity =
         recorded_identity(&head, source.id).and_then(|it| serde_json::from_slice(it).ok()).unwrap_or_default();
@@ -84,8 +93,9 @@ pub(crate) async fn run(
         let table = tables.rows.clone();
         let from = committed.clone();
         let topic_id = identity.id.clone();
-        let avro = RegistryClient::of(&source.endpoint)?.map(AvroTranscoder::new);
-        move || TopicReader::open(&source, inflow, table, from, topic_id, avro)
+        let avro = RegistryClient::of(&source.endpoint)?.map(|it| AvroTranscoder::new(it, &source.resource));
+        let now = head.time;
+        move || TopicReader::open(&source, inflow, table, from, topic_id, avro, now)
     };
     let reader = match DedicatedThread::start("kafka", open).await {
         Ok(reader) => reader,
@@ -111,7 +121,7 @@ pub(crate) async fn run(
             read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
             room.add_permits(batches.iter().map(room_for).sum());
             let last = &batches[batches.len() - 1];
-            let offsets = last.offsets.clone();
+            let mut offsets = Offsets { added_at: seen.added_at.clone(), ..last.offsets.clone() };
             let records_behind = last.records_behind;
             if identity.id.is_none() && last.topic_id.is_some() {
                 identity.id.clone_from(&last.topic_id);
@@ -136,10 +146,40 @@ pub(crate) async fn run(
                         };
                         batches = offload(decode_again).await??;
                     }
-                    batches = omitted::refuse_doubtful_updates(context, &head, &tables.rows, batches).await?;
+                    batches = partial_updates::complete(context, &head, inflow, &tables.rows, batches).await?;
+                    let (shared, then_seen) = seen.find_shared_keys(context, &head, &tables.rows, &batches).await?;
+                    let why_shared = shared_key();
+                    let shared = shared.iter().map(|&(batch, at)| (batches[batch].record(at), &why_shared));
+                    let mut refusals = Vec::from_iter(batches.iter().flat_map(SourceBatch::refusals).chain(shared));
+                    if !inflow.may_diverge {
+                        check_no_divergence(
+                            &refusals,
+                            inflow,
+                            &tables.refused,
+                            &mut identity,
+                            &mut recorder,
+                            head.time,
+                        )
+                        .await?;
+                    }
+                    refusals.retain(|(record, _)| identity.stopped_at.get(&record.partition) != Some(&record.offset));
+                    offsets.added_at.clone_from(&then_seen.added_at);
                     let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();
-                    match commit(context, &mut committer, &tables, batches.clone(), &offsets, may_decode_again).await {
-                        Ok(()) => break,
+                    match commit(
+                        context,
+                        &mut committer,
+                        &tables,
+                        batches.clone(),
+                        &refusals,
+                        &offsets,
+                        may_decode_again,
+                    )
+                    .await
+                    {
+                        Ok(()) => {
+                            seen = then_seen;
+                            break;
+                        }
                         Err(error) if error.code == Code::Conflict && may_decode_again => {}
                         Err(error) => return Err(error),
                     }
@@ -171,13 +211,41 @@ async fn stop(
     Err(error)
 }
 
-/// Commits the rows and the refused records of `batches` together with `offsets`. If the caller `may_decode_again`, it
-/// fails with `Conflict` when the rows' defaults have become too old.
+/// Fails if the table would be wrong after one of the `refusals`. A table that follows Debezium needs every event, since
+/// it would otherwise lack a row or keep an old one. The first such record is copied to the refused records, once.
+async fn check_no_divergence(
+    refusals: &[(SourceRecord<'_>, &Error)],
+    inflow: &Inflow,
+    refused_table: &Table,
+    identity: &mut TopicIdentity,
+    recorder: &mut SourceCommitter<'_>,
+    now: CommitTime,
+) -> Result<()> {
+    let diverging =
+        refusals.iter().filter(|(record, _)| inflow.envelope == Envelope::Debezium || record.context.may_hide_deletes);
+    let Some(&(record, why)) = diverging.min_by_key(|(record, _)| (record.partition, record.offset)) else {
+        return Ok(());
+    };
+    if identity.stopped_at.insert(record.partition, record.offset) != Some(record.offset) {
+        let copy = refused::write(refused_table, [record.refused(why)].into_iter(), now);
+        recorder.commit_rows(serde_json::json!(identity).to_string(), vec![copy]).await?;
+    }
+    let message = format!(
+        "the table may become wrong at offset {} of partition {}: {}; empty it and read a new snapshot with a new source, \
+         or set on_divergence = 'continue' and mend its rows",
+        record.offset, record.partition, why.message
+    );
+    Err(Error::new(why.code, message))
+}
+
+/// Commits the rows of `batches` and their `refusals` together with `offsets`. If the caller `may_decode_again`, it fails with
+/// `Conflict` when the rows' defaults have become too old.
 async fn commit(
     context: &ConnectorContext,
     committer: &mut SourceCommitter<'_>,
     tables: &SourceTables,
     batches: Arc<Vec<SourceBatch>>,
+    refusals: &[(SourceRecord<'_>, &Error)],
     offsets: &Offsets,
     may_decode_again: bool,
 ) -> Result<()> {
@@ -186,9 +254,7 @@ async fn commit(
     // The runs come first, so that a write's index is also its run's index.
     let runs = batches.iter().flat_map(|batch| &batch.runs);
     let mut writes: Vec<Write> = runs.map(|run| (tables.rows.id, run.op, run.rows.clone())).collect();
-    let malformed =
-        batches.iter().flat_map(|batch| batch.malformed.iter().map(|(at, why)| batch.record(*at).refused(why)));
-    writes.push(refused::write(&tables.refused, malformed, now));
+    writes.push(refused::write(&tables.refused, refusals.iter().map(|(record, why)| record.refused(why)), now));
 
     let well_formed: usize = batches.iter().flat_map(|batch| &batch.runs).map(|run| run.rows.len()).sum();
     let malformed: usize = batches.iter().map(|batch| batch.malformed.len()).sum();
@@ -202,8 +268,7 @@ async fn commit(
         let record = |write: usize, row: usize| runs[write].0.record(runs[write].1.records[row]);
         refused::write(&refused, untimely.iter().map(|(write, row, why)| record(*write, *row).refused(why)), now)
     });
-    let has_digests = context.writer.log().ticks.cluster_version() >= 2;
-    committer.commit(offsets.encode(has_digests), writes, divert, defaults_as_of).await?;
+    committer.commit(offsets.encode(), writes, divert, defaults_as_of).await?;
     let diverted = diverted.load(Relaxed);
     context.rows.add(well_formed - diverted, malformed + diverted);
     Ok(())

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use deltaflow_catalog::ConnectorId;
 use deltaflow_log::Position;
+use deltaflow_model::CommitTime;
 use rdkafka::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -17,7 +18,18 @@ pub(super) struct Offsets {
     pub next: Vec<i64>,
     /// The last record before `next`, for each partition in which that is known.
     pub last: BTreeMap<usize, RecordDigest>,
+    /// A time by which the topic had no record at or after `next`. It is zero if that is unknown.
+    pub caught_up_at: CommitTime,
+    /// For each partition of Debezium's events from PostgreSQL, the latest position at which a row was added.
+    pub added_at: BTreeMap<usize, WalPosition>,
+    /// For each partition whose next records may have replaced ones that compaction removed unread, where those end.
+    pub compacted_before: BTreeMap<usize, i64>,
 }
+
+/// Where the commit before a change is in PostgreSQL's WAL, and where the change itself is. Transactions overlap in the
+/// WAL, so only the pair grows in the order in which changes are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct WalPosition(pub u64, pub u64);
 
 /// A record's offset, and a hash of its timestamp, key and value, none of which compaction changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,18 +47,24 @@ impl Offsets {
     /// Returns the committed offsets, or `None` if the source has never reached its topic.
     pub(super) fn at(position: &Position, source: ConnectorId) -> Option<Self> {
         const IS_VALID: &str = "only the source writes its offsets";
-        let note = committed_note(position, source)?;
-        let (next, last) = note.split_once('\n').unwrap_or((note, "{}"));
+        // Earlier releases wrote only the first line, or the first two.
+        let mut lines = committed_note(position, source)?.lines();
         Some(Self {
-            next: serde_json::from_str(next).expect(IS_VALID),
-            last: serde_json::from_str(last).expect(IS_VALID),
+            next: serde_json::from_str(lines.next().expect(IS_VALID)).expect(IS_VALID),
+            last: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
+            caught_up_at: CommitTime(lines.next().unwrap_or("0").parse().expect(IS_VALID)),
+            added_at: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
+            compacted_before: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
         })
     }
 
-    /// The text that the log stores. Release 0.1.0 can read only its first line, so the digests need cluster version 2.
-    pub(super) fn encode(&self, has_digests: bool) -> String {
+    /// The text that the log stores. Earlier releases stored only its first lines.
+    pub(super) fn encode(&self) -> String {
         let next = format!("[{}]", itertools::join(&self.next, ", "));
-        if has_digests { format!("{next}\n{}", serde_json::json!(self.last)) } else { next }
+        let last = serde_json::json!(self.last);
+        let added_at = serde_json::json!(self.added_at);
+        let compacted_before = serde_json::json!(self.compacted_before);
+        format!("{next}\n{last}\n{}\n{added_at}\n{compacted_before}", self.caught_up_at.0)
     }
 
     /// Moves `partition` past a `record`, and returns where it stood.

@@ -1,23 +1,26 @@
 //! Reads every partition of a topic from given offsets on, one batch at a time.
 //!
 //! Invariant: no offset is skipped silently. The client is told never to choose an offset itself, and records that the
-//! broker deleted before they were read, or whose batch cannot be read, are reported as refused.
-//! Offsets mean something only in the topic that they
+//! broker deleted before they were read, or whose batch cannot be read, are reported as refused. So are gaps
+//! that may have held deletes. Offsets mean something only in the topic that they
 //! were read from, so no batch is given once the topic has another id. A broker that has been restored from a copy keeps
 //! the id, so on each new connection the last record of each partition is read again, and must be the same.
 
 use std::collections::BTreeSet;
+use std::ffi::CStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, Inflow};
+use deltaflow_catalog::{Connector, Envelope, Inflow};
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use rdkafka::Message;
 
-use super::batch::{Records, SourceBatch, SourceRecord};
+use super::batch::{RecordContext, Records, SourceBatch, SourceRecord};
+use super::compaction::CompactionWatch;
 use super::offsets::{Offsets, PartitionOffset, RecordDigest};
 use super::unreadable;
-use crate::kafka::client::{Consumer, Polled, is_compacted};
+use crate::kafka::client::{Consumer, Polled, describe_cleanup};
+use crate::kafka::headers::header;
 use crate::kafka::registry::AvroTranscoder;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
@@ -30,6 +33,9 @@ const GATHER_FOR: Duration = Duration::from_millis(8);
 /// How often a quiet topic yields an empty batch, which updates the source's lag.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
+const OLD_KEY_HEADER: &CStr = c"__debezium.oldkey";
+/// The header by which the shipped configuration of Debezium says that its converter sends a null as null.
+const NULLS_KEPT_HEADER: &CStr = c"deltaflow-nulls-kept";
 const SETTINGS: [(&str, &str); 3] =
     [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000"), ("debug", "topic,broker")];
 
@@ -59,11 +65,13 @@ pub(super) struct TopicReader {
     /// Ranges of offsets that the broker deleted before they were read, or that cannot be read. The first batch whose
     /// offsets are past a range reports it as refused.
     lost: Vec<(SourceRecord<'static>, Error)>,
+    /// This is `None` if the table takes no deletes, since compaction then removes nothing that it needs.
+    compaction: Option<CompactionWatch>,
 }
 
 impl TopicReader {
     /// Starts reading at the offsets `from`, or where the source's options say if it has no offsets yet. Fails with
-    /// `HistoryGone` if a partition has lost records that were read.
+    /// `HistoryGone` if a partition has lost records that were read. `now` must not be in the future.
     pub(super) fn open(
         source: &Connector,
         inflow: Inflow,
@@ -71,12 +79,14 @@ impl TopicReader {
         from: Option<Offsets>,
         topic_id: Option<String>,
         avro: Option<AvroTranscoder>,
+        now: CommitTime,
     ) -> Result<Self> {
         let consumer = Consumer::new(source, &SETTINGS)?;
         let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
         let start = if inflow.starts_at_end { &ends } else { &firsts };
-        let Offsets { mut next, mut last } =
-            from.unwrap_or_else(|| Offsets { next: start.clone(), ..Offsets::default() });
+        // A new source needs no tombstone that goes sooner than one written now, as the row of that has gone already.
+        let Offsets { mut next, mut last, caught_up_at, added_at, compacted_before } =
+            from.unwrap_or_else(|| Offsets { next: start.clone(), caught_up_at: now, ..Offsets::default() });
         next.resize(next.len().max(ends.len()), 0);
         let mut lost = Vec::new();
         for (partition, next) in next.iter_mut().enumerate() {
@@ -92,14 +102,17 @@ impl TopicReader {
             }
             if *next < firsts[partition] {
                 let why = format!("offsets {next} to {} left the topic before they were read", firsts[partition] - 1);
-                let record = SourceRecord { partition, offset: *next, key: None, value: None };
+                let record = SourceRecord { partition, offset: *next, ..SourceRecord::default() };
                 lost.push((record, Error::new(Code::HistoryGone, why)));
                 *next = firsts[partition];
             }
         }
         last.retain(|&partition, last| last.0 >= firsts[partition]);
-        let offsets = Offsets { next, last };
+        let offsets = Offsets { next, last, caught_up_at, added_at, compacted_before };
+        let takes_deletes = !table.key.is_empty() && !table.append_only;
+        let cleanup = takes_deletes.then(|| describe_cleanup(source)).transpose()?;
         consumer.follow((0..offsets.next.len()).map(|partition| (partition, offsets.start_of(partition))))?;
+        let compaction = cleanup.map(|cleanup| CompactionWatch::new(cleanup, now, ends.clone(), &offsets));
         Ok(Self {
             source: source.clone(),
             consumer,
@@ -111,6 +124,7 @@ impl TopicReader {
             offsets,
             waiting: Records::default(),
             before_waiting: Vec::new(),
+            compaction,
             ends,
             refreshed_at: Instant::now(),
             topic_id,
@@ -130,15 +144,32 @@ impl TopicReader {
             }
         }
         assert_eq!(self.waiting.len(), self.before_waiting.len(), "a reader must not be used after it has failed");
-        let mut batch = SourceBatch::decode(&mut self.waiting, &self.inflow, &self.table, now());
+        let now = now();
+        let mut batch = SourceBatch::decode(&mut self.waiting, &self.inflow, &self.table, now);
         self.before_waiting.drain(..self.before_waiting.len() - self.waiting.len());
-        let offsets = self.offsets.before(&self.before_waiting);
+        self.watch_compaction(now)?;
+        let mut offsets = self.offsets.before(&self.before_waiting);
+        self.compaction.iter().for_each(|compaction| compaction.note_in(&mut offsets));
         let passed = self.lost.extract_if(.., |(record, _)| record.offset < offsets.next[record.partition]);
         passed.for_each(|(record, why)| batch.refuse(record, why));
         batch.records_behind = self.ends.iter().zip(&offsets.next).map(|(end, next)| (end - next).max(0) as u64).sum();
         batch.offsets = offsets;
         batch.topic_id = self.consumer.topic_id();
         Ok(batch)
+    }
+
+    fn watch_compaction(&mut self, now: CommitTime) -> Result<()> {
+        let Some(compaction) = &mut self.compaction else { return Ok(()) };
+        self.lost.extend(compaction.take_doubtful_gaps(self.offsets.caught_up_at, now));
+        if compaction.needs_sample(now) {
+            let ends = self.consumer.extents()?.into_iter().map(|(_, end)| end).collect();
+            compaction.sample(describe_cleanup(&self.source)?, now, ends);
+        }
+        // While records are waiting, the batch's offsets are before the reader's.
+        if self.waiting.len() == 0 {
+            compaction.catch_up(&mut self.offsets);
+        }
+        Ok(())
     }
 
     fn check_topic_id(&mut self) -> Result<()> {
@@ -204,8 +235,17 @@ impl TopicReader {
             if offset < self.offsets.next[partition] {
                 return Err(self.consumer.failure(format_args!("partition {partition} went back to offset {offset}")));
             }
+            let mut context = RecordContext::default();
+            if let Some(compaction) = &mut self.compaction {
+                compaction.skip(partition, self.offsets.next[partition]..offset, self.ends[partition]);
+                context.may_follow_compaction = compaction.may_follow_compaction(partition, offset);
+            }
+            context.has_old_key =
+                self.inflow.envelope == Envelope::Debezium && header(&message, OLD_KEY_HEADER).is_some();
+            context.keeps_nulls =
+                self.inflow.envelope == Envelope::Debezium && header(&message, NULLS_KEPT_HEADER).is_some();
             self.before_waiting.push(self.offsets.advance(partition, digest));
-            let record = SourceRecord { partition, offset, key: message.key(), value: message.payload() };
+            let record = SourceRecord { partition, offset, key: message.key(), value: message.payload(), context };
             match &mut self.avro {
                 Some(avro) => records.push_avro(record, avro, &self.inflow, &self.table)?,
                 None => records.push(record),
@@ -224,7 +264,7 @@ impl TopicReader {
     /// retention or compaction. Its offset then belongs to a transaction's marker or to an aborted record.
     fn check_last_record_was_removed(&self, partition: usize) -> Result<()> {
         let Some(offset) = self.offsets.last.get(&partition).map(|last| last.0) else { return Ok(()) };
-        if is_compacted(&self.source)? == Some(false)
+        if !describe_cleanup(&self.source)?.may_compact
             && self.consumer.extents()?.get(partition).is_some_and(|&(first, _)| first <= offset)
         {
             let error = self.consumer.failure(format_args!(
@@ -262,7 +302,7 @@ impl TopicReader {
                     "offsets {next} to {} are in a batch that is damaged, or too large for this node's memory",
                     after - 1
                 );
-                let record = SourceRecord { partition, offset: *next, key: None, value: None };
+                let record = SourceRecord { partition, offset: *next, ..SourceRecord::default() };
                 self.lost.push((record, Error::new(Code::TooLarge, why)));
                 self.consumer.seek(partition, after)?;
                 self.offsets.last.remove(&partition);
@@ -276,6 +316,9 @@ impl TopicReader {
     fn refresh_partitions(&mut self) -> Result<()> {
         self.refreshed_at = Instant::now();
         for (partition, position) in self.consumer.positions()? {
+            if let Some(compaction) = &mut self.compaction {
+                compaction.skip(partition, self.offsets.next[partition]..position, self.ends[partition]);
+            }
             self.offsets.next[partition] = self.offsets.next[partition].max(position);
         }
         for (partition, end) in self.consumer.ends() {

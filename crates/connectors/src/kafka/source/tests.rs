@@ -6,8 +6,7 @@ use deltaflow_model::CommitTime;
 use deltaflow_sql::Statement;
 use serde_json::json;
 
-use super::batch::Records;
-use super::batch::SourceRecord;
+use super::batch::{RecordContext, Records, SourceRecord};
 use super::*;
 
 /// Decodes `topic`, whose records are written as `key => value`. Returns a line for each row in the order in which it
@@ -16,7 +15,7 @@ fn decode_topic(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
     decode_topic_and(columns, options, topic, |_, _, _| {})
 }
 
-/// Like [`decode_topic`], but lets `change` alter the batch first.
+/// Like [`decode_topic`], but lets `change` alter the batch first. A record with the key `moved` is a change of key.
 fn decode_topic_and(
     columns: &str,
     options: &str,
@@ -28,7 +27,13 @@ fn decode_topic_and(
     for (offset, record) in (0..).zip(topic) {
         let parts = record.split_once(" =>").map_or(["", record], Into::into);
         let [key, value] = parts.map(|part| Some(part.trim().as_bytes()).filter(|part| !part.is_empty()));
-        records.push(SourceRecord { partition: 0, offset, key, value });
+        records.push(SourceRecord {
+            partition: 0,
+            offset,
+            key,
+            value,
+            context: RecordContext { has_old_key: key == Some(b"moved"), ..RecordContext::default() },
+        });
     }
     let mut batch = SourceBatch::decode(&mut records, &inflow, &table, CommitTime(1_000));
     change(&mut batch, &inflow, &table);
@@ -61,7 +66,7 @@ fn defaults_that_have_grown_divide_a_batch_and_are_not_computed_for_one_that_was
     let values = Vec::from_iter((0..1_000).map(|id| json!({"id": id}).to_string()));
     let mut records = Records::default();
     for (offset, value) in (0..).zip(&values) {
-        records.push(SourceRecord { partition: 0, offset, key: None, value: Some(value.as_bytes()) });
+        records.push(SourceRecord { offset, value: Some(value.as_bytes()), ..SourceRecord::default() });
     }
     let later = CommitTime(100_000_000);
     let mut early = [SourceBatch::decode(&mut records.clone(), &inflow, &table, CommitTime(1_000))];
@@ -121,9 +126,29 @@ fn a_tombstone_undoes_only_what_came_before_it() {
 }
 
 #[test]
+fn a_member_fills_the_one_column_that_it_differs_from_by_case_or_underscores() {
+    let topic = [r#"{"_id": 9, "depotId": 7}"#, r#"{"ID": 9, "id": 1}"#, r#"{"depotId": 7, "DepotId": 8}"#];
+    assert_eq!(
+        decode_topic("id int, depot_id int", "", &topic),
+        [
+            "0 Upsert [null,7]",
+            "1 Upsert [1,null]",
+            r#"2 column "depot_id" is given more than once: as "depotId" and as "DepotId""#,
+        ]
+    );
+}
+
+#[test]
+fn a_date_is_read_only_in_an_order_that_is_certain() {
+    let topic = [r#"{"day": "03.01.2027"}"#];
+    assert!(decode_topic("day date", "", &topic)[0].contains("date_order"));
+    assert_eq!(decode_topic("day date", ", date_order = 'dmy'", &topic), [r#"0 Upsert ["2027-01-03"]"#]);
+}
+
+#[test]
 fn a_number_is_a_time_only_in_a_unit_that_was_given() {
     let topic = [r#"{"at": 1798761600050}"#, r#"{"at": -0.5}"#, r#"{"at": 1e300}"#];
-    assert!(decode_topic("at timestamptz", "", &topic).iter().all(|line| line.contains("but found")));
+    assert!(decode_topic("at timestamptz", "", &topic).iter().all(|line| line.contains("epoch_unit")));
     assert_eq!(
         decode_topic("at timestamptz", ", epoch_unit = 'milliseconds'", &topic),
         [
@@ -168,12 +193,12 @@ fn a_schema_says_how_to_read_times_and_decimals() {
         {"field": "day", "name": "io.debezium.time.Date"},
         {"field": "price", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}},
         {"field": "weight", "name": "io.debezium.data.VariableScaleDecimal"},
-        {"field": "took", "name": "io.debezium.time.MicroDuration"},
+        {"field": "took", "name": "io.debezium.time.Interval"},
         {"field": "extra", "name": "io.debezium.data.Json"},
     ]);
     let after = json!({
         "id": 1, "at": 1_798_761_600_000_001_i64, "day": 20819, "price": "z8c=", "weight": {"scale": 1, "value": "AP8="},
-        "took": 90_000_000, "extra": "{\"a\":1}",
+        "took": "P0Y0M0DT0H1M30S", "extra": "{\"a\":1}",
     });
     let event =
         json!({"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": {"op": "c", "after": after}});
@@ -249,4 +274,81 @@ fn a_record_that_is_too_large_or_too_costly_is_refused_alone() {
     assert_eq!(lines[0], r#"3 Upsert [4,null,"1000"]"#);
     assert!(lines[1].contains("max_row_size") && lines[2].contains("max_row_size"), "{lines:?}");
     assert!(lines[3].contains("longer to decode"), "{lines:?}");
+}
+
+/// Decodes one event with a schema, whose row has an `id` and the member `v`.
+fn decode_member(
+    ty: &str,
+    mut schema: serde_json::Value,
+    value: serde_json::Value,
+    source: serde_json::Value,
+) -> String {
+    schema["field"] = json!("v");
+    let schema = json!({"fields": [{"field": "after", "fields": [schema]}]});
+    let event = json!({"schema": schema, "payload": {"op": "c", "after": {"id": 1, "v": value}, "source": source}});
+    let options = ", format = 'debezium', epoch_unit = 'seconds'";
+    decode_topic(&format!("id int PRIMARY KEY, v {ty}"), options, &[&event.to_string()]).remove(0)
+}
+
+#[test]
+fn a_declared_value_keeps_its_meaning_in_a_column_of_another_type() {
+    let time = |name| json!({"name": format!("io.debezium.time.{name}")});
+    let decimal = json!({"name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}});
+    let cases = [
+        ("text", decimal.clone(), json!("BOI="), r#""12.50""#),
+        ("jsonb", decimal.clone(), json!("BOI="), "12.50"),
+        ("jsonb", json!({"items": decimal}), json!(["BOI=", null]), "[12.50, null]"),
+        ("timestamp", time("Date"), json!(20455), r#""2026-01-02T00:00:00Z""#),
+        ("text", time("Date"), json!(20455), r#""2026-01-02""#),
+        ("jsonb", time("Date"), json!(20455), r#""2026-01-02""#),
+        ("int", time("Date"), json!(20455), "20455"),
+        ("date", time("Timestamp"), json!(86_400_001), r#""1970-01-02""#),
+        ("text[]", json!({"items": time("MicroTimestamp")}), json!([1]), r#"["1970-01-01 00:00:00.000001"]"#),
+        ("interval", time("Time"), json!(90_000), r#""00:01:30""#),
+        ("text", json!({"type": "bytes"}), json!("AQI="), r#""\\x0102""#),
+    ];
+    for (ty, schema, value, expected) in cases {
+        assert_eq!(decode_member(ty, schema, value, json!(null)), format!("0 Upsert [1,{expected}]"), "{ty}");
+    }
+    let bits = json!({"type": "bytes", "name": "io.debezium.data.Bits"});
+    assert!(decode_member("text", bits, json!("BQ=="), json!(null)).contains("make the column a bytea"));
+}
+
+#[test]
+fn a_default_is_refused_only_if_it_may_stand_for_a_null() {
+    let decode = |optional: bool, value: u32, snapshot: Option<&str>| {
+        let schema = json!({"type": "int32", "optional": optional, "default": 10});
+        decode_member("int", schema, json!(value), json!({"connector": "mysql", "snapshot": snapshot}))
+    };
+    assert!(decode(true, 10, Some("false")).contains("replace.null.with.default=false"));
+    assert!(decode(true, 10, Some("first")).contains("nulls = 'kept'"));
+    assert_eq!(decode(true, 11, Some("first")), "0 Upsert [1,11]");
+    assert_eq!(decode(true, 11, Some("false")), "0 Upsert [1,11]");
+    assert_eq!(decode(false, 10, Some("false")), "0 Upsert [1,10]");
+    assert_eq!(decode(true, 10, None), "0 Upsert [1,10]");
+}
+
+#[test]
+fn a_null_is_refused_if_it_may_stand_for_a_large_value() {
+    let is_refused = |ty: &str, options: &str, key: &str, op: &str, before: serde_json::Value, connector: &str| {
+        let event =
+            json!({"op": op, "before": before, "after": {"id": 1, "v": null}, "source": {"connector": connector}});
+        let options = format!(", format = 'debezium'{options}");
+        let lines = decode_topic(&format!("id int PRIMARY KEY, v {ty}"), &options, &[&format!("{key} => {event}")]);
+        assert!(lines[0] == "0 Upsert [1,null]" || lines[0].contains("REPLICA IDENTITY FULL"), "{lines:?}");
+        lines[0].contains("IDENTITY")
+    };
+    let full = ", replica_identity = 'full'";
+    for (ty, lacks_placeholder) in [("float8[]", true), ("numeric", true), ("numeric(8, 2)", false), ("int[]", false)] {
+        assert_eq!(is_refused(ty, "", "", "u", json!(null), "postgresql"), lacks_placeholder, "{ty}");
+        assert_eq!(is_refused(ty, full, "", "u", json!(null), "postgresql"), lacks_placeholder, "{ty}");
+        assert_eq!(is_refused(ty, "", "moved", "c", json!(null), "postgresql"), lacks_placeholder, "{ty}");
+        assert!(!is_refused(ty, full, "moved", "c", json!(null), "postgresql"));
+        assert!(!is_refused(ty, "", "", "c", json!(null), "postgresql"));
+        assert!(!is_refused(ty, "", "", "u", json!({"id": 1}), "postgresql"));
+        assert!(!is_refused(ty, "", "", "u", json!(null), "mysql"));
+    }
+    let schema = json!({"fields": [{"field": "after", "fields": [{"field": "v", "type": "struct"}]}]});
+    let event = json!({"schema": schema, "payload": {"op": "u", "after": {"id": 1, "v": null}}}).to_string();
+    assert!(decode_topic("id int PRIMARY KEY, v jsonb", ", format = 'debezium'", &[&event])[0].contains("IDENTITY"));
 }

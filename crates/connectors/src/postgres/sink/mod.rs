@@ -1,10 +1,11 @@
-//! Keeps tables in PostgreSQL equal to views.
+//! Keeps tables in PostgreSQL equal to views. The table of a view with `EMIT FINAL` also keeps the windows that expire.
 //!
 //! Invariant: each transaction takes all of a sink's tables from one complete time to a later one, and records that
 //! time in the progress table. That table is the only record of what was delivered. An instance first writes its own
 //! number there, and a transaction commits only if the number is still there, so of two instances only the later has
 //! any effect.
 
+mod final_windows;
 mod progress;
 mod table;
 
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::{Connector, PostgresOutflow};
 use deltaflow_cluster::{Advance, FeedSubscription, RowSet, RowSorter, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_sql::final_windows;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::progress::{DeliveredContent, ProgressTable};
@@ -37,8 +39,10 @@ struct PostgresSink<'a> {
     tables: Vec<SinkTable>,
     /// The feed of each table's view.
     feeds: Vec<Arc<ViewFeed>>,
-    /// The checksum of what each table holds.
+    /// The checksum of what each table holds, apart from the final windows that have left its view.
     checksums: Vec<u64>,
+    /// The time that the tables are at, if that is known.
+    complete: Option<CommitTime>,
 }
 
 /// Runs one instance of a sink until it fails.
@@ -53,6 +57,11 @@ pub(crate) async fn run(
         let views = outflow.views.iter().map(|name| head.catalog.require_materialized_view(name).cloned());
         let views = views.collect::<Result<Vec<_>>>()?;
         let instance = async {
+            let catalog = head.catalog.clone();
+            let described = views.clone();
+            let describe = move || described.iter().map(|view| final_windows(&catalog, view)).collect();
+            let windows: Result<Vec<_>> = offload(describe).await?;
+            let windows = windows?;
             let mut feeds = Vec::new();
             for view in &views {
                 feeds.push(context.replicas.while_live(context.replicas.view(view.id, head.time)).await?);
@@ -63,10 +72,14 @@ pub(crate) async fn run(
             let application = format!("deltaflow sink {:016x}", xxh3_64(tables.as_bytes()));
             let mut connection = connect(connector, ConnectionMode::Ordinary, &application, reporter.stalls()).await?;
             let is_new = reporter.read().delivered.is_none();
-            let (progress, tables, delivered) =
+            let (progress, mut tables, delivered) =
                 ProgressTable::acquire(&mut connection, &outflow.schema, &views, is_new).await?;
+            tables.iter_mut().zip(windows).for_each(|(table, windows)| table.windows = windows);
             let checksums = Vec::new();
-            PostgresSink { context, reporter, connection, progress, tables, feeds, checksums }.deliver(delivered).await
+            let complete = delivered.as_ref().map(|delivered| delivered.complete);
+            PostgresSink { context, reporter, connection, progress, tables, feeds, checksums, complete }
+                .deliver(delivered)
+                .await
         };
         let Err(error) = instance.await;
 
@@ -132,7 +145,7 @@ impl PostgresSink<'_> {
     }
 
     /// Replaces the rows of all the tables by the views' present content, in one transaction, and subscribes from
-    /// there.
+    /// there. Final windows that their view no longer has stay.
     async fn reload(&mut self) -> Result<FeedSubscription> {
         let replicas = &self.context.replicas;
         let at_least = self.context.writer.head().await?.time;
@@ -148,6 +161,10 @@ impl PostgresSink<'_> {
                     format!("the tables stay as they are while a row breaks view \"{view}\": {}", error.message);
                 return Err(Error::new(error.code, message));
             }
+            if let Some((windows, complete)) = table.windows.zip(self.complete) {
+                let cure = "set the column \"complete\" of deltaflow_sink_progress to null for its table";
+                self.context.check_no_window_is_missed(table.name(), windows, [complete, time], cure).await?;
+            }
             contents.push(content.rows);
         }
 
@@ -157,7 +174,7 @@ impl PostgresSink<'_> {
         self.progress.begin(&mut self.connection, time, &self.checksums).await?;
         SinkTable::lock_all(&mut self.connection, &self.tables).await?;
         for (table, rows) in self.tables.iter().zip(&contents) {
-            table.delete_all(&mut self.connection).await?;
+            table.make_way_for(&mut self.connection, rows).await?;
             table.insert(&mut self.connection, rows).await?;
         }
         self.commit(time).await.map(|()| subscription)
@@ -173,24 +190,30 @@ impl PostgresSink<'_> {
 
         // Add up each view's changes over the times of the step.
         let store = self.context.replicas.row_store().clone();
-        let count = self.tables.len();
+        let keeps_windows = Vec::from_iter(self.tables.iter().map(|table| table.windows.is_some()));
+        let mut checksums = self.checksums.clone();
         let add_up = move || {
-            let mut sums: Vec<Option<RowSorter>> = (0..count).map(|_| None).collect();
+            let mut sums: Vec<Option<RowSorter>> = keeps_windows.iter().map(|_| None).collect();
             for (view, update) in updates {
                 let changes = update.changes();
                 if !changes.errors.is_empty() {
                     return None;
                 }
+                checksums[view] = checksums[view].wrapping_add(changes.rows.checksum());
                 let sum = sums[view].get_or_insert_with(|| RowSorter::new(&store, changes.rows.chunk()));
-                sum.push_set(&changes.rows, false);
+                if keeps_windows[view] {
+                    // A final window is retracted only when it expires, which may be within this step.
+                    changes.rows.stream().for_each(|rows| sum.push(rows.filter(|row| rows.diffs()[row] > 0)));
+                } else {
+                    sum.push_set(&changes.rows, false);
+                }
             }
-            Some(Vec::from_iter(sums.into_iter().map(|sum| sum.map(RowSorter::finish))))
+            let changes: Vec<Option<RowSet>> = sums.into_iter().map(|sum| sum.map(RowSorter::finish)).collect();
+            Some((changes, checksums))
         };
-        let Some(changes): Option<Vec<Option<RowSet>>> = offload(add_up).await? else { return Ok(false) };
+        let Some((changes, checksums)) = offload(add_up).await? else { return Ok(false) };
 
-        for (checksum, rows) in self.checksums.iter_mut().zip(&changes) {
-            *checksum = checksum.wrapping_add(rows.as_ref().map_or(0, RowSet::checksum));
-        }
+        self.checksums = checksums;
         self.progress.begin(&mut self.connection, complete, &self.checksums).await?;
         SinkTable::lock_all(&mut self.connection, &self.tables).await?;
         for (table, rows) in self.tables.iter().zip(&changes) {
@@ -206,6 +229,7 @@ impl PostgresSink<'_> {
 
     async fn commit(&mut self, time: CommitTime) -> Result<()> {
         self.connection.query("COMMIT").await?;
+        self.complete = Some(time);
         self.reporter.delivered(time);
         Ok(())
     }

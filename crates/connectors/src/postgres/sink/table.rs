@@ -12,6 +12,7 @@ use deltaflow_catalog::{View, split_name};
 use deltaflow_cluster::{RowSet, RowStream};
 use deltaflow_model::{Chunk, Code, Diff, Error, Field, Result, Type, ValueRef};
 use deltaflow_scalar::{MAX_PRECISION, text};
+use deltaflow_sql::FinalWindows;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,11 +28,13 @@ const INDEX_PREFIX: &str = "deltaflow_rows_";
 
 /// A table in PostgreSQL that has a column for each of a view's.
 pub(super) struct SinkTable {
-    view: Arc<View>,
+    pub(super) view: Arc<View>,
+    /// The view's windows, if the table keeps them after they have left the view.
+    pub(super) windows: Option<FinalWindows>,
     /// The table's name in SQL.
     relation: String,
     /// The type that each of the view's columns has in the table.
-    types: Vec<String>,
+    pub(super) types: Vec<String>,
     /// The file that held the table's rows when this instance began. It changes if the table is replaced, truncated or
     /// rewritten.
     file: String,
@@ -125,8 +128,15 @@ impl SinkTable {
 
         let file =
             connection.query_value(&format!("SELECT pg_relation_filenode({oid})")).await?.ok_or_else(malformed)?;
-        let mut table =
-            Self { view: view.clone(), relation, types, file, index_id: String::new(), column_numbers: String::new() };
+        let mut table = Self {
+            view: view.clone(),
+            windows: None,
+            relation,
+            types,
+            file,
+            index_id: String::new(),
+            column_numbers: String::new(),
+        };
         table.column_numbers = connection.query_value(&table.column_numbers_query()).await?.unwrap_or_default();
         let definition = format!("{} ({})", table.relation, table.hash(table.columns()));
         // An index follows a column that is renamed, so the same definition may need another index, under another name.
@@ -172,11 +182,13 @@ impl SinkTable {
         Ok(())
     }
 
-    /// Whether the table has as many rows as `rows`. It does not if somebody has emptied it or added to it.
+    /// Whether the table has as many rows as `rows`, in their windows. It does not if somebody has emptied it or added to it.
     pub(super) async fn has_count_of(&self, connection: &mut PostgresConnection, rows: &RowSet) -> Result<bool> {
         let stream = rows.stream();
         let count: Diff = offload(move || stream.map(|rows| rows.diffs().iter().sum::<Diff>()).sum()).await?;
-        let held = connection.query_value(&format!("SELECT count(*) FROM ONLY {}", self.relation)).await?;
+        let scope = self.scope_of(rows).await?;
+        let held =
+            connection.query_value(&format!("SELECT count(*) FROM ONLY {} WHERE {scope}", self.relation)).await?;
         Ok(held == Some(count.to_string()))
     }
 
@@ -190,9 +202,11 @@ impl SinkTable {
         xxh3_64(format!("{columns} {} {}", self.file, self.index_id).as_bytes()).wrapping_add(rows.checksum())
     }
 
-    /// Deletes every row. Unlike `TRUNCATE`, this blocks no reader, and shows none an empty table.
-    pub(super) async fn delete_all(&self, connection: &mut PostgresConnection) -> Result<()> {
-        connection.query(&format!("DELETE FROM ONLY {}", self.relation)).await.map(drop)
+    /// Deletes the rows that the view's `content` replaces. Unlike `TRUNCATE`, this blocks no reader, and shows none an
+    /// empty table.
+    pub(super) async fn make_way_for(&self, connection: &mut PostgresConnection, content: &RowSet) -> Result<()> {
+        let scope = self.scope_of(content).await?;
+        connection.query(&format!("DELETE FROM ONLY {} WHERE {scope}", self.relation)).await.map(drop)
     }
 
     /// Deletes the rows that have negative diffs, and returns whether the table had them all.

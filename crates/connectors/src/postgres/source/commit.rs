@@ -9,12 +9,14 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_log::Write;
-use deltaflow_model::{Chunk, Code, Field, Op, Result, Table, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, Field, Op, Result, Table, Value, ValueRef, round_time};
 use deltaflow_scalar::{Comparison, Expr, text};
 
 use super::PostgresSource;
+use super::missing::MissingRows;
 use super::net::{NetRowChanges, fill_unchanged};
 use super::pgoutput::UpstreamTransaction;
 use super::rows::{SourceWrites, TargetTable, TupleValue};
@@ -23,13 +25,14 @@ use crate::postgres::offload;
 
 impl PostgresSource<'_> {
     /// Returns the writes that have the effect of `transactions`, or `None` if those and the rows that must be read for
-    /// them take more memory than one stamp may.
+    /// them take more memory than one stamp may. Also returns what becomes of the counts of `missing` rows.
     pub(super) async fn writes_for(
         &self,
         targets: &Arc<[TargetTable]>,
         refused: &Arc<Table>,
         transactions: &[Arc<UpstreamTransaction>],
-    ) -> Result<Option<SourceWrites>> {
+        mut missing: MissingRows,
+    ) -> Result<Option<(SourceWrites, MissingRows)>> {
         let mut left_bytes = self.max_stamp_bytes.saturating_sub(transactions.iter().map(|it| it.bytes).sum());
         let reduce = {
             let targets = targets.clone();
@@ -47,7 +50,22 @@ impl PostgresSource<'_> {
         let mut nets = offload(reduce).await?;
 
         let mut writes = SourceWrites::new(refused.clone(), self.context.writer.latest().time);
+        let mut still_missing = Vec::new();
         for (target, net) in targets.iter().zip(&mut nets) {
+            let mut lacked = if net.is_truncated { 0 } else { missing.of(target) };
+            if lacked > 0 {
+                let Some(absent) = self.count_absent(target, &net.former_keys, &mut left_bytes).await? else {
+                    return Ok(None);
+                };
+                // A row that was purged here is absent too, and only a snapshot tells it from one that was refused.
+                if absent > 0 {
+                    let catalog = self.context.writer.head().await?.catalog;
+                    writes.lacks_values |=
+                        catalog.purges_since(&Catalog::default()).any(|it| it.table.id == target.table.id);
+                }
+                lacked = lacked.saturating_sub(absent);
+            }
+            still_missing.push(lacked);
             if net.is_truncated {
                 let Some(deletes) = self.deletes_of_all_rows(target, &mut left_bytes).await? else { return Ok(None) };
                 writes.writes.push(deletes);
@@ -58,9 +76,20 @@ impl PostgresSource<'_> {
 
         let targets = targets.clone();
         let mut reloaded = std::mem::take(&mut *self.reloaded_rows.lock());
+        let source = self.connector.name.clone();
+        let refused = refused.clone();
         let decode = move || {
-            for (target, net) in targets.iter().zip(nets) {
+            for ((target, net), mut lacked) in targets.iter().zip(nets).zip(still_missing) {
+                // A row without a key comes with all its values when it goes, and was missing if those do not fit.
+                if lacked > 0 {
+                    let unfit = writes.count_unfit(target, &Vec::from_iter(net.removed_copies()))?;
+                    lacked = lacked.saturating_sub(unfit as u64);
+                }
+                let refused_before = writes.refused;
                 net.write(target, &mut writes)?;
+                lacked += (writes.refused - refused_before) as u64;
+                writes.writes.extend(missing.set(target, lacked, &source, &refused.name));
+
                 let name = &target.table.name;
                 let lacking = net.keys_that_only_lack_values(target);
                 reloaded.retain(|(table, key), _| table != name || lacking.contains_key(key) || !net.has_changed(key));
@@ -68,12 +97,12 @@ impl PostgresSource<'_> {
                     writes.lacks_values |= reloaded.insert((name.clone(), key), left_out).is_none();
                 }
             }
-            Ok((writes, reloaded))
+            Ok((writes, missing, reloaded))
         };
         let decoded: Result<_> = offload(decode).await?;
-        let (writes, reloaded) = decoded?;
+        let (writes, missing, reloaded) = decoded?;
         *self.reloaded_rows.lock() = reloaded;
-        Ok(Some(writes))
+        Ok(Some((writes, missing)))
     }
 
     /// Returns the write that empties a table, or `None` if that would take more than `left_bytes`.
@@ -104,13 +133,7 @@ impl PostgresSource<'_> {
         net: &mut NetRowChanges,
         left_bytes: &mut usize,
     ) -> Result<bool> {
-        let key_types = Vec::from_iter(target.table.key.iter().map(|&column| target.table.fields[column].ty));
-        let parse_key = |key: &[TupleValue]| -> Option<Vec<Value>> {
-            let parse = |(value, &ty): (&TupleValue, _)| {
-                text::parse(str::from_utf8(value.bytes()?).ok()?, ty, &mut Vec::new()).map(ValueRef::to_value).ok()
-            };
-            key.iter().zip(&key_types).map(parse).collect()
-        };
+        let parse_key = |key: &[TupleValue]| parse_key(&target.table, key);
         let keys = BTreeSet::from_iter(net.incomplete_rows().filter_map(|row| parse_key(row.base_key.as_ref()?)));
         if keys.is_empty() {
             return Ok(true);
@@ -118,14 +141,7 @@ impl PostgresSource<'_> {
 
         // Read the rows that have those keys.
         let table = self.current_definition(target)?;
-        let width = table.fields.len();
-        let is_equal = |(position, (&column, &ty))| {
-            Expr::Column(column, ty).compare(Comparison::Eq, Expr::Column(width + position, ty))
-        };
-        let on = Expr::and(table.key.iter().zip(&key_types).enumerate().map(is_equal));
-        let wanted = Relation::from(Operator::Constant { types: key_types.clone(), rows: Vec::from_iter(keys) });
-        let relation = Relation::from(Operator::Table(table.clone())).join(wanted, JoinType::Semi, on);
-        let Some(found) = self.read(relation, left_bytes).await? else { return Ok(false) };
+        let Some(found) = self.read(rows_with_keys(&table, keys), left_bytes).await? else { return Ok(false) };
 
         // Copy their values, as text, into the rows that lack them.
         let key_of = |row| Vec::from_iter(table.key.iter().map(|&column| found.column(column).get(row).to_value()));
@@ -140,6 +156,21 @@ impl PostgresSource<'_> {
             fill_unchanged(&mut row.values, &found.row(position).zip(&table.fields).map(as_text).collect());
         }
         Ok(true)
+    }
+
+    /// How many of these `keys` the table has no row for, or `None` if the answer takes more than `left_bytes`.
+    async fn count_absent(
+        &self,
+        target: &TargetTable,
+        keys: &[Vec<TupleValue>],
+        left_bytes: &mut usize,
+    ) -> Result<Option<u64>> {
+        let parsed = BTreeSet::from_iter(keys.iter().filter_map(|key| parse_key(&target.table, key)));
+        if parsed.is_empty() {
+            return Ok(Some(keys.len() as u64));
+        }
+        let present = rows_with_keys(&self.current_definition(target)?, parsed).select(target.table.key.clone());
+        Ok(self.read(present, left_bytes).await?.map(|present| (keys.len() - present.len()) as u64))
     }
 
     /// Runs a query, and subtracts the size of its rows from `left_bytes`. Returns `None` if they are larger than that.
@@ -159,4 +190,28 @@ impl PostgresSource<'_> {
     fn current_definition(&self, target: &TargetTable) -> Result<Arc<Table>> {
         required_table(&self.context.writer.latest().catalog, &target.table.name)
     }
+}
+
+/// The values that `table` stores for a key, or `None` if it can hold no row with that key.
+fn parse_key(table: &Table, key: &[TupleValue]) -> Option<Vec<Value>> {
+    let parse = |(value, column): (&TupleValue, &usize)| {
+        let ty = table.fields[*column].ty;
+        let value = text::parse(str::from_utf8(value.bytes()?).ok()?, ty, &mut Vec::new()).ok()?.to_value();
+        Some(match (value, table.precisions.get(column)) {
+            (Value::Word(micros), Some(&decimals)) => Value::Word(round_time(micros, ty, decimals)),
+            (value, _) => value,
+        })
+    };
+    key.iter().zip(&table.key).map(parse).collect()
+}
+
+/// The query for the rows of `table` that have one of these `keys`.
+fn rows_with_keys(table: &Arc<Table>, keys: BTreeSet<Vec<Value>>) -> Relation {
+    let types = Vec::from_iter(table.key.iter().map(|&column| table.fields[column].ty));
+    let is_equal = |(position, (&column, &ty))| {
+        Expr::Column(column, ty).compare(Comparison::Eq, Expr::Column(table.fields.len() + position, ty))
+    };
+    let on = Expr::and(table.key.iter().zip(&types).enumerate().map(is_equal));
+    let wanted = Relation::from(Operator::Constant { types, rows: Vec::from_iter(keys) });
+    Relation::from(Operator::Table(table.clone())).join(wanted, JoinType::Semi, on)
 }

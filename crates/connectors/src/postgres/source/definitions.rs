@@ -6,25 +6,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_catalog::{
-    Catalog, CatalogChange, Connector, Edit, Flow, Item, PostgresInflow, ReplicatedTable, ReplicationState,
-    UpstreamColumn, UpstreamTable, full_name, split_name,
+    Catalog, Connector, Edit, Flow, Item, PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn,
+    UpstreamTable, full_name,
 };
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type};
-use deltaflow_sql::Statement;
 
 use super::PostgresSource;
+use super::draft::CatalogDraft;
+use super::inheritance::{define_unions, local_names};
 use super::publication::{PublicationChange, PublishedTable, compare};
+use super::text_columns::check_text_is_confirmed;
+use super::types::{local_type, qualified, sql_name};
 use crate::context::required_table;
 use crate::offsets::limits_event_time;
-use crate::postgres::{identifier, offload};
-
-/// A catalog with edits that have yet to be committed.
-struct CatalogDraft {
-    catalog: Catalog,
-    edits: Vec<Edit>,
-}
+use crate::postgres::identifier;
 
 impl PostgresSource<'_> {
     /// Begins a snapshot: creates the tables that are missing, and an empty staging table for each. Returns the
@@ -38,7 +35,7 @@ impl PostgresSource<'_> {
         loop {
             let head = self.context.writer.head().await?;
             let inflow = self.inflow(&head)?;
-            let mut draft = CatalogDraft::of(&head);
+            let mut draft = CatalogDraft::of(&head.catalog);
 
             // Give up all tables for the moment, and drop what an unfinished snapshot has left.
             draft.apply(self.recording(inflow, ReplicationState::default()))?;
@@ -47,6 +44,7 @@ impl PostgresSource<'_> {
             }
 
             let is_requested = inflow.snapshots_requested != inflow.state.requests_served;
+            check_text_is_confirmed(&head.catalog, inflow, published)?;
             let mut tables: Vec<ReplicatedTable> = Vec::new();
             for PublishedTable { definition, .. } in published {
                 let known = known_table(&inflow.state, published, definition);
@@ -57,7 +55,14 @@ impl PostgresSource<'_> {
                 if table.name == inflow.refused || tables.iter().any(|other| other.name == table.name) {
                     return Err(unfit(definition, &table.name, "this source needs that name for another table"));
                 }
+                if !inflow.sets_rows_aside {
+                    let staging = TableId(draft.catalog.next_id() - 1);
+                    draft.apply(Edit::Guard(staging))?;
+                }
                 tables.push(table);
+            }
+            for left in inflow.state.tables.iter().filter(|old| tables.iter().all(|new| new.name != old.name)) {
+                draft.apply(Edit::LiftGuard(left.name.clone()))?;
             }
             self.check_unfilled_are_empty(&head, &tables).await?;
 
@@ -67,9 +72,14 @@ impl PostgresSource<'_> {
                 requests_served: inflow.snapshots_requested,
                 is_loaded: false,
                 tables,
+                is_text_confirmed: true,
             };
-            draft.apply(self.recording(inflow, state))?;
-            if let Some(position) = self.commit_draft(draft).await? {
+            draft.apply(self.recording(inflow, state.clone()))?;
+            // Try the end of the snapshot now, so that no rows are copied in vain.
+            if state.tables.iter().any(|table| table.union.is_some()) {
+                self.swapping(&draft.catalog, inflow, state)?;
+            }
+            if let Some(position) = draft.commit(self.context).await? {
                 return Ok(position);
             }
         }
@@ -86,32 +96,35 @@ impl PostgresSource<'_> {
             // A client's rows may have been on their way to a table while the source took it over.
             self.check_unfilled_are_empty(&head, &inflow.state.tables).await?;
 
-            let mut state = ReplicationState { is_loaded: true, ..inflow.state.clone() };
-            let mut swaps = Vec::new();
-            for table in &mut state.tables {
-                let staging = table.staging.take().expect("only this instance ends its snapshot");
-                let new = required_table(&head.catalog, &staging)?;
-                if !new.fields.starts_with(&required_table(&head.catalog, &table.name)?.fields) {
-                    return Err(Error::new(Code::Unavailable, format!("table \"{}\" has been altered", table.name)));
-                }
-                table.is_filled = true;
-                swaps.push(Edit::SwapIn { name: table.name.clone(), staging });
-            }
-            let mut draft = CatalogDraft::of(&head);
-            draft.apply(self.recording(inflow, state))?;
-            swaps.into_iter().try_for_each(|swap| draft.apply(swap))?;
-
-            // The views that read the tables begin again, and are planned for the rows that have been loaded.
-            let read = draft.catalog.unplanned_views();
-            let read = read.flat_map(|view| deltaflow_plan::tables_to_measure(&draft.catalog, &view.relation));
-            let read = Vec::from_iter(BTreeSet::from_iter(read));
-            let statistics = self.context.replicas.statistics(read, head.time).await;
-            let mut catalog = draft.catalog.clone();
-            draft.edits.extend(offload(move || deltaflow_plan::choose_plans(&mut catalog, &statistics)).await?);
-            if self.commit_draft(draft).await?.is_some() {
+            let draft = self.swapping(&head.catalog, inflow, inflow.state.clone())?;
+            if draft.commit(self.context).await?.is_some() {
                 return Ok(());
             }
         }
+    }
+
+    /// The change to `catalog` that swaps in the staging tables of `state`.
+    fn swapping(
+        &self,
+        catalog: &Catalog,
+        inflow: &PostgresInflow,
+        mut state: ReplicationState,
+    ) -> Result<CatalogDraft> {
+        state.is_loaded = true;
+        let mut swaps = Vec::new();
+        for table in &mut state.tables {
+            let staging = table.staging.take().expect("only this instance ends its snapshot");
+            if !required_table(catalog, &staging)?.fields.starts_with(&required_table(catalog, &table.name)?.fields) {
+                return Err(Error::new(Code::Unavailable, format!("table \"{}\" has been altered", table.name)));
+            }
+            table.is_filled = true;
+            swaps.push(Edit::SwapIn { name: table.name.clone(), staging });
+        }
+        let mut draft = CatalogDraft::of(catalog);
+        draft.apply(self.recording(inflow, state.clone()))?;
+        swaps.into_iter().try_for_each(|swap| draft.apply(swap))?;
+        define_unions(&mut draft, &state.tables)?;
+        Ok(draft)
     }
 
     /// Adds the columns that the `published` tables have gained, which must all be null in the existing rows.
@@ -122,11 +135,11 @@ impl PostgresSource<'_> {
             if !inflow.state.is_loaded || compare(&inflow.state, published) != PublicationChange::NullColumnsAdded {
                 return Err(Error::new(Code::Unavailable, "another instance has changed its tables"));
             }
-            let mut draft = CatalogDraft::of(&head);
+            let mut draft = CatalogDraft::of(&head.catalog);
             let mut state = inflow.state.clone();
             for (known, PublishedTable { definition, .. }) in state.tables.iter_mut().zip(published) {
                 let old = required_table(&head.catalog, &known.name)?;
-                let (new, targets) = with_new_columns(&old, Some(known), definition);
+                let (new, targets) = with_new_columns(&head.catalog, &old, Some(known), definition)?;
                 if !targets.starts_with(&known.targets) {
                     return Err(Error::new(Code::Unavailable, format!("table \"{}\" has been altered", known.name)));
                 }
@@ -137,7 +150,7 @@ impl PostgresSource<'_> {
                 known.upstream = definition.clone();
             }
             draft.apply(self.recording(inflow, state))?;
-            if self.commit_draft(draft).await?.is_some() {
+            if draft.commit(self.context).await?.is_some() {
                 return Ok(());
             }
         }
@@ -162,28 +175,14 @@ impl PostgresSource<'_> {
         let flow = Flow::PostgresSource(PostgresInflow { state, ..inflow.clone() });
         Edit::Connect(Arc::new(Connector { flow, ..self.connector.clone() }))
     }
-
-    /// Commits the draft's edits. Returns `None` if the catalog has changed since the draft was begun.
-    async fn commit_draft(&self, CatalogDraft { catalog, edits }: CatalogDraft) -> Result<Option<Position>> {
-        self.context.writer.change_catalog(CatalogChange { version: catalog.version(), edits }).await
-    }
 }
 
 impl CatalogDraft {
-    fn of(position: &Position) -> Self {
-        Self { catalog: Catalog::clone(&position.catalog), edits: Vec::new() }
-    }
-
-    fn apply(&mut self, edit: Edit) -> Result<()> {
-        self.catalog.edit(&edit)?;
-        self.edits.push(edit);
-        Ok(())
-    }
-
     /// Creates a staging table for `upstream`, and the table itself if there is none. `known` is what the source has on
     /// record for it.
     fn stage(&mut self, known: Option<&ReplicatedTable>, upstream: &UpstreamTable) -> Result<ReplicatedTable> {
-        let name = known.map_or_else(|| full_name(&upstream.schema, &upstream.name), |known| known.name.clone());
+        let (name, union) = local_names(self, known, upstream)?;
+        self.provide_enums(&name, known, upstream).map_err(|error| unfit(upstream, &name, &error.message))?;
         if self.catalog.get(&name).is_none() {
             self.create_table(&name, upstream)?;
         }
@@ -193,7 +192,7 @@ impl CatalogDraft {
         if let Some(other) = self.catalog.connectors().find(|other| other.dependencies().contains(&&*name)) {
             return Err(unfit(upstream, &name, &format!("{} \"{}\" uses that table", other.kind(), other.name)));
         }
-        let (mut table, targets) = with_new_columns(table, known, upstream);
+        let (mut table, targets) = with_new_columns(&self.catalog, table, known, upstream)?;
         check_fit(&table, upstream, &targets)?;
         // The staging table is a new one, so no cutoff of a lateness that has been reset applies to it.
         for limits in &mut table.former_limits {
@@ -205,39 +204,61 @@ impl CatalogDraft {
         let staging = format!("{name}{}{})", ReplicatedTable::STAGING_INFIX, id.0);
         self.apply(Edit::Create(Item::Table(Arc::new(Table { id, name: staging.clone(), ..table }))))?;
         let is_filled = known.is_some_and(|known| known.is_filled);
-        Ok(ReplicatedTable { name, staging: Some(staging), is_filled, upstream: upstream.clone(), targets })
+        Ok(ReplicatedTable { name, staging: Some(staging), is_filled, upstream: upstream.clone(), targets, union })
+    }
+
+    /// Creates the enums of the columns that the table called `name` is about to gain, and brings the labels of all its
+    /// enums up to date.
+    fn provide_enums(&mut self, name: &str, known: Option<&ReplicatedTable>, upstream: &UpstreamTable) -> Result<()> {
+        for column in &upstream.columns {
+            let Some(labelled) = &column.enum_type else { continue };
+            let table = self.catalog.get(name);
+            let ty = match table.and_then(|table| table.fields().iter().find(|field| field.name == column.name)) {
+                Some(field) => Some(field.ty),
+                None if table.is_some() && is_left_out(known, column) => None,
+                None => self.provide_enum(labelled).map(|()| local_type(&self.catalog, column))?,
+            };
+            if let Some(local) = ty.and_then(Type::enum_type) {
+                self.follow_labels(local, labelled)?;
+            }
+        }
+        Ok(())
     }
 
     /// Creates a table with the columns and the key of `upstream`, and its schema. Only the key is `NOT NULL`, since
     /// the stream does not say when PostgreSQL drops such a constraint.
     fn create_table(&mut self, name: &str, upstream: &UpstreamTable) -> Result<()> {
-        let define = |column: &UpstreamColumn| format!("{} {}", identifier(&column.name), local_type(column));
-        let mut parts = Vec::from_iter(upstream.columns.iter().map(define));
+        let define = |column: &UpstreamColumn| {
+            let cure = "create the table here first, with that column as text or without it";
+            Ok(format!(
+                "{} {}",
+                identifier(&column.name),
+                sql_name(new_type(&self.catalog, upstream, name, column, cure)?)
+            ))
+        };
+        let mut parts = upstream.columns.iter().map(define).collect::<Result<Vec<_>>>()?;
         let key = Vec::from_iter(upstream.columns.iter().filter(|it| it.is_key).map(|it| identifier(&it.name)));
         if !key.is_empty() {
             parts.push(format!("PRIMARY KEY ({})", key.join(", ")));
         }
         let max_row_mib = Table::HIGHEST_MAX_ROW_BYTES >> 20;
-        let [schema, table] = <[&str; 2]>::from(split_name(name)).map(identifier);
-        let statements = [
-            format!("CREATE SCHEMA IF NOT EXISTS {schema}"),
-            format!("CREATE TABLE {schema}.{table} ({}) WITH (max_row_size = '{max_row_mib} MB')", parts.join(", ")),
-        ];
-        for statement in statements {
-            let edits =
-                bind_definition(&self.catalog, &statement).map_err(|error| unfit(upstream, name, &error.message))?;
-            edits.into_iter().try_for_each(|edit| self.apply(edit))?;
-        }
-        Ok(())
+        let statement =
+            format!("CREATE TABLE {} ({}) WITH (max_row_size = '{max_row_mib} MB')", qualified(name), parts.join(", "));
+        self.provide_schema_of(name)
+            .and_then(|()| self.run(&statement))
+            .map_err(|error| unfit(upstream, name, &error.message))
     }
 }
 
-/// Whether the stream alone can keep the tables of `state` right. It cannot if a table has gained a column that was
-/// left out, which its rows lack, or if a table would refuse a row as late.
-pub(super) fn tables_can_follow(catalog: &Catalog, state: &ReplicationState) -> Result<bool> {
-    for known in &state.tables {
+/// Whether the stream alone can keep the tables of `inflow` right. It cannot if a table has gained a column that was
+/// left out, which its rows lack, if a table would refuse a row as late, or if it is not guarded as the options say.
+pub(super) fn tables_can_follow(catalog: &Catalog, inflow: &PostgresInflow) -> Result<bool> {
+    for known in &inflow.state.tables {
         let table = required_table(catalog, &known.name)?;
-        if limits_event_time(&table) || with_new_columns(&table, Some(known), &known.upstream).1 != known.targets {
+        if limits_event_time(&table)
+            || catalog.guard(table.id).is_none() != inflow.sets_rows_aside
+            || with_new_columns(catalog, &table, Some(known), &known.upstream)?.1 != known.targets
+        {
             return Ok(false);
         }
     }
@@ -246,62 +267,89 @@ pub(super) fn tables_can_follow(catalog: &Catalog, state: &ReplicationState) -> 
 
 /// Finds the record of a published table by its name. A table that has been renamed is found by its id, unless another
 /// has taken its old name.
-fn known_table<'a>(
+pub(super) fn known_table<'a>(
     state: &'a ReplicationState,
     published: &[PublishedTable],
     upstream: &UpstreamTable,
 ) -> Option<&'a ReplicatedTable> {
-    let has_name_of =
-        |known: &ReplicatedTable, table: &UpstreamTable| known.name == full_name(&table.schema, &table.name);
+    let has_name_of = |known: &ReplicatedTable, table: &UpstreamTable| {
+        *known.union.as_ref().unwrap_or(&known.name) == full_name(&table.schema, &table.name)
+    };
     let is_taken = |known: &ReplicatedTable| published.iter().any(|it| has_name_of(known, &it.definition));
     let by_name = state.tables.iter().find(|known| has_name_of(known, upstream));
     by_name.or_else(|| state.tables.iter().find(|known| known.upstream.oid == upstream.oid && !is_taken(known)))
 }
 
-/// The type that a new column gets here. A type that tables cannot have is kept as its text.
-fn local_type(column: &UpstreamColumn) -> Type {
-    let bound = |name: &String| {
-        let key = if column.is_key { "PRIMARY KEY" } else { "" };
-        let edits = bind_definition(&Catalog::default(), &format!("CREATE TABLE t (c {name} {key})")).ok()?;
-        if let [Edit::Create(item)] = &edits[..] { Some(item.fields()[0].ty) } else { None }
-    };
-    column.type_name.as_ref().and_then(bound).unwrap_or(Type::Text)
+/// The type for a new `column` of the table called `name`. Fails, with this `cure`, if there is none.
+fn new_type(
+    catalog: &Catalog,
+    upstream: &UpstreamTable,
+    name: &str,
+    column: &UpstreamColumn,
+    cure: &str,
+) -> Result<Type> {
+    local_type(catalog, column).ok_or_else(|| {
+        let ty = column.type_name.as_ref().map_or("a type or a collation".into(), |ty| format!("the type {ty}"));
+        let fault = match column.names_objects {
+            true => "its text would keep the names that objects had when the row was written",
+            false => "its text would be compared and sorted in another way",
+        };
+        let why = format!(
+            "column \"{}\" has {ty}, which tables here lack, and {fault}. Leave it out of the publication, or {cure}",
+            column.name
+        );
+        unfit(upstream, name, &why)
+    })
 }
 
-fn bind_definition(catalog: &Catalog, script: &str) -> Result<Vec<Edit>> {
-    match deltaflow_sql::parse(script)?[0].bind(catalog, &[], Default::default())? {
-        Statement::Define { edits, .. } => Ok(edits),
-        _ => unreachable!("CREATE is a definition"),
-    }
+/// Whether `column` stays out of a table that exists and lacks it. It does if the user left it out at the start.
+fn is_left_out(known: Option<&ReplicatedTable>, column: &UpstreamColumn) -> bool {
+    known.is_none_or(|known| {
+        known
+            .upstream
+            .columns
+            .iter()
+            .zip(&known.targets)
+            .any(|(old, target)| old.name == column.name && target.is_none())
+    })
 }
 
 /// Returns `table` with a column for each that `upstream` has gained since it was `known`, and the position in that
-/// table of each upstream column. A column that the user left out of the table at the start stays out.
+/// table of each upstream column.
 fn with_new_columns(
+    catalog: &Catalog,
     table: &Table,
     known: Option<&ReplicatedTable>,
     upstream: &UpstreamTable,
-) -> (Table, Vec<Option<usize>>) {
-    let is_left_out = |name: &str| {
-        known.is_none_or(|known| {
-            known.upstream.columns.iter().zip(&known.targets).any(|(old, target)| old.name == name && target.is_none())
-        })
-    };
+) -> Result<(Table, Vec<Option<usize>>)> {
     let mut table = table.clone();
     let mut targets = Vec::new();
     for column in &upstream.columns {
         let mut target = table.fields.iter().position(|field| field.name == column.name);
-        if target.is_none() && !is_left_out(&column.name) {
+        if target.is_none() && !is_left_out(known, column) {
             // Rows are placed by the columns that a table without a key was created with, and must not move.
             if table.key.is_empty() {
                 table.partition_by = table.placement();
             }
             target = Some(table.fields.len());
-            table.fields.push(Field { name: column.name.clone(), ty: local_type(column), nullable: true });
+            let ty = new_type(catalog, upstream, &table.name, column, "add it to the table here as text")?;
+            table.fields.push(Field { name: column.name.clone(), ty, nullable: true });
         }
         targets.push(target);
     }
-    (table, targets)
+    // A delete gives the names that objects have by then, and so would not find its row.
+    let identifies = |target: &usize| table.key.is_empty() || table.key.contains(target);
+    let mut columns = upstream.columns.iter().zip(&targets);
+    if let Some((column, _)) =
+        columns.find(|(column, target)| column.names_objects && target.as_ref().is_some_and(identifies))
+    {
+        let why = format!(
+            "column \"{}\" holds the names of objects, which may change, so the table needs a primary key without it",
+            column.name
+        );
+        return Err(unfit(upstream, &table.name, &why));
+    }
+    Ok((table, targets))
 }
 
 /// Fails unless `table` can take every change that PostgreSQL can make to `upstream`.
@@ -327,11 +375,8 @@ fn check_fit(table: &Table, upstream: &UpstreamTable, targets: &[Option<usize>])
 /// Fails if a column that is being replicated has been dropped, renamed or given another type. Views would otherwise
 /// find nulls or rounded values in it without anyone having been told.
 fn check_columns_remain(known: &ReplicatedTable, upstream: &UpstreamTable) -> Result<()> {
-    let remains = |old: &UpstreamColumn| {
-        upstream.columns.iter().any(|new| new.name == old.name && new.type_name == old.type_name)
-    };
     let mut replicated = known.upstream.columns.iter().zip(&known.targets).filter(|(_, target)| target.is_some());
-    let Some((column, _)) = replicated.find(|(old, _)| !remains(old)) else { return Ok(()) };
+    let Some((column, _)) = replicated.find(|(old, _)| same_column(upstream, old).is_none()) else { return Ok(()) };
     let why = format!(
         "column \"{}\" was dropped, renamed or given another type. To carry on with the table as it is here, with null \
          in any column that is gone, run ALTER SOURCE ... RESNAPSHOT",
@@ -340,7 +385,15 @@ fn check_columns_remain(known: &ReplicatedTable, upstream: &UpstreamTable) -> Re
     Err(unfit(upstream, &known.name, &why))
 }
 
-fn unfit(upstream: &UpstreamTable, name: &str, why: &str) -> Error {
+/// The column of `upstream` that has the name and the type of `old`.
+pub(super) fn same_column<'a>(upstream: &'a UpstreamTable, old: &UpstreamColumn) -> Option<&'a UpstreamColumn> {
+    let is_same_type = |new: &UpstreamColumn| {
+        new.type_name == old.type_name || (new.type_oid, new.type_modifier) == (old.type_oid, old.type_modifier)
+    };
+    upstream.columns.iter().find(|new| new.name == old.name && is_same_type(new))
+}
+
+pub(super) fn unfit(upstream: &UpstreamTable, name: &str, why: &str) -> Error {
     let message = format!("cannot replicate {}.{} into \"{name}\": {why}", upstream.schema, upstream.name);
     Error::new(Code::InvalidDefinition, message)
 }

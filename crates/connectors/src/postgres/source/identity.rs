@@ -21,8 +21,6 @@ pub(super) struct UpstreamIdentity {
     /// A hash of the versions of the catalog's rows, which may not change without a new snapshot.
     catalog_rows: u64,
     tables: Vec<TableStorage>,
-    /// A hash of the versions of all relations and types, if the snapshot's rows name [temporary ones](super::names).
-    pub all_objects: Option<String>,
 }
 
 /// Hashes of the files of a table, and of its [marker of rewrites](PublishedTable::rewrite_marker).
@@ -33,14 +31,14 @@ struct TableStorage {
 }
 
 impl UpstreamIdentity {
-    pub(super) fn of(slot: &str, published: &[PublishedTable], all_objects: Option<String>) -> Self {
+    pub(super) fn of(slot: &str, published: &[PublishedTable]) -> Self {
         let catalog_rows = published.iter().map(|table| &table.catalog_rows).join("\n");
         let storage = |table: &PublishedTable| TableStorage {
             files: xxh3_64(table.files.iter().join(" ").as_bytes()),
             rewrite_marker: table.rewrite_marker.as_ref().map(|marker| xxh3_64(marker.as_bytes())),
         };
         let tables = published.iter().map(storage).collect();
-        Self { slot: slot.into(), catalog_rows: xxh3_64(catalog_rows.as_bytes()), tables, all_objects }
+        Self { slot: slot.into(), catalog_rows: xxh3_64(catalog_rows.as_bytes()), tables }
     }
 
     /// Returns the identity that is on record for `slot`. There is none if release 0.1.0 took the snapshot.
@@ -58,8 +56,6 @@ impl UpstreamIdentity {
         let is_covered = |(old, new): (&TableStorage, &TableStorage)| {
             old.files == new.files || old.rewrite_marker.is_some() && old.rewrite_marker == new.rewrite_marker
         };
-        self.catalog_rows == later.catalog_rows
-            && self.all_objects == later.all_objects
-            && self.tables.iter().zip(&later.tables).all(is_covered)
+        self.catalog_rows == later.catalog_rows && self.tables.iter().zip(&later.tables).all(is_covered)
     }
 }

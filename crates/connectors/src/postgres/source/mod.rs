@@ -13,9 +13,11 @@
 
 mod commit;
 mod definitions;
+mod draft;
 mod encoding;
 mod identity;
-mod names;
+mod inheritance;
+mod missing;
 mod net;
 mod pgoutput;
 mod publication;
@@ -23,6 +25,8 @@ mod rows;
 mod slot;
 mod snapshot;
 mod stream;
+mod text_columns;
+mod types;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -34,6 +38,7 @@ use deltaflow_model::{Code, Error, Result};
 use parking_lot::Mutex;
 
 use self::encoding::DatabaseEncoding;
+use self::missing::MissingRows;
 use self::publication::PublicationChange;
 use self::rows::TupleValue;
 pub(crate) use self::slot::release_slot;
@@ -72,7 +77,7 @@ enum StreamEnd {
     Redefined,
     /// The next transaction is too large to apply at one stamp.
     TooLarge,
-    /// An update has left out a large value of a row that the table does not have.
+    /// An update has left out a large value of a row that the table does not have, or such a row may have been purged.
     LacksValues,
     /// One of the source's tables has been altered here.
     AlteredHere,
@@ -94,14 +99,18 @@ pub(crate) async fn run(
     loop {
         let head = context.writer.head().await?;
         let inflow = source.inflow(&head)?;
-        let published = publication::describe(&mut control, &inflow.publication).await?;
+        let published = publication::describe(&mut control, inflow).await?;
         let reason_for_snapshot = match (publication::compare(&inflow.state, &published), ended) {
             _ if !inflow.state.is_loaded => Some("it has none yet"),
             _ if inflow.snapshots_requested != inflow.state.requests_served => Some("one was requested"),
+            _ if !inflow.state.is_text_confirmed => Some("an earlier release chose the types of its columns"),
             (_, Some(StreamEnd::TooLarge)) => Some("a transaction is too large to apply at one stamp"),
-            (_, Some(StreamEnd::LacksValues)) => Some("an update has left out a value of a row that is missing here"),
-            _ if !definitions::tables_can_follow(&head.catalog, &inflow.state)? => {
-                Some("one of its tables has been altered here")
+            (_, Some(StreamEnd::LacksValues)) => Some("the stream says too little of a row that is missing here"),
+            _ if !definitions::tables_can_follow(&head.catalog, inflow)? => {
+                Some("one of its tables or options has been altered here")
+            }
+            (_, Some(StreamEnd::AlteredHere)) if MissingRows::at(&head, connector.id).any() => {
+                Some("the rows that it has refused may fit now")
             }
             // If the stream disagrees with a publication that seems unchanged, a change was made and undone.
             (PublicationChange::Other, _) | (PublicationChange::None, Some(StreamEnd::Redefined)) => {

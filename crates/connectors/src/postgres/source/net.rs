@@ -19,6 +19,8 @@ pub(super) struct NetRowChanges {
     pub is_truncated: bool,
     /// For a table with a key, the last row of each key, or `None` if that row was deleted.
     by_key: HashMap<Vec<TupleValue>, Option<NetRow>>,
+    /// For a table with a key, the keys among those that PostgreSQL had before the first change.
+    pub former_keys: Vec<Vec<TupleValue>>,
     /// For a table without a key, how many copies each row gains or loses, and the LSN of its last change.
     copies: HashMap<Tuple, (i64, Lsn)>,
 }
@@ -38,7 +40,7 @@ impl NetRowChanges {
     /// delete of key 1, and the row `(2, unchanged)` with base key 1. A further update `(2, _) → (3, unchanged)` gives
     /// a delete of key 2, and the row `(3, unchanged)`, still with base key 1.
     pub(super) fn add(&mut self, target: &TargetTable, change: &UpstreamChange, lsn: Lsn) {
-        let UpstreamChange::Row { old, new } = change else {
+        let UpstreamChange::Row { old, new, is_insert } = change else {
             *self = Self { is_truncated: true, ..Self::default() };
             return;
         };
@@ -62,6 +64,9 @@ impl NetRowChanges {
         let key = |tuple: &Tuple| Vec::from_iter(key_columns.iter().map(|&column| tuple[column].clone()));
         let Some(old_key) = old.as_ref().or(new.as_ref()).map(key) else { return };
         let earlier = self.by_key.insert(old_key.clone(), None);
+        if earlier.is_none() && !is_insert {
+            self.former_keys.push(old_key.clone());
+        }
         let Some(mut values) = new else { return };
 
         // Take what is still missing from an earlier change to the row, or note where the table has it.
@@ -80,6 +85,11 @@ impl NetRowChanges {
     /// The rows that need values from the table.
     pub(super) fn incomplete_rows(&mut self) -> impl Iterator<Item = &mut NetRow> {
         self.by_key.values_mut().flatten().filter(|row| row.base_key.is_some())
+    }
+
+    /// For a table without a key, each copy of a row that is removed.
+    pub(super) fn removed_copies(&self) -> impl Iterator<Item = &Tuple> {
+        self.copies.iter().flat_map(|(tuple, &(copies, _))| (copies..0).map(move |_| tuple))
     }
 
     /// Whether the row of `key` has changed.
@@ -105,10 +115,9 @@ impl NetRowChanges {
         };
         let deleted_keys =
             Vec::from_iter(self.by_key.iter().filter(|(_, row)| row.is_none()).map(|(key, _)| as_delete(key)));
-        let mut deletes = Vec::from_iter(&deleted_keys);
+        let deletes = Vec::from_iter(deleted_keys.iter().chain(self.removed_copies()));
         let mut upserts = Vec::from_iter(self.by_key.values().flatten().map(|row| (&row.values, row.lsn)));
         for (tuple, &(copies, lsn)) in &self.copies {
-            deletes.extend((copies..0).map(|_| tuple));
             upserts.extend((0..copies).map(|_| (tuple, lsn)));
         }
         writes.delete(target, &deletes)?;

@@ -34,6 +34,7 @@ pub(super) enum UpstreamChange {
     Row {
         old: Option<Tuple>,
         new: Option<Tuple>,
+        is_insert: bool,
     },
     Truncate,
 }
@@ -132,7 +133,7 @@ impl<'a> TransactionAssembler<'a> {
                     row.replace(tuple(&mut message, &self.targets[index], self.encoding)?);
                 }
                 bytes = bytes.max(old.iter().chain(&new).map(tuple_bytes).sum());
-                self.push(index, UpstreamChange::Row { old, new }, bytes)?;
+                self.push(index, UpstreamChange::Row { old, new, is_insert: kind == b'I' }, bytes)?;
             }
             b'T' => {
                 let count = message.u32()?;

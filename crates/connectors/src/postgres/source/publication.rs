@@ -1,6 +1,6 @@
 //! Reads the definitions of a publication's tables from PostgreSQL's catalog, and compares them with those on record.
 
-use deltaflow_catalog::{ReplicationState, UpstreamTable};
+use deltaflow_catalog::{PostgresInflow, ReplicationState, UpstreamTable};
 use deltaflow_model::{Code, Error, Result};
 use itertools::Itertools;
 use serde::Deserialize;
@@ -16,11 +16,8 @@ use crate::postgres::literal;
 /// change that has been undone. It lists the rows of the publication and its members, of the table's schema, parents,
 /// partitions and key, and of the labels and attributes of the types that users have defined for its columns.
 ///
-/// A value of `regclass` or a similar type is stored as an id and printed as a name. So for each such type that the
-/// table uses, it also has a hash of all the objects of that kind, the schemas and the search path. A relation's version
-/// is taken from its row type or its constraint if it has one, which a rename changes and `TRUNCATE` does not. `$2` gives
-/// the versions of the roles. Overloaded functions print alike as a `regproc`, so only PostgreSQL's count of the dropped
-/// functions, which is `$3`, shows that one of them came and went.
+/// A column's `base` is what is left of its type without the domains and the arrays that users have defined. Text whose
+/// collation finds different strings equal has no `type_name`, since no type here compares as it does.
 const TABLES_QUERY: &str = "
     SELECT jsonb_build_object(
         'oid', class.oid::bigint, 'schema', listed.schemaname, 'name', listed.tablename,
@@ -59,35 +56,8 @@ const TABLES_QUERY: &str = "
                 FROM pg_index WHERE indrelid = class.oid AND (indisprimary OR indisreplident) ORDER BY 1),
             ARRAY(SELECT concat_ws(' ', oid, xmin) FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY 1),
             ARRAY(SELECT concat_ws(' ', attrelid, attnum, xmin) FROM pg_attribute
-                WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types))) ORDER BY 1),
-            (SELECT sum(CASE ltrim(typname, '_')
-                    WHEN 'regclass' THEN (
-                        SELECT sum(hashtext(concat_ws(' ', named.oid, relname, relnamespace,
-                            coalesce(row_type.xmin, enforced.xmin, named.xmin))))
-                        FROM pg_class AS named LEFT JOIN pg_type AS row_type ON row_type.oid = reltype
-                        LEFT JOIN pg_constraint AS enforced ON conindid = named.oid AND contype IN ('p', 'u', 'x')
-                        WHERE relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace)
-                    WHEN 'regtype' THEN type_names
-                    WHEN 'regproc' THEN function_names + $3
-                    WHEN 'regprocedure' THEN function_names + type_names
-                    WHEN 'regoper' THEN operator_names
-                    WHEN 'regoperator' THEN operator_names + type_names
-                    WHEN 'regconfig' THEN (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_ts_config)
-                    WHEN 'regdictionary' THEN (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_ts_dict)
-                    WHEN 'regcollation' THEN (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_collation)
-                    WHEN 'regnamespace' THEN 0
-                    ELSE (SELECT sum(hashtext(concat_ws(' ', oid, rolname))) FROM pg_roles) + $2 END
-                + hashtext(current_schemas(false)::text)
-                + (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_namespace WHERE nspname !~ '^pg_.*temp_'))
-             FROM pg_type, (SELECT
-                    (SELECT sum(hashtext(concat_ws(' ', named.oid, named.xmin)))
-                     FROM pg_type AS named JOIN pg_namespace ON pg_namespace.oid = typnamespace
-                     WHERE nspname !~ '^pg_.*temp_') AS type_names,
-                    (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_proc) AS function_names,
-                    (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_operator) AS operator_names) AS hashes
-             WHERE oid < 16384 AND typname ~ '^_?(reg|aclitem)' AND oid = ANY (types || ARRAY(
-                SELECT atttypid FROM pg_attribute
-                WHERE attrelid = class.oid AND attnum > 0 AND coalesce(to_jsonb(listed) -> 'attnames' ? attname, true))))),
+                WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types))) ORDER BY 1)),
+        'descendants', ARRAY(SELECT heir::bigint FROM unnest(heirs) AS heir WHERE heir <> class.oid ORDER BY heir),
         'columns', (
             WITH published AS (
                 SELECT * FROM pg_attribute
@@ -100,12 +70,27 @@ const TABLES_QUERY: &str = "
             SELECT coalesce(jsonb_agg(jsonb_build_object(
                 'name', attname, 'number', attnum, 'type_oid', atttypid::bigint, 'type_modifier', atttypmod,
                 'type_name', CASE
-                    WHEN atttypid < 16384 THEN format_type(atttypid, atttypmod)
-                    WHEN typbasetype BETWEEN 1 AND 16383 THEN format_type(typbasetype, typtypmod) END,
+                    WHEN EXISTS (SELECT FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic) THEN NULL
+                    WHEN base.id < 16384 THEN format_type(base.id, base.modifier) || repeat('[]', base.arrays) END,
+                'enum_type', CASE WHEN typtype = 'e' AND base.arrays < 2 THEN jsonb_build_object(
+                    'schema', (SELECT nspname FROM pg_namespace WHERE oid = typnamespace), 'name', typname,
+                    'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = base.id ORDER BY enumsortorder),
+                    'is_array', base.arrays = 1) END,
+                'names_objects', EXISTS (
+                    WITH RECURSIVE used (id) AS (SELECT base.id UNION $2)
+                    SELECT FROM used WHERE id < 16384 AND format_type(id, NULL) ~ '^(reg|aclitem)'),
                 'is_key', EXISTS (
                     SELECT FROM identity WHERE attnum = ANY (columns) AND columns <@ ARRAY(SELECT attnum FROM published))
                 ) ORDER BY attnum), '[]')
-            FROM published JOIN pg_type ON pg_type.oid = atttypid))
+            FROM published CROSS JOIN LATERAL (
+                WITH RECURSIVE layers (id, modifier, arrays, depth) AS (
+                    SELECT atttypid, atttypmod, 0, 0
+                    UNION ALL SELECT CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
+                        greatest(modifier, typtypmod), arrays + (typtype <> 'd')::int, depth + 1
+                    FROM layers, LATERAL (SELECT * FROM pg_type WHERE oid = id OFFSET 0) AS layer
+                    WHERE id >= 16384 AND (typtype = 'd' OR typinput = 'array_in'::regproc))
+                SELECT * FROM layers ORDER BY depth DESC LIMIT 1) AS base
+            CROSS JOIN LATERAL (SELECT * FROM pg_type WHERE oid = base.id OFFSET 0) AS base_type))
     FROM pg_publication_tables AS listed
     JOIN pg_namespace AS namespace ON namespace.nspname = listed.schemaname
     JOIN pg_class AS class ON class.relnamespace = namespace.oid AND class.relname = listed.tablename
@@ -115,30 +100,30 @@ const TABLES_QUERY: &str = "
                 SELECT class.oid
                 UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id))
                 FROM below WHERE class.relkind = 'p'),
+            inheriting (id) AS (
+                SELECT class.oid
+                UNION SELECT unnest(ARRAY(
+                    SELECT inhrelid FROM pg_inherits JOIN pg_class ON oid = inhrelid
+                    WHERE inhparent = id AND relpersistence <> 't'))
+                FROM inheriting WHERE class.relkind = 'r' AND class.relhassubclass),
             above (id) AS (
                 SELECT class.oid
                 UNION SELECT unnest(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = id)) FROM above),
             used (id) AS (
-                SELECT atttypid FROM pg_attribute WHERE attrelid = class.oid AND atttypid >= 16384
-                UNION SELECT unnest((
-                    SELECT ARRAY[typelem, typbasetype]
-                        || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
-                        || ARRAY(SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid))
-                    FROM pg_type WHERE oid = id))
-                FROM used WHERE id >= 16384)
-        SELECT ARRAY(TABLE below) AS parts, ARRAY(TABLE above) AS lineage, ARRAY(TABLE used) AS types
+                SELECT atttypid FROM pg_attribute WHERE attrelid = class.oid AND atttypid >= 16384 UNION $2)
+        SELECT ARRAY(TABLE below) AS parts, ARRAY(TABLE inheriting) AS heirs, ARRAY(TABLE above) AS lineage,
+            ARRAY(TABLE used) AS types
         OFFSET 0) AS related
     WHERE listed.pubname = $1
     ORDER BY class.oid";
-/// Only a superuser may run this, or a user who has been granted that column.
-const ROLE_VERSIONS_QUERY: &str = "(SELECT sum(hashtext(xmin::text)) FROM pg_authid)";
-/// By default any user may read these two counts. PostgreSQL adds to them some seconds after the commit.
-const ROLE_UPDATES_QUERY: &str = "pg_stat_get_tuples_updated('pg_authid'::regclass)";
-const FUNCTION_DROPS_QUERY: &str = "pg_stat_get_tuples_deleted('pg_proc'::regclass)";
-/// A query that names a function needs the right to it, even in a branch that is not taken.
-const SEES_COUNTS_QUERY: &str = "
-    SELECT 1 WHERE has_function_privilege('pg_stat_get_tuples_updated(oid)', 'EXECUTE')
-        AND has_function_privilege('pg_stat_get_tuples_deleted(oid)', 'EXECUTE')";
+/// The part `$2` of that query, which lists the types that the types in `used` are made of.
+const PARTS_OF_TYPES_QUERY: &str = "
+    SELECT unnest((
+        SELECT ARRAY[typelem, typbasetype]
+            || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+            || ARRAY(SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid))
+        FROM pg_type WHERE oid = id))
+    FROM used WHERE id >= 16384";
 
 /// A table of the publication, as it is now.
 #[derive(Deserialize, PartialEq, Eq)]
@@ -175,7 +160,11 @@ pub(super) enum PublicationChange {
 }
 
 /// Returns the tables of a publication, in the order of their ids. Fails if the stream would not give all their changes.
-pub(super) async fn describe(connection: &mut PostgresConnection, publication: &str) -> Result<Vec<PublishedTable>> {
+pub(super) async fn describe(
+    connection: &mut PostgresConnection,
+    inflow: &PostgresInflow,
+) -> Result<Vec<PublishedTable>> {
+    let publication = &inflow.publication;
     let name = literal(publication);
     let flags = format!(
         "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE pubname = {name}"
@@ -188,18 +177,27 @@ pub(super) async fn describe(connection: &mut PostgresConnection, publication: &
     if let Some(fault) = fault {
         return Err(Error::new(Code::InvalidDefinition, format!("publication \"{publication}\" {fault}")));
     }
-    let sees_roles =
-        connection.query_value("SELECT 1 WHERE has_column_privilege('pg_authid', 'xmin', 'SELECT')").await?;
-    let sees_counts = connection.query_value(SEES_COUNTS_QUERY).await?;
-    let [role_updates, function_drops] = sees_counts.map_or(["0"; 2], |_| [ROLE_UPDATES_QUERY, FUNCTION_DROPS_QUERY]);
-    let role_versions = sees_roles.map_or(role_updates, |_| ROLE_VERSIONS_QUERY);
-    let query = TABLES_QUERY.replace("$2", role_versions).replace("$3", function_drops).replace("$1", &name);
+    let query = TABLES_QUERY.replace("$2", PARTS_OF_TYPES_QUERY).replace("$1", &name);
     let descriptions = connection.query(&query).await?.rows.into_iter().flatten().flatten();
-    let tables: Vec<PublishedTable> = descriptions.map(|it| serde_json::from_str(&it).map_err(broken)).try_collect()?;
+    let mut tables: Vec<PublishedTable> =
+        descriptions.map(|it| serde_json::from_str(&it).map_err(broken)).try_collect()?;
     if let Some(part) = tables.iter().find_map(|table| table.unlogged_part.as_ref()) {
         let message = format!(
             "partition {part} is unlogged or foreign, so PostgreSQL does not send its changes; run ALTER TABLE ... SET \
              LOGGED, detach it, or publish the other partitions by name"
+        );
+        return Err(Error::new(Code::InvalidDefinition, message));
+    }
+    if inflow.omits_inherited_rows {
+        tables.iter_mut().for_each(|table| table.definition.descendants.clear());
+    }
+    let is_published = |oid: &u32| tables.binary_search_by_key(oid, |table| table.definition.oid).is_ok();
+    for UpstreamTable { schema, name, descendants, .. } in tables.iter().map(|table| &table.definition) {
+        let Some(oid) = descendants.iter().find(|oid| !is_published(oid)) else { continue };
+        let descendant = connection.query_value(&format!("SELECT {oid}::oid::regclass")).await?.unwrap_or_default();
+        let message = format!(
+            "table {descendant} inherits from {schema}.{name}, but is not published; add it to the publication, or run \
+             ALTER SOURCE ... SET (inherited_rows = 'omit') to replicate only each table's own rows"
         );
         return Err(Error::new(Code::InvalidDefinition, message));
     }
@@ -212,10 +210,13 @@ pub(super) fn compare(state: &ReplicationState, published: &[PublishedTable]) ->
     if state.tables.len() != published.len() {
         return PublicationChange::Other;
     }
-    for (known, table) in state.tables.iter().map(|table| &table.upstream).zip(published) {
+    for (replicated, table) in state.tables.iter().zip(published) {
+        let known = &replicated.upstream;
         let now = &table.definition;
         let Some(added) = now.columns.strip_prefix(&known.columns[..]) else { return PublicationChange::Other };
-        if (now.oid, &now.schema, &now.name, &now.filter) != (known.oid, &known.schema, &known.name, &known.filter) {
+        if (now.oid, &now.schema, &now.name, &now.filter) != (known.oid, &known.schema, &known.name, &known.filter)
+            || now.descendants != known.descendants
+        {
             return PublicationChange::Other;
         }
         let Some(first_added) = added.first() else { continue };
@@ -225,7 +226,8 @@ pub(super) fn compare(state: &ReplicationState, published: &[PublishedTable]) ->
             && table.last_defaulted_column < first_added.number
             && now.file.is_some()
             && now.file == known.file;
-        if !is_null || added.iter().any(|column| column.is_key) {
+        // Only a snapshot defines types and views.
+        if !is_null || replicated.union.is_some() || added.iter().any(|it| it.is_key || it.enum_type.is_some()) {
             return PublicationChange::Other;
         }
         change = PublicationChange::NullColumnsAdded;

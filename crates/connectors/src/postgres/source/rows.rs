@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_catalog::ReplicatedTable;
+use deltaflow_catalog::{Catalog, ReplicatedTable, TableGuard};
 use deltaflow_codec::decode::{Decoded, TextRows};
 use deltaflow_log::Write;
 use deltaflow_model::{CommitTime, Error, Op, Result, Table, Value, ranges_within};
 
 use super::slot::Lsn;
+use crate::context::required_table;
 use crate::refused::{self, RefusedRecord, bad};
 
 /// The rows that are decoded together take about this much memory, which is far within the limits of one batch.
@@ -40,6 +41,7 @@ pub(super) type Tuple = Vec<TupleValue>;
 pub(super) struct TargetTable {
     pub table: Arc<Table>,
     pub replicated: ReplicatedTable,
+    pub guard: Option<TableGuard>,
 }
 
 /// The writes of one commit.
@@ -47,13 +49,19 @@ pub(super) struct SourceWrites {
     pub writes: Vec<Write>,
     pub accepted: usize,
     pub refused: usize,
-    /// Whether a row that may fit needs values that only a snapshot can give.
+    /// Whether only a snapshot can say what has become of a row that the table does not have.
     pub lacks_values: bool,
     refused_table: Arc<Table>,
     now: CommitTime,
 }
 
 impl TargetTable {
+    /// The table called `name`, which is that of `replicated` or its staging table.
+    pub(super) fn new(catalog: &Catalog, name: &str, replicated: &ReplicatedTable) -> Result<Self> {
+        let table = required_table(catalog, name)?;
+        Ok(Self { guard: catalog.guard(table.id), table, replicated: replicated.clone() })
+    }
+
     /// Arranges the values of the published columns as a row of the table. Other columns are null.
     pub(super) fn arrange(&self, values: impl Iterator<Item = Result<TupleValue>>) -> Result<Tuple> {
         let mut tuple = vec![TupleValue::Null; self.table.fields.len()];
@@ -131,6 +139,11 @@ impl SourceWrites {
     /// Adds deletes. One that cannot be decoded is left out, because its row was refused and so is not in the table.
     pub(super) fn delete(&mut self, target: &TargetTable, tuples: &[&Tuple]) -> Result<()> {
         self.decode(&target.table, Op::Delete, tuples).map(drop)
+    }
+
+    /// How many of the `tuples` an upsert would refuse.
+    pub(super) fn count_unfit(&self, target: &TargetTable, tuples: &[&Tuple]) -> Result<usize> {
+        Ok(Self::new(self.refused_table.clone(), self.now).decode(&target.table, Op::Upsert, tuples)?.len())
     }
 
     /// Adds upserts, each with the LSN of its transaction. A row that does not fit the table is set aside, and its

@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use super::encoding::DatabaseEncoding;
 use super::identity::UpstreamIdentity;
-use super::names;
+use super::missing::MissingRows;
 use super::publication::{self, PublishedTable};
 use super::rows::{SourceWrites, TargetTable, Tuple, TupleValue, tuple_bytes};
 use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
@@ -58,21 +58,19 @@ impl PostgresSource<'_> {
         // A table that is truncated or rewritten after a snapshot was taken looks empty in that snapshot. The lock
         // prevents that from now on, and the table's file shows whether it has happened already.
         lock_tables(&mut connection, published).await?;
-        if publication::describe(&mut connection, &inflow.publication).await? != published {
+        if publication::describe(&mut connection, inflow).await? != published {
             return Err(Error::new(Code::Unavailable, "a published table was altered while the snapshot began"));
         }
 
         let mut targets = Vec::new();
         for replicated in &state.tables {
             let staging = replicated.staging.as_deref().expect("it has just been created");
-            let table = required_table(&begun.catalog, staging)?;
-            targets.push(TargetTable { table, replicated: replicated.clone() });
+            targets.push(TargetTable::new(&begun.catalog, staging, replicated)?);
         }
         let refused = required_table(&begun.catalog, &inflow.refused)?;
         let mut committer = SourceCommitter::at(self.context, self.connector.id, &begun);
         let offsets = SlotOffsets::encode(&slot, lsn, AppliedCommit { start: lsn, time: None });
-        let all_objects = names::all_objects_if_needed(&mut connection, &targets).await?;
-        let identity = UpstreamIdentity::of(&slot, published, all_objects).encode();
+        let identity = UpstreamIdentity::of(&slot, published).encode();
         SourceCommitter::of_identity(self.context, self.connector.id, &begun).commit_rows(identity, Vec::new()).await?;
         committer.commit_rows(offsets.clone(), Vec::new()).await?;
 
@@ -87,21 +85,25 @@ impl PostgresSource<'_> {
             connection.query("COMMIT").await
         };
         let decoding = async move {
+            let mut missing = MissingRows::default();
             while let Some((target, tuples)) = read.recv().await {
                 let mut writes = SourceWrites::new(refused.clone(), self.context.writer.latest().time);
                 let reloaded = self.reloaded_rows.clone();
                 let decode = move || {
                     forget_spoilt_rows(&mut reloaded.lock(), &target, &tuples);
                     let rows = Vec::from_iter(tuples.iter().map(|tuple| (tuple, lsn)));
-                    writes.upsert(&target, &rows).map(|()| writes)
+                    writes.upsert(&target, &rows).map(|()| (target, writes))
                 };
-                _ = hand_over_decoded.send(offload(decode).await??).await;
+                let (target, mut writes) = offload(decode).await??;
+                let lacked = missing.of(&target) + writes.refused as u64;
+                writes.writes.extend(missing.set(&target, lacked, &self.connector.name, &refused.name));
+                _ = hand_over_decoded.send((missing.noted_with(&offsets), writes)).await;
             }
             Ok(())
         };
         let committing = async {
-            while let Some(SourceWrites { writes, accepted, refused, .. }) = decoded.recv().await {
-                committer.commit_rows(offsets.clone(), writes).await?;
+            while let Some((note, SourceWrites { writes, accepted, refused, .. })) = decoded.recv().await {
+                committer.commit_rows(note, writes).await?;
                 self.context.rows.add(accepted, refused);
             }
             Ok(())

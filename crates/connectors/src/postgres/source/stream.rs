@@ -22,7 +22,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::identity::UpstreamIdentity;
-use super::names;
+use super::missing::MissingRows;
 use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamTransaction};
 use super::publication::{self, PublicationChange};
 use super::rows::{SourceWrites, TargetTable};
@@ -75,7 +75,7 @@ impl PostgresSource<'_> {
         let start = self.resumption_point(control).await?;
         let ResumptionPoint { head, slot, .. } = &start;
         let inflow = self.inflow(head)?;
-        let published = publication::describe(control, &inflow.publication).await?;
+        let published = publication::describe(control, inflow).await?;
         if publication::compare(&inflow.state, &published) != PublicationChange::None {
             return Ok(StreamEnd::Redefined);
         }
@@ -92,9 +92,7 @@ impl PostgresSource<'_> {
         let confirmed = self.resumption_point(control).await?.confirmed;
         let start = ResumptionPoint { confirmed, ..start.clone() };
 
-        let target = |replicated: &ReplicatedTable| {
-            Ok(TargetTable { table: required_table(&head.catalog, &replicated.name)?, replicated: replicated.clone() })
-        };
+        let target = |replicated: &ReplicatedTable| TargetTable::new(&head.catalog, &replicated.name, replicated);
         let targets: Arc<[TargetTable]> = inflow.state.tables.iter().map(target).collect::<Result<_>>()?;
         let refused = required_table(&head.catalog, &inflow.refused)?;
 
@@ -242,7 +240,7 @@ impl PostgresSource<'_> {
         let mut committer = SourceCommitter::at(self.context, self.connector.id, head);
         let mut recorder = SourceCommitter::of_identity(self.context, self.connector.id, head);
         let mut identity = UpstreamIdentity::at(head, self.connector.id, slot);
-        let naming_columns = names::naming_columns(*control.lock().await, targets).await?;
+        let mut missing = MissingRows::at(head, self.connector.id);
         let mut last_commit = start.last_commit;
         let mut check_at = Instant::now();
         let mut waiting = VecDeque::new();
@@ -266,11 +264,6 @@ impl PostgresSource<'_> {
                     self.check_upstream(start, control, identity.as_ref())
                 )?;
                 let Some(upstream) = upstream else { return Ok(Some(StreamEnd::Redefined)) };
-                let received = waiting.make_contiguous();
-                let watches_all = upstream.all_objects.is_some();
-                if !names::are_current(*control.lock().await, &naming_columns, received, watches_all).await? {
-                    return Ok(Some(StreamEnd::Redefined));
-                }
                 let mut tables = targets.iter().map(|target| &target.table).chain([refused]);
                 if tables.any(|table| now.catalog.table(table.id) != Some(table)) {
                     return Ok(Some(StreamEnd::AlteredHere));
@@ -297,9 +290,12 @@ impl PostgresSource<'_> {
             };
             let mut count = waiting.iter().take_while(fits).count().max(1);
             let SourceWrites { writes, accepted, refused, .. } = loop {
-                match self.writes_for(targets, refused, &waiting.make_contiguous()[..count]).await? {
-                    Some(writes) if writes.lacks_values => return Ok(Some(StreamEnd::LacksValues)),
-                    Some(writes) => break writes,
+                match self.writes_for(targets, refused, &waiting.make_contiguous()[..count], missing.clone()).await? {
+                    Some((writes, _)) if writes.lacks_values => return Ok(Some(StreamEnd::LacksValues)),
+                    Some((writes, counts)) => {
+                        missing = counts;
+                        break writes;
+                    }
                     None if count == 1 => return Ok(Some(StreamEnd::TooLarge)),
                     None => count /= 2,
                 }
@@ -308,7 +304,7 @@ impl PostgresSource<'_> {
             let lsn = waiting[count - 1].end;
             last_commit = waiting.range(..count).rfind(|it| !it.changes.is_empty()).map_or(last_commit, |it| it.commit);
             let bytes: usize = waiting.drain(..count).map(|transaction| transaction.bytes).sum();
-            committer.commit_rows(SlotOffsets::encode(slot, lsn, last_commit), writes).await?;
+            committer.commit_rows(missing.noted_with(&SlotOffsets::encode(slot, lsn, last_commit)), writes).await?;
             self.context.rows.add(accepted, refused);
             publish.send_modify(|progress| *progress = StreamProgress { lsn, bytes: progress.bytes + bytes });
         }
@@ -323,15 +319,11 @@ impl PostgresSource<'_> {
         recorded: Option<&UpstreamIdentity>,
     ) -> Result<Option<UpstreamIdentity>> {
         let inflow = self.inflow(&start.head)?;
-        let published = publication::describe(*control.lock().await, &inflow.publication).await?;
+        let published = publication::describe(*control.lock().await, inflow).await?;
         if publication::compare(&inflow.state, &published) != PublicationChange::None {
             return Ok(None);
         }
-        let all_objects = match recorded.is_some_and(|recorded| recorded.all_objects.is_some()) {
-            true => names::all_objects(*control.lock().await).await?,
-            false => None,
-        };
-        let now = UpstreamIdentity::of(&start.slot, &published, all_objects);
+        let now = UpstreamIdentity::of(&start.slot, &published);
         Ok(recorded.is_none_or(|recorded| recorded.leads_to(&now)).then_some(now))
     }
 

@@ -2,10 +2,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use deltaflow_model::Value;
+use deltaflow_model::work::{Work, WorkAccount};
+use deltaflow_state::MERGES_AT_ONCE;
 
 use super::*;
 use crate::MemoryBudget;
-use crate::arrangement::MERGES_AT_ONCE;
 use crate::operators::WorkingMemory;
 
 /// Prunes for a top 2 a batch in which group 0 gains the values from 100 and loses those from 200, and group 1
@@ -25,7 +26,7 @@ fn pruned(losers: Losers) -> Vec<i64> {
         losers,
         expiry: None,
     };
-    prune(formats(&rows.layouts(), &top).last().unwrap(), 2, rows).column(1).words().to_vec()
+    prune(formats(&rows.layouts(), &top).values().last().unwrap(), 2, rows).column(1).words().to_vec()
 }
 
 #[test]
@@ -43,8 +44,8 @@ fn operator(ranking: Ranking, limit: u64, budget_bytes: usize) -> TopOperator {
     let memory = MemoryBudget::new(budget_bytes, "/no/such/folder".into());
     let order = vec![SortKey::ascending(1)];
     let top = ir::Top { group: vec![0], order, limit, ranking, losers: Losers::Kept, expiry: None };
-    let empty = |format| Arrangement::new(format, &memory, CommitTime(0), Vec::new());
-    let state = Vec::from_iter(formats(&INPUT, &top).into_iter().map(empty));
+    let empty = |(role, format)| (role, Arrangement::new(format, &memory, CommitTime(0)));
+    let state = ByRole::from_iter(formats(&INPUT, &top).into_iter().map(empty));
     TopOperator::new(&top, &Route::Stay, &state, Workspace::new(&WorkingMemory::new(&memory), &Rc::default()))
 }
 
@@ -125,4 +126,81 @@ fn ties_that_are_swept_in_tiny_pieces_give_what_ranking_all_the_rows_does() {
             );
         }
     }
+}
+
+/// A top-k of rows that have a group, a score and a time, with its arrangements.
+fn cached_operator(top: &ir::Top, budget_bytes: usize) -> (CachedTopOperator, ByRole<Arrangement>) {
+    let memory = MemoryBudget::new(budget_bytes, "/no/such/folder".into());
+    let empty = |(role, format)| (role, Arrangement::new(format, &memory, CommitTime(0)));
+    let state = ByRole::from_iter(formats(&INPUT, top).into_iter().map(empty));
+    let workspace = Workspace::new(&WorkingMemory::new(&memory), &Rc::default());
+    (CachedTopOperator::new(TopOperator::new(top, &Route::Hash(vec![0]), &state, workspace), top), state)
+}
+
+#[test]
+fn shortlists_of_any_size_give_what_sorting_all_the_rows_does() {
+    for seed in 0..400 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let expiry = ir::Expiry { column: 2, retention: Duration::from_millis(random.u64(2..15)) };
+        let by_score = SortKey { column: 1, descending: random.bool(), nulls_first: false };
+        let (losers, expiry, term) = [
+            (Losers::Kept, None, by_score),
+            (Losers::Kept, Some(expiry), SortKey::ascending(2)),
+            (Losers::Outlasting(expiry), Some(expiry), by_score),
+            (Losers::Outlasting(expiry), Some(expiry), SortKey::ascending(2)),
+            (Losers::Forgotten, None, by_score),
+            (Losers::Forgotten, Some(expiry), SortKey::ascending(2).reversed()),
+        ][random.usize(..6)];
+        let limit = [1, 1, 2, 3, 20][random.usize(..5)];
+        let top = ir::Top { group: vec![0], order: vec![term], limit, ranking: Ranking::RowNumber, losers, expiry };
+        let (mut operator, state) = cached_operator(&top, [1 << 20, 4 << 20, 1 << 30][random.usize(..3)]);
+        let prepare = operator.preparation();
+        let groups = [1, 3, 40][random.usize(..3)];
+        let scores = [3, 1000][random.usize(..2)];
+        let mut rows: Vec<[i64; 3]> = Vec::new();
+        let mut output = Chunk::empty(&INPUT);
+        for time in 20..60 {
+            let count = [0, 3, 40, 150][random.usize(..4)];
+            let row = |_| [random.i64(0..groups), random.i64(0..scores), 1000 * time - 500 * random.i64(0..6)];
+            let added = Vec::from_iter((0..count).map(row));
+            rows.extend(&added);
+            let odds = if losers == Losers::Kept { [0, 5, 5, 60][random.usize(..4)] } else { 0 };
+            let now = CommitTime(time as u64);
+            let leaves = |row: &mut [i64; 3]| expiry.is_some_and(|it| it.of(row[2]) <= now) || random.u8(..100) < odds;
+            let gone = rows.extract_if(.., leaves).map(|row| (row, -1));
+            let changes = chunk(added.into_iter().map(|row| (row, 1)).chain(gone));
+            for part in changes.pieces([30, 10_000][random.usize(..2)]) {
+                output.append(&joined(operator.step(now, vec![vec![prepare(part)]]).collect()));
+            }
+            output = output.consolidate().sort(&[]);
+
+            let sorted = chunk(rows.iter().map(|&row| (row, 1))).sort(&[SortKey::ascending(0), term]);
+            let owners = sorted.column(0).words();
+            let wins = |row: usize| row.checked_sub(limit as usize).is_none_or(|ahead| owners[ahead] != owners[row]);
+            assert_eq!(output, sorted.filter(wins).consolidate().sort(&[]), "seed {seed} differs at {time}");
+            if random.u8(..8) == 0 {
+                let format = formats(&INPUT, &top).remove(&StateRole::Output).unwrap();
+                let stored = Snapshot::new(format, state[&StateRole::Output].image_at(now)(), now);
+                assert_eq!(joined(stored.scan().collect()).consolidate().sort(&[]), output, "seed {seed} at {time}");
+            }
+        }
+    }
+}
+
+#[test]
+fn winners_that_keep_leaving_seldom_have_runs_read_or_written() {
+    let order = vec![SortKey::ascending(1)];
+    let top =
+        ir::Top { group: vec![0], order, limit: 1, ranking: Ranking::RowNumber, losers: Losers::Kept, expiry: None };
+    let (mut operator, _) = cached_operator(&top, 8 << 30);
+    let scores = |score: i64, diff| (0..10).map(move |group| ([group, score, 0], diff));
+    feed(&mut operator, 1, &chunk((0..300).flat_map(|score| scores(score, 1))), 10_000);
+    let touches_runs = |&score: &i64| {
+        let account = WorkAccount::default();
+        let charged = account.charge();
+        assert_eq!(joined(feed(&mut operator, score as u64 + 2, &chunk(scores(score, -1)), 10_000)).len(), 20);
+        drop(charged);
+        account.counts()[Work::KeysProbed] + account.counts()[Work::RowsWritten] > 0
+    };
+    assert!((0..200).filter(touches_runs).count() < 20);
 }

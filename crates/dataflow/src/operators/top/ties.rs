@@ -7,9 +7,9 @@
 //! Invariant: the pieces of output follow each other in order, and a sweep holds only one piece of each thing that it reads.
 
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey};
+use deltaflow_state::{Groups, MergeCursor, RowMark};
 
 use super::TopOperator;
-use crate::arrangement::{Groups, MergeCursor, RowMark};
 use crate::operators::join::by_key;
 use crate::operators::ranking::PlaceCounter;
 use crate::operators::sort_buffer::SortBuffer;

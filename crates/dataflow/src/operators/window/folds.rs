@@ -7,45 +7,45 @@ use std::ops::Range;
 use deltaflow_ir::Fold;
 use deltaflow_model::{Chunk, Column, Layout, ValueRef, diffs};
 
+/// Some rows, and perhaps the aggregate of one or more earlier rows that belong before them.
+pub(super) type ContinuedFrame<'a> = (Range<usize>, Option<ValueRef<'a>>);
+
 /// Computes the aggregate of each of `frames`, whose starts and ends must never decrease.
-///
-/// `so_far` is the aggregate of one or more earlier rows that belong at the start of every frame.
-pub(super) fn fold(
+pub(super) fn fold<'a>(
     fold: Fold,
-    rows: &Chunk,
+    rows: &'a Chunk,
     ties: &[usize],
-    frames: impl Iterator<Item = Range<usize>>,
-    so_far: Option<ValueRef<'_>>,
+    frames: impl Iterator<Item = ContinuedFrame<'a>>,
 ) -> Column {
-    let word_or = |otherwise| if let Some(ValueRef::Word(word)) = so_far { word } else { otherwise };
-    let earlier = so_far.unwrap_or(ValueRef::Null);
     match fold {
         Fold::Sum(column) => match rows.column(column) {
             numerics if numerics.layout() == Layout::Bytes => {
-                deltaflow_scalar::sum_numeric_ranges(numerics, earlier, frames)
+                let ranges = frames.map(|(frame, so_far)| (frame, so_far.unwrap_or(ValueRef::Null)));
+                deltaflow_scalar::sum_numeric_ranges(numerics, ranges)
             }
-            words => sums(words.words().iter().copied(), word_or(0), frames),
+            words => sums(words.words().iter().copied(), 0, frames),
         },
-        Fold::Place => frames.map(|frame| word_or(1) + frame.len() as i64).collect::<Vec<_>>().into(),
+        Fold::Place => sums(std::iter::repeat_n(1, rows.len()), 1, frames),
         Fold::DensePlace => {
-            sums((0..ties.len()).map(|row| i64::from(row == 0 || ties[row] != ties[row - 1])), word_or(1), frames)
+            sums((0..ties.len()).map(|row| i64::from(row == 0 || ties[row] != ties[row - 1])), 1, frames)
         }
-        Fold::Least(column) => extremes(rows.column(column), Ordering::Less, earlier, frames),
-        Fold::Greatest(column) => extremes(rows.column(column), Ordering::Greater, earlier, frames),
+        Fold::Least(column) => extremes(rows.column(column), Ordering::Less, frames),
+        Fold::Greatest(column) => extremes(rows.column(column), Ordering::Greater, frames),
         Fold::Nth { column, index } => {
             let column = rows.column(column);
-            let pick =
-                |mut frame: Range<usize>| so_far.or_else(|| frame.nth(index as usize).map(|row| column.get(row)));
-            column_sharing_repeats(column.layout(), frames.map(|frame| pick(frame).unwrap_or(ValueRef::Null)))
+            let pick = |(mut frame, so_far): ContinuedFrame<'a>| {
+                so_far.or_else(|| frame.nth(index as usize).map(|row| column.get(row))).unwrap_or(ValueRef::Null)
+            };
+            column_sharing_repeats(column.layout(), frames.map(pick))
         }
         Fold::Last { column, marker } => {
             let column = rows.column(column);
             let mut latest = None;
             let mut seen = 0;
             let is_marked = |&row: &usize| marker.is_none_or(|marker| !rows.column(marker).is_null(row));
-            let pick = |frame: Range<usize>| {
+            let pick = |(frame, so_far): ContinuedFrame<'a>| {
                 latest = (std::mem::replace(&mut seen, frame.end)..frame.end).rfind(is_marked).or(latest);
-                latest.filter(|row| frame.contains(row)).map_or(earlier, |row| column.get(row))
+                latest.filter(|row| frame.contains(row)).map(|row| column.get(row)).or(so_far).unwrap_or(ValueRef::Null)
             };
             column_sharing_repeats(column.layout(), frames.map(pick))
         }
@@ -81,23 +81,23 @@ fn column_sharing_repeats<'a>(layout: Layout, values: impl Iterator<Item = Value
     Column::from_values(layout, distinct).gather(&positions)
 }
 
-/// Sums each frame as the difference of two prefix sums, plus `base`.
-fn sums(words: impl Iterator<Item = i64>, base: i64, frames: impl Iterator<Item = Range<usize>>) -> Column {
+/// Sums each frame as the difference of two prefix sums. A frame that continues no earlier sum begins with `base`.
+fn sums<'a>(words: impl Iterator<Item = i64>, base: i64, frames: impl Iterator<Item = ContinuedFrame<'a>>) -> Column {
     let mut before = vec![0_i64];
     words.enumerate().for_each(|(row, word)| before.push(diffs::add(before[row], word)));
-    frames.map(|frame| diffs::add(diffs::add(before[frame.end], -before[frame.start]), base)).collect::<Vec<_>>().into()
+    let sum = |(frame, so_far): ContinuedFrame<'_>| {
+        let base = if let Some(ValueRef::Word(word)) = so_far { word } else { base };
+        diffs::add(diffs::add(before[frame.end], -before[frame.start]), base)
+    };
+    frames.map(sum).collect::<Vec<_>>().into()
 }
 
 /// The sliding minimum or maximum of each frame. A monotonic queue holds, best first, the rows that no later row beats.
-fn extremes(
-    column: &Column,
-    better: Ordering,
-    earlier: ValueRef<'_>,
-    frames: impl Iterator<Item = Range<usize>>,
-) -> Column {
+fn extremes<'a>(column: &'a Column, better: Ordering, frames: impl Iterator<Item = ContinuedFrame<'a>>) -> Column {
     let mut unbeaten = VecDeque::new();
     let mut seen = 0;
-    let best = |frame: Range<usize>| {
+    let best = |(frame, so_far): ContinuedFrame<'a>| {
+        let earlier = so_far.unwrap_or(ValueRef::Null);
         for row in (std::mem::replace(&mut seen, frame.end)..frame.end).filter(|&row| !column.is_null(row)) {
             while unbeaten.pop_back_if(|&mut other| column.get(other).cmp(&column.get(row)) != better).is_some() {}
             unbeaten.push_back(row);

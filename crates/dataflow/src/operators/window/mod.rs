@@ -11,31 +11,44 @@
 //! no longer make a difference. If the stretch that was read has no such rows, a longer one is read. See
 //! `journal/windows.md`.
 //!
-//! A time's changes are sorted first, and each group is swept once from its first change onwards. A stretch that has
+//! Frames of a few rows need none of this, and have an operator of their own (`sliding`). Otherwise a time's changes are
+//! sorted, and short stretches are revised many at once (`near`).
+//!
+//! Each group that is left is swept once from its first change onwards. A stretch that has
 //! grown long is *cut*: the rows up to the cut are revised, and the next piece goes on from there. So a group of any size
 //! takes bounded memory, unless single frames are large. A stretch with such frames is revised on another thread, and
 //! the revision is applied in pieces.
 
 mod folds;
+mod near;
+mod sliding;
+#[cfg(test)]
+mod stream_tests;
 mod stretch;
 #[cfg(test)]
 mod tests;
+mod whole;
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_ir::{Edge, Fold, Framed, Framing};
-use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder, ranges_within};
+use deltaflow_ir::{Edge, Expiry, Fold, Framed, Framing};
+use deltaflow_model::{Chunk, CommitTime, Layout, NARROW_ROW_BYTES, RowOrder, ranges_within};
+use deltaflow_state::{
+    Arrangement, Groups, KnownGaps, NeighbourRequest, Neighbourhoods, RowMark, Snapshot, StateFormat,
+};
 
+use self::near::{FIRST_NEAR_REACH, MAX_NEAR_REACH, NearRound};
 use self::stretch::Stretch;
+pub(super) use self::whole::evaluate;
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
-use super::workspace::{BatchTooLarge, Offloaded, PieceAllowance, Workspace, halves};
+use super::workspace::{BatchTooLarge, Offloaded, PieceAllowance, STRING_COPIES, Workspace, halves};
 use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces, one};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, Groups, RowMark, RunFormat, Snapshot};
 
 /// What the operator reserves memory for.
 const PURPOSE: &str = "the rows in the frames of a window function, with repeated rows listed separately,";
@@ -53,10 +66,11 @@ const BOOKKEEPING: [Layout; 2] = [Layout::Word; 2];
 /// The bits that mark the first and the last row of a group.
 const IS_END: [i64; 2] = [1, 2];
 
-pub(super) struct WindowOperator {
+struct WindowOperator {
     windows: Rc<Windows>,
     /// The rows, with the values of the functions.
     state: Arrangement,
+    gaps: Rc<RefCell<KnownGaps>>,
     /// The changes at the current time.
     changes: SortBuffer,
 }
@@ -64,7 +78,7 @@ pub(super) struct WindowOperator {
 /// The functions. They read snapshots of the state and never change it, so any thread can compute them.
 struct Windows {
     framing: Framing,
-    input: Arc<RunFormat>,
+    input: Arc<StateFormat>,
     workspace: Workspace,
 }
 
@@ -72,6 +86,7 @@ struct Windows {
 struct Sweep {
     windows: Rc<Windows>,
     state: Arrangement,
+    gaps: Rc<RefCell<KnownGaps>>,
     time: CommitTime,
     /// The changes that have not been looked at yet, in ascending pieces.
     unread: Pieces,
@@ -79,6 +94,8 @@ struct Sweep {
     has_several_pieces: bool,
     /// The rest of a piece whose first group belonged to the piece before.
     leftover: Option<Chunk>,
+    /// The changes of the last piece that are being tried in short stretches.
+    near: Option<NearRound>,
     /// The batches of groups of the last piece that are to be recomputed whole, with the next one last.
     small_groups: Vec<Groups>,
     /// The other groups of the last piece.
@@ -104,9 +121,33 @@ struct GroupSweep {
     wanted_weight: usize,
 }
 
-pub(super) fn format(output: &[Layout], framing: &Framing) -> RunFormat {
+pub(super) fn format(output: &[Layout], framing: &Framing, expiry: Option<Expiry>) -> StateFormat {
+    let input = &output[..output.len() - framing.calls.len()];
+    match framing.reach() {
+        Some(_) => StateFormat::ordered(input, &framing.group, &framing.order).expiring(expiry),
+        None => format_with_values(output, framing),
+    }
+}
+
+pub(super) fn operator(framing: &Framing, state: &Arrangement, workspace: Workspace) -> Box<dyn PhysicalOperator> {
+    match framing.reach() {
+        Some(_) => Box::new(sliding::SlidingOperator::new(framing, state, workspace)),
+        None => Box::new(WindowOperator::new(framing, state, workspace)),
+    }
+}
+
+/// The output for the `scanned` rows of an operator's `state`.
+pub(super) fn content(framing: &Framing, state: Snapshot, scanned: Pieces, workspace: &Workspace) -> Pieces {
+    let calls = framing.calls.len();
+    match framing.reach() {
+        Some(_) => sliding::content(framing, state, scanned, workspace),
+        None => Box::new(scanned.map(move |rows| output(&rows, calls))),
+    }
+}
+
+fn format_with_values(output: &[Layout], framing: &Framing) -> StateFormat {
     let (input, values) = output.split_at(output.len() - framing.calls.len());
-    RunFormat::new(&[input, &BOOKKEEPING, values].concat(), &framing.group, &framing.order)
+    StateFormat::ordered(&[input, &BOOKKEEPING, values].concat(), &framing.group, &framing.order)
 }
 
 /// Drops the bookkeeping columns from rows of the state.
@@ -116,12 +157,14 @@ pub(super) fn output(state: &Chunk, calls: usize) -> Chunk {
 }
 
 impl WindowOperator {
-    pub(super) fn new(framing: &Framing, state: &Arrangement, workspace: Workspace) -> Self {
+    fn new(framing: &Framing, state: &Arrangement, workspace: Workspace) -> Self {
         let layouts = &state.format().layouts;
         let input = &layouts[..layouts.len() - BOOKKEEPING.len() - framing.calls.len()];
-        let input = Arc::new(RunFormat::new(input, &framing.group, &framing.order));
+        let input = Arc::new(StateFormat::ordered(input, &framing.group, &framing.order));
         let changes = SortBuffer::new(&input, &workspace);
-        Self { windows: Rc::new(Windows { framing: framing.clone(), input, workspace }), state: state.clone(), changes }
+        let gaps = Rc::new(RefCell::new(KnownGaps::new(workspace.budget())));
+        let windows = Rc::new(Windows { framing: framing.clone(), input, workspace });
+        Self { windows, state: state.clone(), gaps, changes }
     }
 }
 
@@ -146,10 +189,12 @@ impl PhysicalOperator for WindowOperator {
         in_bounded_pieces(Sweep {
             windows: Rc::clone(&self.windows),
             state: self.state.clone(),
+            gaps: Rc::clone(&self.gaps),
             time,
             has_several_pieces,
             unread: Box::new(unread),
             leftover: None,
+            near: None,
             small_groups: Vec::new(),
             large_groups: VecDeque::new(),
             offloaded: None,
@@ -178,6 +223,9 @@ impl Iterator for Sweep {
         if let Some(revision) = self.unapplied.next() {
             return Some(self.apply(&revision));
         }
+        if let Some(round) = self.near.take() {
+            return Some(self.revise_near_changes(round));
+        }
         if let Some(batch) = self.small_groups.pop() {
             return Some(self.revise_small_groups(batch));
         }
@@ -196,20 +244,53 @@ impl Iterator for Sweep {
 }
 
 impl Sweep {
-    /// Divides a piece of the changes between the small and the large groups.
+    /// Begins on a piece of the changes. Its last group is swept if it may go on in the next piece.
     fn divide(&mut self, piece: &Chunk) {
-        let Windows { input, workspace, .. } = &*self.windows;
+        let Windows { framing, input, workspace } = &*self.windows;
         let changes = by_key(input, piece);
+        let mut closed = changes.rows.clone();
+        if let Some(last) = changes.len().checked_sub(1).filter(|_| self.has_several_pieces) {
+            self.large_groups.push_back(GroupSweep::new(&changes, last, true, workspace));
+            closed = closed.slice(0..changes.rows_of(last).start);
+        }
+        match framing.calls.iter().any(needs_whole_group) {
+            _ if closed.is_empty() => {}
+            true => self.divide_by_size(closed),
+            false => self.near = Some(NearRound::new(self.state.format(), &closed, [FIRST_NEAR_REACH; 2])),
+        }
+    }
+
+    /// Revises one batch of a `round`. What is left at its end is tried with a longer reach, or else a group at a time.
+    fn revise_near_changes(&mut self, mut round: NearRound) -> Chunk {
+        let windows = Rc::clone(&self.windows);
+        let mut allowance = windows.workspace.small_allowance(PURPOSE);
+        let revision = round.revise_batch(&windows, &self.state.latest(), &mut self.gaps.borrow_mut(), &mut allowance);
+        if revision.is_ok() && !round.is_over() {
+            self.near = Some(round);
+        } else {
+            let (changes, reach) = round.remainder(windows.input.layouts.len());
+            match revision.is_ok() && reach.iter().all(|&rows| rows <= MAX_NEAR_REACH) {
+                _ if changes.is_empty() => {}
+                true => self.near = Some(NearRound::new(self.state.format(), &changes, reach)),
+                false => self.divide_by_size(changes),
+            }
+        }
+        revision.map_or_else(|BatchTooLarge| Chunk::empty(&[]), |revision| self.apply(&revision))
+    }
+
+    /// Divides some sorted `changes` between the small and the large groups.
+    fn divide_by_size(&mut self, changes: Chunk) {
+        let Windows { input, workspace, .. } = &*self.windows;
+        let changes = input.groups(input.as_sorted(changes));
         let mut small = Vec::new();
         for (group, size) in self.state.latest().updates(&changes).into_iter().enumerate() {
             let rows = changes.rows_of(group);
-            let is_open = self.has_several_pieces && group + 1 == changes.len();
             // Groups that are small compared with their changes are recomputed whole, many at once.
-            if !is_open && size <= (ROWS_PER_STRETCH * rows.len()).min(4 * workspace.piece_weight()) {
+            if size <= (ROWS_PER_STRETCH * rows.len()).min(4 * workspace.piece_weight()) {
                 small.extend(rows.map(|row| row as u32));
                 continue;
             }
-            self.large_groups.push_back(GroupSweep::new(&changes, group, is_open, workspace));
+            self.large_groups.push_back(GroupSweep::new(&changes, group, false, workspace));
         }
         self.small_groups.push(input.groups(input.as_sorted(changes.rows.gather(&small))));
     }
@@ -275,7 +356,9 @@ impl Sweep {
 
     /// Applies `revision` to the state, and returns the changes to the output.
     fn apply(&self, revision: &Chunk) -> Chunk {
-        output(&self.state.apply(self.time, revision), self.windows.framing.calls.len()).consolidate()
+        let revision = self.state.apply(self.time, revision);
+        self.gaps.borrow_mut().note(self.state.format(), &revision);
+        output(&revision, self.windows.framing.calls.len()).consolidate()
     }
 }
 
@@ -296,7 +379,7 @@ impl GroupSweep {
     }
 
     /// Takes this group's changes from the next `piece`. Returns the changes to later groups, if there are any.
-    fn extend(&mut self, format: &RunFormat, piece: &Chunk) -> Option<Chunk> {
+    fn extend(&mut self, format: &StateFormat, piece: &Chunk) -> Option<Chunk> {
         let piece = format.sort(piece).rows;
         let keys = RowOrder::new(&piece, &self.key.rows, format.key_terms());
         let own = (0..piece.len()).take_while(|&row| keys.equal(row, 0)).count();
@@ -359,7 +442,7 @@ impl Windows {
         let key = state.mark_of(&group.key, 0);
         let width = self.input.layouts.len();
         let changes = group.changes.clone();
-        let first = RowMark::of_row(&self.input, group.key.ranks[0], &changes, 0, width);
+        let first = RowMark::in_group(&self.input, &group.key, 0, &changes, 0, width);
         if self.framing.calls.iter().any(needs_whole_group) {
             group.reach = [usize::MAX; 2];
         }
@@ -463,6 +546,19 @@ impl Windows {
         stretch.take_picked_strings(allowance)?;
         Ok(stretch)
     }
+}
+
+/// Reads the neighbourhoods of a `request`, within an `allowance`.
+fn read_neighbourhoods(
+    state: &Snapshot,
+    request: &NeighbourRequest<'_>,
+    gaps: &mut KnownGaps,
+    allowance: &mut PieceAllowance<'_>,
+) -> Result<Neighbourhoods, BatchTooLarge> {
+    state.neighbourhoods(request, gaps, |weight, is_unpacked| match is_unpacked {
+        true => allowance.take(weight * NARROW_ROW_BYTES * STRING_COPIES),
+        false => allowance.read(weight),
+    })
 }
 
 /// Whether the function's value cannot be computed from nearby rows and their stored values.

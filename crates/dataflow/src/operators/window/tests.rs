@@ -12,7 +12,7 @@ const INPUT: [Layout; 3] = [Layout::Word; 3];
 fn operator(framing: &Framing, budget_bytes: usize) -> WindowOperator {
     let memory = MemoryBudget::new(budget_bytes, "/no/such/folder".into());
     let layouts = vec![Layout::Word; INPUT.len() + framing.calls.len()];
-    let state = Arrangement::new(format(&layouts, framing), &memory, CommitTime(0), Vec::new());
+    let state = Arrangement::new(format_with_values(&layouts, framing), &memory, CommitTime(0));
     WindowOperator::new(framing, &state, Workspace::new(&WorkingMemory::new(&memory), &Rc::default()))
 }
 
@@ -33,7 +33,7 @@ fn chunk(rows: impl IntoIterator<Item = ([i64; 3], i64)>) -> Chunk {
     Chunk::from_rows(&INPUT, rows.into_iter().map(|(row, diff)| (row.map(Value::Word), diff)))
 }
 
-fn random_call(random: &mut fastrand::Rng) -> Framed {
+pub(super) fn random_call(random: &mut fastrand::Rng) -> Framed {
     let edge = [Edge::Rows, Edge::Ties][random.usize(..2)];
     let first = random.i64(-6..4);
     let start = if random.bool() { Edge::Unbounded } else { edge(first) };
@@ -118,7 +118,7 @@ fn a_long_string_that_is_the_value_of_many_frames_is_stored_once() {
         (Fold::Last { column: 0, marker: None }, 1),
     ];
     for (fold, end) in cases {
-        let values = folds::fold(fold, &rows, &[], std::iter::repeat_n(0..end, ROWS), None);
+        let values = folds::fold(fold, &rows, &[], std::iter::repeat_n((0..end, None), ROWS));
         assert!((0..ROWS).all(|row| values.get(row) == ValueRef::Bytes(&long)));
         assert!(Chunk::new(vec![values], vec![1; ROWS]).heap_bytes() < 2 * long.len(), "{fold:?} made copies");
     }
@@ -127,7 +127,7 @@ fn a_long_string_that_is_the_value_of_many_frames_is_stored_once() {
 /// An operator whose rows have a string as their third column, from which all its calls pick.
 fn string_operator(framing: &Framing, working: &Arc<WorkingMemory>) -> WindowOperator {
     let layouts = [vec![Layout::Word; 2], vec![Layout::Bytes; 1 + framing.calls.len()]].concat();
-    let state = Arrangement::new(format(&layouts, framing), &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+    let state = Arrangement::new(format_with_values(&layouts, framing), &MemoryBudget::unbounded(), CommitTime(0));
     WindowOperator::new(framing, &state, Workspace::new(working, &Rc::default()))
 }
 

@@ -59,6 +59,10 @@ pub(super) async fn computation(State(gateway): State<Gateway>, caller: Extensio
 pub(super) async fn nodes(State(gateway): State<Gateway>) -> Json<Value> {
     let (probes, checks) = tokio::join!(gateway.neighbours.probe_nodes(), gateway.neighbours.check_nodes());
     let checks = BTreeMap::from_iter(checks);
+    let is_well =
+        |it: &&NodeProbe| matches!(it.liveness, NodeLiveness::Up(_)) && checks.get(&it.name).is_none_or(Result::is_ok);
+    let well = Vec::from_iter(probes.iter().filter(is_well).map(|probe| probe.name.as_str()));
+    let zones = gateway.neighbours.check_zones(&well).await;
     let node = |probe: &NodeProbe| {
         let state = match probe.liveness {
             NodeLiveness::Up(_) => "up",
@@ -76,7 +80,16 @@ pub(super) async fn nodes(State(gateway): State<Gateway>) -> Json<Value> {
             })
         });
         let trouble = checks.get(&probe.name).and_then(|health| health.as_ref().err());
-        json!({ "name": probe.name, "role": probe.role, "host": probe.host, "state": state, "trouble": trouble, "usage": usage })
+        let zone = zones.iter().find(|zone| zone.hosts.contains(&probe.host));
+        json!({
+            "name": probe.name,
+            "role": probe.role,
+            "host": probe.host,
+            "zone": zone.map(|zone| json!({ "name": zone.name, "shortfall": zone.shortfall })),
+            "state": state,
+            "trouble": trouble,
+            "usage": usage,
+        })
     };
     Json(probes.iter().map(node).collect())
 }

@@ -214,7 +214,7 @@ impl Lowering<'_> {
         }));
         let widened = summed.iter().filter_map(Expr::widened_integer).count();
         stored.extend(summed.iter().map(|value| value.widened_integer().unwrap_or(value).clone()));
-        let input = self.gather(&rows.with_project(stored), &Vec::from_iter(0..count));
+        let input = self.gather_partial_sums(&rows.with_project(stored), &Vec::from_iter(0..count));
         Stream { node: self.add(Node::Sum { input, keys: count, widened }), map: Map { filter: Vec::new(), project } }
     }
 

@@ -10,8 +10,10 @@
 //! file decides for each dimension whether it is *deferred* until after the core has been reduced, or stays in place.
 //! One that stays is cut down to the columns that the query reads.
 //!
-//! Invariant: no stored join holds a column of a dimension that the query does not read.
+//! Invariant: no stored join holds a column of a dimension that no query reads. Only in a shared chain (`chain.rs`)
+//! does it hold one that this query does not.
 
+mod chain;
 mod find;
 mod partial;
 mod star;
@@ -94,11 +96,16 @@ impl Lowering<'_> {
             // Among hundreds of different queries, a join of all rows is shared by dozens of them.
             return None;
         }
+        let has_few_groups = has_few_groups && !self.ranks_best_after_joins(&star, reader);
         let has_dropped = star.dimensions.len() < found;
+        let chain = self.as_chain(&star).filter(|_| !has_few_groups || star.has_mixed_argument(reader));
         let has_narrowed = self.put_back_dimensions(&mut star, reader, has_few_groups);
         if !star.dimensions.is_empty() {
             let summed = if has_few_groups { star.disjoint_measures.clone() } else { Vec::new() };
-            let rows = self.defer_dimensions(star, if has_few_groups { reader } else { Reader::Rows });
+            let copies = star.dimensions.len();
+            let rows = chain.filter(|_| summed.is_empty()).and_then(|chain| self.read_shared_chain(&chain, copies));
+            let rows =
+                rows.unwrap_or_else(|| self.defer_dimensions(star, if has_few_groups { reader } else { Reader::Rows }));
             let Reader::Groups(measures) = reader else { return Some(rows) };
             let mut measures = measures.to_vec();
             summed.into_iter().for_each(|at| measures[at].distinct = None);
@@ -254,10 +261,40 @@ impl Lowering<'_> {
             }
             Reader::Rows | Reader::Copies => false,
         };
-        let adds_little_work = !rereads_winners && self.filtered_rate(star) <= self.cost_in_place(star, host);
+        let is_cheap = self.filtered_rate(star) <= self.cost_in_place(star, host) || self.saves_copy(star, dimension);
+        let adds_little_work = !rereads_winners && is_cheap;
 
         // A host that may be a dimension itself could not be deferred later if this one stayed attached to it.
         !(is_simple && (adds_no_groups || adds_little_work) || self.is_looked_up(&star.core, &star.probes, host))
+    }
+
+    /// Whether to defer a `dimension` because of the state that it saves. In place it would make two copies of most rows
+    /// of its host: one by the foreign key, and another by the key that the host is already arranged by.
+    ///
+    /// Deferring it makes at most one, if the core joins its inputs one to one, as it does a parcel's manifest and its
+    /// latest scan. The dimension must be small, or the core's rows would have to move to it. See
+    /// `journal/no-copy-under-the-same-key.md`.
+    fn saves_copy(&self, star: &SplitStar, dimension: &Dimension) -> bool {
+        let is_small = self.facts(&star.probes[dimension.at]).small;
+        let Some(host) = star.host_of(dimension).filter(|_| is_small) else { return false };
+        let filter = &star.core.pending.filter;
+        let of_host = filter.iter().filter(|term| star.owners(term) == BTreeSet::from([host]));
+        let is_selective = selectivity(&Vec::from_iter(of_host.cloned())) < SELECTIVE;
+        let terms = filter.iter().chain(star.core.remaining().flat_map(|(_, input)| &input.on));
+        let equated = Vec::from_iter(terms.filter_map(as_equality).flat_map(|(a, b, _)| [a, b]));
+        let is_found_once = |(at, input): (usize, &StarInput)| {
+            self.is_unique_on(&star.probes[at], &local_columns(input, &star.probes[at], equated.iter().copied()))
+        };
+        let is_one_to_one = star.core.remaining().count() > 1 && star.core.remaining().all(is_found_once);
+        is_one_to_one && !is_selective && self.graph.arranged_by(star.probes[host].node).is_some()
+    }
+
+    /// Whether a top-k should rank the rows only after the deferred dimensions have been joined. Ranking them for each
+    /// foreign key is too costly (see [`Self::is_best_in_place`]), but so is a dimension that stays and copies its host.
+    fn ranks_best_after_joins(&self, star: &SplitStar, reader: Reader<'_>) -> bool {
+        let is_best_deferred =
+            |it: &Dimension| !star.is_read(it) && self.saves_copy(star, it) && self.is_cheap_to_defer(star, it);
+        matches!(reader, Reader::Top(_, 2..)) && star.dimensions.iter().all(is_best_deferred)
     }
 
     /// Whether storing each row of the core by the dimension's foreign key costs no more than storing the rows of its

@@ -231,7 +231,7 @@ impl Lowering<'_> {
         let node = self.materialize(&stored.with_project([project, others].concat()));
         let key = Vec::from_iter(0..side.key.len());
         let input = RoutedInput { node, route: route.clone() };
-        Stream { node: self.add(Node::Arrange { input, key, expiry: self.facts[&node].expiry }), map }
+        Stream { node: self.add(Node::Arrange { input, key, expiry: self.facts[&node].expiry, is_ordered: true }), map }
     }
 }
 

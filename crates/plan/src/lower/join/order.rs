@@ -86,7 +86,7 @@ impl Lowering<'_> {
             let right_key: Vec<Expr> = step.keys.iter().map(|key| key.right.clone()).collect();
             let is_lookup = self.is_unique_on(&block.parts[right].rows, &right_key);
             let rows = &block.parts[left].rows;
-            ((is_lookup, self.facts(rows).estimate.rate, self.legacy_id(rows.node)), step)
+            ((is_lookup, self.facts(rows).estimate.rate, rows.node), step)
         });
         let ((is_lookup, ..), step) = if back.0 > forth.0 { back } else { forth };
         let kind = match (is_lookup, step.keys.is_empty()) {
@@ -103,7 +103,7 @@ impl Lowering<'_> {
         let written = [step.left.max(step.right), step.left.min(step.right)];
         let output = (kind > StepKind::Lookup).then(|| (self.estimate_step(block, step).rows, written));
         let rate = self.facts(&left.rows).estimate.rate + self.facts(&right.rows).estimate.rate;
-        let nodes = [left.rows.node, right.rows.node].map(|node| self.legacy_id(node));
+        let nodes = [left.rows.node, right.rows.node];
         let left_key = left.rows.node_columns(&step.left_key());
         let is_selected = self.facts(&left.rows).is_selected || self.facts(&right.rows).is_selected;
         Rank {

@@ -21,6 +21,7 @@ const BUSY_RATE: f64 = 50.0;
 const MULTIPLYING: f64 = 2.0;
 
 /// One input of a join.
+#[derive(Clone)]
 pub(super) struct Side {
     pub(super) rows: Stream,
     /// The join key, over the columns of the stream's node.
@@ -70,6 +71,10 @@ impl Lowering<'_> {
             JoinKind::Left => right.map.filter.is_empty() && self.null_unless_matched(&right).is_some(),
         };
         let sides = [side(left, |key| &key.left, true), side(right, |key| &key.right, can_defer)];
+        let sides = self.without_projection(sides, kind);
+        if !has_nulls_removed && let Some(rows) = self.filter_after_lookup(&sides, kind) {
+            return rows;
+        }
         let [left, right] = self.arrange_both(sides, kind);
         let node = self.add(Node::Join { left: left.node, right: right.node, kind });
 
@@ -90,13 +95,18 @@ impl Lowering<'_> {
     /// The projection of `right`, rewritten to give nulls for the row of nulls that a left join pads with. Returns
     /// `None` if that row cannot be told from a real one.
     fn null_unless_matched(&self, right: &Stream) -> Option<Vec<Expr>> {
-        let columns = opaque_columns(self.graph.layouts(right.node));
-        let never_null = self.facts(right).nullable.iter().position(|&nullable| !nullable);
+        let was_found = self.was_found(right);
         let guarded = |expr: &Expr| match expr {
             Expr::Column(..) => Some(expr.clone()),
-            _ => Some(case(!columns[never_null?].clone().test_null(), expr.clone(), Expr::null(expr.ty()))),
+            _ => Some(case(was_found.clone()?, expr.clone(), Expr::null(expr.ty()))),
         };
         right.map.project.iter().map(guarded).collect()
+    }
+
+    /// A test that tells the rows of the node of `right` from a row of nulls, if there is one.
+    pub(super) fn was_found(&self, right: &Stream) -> Option<Expr> {
+        let never_null = self.facts(right).nullable.iter().position(|&nullable| !nullable)?;
+        Some(!opaque_columns(self.graph.layouts(right.node)).swap_remove(never_null).test_null())
     }
 
     /// Whether enough queries would store `left` for this join that a whole copy is kept for them all.
@@ -156,7 +166,7 @@ impl Lowering<'_> {
     }
 
     /// Returns each side as a stream over a node that is arranged by the join key, either whole or narrow.
-    fn arrange_both(&mut self, sides: [Side; 2], kind: JoinKind) -> [Stream; 2] {
+    pub(super) fn arrange_both(&mut self, sides: [Side; 2], kind: JoinKind) -> [Stream; 2] {
         let routes = self.routes(&sides, kind);
 
         // A whole arrangement defers the side's filter, which must not wait until the join has multiplied the rows.
@@ -223,9 +233,8 @@ impl Lowering<'_> {
 
     /// Whether to spread each key of a side over several workers. That costs a few copies of the other side, so it is
     /// done only for a busy side that is not unique on the key. See `journal/hot-keys-in-joins.md`.
-    fn may_have_hot_keys(&self, Side { rows, key, .. }: &Side) -> bool {
-        let is_busy = self.estimate(rows).rate >= BUSY_RATE;
-        is_busy && !self.facts(rows).is_unique_on(&key.iter().filter_map(as_column).collect::<Vec<_>>())
+    fn may_have_hot_keys(&self, side: &Side) -> bool {
+        self.estimate(&side.rows).rate >= BUSY_RATE && !self.is_unique_on_key(side)
     }
 
     /// Whether a few copies of the `right` side cost little beside the `left` side's rows. They do not if the join
@@ -236,7 +245,7 @@ impl Lowering<'_> {
         /// changes.
         const MIN_RATIO: f64 = 4.0;
         let facts = self.facts(&right.rows);
-        let is_lookup = facts.is_unique_on(&right.key.iter().filter_map(as_column).collect::<Vec<_>>());
+        let is_lookup = self.is_unique_on_key(right);
         let is_stream =
             facts.expiry.is_some() || facts.estimate.rate * MIN_RATIO > self.facts(&left.rows).estimate.rate;
         !(is_lookup && is_stream)
@@ -266,7 +275,8 @@ impl Lowering<'_> {
             false => self.fraction(rows),
         };
         let is_there = arranged == rows.node || self.shares(arranged, fraction);
-        Some(Whole { arranged, fraction, is_preferred: is_there && (is_lookup || passing >= SELECTIVE) })
+        let is_dense = passing >= SELECTIVE || arranged == rows.node && self.is_dense(rows);
+        Some(Whole { arranged, fraction, is_preferred: is_there && (is_lookup || is_dense) })
     }
 
     /// Arranges a narrow copy of `side`. Expressions that can fail are evaluated after the join, as they are with a
@@ -292,7 +302,12 @@ impl Lowering<'_> {
             Route::Cover(positions) => Route::Cover(columns(positions)),
             other => other.clone(),
         };
-        self.add(Node::Arrange { input: RoutedInput { node, route }, key, expiry: self.facts[&node].expiry })
+        self.add(Node::Arrange {
+            input: RoutedInput { node, route },
+            key,
+            expiry: self.facts[&node].expiry,
+            is_ordered: false,
+        })
     }
 
     /// The deferred maps of both sides, restated over the columns of their join. The left key stands for the right one

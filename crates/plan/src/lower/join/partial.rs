@@ -104,7 +104,7 @@ impl Lowering<'_> {
     fn simplify_condition(&self, left: &Stream, right: &Stream, terms: impl Iterator<Item = Expr>) -> Vec<Expr> {
         let columns = [left, right].into_iter().flat_map(|side| std::iter::repeat(side).zip(side.columns()));
         let nullable: Vec<bool> = columns.map(|(side, column)| self.is_nullable(side, &column)).collect();
-        conjuncts(terms.map(|term| simplify(term, &|column| nullable[column])))
+        conjuncts(terms.map(|term| simplify(term, &|column| nullable[column], &[])))
     }
 
     /// The inner join, followed by the unmatched rows of each side that the join preserves, padded with nulls.

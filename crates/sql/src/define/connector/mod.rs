@@ -3,6 +3,7 @@
 //! Binding never contacts the other system, so a connector may be created while that is down. `SHOW` reports its
 //! status.
 
+mod final_windows;
 mod options;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use deltaflow_catalog::{
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use itertools::Itertools;
 
+pub use self::final_windows::{FinalWindows, final_windows, first_session_to_leave};
 use super::{archive, invalid};
 use crate::parse::{Action, ConnectorOptionValue, ConnectorStatement, ExternalSystem};
 use crate::{Statement, names};
@@ -89,7 +91,7 @@ fn create(
             provide_for_refusals(catalog, &inflow.refused, KAFKA_ORIGIN_COLUMNS)?
         }
         Flow::PostgresSource(inflow) => provide_for_refusals(catalog, &inflow.refused, POSTGRES_ORIGIN_COLUMNS)?,
-        Flow::KafkaSink(outflow) => check_view(catalog, &outflow.view, &outflow.key).map(|()| Vec::new())?,
+        Flow::KafkaSink(outflow) => check_kafka_outflow(catalog, outflow).map(|()| Vec::new())?,
         Flow::PostgresSink(outflow) => check_postgres_outflow(catalog, outflow).map(|()| Vec::new())?,
         Flow::Archive(_) => unreachable!("an archive has no default settings"),
     };
@@ -108,6 +110,10 @@ fn default_flow(kind: ConnectorKind, system: ExternalSystem, name: &str, relatio
             envelope: Envelope::Json,
             starts_at_end: false,
             epoch_unit: None,
+            date_order: None,
+            has_full_identity: false,
+            keeps_nulls: false,
+            may_diverge: false,
         }),
         (ExternalSystem::Kafka, ConnectorKind::Sink, [view]) => {
             Flow::KafkaSink(Outflow { view: view.clone(), key: Vec::new(), format: SinkFormat::Changes })
@@ -195,11 +201,22 @@ fn provide_for_refusals(catalog: &Catalog, refused: &str, origin_columns: &str) 
     }
 }
 
+fn check_kafka_outflow(catalog: &Catalog, outflow: &Outflow) -> Result<()> {
+    check_view(catalog, &outflow.view, &outflow.key)?;
+    if outflow.format != SinkFormat::Changes {
+        final_windows(catalog, catalog.require_materialized_view(&outflow.view)?)?;
+    }
+    Ok(())
+}
+
 fn check_postgres_outflow(catalog: &Catalog, outflow: &PostgresOutflow) -> Result<()> {
     if let Some(table) = outflow.tables().duplicates().next() {
         return Err(invalid(format!("two of the views would be written to table \"{table}\"")));
     }
-    outflow.views.iter().try_for_each(|view| check_view(catalog, view, &[]))
+    outflow.views.iter().try_for_each(|view| {
+        check_view(catalog, view, &[])?;
+        final_windows(catalog, catalog.require_materialized_view(view)?).map(drop)
+    })
 }
 
 /// Checks that a sink can read `view`, and that the view has the columns in `key`.

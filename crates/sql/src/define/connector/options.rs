@@ -7,6 +7,7 @@ use deltaflow_catalog::{
     Connector, ConnectorEndpoint, Envelope, Flow, Inflow, PostgresInflow, SchemaRegistry, Secret, SinkFormat,
 };
 use deltaflow_model::{Error, Result};
+use deltaflow_scalar::text::TimeFormat;
 use itertools::Itertools;
 
 use super::super::invalid;
@@ -31,8 +32,6 @@ const OF_BROKERS: [&str; 11] = [
 const OF_SERVER: [&str; 7] = ["host", "tls", "tls_authority", "tls_certificate", "tls_key", "username", "password"];
 const POSTGRES_PORT: u16 = 5432;
 const MECHANISMS: [&str; 3] = ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"];
-const EPOCH_UNITS: [(&str, u32); 4] =
-    [("seconds", 1), ("milliseconds", 1_000), ("microseconds", 1_000_000), ("nanoseconds", 1_000_000_000)];
 /// The maximum length of a topic's name in Kafka.
 const MAX_TOPIC_BYTES: usize = 249;
 
@@ -43,7 +42,10 @@ pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOpti
     }
     let mut alterable = endpoint_options(&connector.flow).to_vec();
     if let Flow::KafkaSource(_) = connector.flow {
-        alterable.push("epoch_unit");
+        alterable.extend(["epoch_unit", "date_order", "replica_identity", "nulls", "on_divergence"]);
+    }
+    if let Flow::PostgresSource(_) = connector.flow {
+        alterable.extend(["on_refused", "inherited_rows"]);
     }
     match options.iter().find(|(name, _)| !alterable.contains(&&**name)) {
         Some((name, _)) => Err(invalid(format!("option \"{name}\" cannot be altered"))
@@ -108,7 +110,17 @@ impl Given<'_> {
             ("start", Flow::KafkaSource(inflow)) => {
                 inflow.starts_at_end = self.one_of([("earliest", false), ("latest", true)])?.unwrap_or(false);
             }
-            ("epoch_unit", Flow::KafkaSource(inflow)) => inflow.epoch_unit = self.one_of(EPOCH_UNITS)?,
+            ("epoch_unit", Flow::KafkaSource(inflow)) => inflow.epoch_unit = self.one_of(TimeFormat::EPOCH_UNITS)?,
+            ("date_order", Flow::KafkaSource(inflow)) => inflow.date_order = self.one_of(TimeFormat::DATE_ORDERS)?,
+            ("on_divergence", Flow::KafkaSource(inflow)) => {
+                inflow.may_diverge = self.one_of([("stop", false), ("continue", true)])?.unwrap_or(false);
+            }
+            ("nulls", Flow::KafkaSource(inflow)) => {
+                inflow.keeps_nulls = self.one_of([("unknown", false), ("kept", true)])?.unwrap_or(false);
+            }
+            ("replica_identity", Flow::KafkaSource(inflow)) => {
+                inflow.has_full_identity = self.one_of([("default", false), ("full", true)])?.unwrap_or(false);
+            }
             (
                 "refused",
                 Flow::KafkaSource(Inflow { refused, .. }) | Flow::PostgresSource(PostgresInflow { refused, .. }),
@@ -121,6 +133,12 @@ impl Given<'_> {
                 outflow.key = self.text()?.map_or(Vec::new(), |text| listed_names(&text))
             }
             ("publication", Flow::PostgresSource(inflow)) => inflow.publication = self.text()?.unwrap_or_default(),
+            ("on_refused", Flow::PostgresSource(inflow)) => {
+                inflow.sets_rows_aside = self.one_of([("fail_reads", false), ("set_aside", true)])?.unwrap_or(false);
+            }
+            ("inherited_rows", Flow::PostgresSource(inflow)) => {
+                inflow.omits_inherited_rows = self.one_of([("include", false), ("omit", true)])?.unwrap_or(false);
+            }
             ("schema", Flow::PostgresSink(outflow)) => outflow.schema = self.text()?.unwrap_or("public".into()),
             (name, _) => unreachable!("option {name} is listed for this kind of connector"),
         }
@@ -172,9 +190,19 @@ impl Given<'_> {
 /// The options that say what a connector reads or writes.
 fn own_options(flow: &Flow) -> &'static [&'static str] {
     match flow {
-        Flow::KafkaSource(_) => &["topic", "format", "start", "epoch_unit", "refused"],
+        Flow::KafkaSource(_) => &[
+            "topic",
+            "format",
+            "start",
+            "epoch_unit",
+            "date_order",
+            "replica_identity",
+            "nulls",
+            "on_divergence",
+            "refused",
+        ],
         Flow::KafkaSink(_) => &["topic", "format", "key"],
-        Flow::PostgresSource(_) => &["database", "publication", "refused"],
+        Flow::PostgresSource(_) => &["database", "publication", "refused", "on_refused", "inherited_rows"],
         Flow::PostgresSink(_) => &["database", "schema"],
         Flow::Archive(_) => &[],
     }
@@ -229,6 +257,12 @@ fn check(Connector { resource, endpoint, flow, .. }: &Connector) -> Result<()> {
         Vec::from(if let Flow::KafkaSource(_) | Flow::KafkaSink(_) = flow { of_kafka } else { of_postgres });
     if let Flow::PostgresSource(inflow) = flow {
         rules.push((!inflow.publication.is_empty(), "option \"publication\" is required"));
+    }
+    if let Flow::KafkaSource(inflow) = flow {
+        let is_of_use = !inflow.has_full_identity || inflow.envelope == Envelope::Debezium;
+        rules.push((is_of_use, "option \"replica_identity\" is only for format = 'debezium'"));
+        let is_of_use = !inflow.keeps_nulls || inflow.envelope == Envelope::Debezium;
+        rules.push((is_of_use, "option \"nulls\" is only for format = 'debezium'"));
     }
     if let Flow::KafkaSink(outflow) = flow {
         let is_keyed = outflow.format != SinkFormat::Changes;

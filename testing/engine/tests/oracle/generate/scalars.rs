@@ -133,6 +133,16 @@ impl Writer<'_> {
         let time = self.term(Kind::Time).sql;
         let order = self.dice.pick(&[">", ">", ">", ">=", ">=", "<", "<", "<=", "=", "<>"]);
         match self.dice.roll(24) {
+            18 => {
+                let divisor = self.dice.pick(&["3", "7.0", "0.3 / 60"]);
+                let seconds = self.dice.pick(&["0", "1", "2", "5"]);
+                format!("extract(epoch FROM now() - {time}) / {divisor} {order} {seconds}.000000 / {divisor}")
+            }
+            19 => {
+                let rounded = self.dice.pick(&["floor({})", "({})::bigint", "({} * 1000)::bigint - 500"]);
+                let age = rounded.replace("{}", &format!("extract(epoch FROM {} - {time})", self.moment()));
+                format!("{age} {order} {}", self.operand(Kind::Number))
+            }
             20 => format!("{} {order} least({time}, {})", self.moment(), self.moment()),
             21 => format!("date_part('epoch', {} - {time}) {order} {}", self.moment(), self.operand(Kind::Float)),
             22 => {

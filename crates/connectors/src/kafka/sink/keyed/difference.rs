@@ -9,7 +9,7 @@ use deltaflow_model::{Code, CommitTime, Diff, Error, Result};
 use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::format::KeyedEncoder;
+use super::format::{EncodedRow, KeyedEncoder};
 
 /// What a row takes in memory besides its bytes: its allocations, and its entry in a table that may be half empty.
 const ROW_OVERHEAD_BYTES: usize = 192;
@@ -22,6 +22,21 @@ pub(super) struct KeyedChange {
     pub key: Vec<u8>,
     pub before: Option<Vec<u8>>,
     pub after: Option<Vec<u8>>,
+    /// The final window that `after` belongs to.
+    pub window: Option<WindowId>,
+    /// Whether the row has left the view with its final window. Such a change is not sent.
+    pub is_expiry: bool,
+}
+
+/// Stands for the rows of a view with `EMIT FINAL` that expire together.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct WindowId(pub u64);
+
+/// The keys and the final windows that a view has.
+#[derive(Default)]
+pub(super) struct ViewScope {
+    key_hashes: HashSet<u128>,
+    windows: HashSet<WindowId>,
 }
 
 /// Rows by key, within a limit on their size.
@@ -43,6 +58,13 @@ impl KeyedChange {
     pub(super) fn checksum(&self) -> u64 {
         let of = |row: &Option<Vec<u8>>| row.as_ref().map_or(0, |row| row_checksum(&self.key, row));
         of(&self.after).wrapping_sub(of(&self.before))
+    }
+}
+
+impl ViewScope {
+    /// Whether the view decides what becomes of the row that has this `key` and `window`.
+    pub(super) fn covers(&self, key: &[u8], window: Option<WindowId>) -> bool {
+        window.is_some_and(|window| self.windows.contains(&window)) || self.key_hashes.contains(&digest(key))
     }
 }
 
@@ -81,11 +103,25 @@ impl KeyedView {
         self.key_hashes.clear();
         let mut checksum = 0_u64;
         for row in self.encoder.clone().rows(content, 1) {
-            let (key, row, copies) = row?;
+            let EncodedRow { key, row, copies, .. } = row?;
             self.add_key(&key, copies)?;
             checksum = checksum.wrapping_add(row_checksum(&key, &row));
         }
         Ok(checksum)
+    }
+
+    /// The scope of this `content`, or `None` if the view has no final windows and so decides about the whole topic.
+    pub(super) fn scope_of(&self, content: &RowSet) -> Result<Option<ViewScope>> {
+        if self.encoder.windows.is_none() {
+            return Ok(None);
+        }
+        let mut scope = ViewScope::default();
+        for row in self.encoder.rows(content, 1) {
+            let EncodedRow { key, window, .. } = row?;
+            scope.key_hashes.insert(digest(&key));
+            scope.windows.extend(window);
+        }
+        Ok(Some(scope))
     }
 
     /// Starts again from this `content`, and returns the changes that lead to it from the rows that are `held`.
@@ -111,11 +147,14 @@ impl KeyedView {
             }
             let mut retracted = KeyedRows::new(self.max_bytes);
             for row in self.encoder.rows(&change_set.rows, -1) {
-                let (key, row, _) = row?;
+                let EncodedRow { key, row, .. } = row?;
                 self.key_hashes.remove(&digest(&key));
                 retracted.set(key, Some(row))?;
             }
             self.pair(retracted, &change_set.rows, update.time(), &mut changes, &mut bytes)?;
+        }
+        if self.encoder.windows.is_some() {
+            changes.iter_mut().for_each(|change| change.is_expiry = change.after.is_none());
         }
         Ok(changes)
     }
@@ -135,13 +174,13 @@ impl KeyedView {
     ) -> Result<()> {
         let first = changes.len();
         for row in self.encoder.clone().rows(new, 1) {
-            let (key, row, copies) = row?;
+            let EncodedRow { key, row, copies, window } = row?;
             self.add_key(&key, copies)?;
             let before = old.take(&key);
             if before.as_ref() != Some(&row) {
                 *bytes += row_bytes(&key, &row) + before.as_ref().map_or(0, Vec::len);
                 check_size(*bytes, self.max_bytes)?;
-                changes.push(KeyedChange { time, key, before, after: Some(row) });
+                changes.push(KeyedChange { time, key, before, after: Some(row), window, is_expiry: false });
             }
         }
         *bytes += old.bytes;
@@ -151,6 +190,8 @@ impl KeyedView {
             key,
             before: Some(row),
             after: None,
+            window: None,
+            is_expiry: false,
         }));
         changes[first..].rotate_right(deletes);
         Ok(())

@@ -13,12 +13,13 @@ use deltaflow_codec::avro::{AvroRowWriter, AvroSchema};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Chunk, Diff, Field, Result, Type, Value, ValueRef};
 use deltaflow_scalar::{array, text};
+use deltaflow_sql::FinalWindows;
 use serde_json::json;
 use serde_json::value::RawValue;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::canonical::{canonical, has_several_forms, without_trailing_zeros};
-use super::difference::KeyedChange;
+use super::difference::{KeyedChange, WindowId};
 use crate::kafka::registry::{RegistryClient, frame};
 use crate::kafka::sink::records::key_columns;
 
@@ -28,6 +29,8 @@ const MAX_DESCRIBED_KEY_BYTES: usize = 200;
 /// Encodes the rows of one view.
 pub(super) struct KeyedEncoder {
     view: Arc<View>,
+    /// The view's windows, if the topic keeps them after they have left the view.
+    pub windows: Option<FinalWindows>,
     key: Vec<usize>,
     /// The columns of the key that are written in their [canonical] form.
     canonical: Vec<usize>,
@@ -42,6 +45,14 @@ struct AvroFrames {
     key_schema: AvroSchema,
 }
 
+/// A row of the view, as it is written.
+pub(super) struct EncodedRow {
+    pub key: Vec<u8>,
+    pub row: Vec<u8>,
+    pub copies: Diff,
+    pub window: Option<WindowId>,
+}
+
 /// Where a record's value holds its row: the length of the frame at its start, and the range of the rest.
 pub(super) type RowPlace = (usize, Range<usize>);
 
@@ -49,6 +60,7 @@ impl KeyedEncoder {
     /// Makes an encoder, which writes Avro if there is a `registry`. The schemas are registered as those of `topic`.
     pub(super) async fn new(
         view: Arc<View>,
+        windows: Option<FinalWindows>,
         outflow: &Outflow,
         topic: &str,
         registry: Option<RegistryClient>,
@@ -75,27 +87,19 @@ impl KeyedEncoder {
                 key_schema: AvroSchema::parse(&[key_schema.to_string()])?,
             });
         }
-        Ok(Self { view, key, canonical: Vec::new(), format: outflow.format, avro })
+        // Equal values that are written differently, such as 1.0 and 1.00, must make one key.
+        let canonical = key.iter().copied().filter(|&column| has_several_forms(view.fields[column].ty)).collect();
+        Ok(Self { view, windows, key, canonical, format: outflow.format, avro })
     }
 
-    /// Has equal values that are written differently, such as 1.0 and 1.00, make one key.
-    pub(super) fn with_canonical_keys(self) -> Self {
-        let varies = |&column: &usize| has_several_forms(self.view.fields[column].ty);
-        Self { canonical: self.key.iter().copied().filter(varies).collect(), ..self }
-    }
-
-    /// Encodes the rows of `set` whose diffs have this `sign`, each as its key, itself and its diff.
-    pub(super) fn rows(
-        &self,
-        set: &RowSet,
-        sign: Diff,
-    ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>, Diff)>> + use<'_> {
+    /// Encodes the rows of `set` whose diffs have this `sign`.
+    pub(super) fn rows(&self, set: &RowSet, sign: Diff) -> impl Iterator<Item = Result<EncodedRow>> + use<'_> {
         set.stream_leading(self.view.fields.len()).flat_map(move |rows| {
             let rows = rows.filter(|row| rows.diffs()[row].signum() == sign);
             (0..rows.len()).map(move |row| {
                 let key = self.encode_key(&rows, row)?;
                 let value = self.record(&rows, row, 0..rows.width(), self.avro.as_ref().map(|it| &*it.value))?;
-                Ok((key, value, rows.diffs()[row]))
+                Ok(EncodedRow { key, row: value, copies: rows.diffs()[row], window: self.window_of(&rows, row) })
             })
         })
     }
@@ -214,6 +218,13 @@ impl KeyedEncoder {
             None => key.to_vec(),
         };
         serde_json::from_slice(&json).ok()
+    }
+
+    /// The column's name counts too, since the view that replaces this one may select the other bound of its windows.
+    fn window_of(&self, rows: &Chunk, row: usize) -> Option<WindowId> {
+        let column = self.windows?.column;
+        let ValueRef::Word(bound) = rows.column(column).get(row) else { return None };
+        Some(WindowId(xxh3_64_with_seed(self.view.fields[column].name.as_bytes(), bound as u64)))
     }
 
     fn encode_key(&self, rows: &Chunk, row: usize) -> Result<Vec<u8>> {

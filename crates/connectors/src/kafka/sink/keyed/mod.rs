@@ -5,7 +5,11 @@
 //!
 //! Invariant: after each transaction, the last record of each key has the view's row at one complete time, and the
 //! checksums of the partitions' last records add up to the view's checksum then. An instance resumes only from a time
-//! at which they do. Otherwise it reads the whole topic and sends the difference.
+//! at which they do. Otherwise it reads the whole topic and sends the difference, or stops if rows have expired
+//! from the topic.
+//!
+//! The topic of a view with `EMIT FINAL` also keeps the windows that expire. They leave the checksums without a record, and
+//! are never compared again. See `journal/bugs/bug-sink-deletes-final-windows.md`.
 
 mod canonical;
 mod difference;
@@ -19,6 +23,7 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::{Connector, Outflow};
 use deltaflow_cluster::{FeedSubscription, RowSet, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_sql::final_windows;
 
 use self::difference::KeyedView;
 use self::format::KeyedEncoder;
@@ -26,7 +31,7 @@ use self::topic::KeyedTopic;
 use crate::context::ConnectorContext;
 use crate::kafka::registry::RegistryClient;
 use crate::report::StatusReporter;
-use crate::thread::DedicatedThread;
+use crate::thread::{DedicatedThread, offload};
 
 /// The view's keys, and the rows of one transaction, may each take this fraction of the process's memory.
 const MEMORY_FRACTION: usize = 8;
@@ -55,10 +60,13 @@ pub(super) async fn run(
     let view = head.catalog.require_materialized_view(&outflow.view)?;
     let feed = context.replicas.while_live(context.replicas.view(view.id, head.time)).await?;
     let registry = RegistryClient::of(&connector.endpoint)?;
-    let encoder = KeyedEncoder::new(view.clone(), outflow, &connector.resource, registry).await?;
-    // A cluster that may yet go back to release 0.1.0 writes keys as that does.
-    let is_upgraded = context.writer.log().ticks.cluster_version() >= 2;
-    let encoder = Arc::new(if is_upgraded { encoder.with_canonical_keys() } else { encoder });
+    let describe = {
+        let catalog = head.catalog.clone();
+        let view = view.clone();
+        move || final_windows(&catalog, &view)
+    };
+    let windows = offload(describe).await??;
+    let encoder = Arc::new(KeyedEncoder::new(view.clone(), windows, outflow, &connector.resource, registry).await?);
     let max_bytes = context.replicas.row_store().budget_bytes() / MEMORY_FRACTION;
     let sink = connector.clone();
     let open = move || Ok((KeyedTopic::acquire(&sink, encoder.clone())?, KeyedView::new(encoder, max_bytes)));
@@ -67,7 +75,7 @@ pub(super) async fn run(
     let sink = KeyedSink { context, connector, reporter, feed, state, max_bytes };
     let mut subscription = match sink.resume().await? {
         Some(subscription) => subscription,
-        None => sink.reconcile().await?,
+        None => sink.reconcile(&view.name).await?,
     };
     let mut checked_at = Instant::now();
     loop {
@@ -75,9 +83,10 @@ pub(super) async fn run(
             sink.state.call(|(topic, _)| topic.check_ends()).await?;
             checked_at = Instant::now();
         }
-        reporter.delivered(subscription.position());
+        let unsent_checksum = sink.state.call(|(topic, _)| Ok(topic.unsent_checksum())).await?;
+        reporter.delivered_but_for(subscription.position(), unsent_checksum);
         if !sink.advance(&mut subscription).await? {
-            subscription = sink.reconcile().await?;
+            subscription = sink.reconcile(&view.name).await?;
         }
     }
 }
@@ -99,7 +108,9 @@ impl KeyedSink<'_> {
                 format!("the topic has a record of time {written}, which has not come yet"),
             ));
         }
-        let time = written.max(self.reporter.read().delivered.unwrap_or_default());
+        let report = self.reporter.read();
+        let time = written.max(report.delivered.unwrap_or_default());
+        let unsent_checksum = if report.delivered == Some(time) { report.unsent_checksum } else { 0 };
         let resumed = async {
             let subscription = FeedSubscription::resume(vec![self.feed.clone()], time).await?;
             Ok((subscription, self.feed.read_as_of(time).await?))
@@ -112,8 +123,15 @@ impl KeyedSink<'_> {
             return Ok(None);
         }
         subscription.keep_history();
-        let fits = self.state.call(move |(_, view)| Ok(view.reset_to(&content.rows).ok() == Some(checksum))).await?;
-        Ok(fits.then_some(subscription))
+        let fits = move |(topic, view): &mut (KeyedTopic, KeyedView)| {
+            let checksum = checksum.wrapping_add(unsent_checksum);
+            let fits = view.reset_to(&content.rows).ok() == Some(checksum);
+            if fits {
+                topic.correct_checksum(checksum);
+            }
+            Ok(fits)
+        };
+        Ok(self.state.call(fits).await?.then_some(subscription))
     }
 
     /// Delivers the next step of the subscription in one transaction. Returns false, having sent nothing, if the view
@@ -134,20 +152,33 @@ impl KeyedSink<'_> {
     }
 
     /// Brings the topic to the view's present content in one transaction, and subscribes from there.
-    async fn reconcile(&self) -> Result<FeedSubscription> {
+    async fn reconcile(&self, view_name: &str) -> Result<FeedSubscription> {
         // Look at the view first, so that the topic is not read again and again while the view cannot be delivered.
-        let (_, rows) = self.present_content().await?;
-        self.state.call(move |(_, view)| view.reset_to(&rows)).await?;
+        let first = self.present_content().await?;
+        let (encoder, written) = self.state.call(|(topic, _)| Ok((topic.encoder(), topic.last_time()))).await?;
+        if let Some((windows, delivered)) = encoder.windows.zip(self.reporter.read().delivered) {
+            let cure = "drop the sink and create it again";
+            let skipped = [delivered.max(written), first.0.position()];
+            self.context.check_no_window_is_missed(view_name, windows, skipped, cure).await?;
+        }
+        let rows = first.1.clone();
+        let scope = self.state.call(move |(_, view)| view.reset_to(&rows).and_then(|_| view.scope_of(&rows))).await?;
         self.reporter.recovering();
 
-        let encoder = self.state.call(|(topic, _)| Ok(topic.encoder())).await?;
-        let (held, has_former_key) = topic::read_rows(self.connector, encoder, self.max_bytes).await?;
-        let (subscription, rows) = self.present_content().await?;
+        // The scope holds only for that content. Any other view is read again, which skips the changes meanwhile.
+        let first = scope.is_some().then_some(first);
+        let held = topic::read_rows(self.connector, encoder, scope, self.max_bytes).await?;
+        let (subscription, rows) = match first {
+            Some(first) => first,
+            None => self.present_content().await?,
+        };
         let time = subscription.position();
+        let sink = self.connector.clone();
         let deliver = move |(topic, view): &mut (KeyedTopic, KeyedView)| {
-            topic.correct_checksum(held.checksum());
-            let changes = view.difference_from(held, &rows, time)?;
-            topic.check_keys_keep_their_bytes(&changes, has_former_key)?;
+            topic.check_no_row_has_expired(&sink, &held, time)?;
+            topic.correct_checksum(held.rows.checksum());
+            let changes = view.difference_from(held.rows, &rows, time)?;
+            topic.check_keys_keep_their_bytes(&changes, held.has_former_key)?;
             topic.deliver(changes)
         };
         self.state.call(deliver).await.map(|()| subscription)

@@ -4,8 +4,10 @@
 //! ```text
 //! deltaflow-time:  1798761600050                the commit time of the change
 //! deltaflow-state: 5c1f0b7a9e44d213 0 19 44     the partition's checksum so far, and where the value holds the new row
+//! deltaflow-window: 0e93a1c47b2d6f58            the final window of the new row, if it has one
 //! ```
 
+use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::sync::Arc;
 
@@ -17,14 +19,16 @@ use rdkafka::Message;
 use rdkafka::message::{BorrowedMessage, Header, OwnedHeaders};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::difference::{KeyedChange, KeyedRows};
+use super::difference::{KeyedChange, KeyedRows, ViewScope, WindowId};
 use super::format::{KeyedEncoder, RowPlace};
+use crate::kafka::client::{Consumer, describe_cleanup};
 use crate::kafka::headers::header;
 use crate::kafka::sink::replay;
 use crate::kafka::sink::topic_producer::TopicProducer;
 
 const TIME_HEADER: &CStr = c"deltaflow-time";
 const STATE_HEADER: &CStr = c"deltaflow-state";
+const WINDOW_HEADER: &CStr = c"deltaflow-window";
 
 /// A topic that this instance alone may write to.
 pub(super) struct KeyedTopic {
@@ -33,9 +37,24 @@ pub(super) struct KeyedTopic {
     /// The checksum in the last record of each partition.
     checksums: Vec<u64>,
     /// What must be added to the next record's checksum, so that the partitions add up to the rows that the topic
-    /// holds.
+    /// holds, apart from the final windows that have expired.
     correction: u64,
     last_time: CommitTime,
+    /// The partitions that had no record when the topic was acquired, until the checksum is known to be right. Their
+    /// checksums may have expired with their records.
+    unconfirmed: Vec<usize>,
+}
+
+/// What a pass over the whole topic has found.
+pub(super) struct TopicContent {
+    /// The last row of each key in the view's scope.
+    pub rows: KeyedRows,
+    /// Whether the topic has the tombstone of a key that the view writes in other bytes.
+    pub has_former_key: bool,
+    /// The time of each partition's first record.
+    first_times: BTreeMap<usize, CommitTime>,
+    encoder: Arc<KeyedEncoder>,
+    scope: Option<ViewScope>,
 }
 
 /// What the headers of a record say.
@@ -43,6 +62,7 @@ struct RecordHeaders {
     time: CommitTime,
     checksum: u64,
     place: Option<RowPlace>,
+    window: Option<WindowId>,
 }
 
 impl KeyedTopic {
@@ -52,7 +72,8 @@ impl KeyedTopic {
         let lasts = replay::last_of_each_partition(sink, RecordHeaders::of)?;
         let checksums = lasts.iter().map(|last| last.as_ref().map_or(0, |it| it.checksum)).collect();
         let last_time = lasts.iter().flatten().map(|last| last.time).max().unwrap_or_default();
-        Ok(Self { producer, encoder, checksums, correction: 0, last_time })
+        let unconfirmed = lasts.iter().positions(Option::is_none).collect();
+        Ok(Self { producer, encoder, checksums, correction: 0, last_time, unconfirmed })
     }
 
     /// The time of the latest record, or zero if there is none.
@@ -65,9 +86,40 @@ impl KeyedTopic {
         self.checksums.iter().copied().fold(self.correction, u64::wrapping_add)
     }
 
-    /// Takes note that the rows of the topic have been read, and have this `checksum`.
+    /// Fails if retention may have removed a row that consumers have received, given the `content` that has been read
+    /// back for the view at `time`. If that row has left the view, no tombstone would ever be sent for it.
+    pub(super) fn check_no_row_has_expired(
+        &self,
+        sink: &Connector,
+        content: &TopicContent,
+        time: CommitTime,
+    ) -> Result<()> {
+        let checksum = content.rows.checksum();
+        // A partition that reaches back beyond the view's final windows has lost none of them.
+        let reaches_back = |partition: &usize| {
+            let first = content.first_times.get(partition);
+            self.encoder.windows.zip(first).is_some_and(|(windows, &first)| windows.have_turned_over(first, time))
+        };
+        let extents = Consumer::new(sink, &[])?.extents()?;
+        let mut trimmed = extents.iter().positions(|&(first, _)| first > 0).filter(|it| !reaches_back(it));
+        let may_lack_rows = trimmed.any(|it| checksum != self.checksum() || self.unconfirmed.contains(&it));
+        if may_lack_rows && describe_cleanup(sink)?.may_expire {
+            let message = "the topic's retention has removed rows, so the sink cannot tell which deletes its consumers \
+                need; set cleanup.policy=compact on the topic, and have them discard their rows and read it from its start";
+            return Err(Error::new(Code::HistoryGone, message));
+        }
+        Ok(())
+    }
+
+    /// What the view's checksum has gained since the last record, as final windows have expired.
+    pub(super) fn unsent_checksum(&self) -> u64 {
+        if self.encoder.windows.is_some() { self.correction } else { 0 }
+    }
+
+    /// Takes note that the rows which have been delivered are known to have this `checksum`.
     pub(super) fn correct_checksum(&mut self, checksum: u64) {
         self.correction = self.correction.wrapping_add(checksum.wrapping_sub(self.checksum()));
+        self.unconfirmed.clear();
     }
 
     /// Fails if `changes` may delete a key and add it again in other bytes, as after a change of its type. The two
@@ -101,16 +153,24 @@ impl KeyedTopic {
 
     /// Sends `changes` in one transaction. After an error, the topic must be dropped.
     pub(super) fn deliver(&mut self, changes: Vec<KeyedChange>) -> Result<()> {
-        let Self { producer, encoder, checksums, correction, last_time } = self;
-        let Some(last) = changes.last() else { return Ok(()) };
+        let Self { producer, encoder, checksums, correction, last_time, .. } = self;
+        let Some(last) = changes.iter().rfind(|change| !change.is_expiry) else {
+            *correction = changes.iter().map(KeyedChange::checksum).fold(*correction, u64::wrapping_add);
+            return Ok(());
+        };
         *last_time = last.time;
         producer.transact(|producer| {
             for change in changes {
+                *correction = correction.wrapping_add(change.checksum());
+                if change.is_expiry {
+                    continue;
+                }
                 let partition = (xxh3_64(&change.key) % checksums.len() as u64) as usize;
                 let checksum = &mut checksums[partition];
-                *checksum = checksum.wrapping_add(change.checksum()).wrapping_add(std::mem::take(correction));
+                *checksum = checksum.wrapping_add(std::mem::take(correction));
                 let send = |value: Option<&[u8]>, place| {
-                    let headers = RecordHeaders { time: change.time, checksum: *checksum, place }.encode();
+                    let headers =
+                        RecordHeaders { time: change.time, checksum: *checksum, place, window: change.window }.encode();
                     producer.send(partition, Some(&change.key), value, Some(headers))
                 };
                 if let Some((value, place)) = encoder.value(&change) {
@@ -126,15 +186,16 @@ impl KeyedTopic {
     }
 }
 
-/// Reads the whole topic, and returns the last row of each key, and whether it has the tombstone of a key that `encoder`
-/// writes in other bytes. Fails if the rows take more than `max_bytes`.
+/// Reads the whole topic, and leaves out the rows that are beyond the view's `scope`. Fails if the others take more than
+/// `max_bytes`.
 pub(super) async fn read_rows(
     sink: &Connector,
     encoder: Arc<KeyedEncoder>,
+    scope: Option<ViewScope>,
     max_bytes: usize,
-) -> Result<(KeyedRows, bool)> {
-    let add = |(rows, has_former_key, encoder): &mut (KeyedRows, bool, Arc<KeyedEncoder>),
-               record: &BorrowedMessage<'_>| {
+) -> Result<TopicContent> {
+    let add = |content: &mut TopicContent, record: &BorrowedMessage<'_>| {
+        let TopicContent { rows, has_former_key, first_times, encoder, scope } = content;
         let (Some(key), Some(headers)) = (record.key(), RecordHeaders::of(record)) else {
             let message = "the topic has records that no sink of this format wrote; give the sink a topic of its own";
             return Err(Error::new(Code::InvalidDefinition, message));
@@ -142,10 +203,12 @@ pub(super) async fn read_rows(
         let value = record.payload().unwrap_or_default();
         let row = headers.place.and_then(|(frame, rest)| Some([value.get(..frame)?, value.get(rest)?].concat()));
         *has_former_key |= record.payload().is_none() && encoder.writes_key_otherwise(key);
-        rows.set(key.into(), row)
+        first_times.entry(record.partition() as usize).or_insert(headers.time);
+        rows.set(key.into(), row.filter(|_| scope.as_ref().is_none_or(|scope| scope.covers(key, headers.window))))
     };
-    let (rows, has_former_key, _) = replay::whole_topic(sink, (KeyedRows::new(max_bytes), false, encoder), add).await?;
-    Ok((rows, has_former_key))
+    let rows = KeyedRows::new(max_bytes);
+    let empty = TopicContent { rows, has_former_key: false, first_times: BTreeMap::new(), encoder, scope };
+    replay::whole_topic(sink, empty, add).await
 }
 
 impl RecordHeaders {
@@ -156,14 +219,17 @@ impl RecordHeaders {
         let checksum = u64::from_str_radix(state.next()?, 16).ok()?;
         let place = state.filter_map(|number| number.parse().ok()).collect_tuple();
         let time = CommitTime(text(TIME_HEADER)?.parse().ok()?);
-        Some(Self { time, checksum, place: place.map(|(frame, start, end)| (frame, start..end)) })
+        let window = text(WINDOW_HEADER).and_then(|id| u64::from_str_radix(id, 16).ok()).map(WindowId);
+        Some(Self { time, checksum, place: place.map(|(frame, start, end)| (frame, start..end)), window })
     }
 
     fn encode(self) -> OwnedHeaders {
         let place = self.place.map_or(String::new(), |(frame, rest)| format!(" {frame} {} {}", rest.start, rest.end));
         let state = format!("{:016x}{place}", self.checksum);
-        OwnedHeaders::new()
+        let headers = OwnedHeaders::new()
             .insert(Header { key: &TIME_HEADER.to_string_lossy(), value: Some(&self.time.to_string()) })
-            .insert(Header { key: &STATE_HEADER.to_string_lossy(), value: Some(&state) })
+            .insert(Header { key: &STATE_HEADER.to_string_lossy(), value: Some(&state) });
+        let Some(WindowId(window)) = self.window else { return headers };
+        headers.insert(Header { key: &WINDOW_HEADER.to_string_lossy(), value: Some(&format!("{window:016x}")) })
     }
 }

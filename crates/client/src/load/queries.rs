@@ -1,0 +1,59 @@
+//! The options that batches are sent with, as paths of the HTTP API.
+
+use itertools::{Itertools, iproduct};
+
+use super::layouts::PartitionValues;
+use crate::percent_encoded;
+
+/// How the engine is to read the batches of one file.
+#[derive(Clone, Default)]
+pub(super) struct BatchQuery {
+    pub table: String,
+    pub skips_bad_rows: bool,
+    pub ignores_extra_columns: bool,
+    pub null: Option<String>,
+    pub date_order: Option<String>,
+    pub epoch_unit: Option<String>,
+    /// The values that the file's path gives to columns of the table.
+    pub defaults: PartitionValues,
+}
+
+impl BatchQuery {
+    /// The path and the query that batches are posted to.
+    pub(super) fn path(&self) -> String {
+        let defaults = serde_json::to_string(&self.defaults).expect("strings have a form in JSON");
+        let query = [
+            ("on_error", self.skips_bad_rows.then_some("skip")),
+            ("extra_columns", self.ignores_extra_columns.then_some("ignore")),
+            ("null", self.null.as_deref()),
+            ("date_order", self.date_order.as_deref()),
+            ("epoch_unit", self.epoch_unit.as_deref()),
+            ("defaults", (!self.defaults.is_empty()).then_some(&*defaults)),
+        ];
+        let mut query =
+            query.into_iter().filter_map(|(name, value)| Some(format!("{name}={}", percent_encoded(value?))));
+        format!("/v1/tables/{}/rows?{}", percent_encoded(&self.table), query.join("&"))
+    }
+
+    /// The path that release 0.2.0 posted to, which knew fewer options.
+    pub(super) fn path_without_later_options(&self) -> String {
+        Self { date_order: None, epoch_unit: None, defaults: PartitionValues::new(), ..self.clone() }.path()
+    }
+
+    /// The paths with the other options that an earlier run may have had, the likeliest first.
+    pub(super) fn former_paths(&self) -> Vec<String> {
+        let given_or_not = |option: &Option<String>| [option.clone(), None];
+        let options = iproduct!(
+            [self.ignores_extra_columns, !self.ignores_extra_columns],
+            given_or_not(&self.null),
+            given_or_not(&self.date_order),
+            given_or_not(&self.epoch_unit),
+            [self.defaults.clone(), PartitionValues::new()]
+        );
+        let paths = options.map(|(ignores_extra_columns, null, date_order, epoch_unit, defaults)| {
+            Self { ignores_extra_columns, null, date_order, epoch_unit, defaults, ..self.clone() }.path()
+        });
+        // The first has the options of this run.
+        paths.unique().skip(1).collect()
+    }
+}

@@ -1,0 +1,192 @@
+//! Sends ticks to the engine, and keeps its dataflow in step with the catalog.
+//!
+//! Invariant: the planner, the footprints and the engine all stand at `position`, except while a tick is being applied.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use deltaflow_catalog::{Build, Edit};
+use deltaflow_dataflow::{Command, HeldNodes, Install, Opening};
+use deltaflow_ir::{Graph, ViewPlan};
+use deltaflow_log::{Position, Tick, TickIndex, Writer};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, TableId, ViewId};
+use deltaflow_plan::{Migration, Planner};
+
+use crate::Host;
+use crate::feed::ViewDelta;
+use crate::replica::footprint::Footprint;
+use crate::replica::lookahead::Lookahead;
+use crate::replica::opening::Opened;
+use crate::replica::partial_checkpoints::DeferredViews;
+use crate::replica::process::Process;
+use crate::replica::publisher::Publisher;
+use crate::replica::slice_proposer::SliceProposer;
+use crate::threads::blocking;
+
+/// The engine of a replica, with the views and queries that it runs.
+pub(super) struct RunningViews {
+    pub(super) process: Process,
+    pub(super) publisher: Publisher,
+    /// The position of the last tick that was sent to the engine.
+    pub(super) position: Position,
+    pub(super) planner: Arc<Planner>,
+    pub(super) build: Build,
+    pub(super) lookahead: Lookahead,
+    /// The views that have plans, but are not installed until the replay reaches a partial checkpoint.
+    deferred: Option<DeferredViews>,
+    /// The dataflow nodes of each view and query that the engine runs.
+    pub(super) footprints: HashMap<ViewId, Footprint>,
+    pub(super) slice_proposer: SliceProposer,
+    /// The time of the last checkpoint that was begun or restored.
+    checkpointed_at: CommitTime,
+    pub(super) host: Host,
+}
+
+impl RunningViews {
+    /// Takes over an engine that has been opened. Also returns the views that are installed in it.
+    pub(super) fn new(
+        process: Process,
+        publisher: Publisher,
+        Opened { position, planner, build, lookahead, deferred }: Opened,
+        host: Host,
+        writer: Writer,
+    ) -> (Self, Vec<ViewId>) {
+        let Migration { graph, mut views, .. } = planner.everything();
+        views.retain(|&(view, _)| !is_deferred(deferred.as_ref(), view));
+        let mut running = Self {
+            process,
+            slice_proposer: SliceProposer::new(writer, publisher.backfills.clone()),
+            checkpointed_at: position.time,
+            publisher,
+            position,
+            planner,
+            build,
+            lookahead,
+            deferred,
+            footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
+            host,
+        };
+        running.note_backfilling_views();
+        (running, views.into_iter().map(|(view, _)| view).collect())
+    }
+
+    /// Whether a query or a checkpoint may be started after the last tick.
+    pub(super) fn takes_requests(&self) -> bool {
+        // A checkpoint closes its time to the nodes that await slices, and a query might need one of those.
+        let is_closed = self.checkpointed_at == self.position.time && self.planner.has_backfills();
+        let is_leaving_out = self.lookahead.is_leaving_out() || self.deferred.is_some();
+        !is_leaving_out && !is_closed
+    }
+
+    /// Sends one tick to the engine, followed by the changes to the dataflow that its catalog change calls for. It first
+    /// gives `note` the tick's time, the index of the next tick, and the rows that are sent.
+    pub(super) async fn apply(
+        &mut self,
+        Tick { position, batches, change }: Tick,
+        note: impl FnOnce(CommitTime, TickIndex, &[(TableId, Op, Chunk)]),
+    ) {
+        assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
+        let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
+        note(position.time, position.next, &batches);
+        let bytes = batches.iter().map(|(.., rows)| rows.value_bytes()).sum();
+        if self.host.memory.is_large_input(bytes) {
+            self.host.memory.expect_input(bytes);
+        }
+        let pool = self.host.pool();
+        // Slices that were proposed in an earlier build say nothing of how far this one has got.
+        let slices =
+            change.iter().flat_map(|change| change.slices(pool)).filter(|_| position.catalog.build(pool) == self.build);
+        let slices = Vec::from_iter(slices.copied());
+        let change = change.filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. }, ..]));
+        if change.is_some() {
+            // The list must change before the tick is sent, or a dropped view might become complete at the very time at
+            // which another of the same name begins.
+            self.publisher.list(position.time, &position.catalog);
+        }
+        self.process.send(Command::Tick { time: position.time, batches });
+        if !slices.is_empty() {
+            self.slice_proposer.note_slices(position.time, &slices, &self.host);
+            self.process.send(Command::Backfill(slices));
+        }
+        self.position = position;
+        if change.is_none() {
+            return self.publisher.feed.list(self.position.time, None);
+        }
+        let mut planner = std::mem::take(&mut self.planner);
+        let mut lookahead = std::mem::take(&mut self.lookahead);
+        let position = self.position.clone();
+        let follow = move || (lookahead.follow(Arc::make_mut(&mut planner), &position), planner, lookahead);
+        let ((migration, held), planner, lookahead) = blocking(follow).await;
+        self.planner = planner;
+        self.lookahead = lookahead;
+        self.migrate(migration, Some(held));
+        self.note_backfilling_views();
+    }
+
+    /// Installs the deferred views from their partial checkpoint, if the last tick is the one at which that was taken.
+    pub(super) fn install_deferred_views(&mut self) {
+        let Some(deferred) = self.deferred.take_if(|it| it.position.time <= self.position.time) else { return };
+        let DeferredViews { position, mut histories, workers } = deferred;
+        assert_eq!(position.time, self.position.time, "the log has the tick of a partial checkpoint");
+        let Migration { graph, mut views, .. } = self.planner.everything();
+        let listed = self.publisher.feed.listing().views;
+        views.retain(|(id, _)| {
+            let Some(history) = histories.remove(id) else { return false };
+            listed.get(id).inspect(|view| view.apply(ViewDelta::Whole(history)));
+            true
+        });
+        tracing::info!("restoring {} views from the partial checkpoint at {}", views.len(), position.time);
+        self.footprints.extend(Footprint::of(&views, &graph, self.host.place));
+        let install = Install { restored: workers, opening: Opening::Changes, ..Install::default() };
+        let commands = self.publisher.migrate(Migration { graph, views, ..Migration::default() }, install);
+        commands.into_iter().for_each(|command| self.process.send(command));
+    }
+
+    pub(super) fn migrate(&mut self, mut migration: Migration, held: Option<HeldNodes>) {
+        migration.views.retain(|&(view, _)| !is_deferred(self.deferred.as_ref(), view));
+        for view in &migration.dropped_views {
+            self.footprints.remove(view);
+            let reason = "the query was stopped: it went over its budget or was cancelled, or what it reads was dropped or purged";
+            self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
+        }
+        self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
+        let commands = self.publisher.migrate(migration, Install { held, ..Install::default() });
+        commands.into_iter().for_each(|command| self.process.send(command));
+    }
+
+    pub(super) fn begin_checkpoint(&mut self, fallback: CommitTime) -> Position {
+        self.process.send(Command::Checkpoint { views: self.planner.views().collect(), fallback });
+        self.checkpointed_at = self.position.time;
+        self.position.clone()
+    }
+
+    /// Whether a query with this `plan` would have to wait for a node that is being backfilled in slices. To install it
+    /// would give that node all its remaining rows at once, and checkpoints would wait for them.
+    pub(super) fn needs_unfilled_node(&self, graph: &Graph, plan: &ViewPlan) -> bool {
+        if !self.planner.has_backfills() {
+            return false;
+        }
+        let (_, footprint) = Footprint::of(&[(ViewId(0), plan.clone())], graph, self.host.place).remove(0);
+        let status = self.slice_proposer.status.borrow();
+        footprint.nodes.iter().any(|node| status.unfilled.contains_key(node))
+    }
+
+    /// Whether `id` is that of a view which an administrator has created, and not that of an ad-hoc or live query.
+    pub(super) fn is_named_view(&self, id: ViewId) -> bool {
+        let catalog = &self.position.catalog;
+        catalog.view(id).is_some() && !catalog.live_queries().contains_key(&id)
+    }
+
+    /// Records the footprints of the views that have begun to backfill in slices.
+    fn note_backfilling_views(&mut self) {
+        let Migration { graph, mut views, .. } = self.planner.backfilling();
+        views.retain(|&(view, _)| !self.footprints.contains_key(&view) && !is_deferred(self.deferred.as_ref(), view));
+        if !views.is_empty() {
+            self.footprints.extend(Footprint::of(&views, &graph, self.host.place));
+        }
+    }
+}
+
+fn is_deferred(deferred: Option<&DeferredViews>, view: ViewId) -> bool {
+    deferred.is_some_and(|deferred| deferred.histories.contains_key(&view))
+}

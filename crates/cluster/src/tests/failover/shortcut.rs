@@ -1,0 +1,56 @@
+//! Tests a replica that replays the log, but too slowly to gain on it.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_log::{BlobName, BlobStore};
+
+use super::*;
+
+/// A store that takes as long to read each of the `old` blobs as the test waits for anything.
+struct SlowForOld {
+    blobs: Arc<dyn BlobStore>,
+    old: Vec<BlobName>,
+}
+
+#[async_trait]
+impl BlobStore for SlowForOld {
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+        self.blobs.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        if self.old.contains(name) {
+            tokio::time::sleep(TIMEOUT).await;
+        }
+        self.blobs.get(name).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
+        self.blobs.list(folder).await
+    }
+
+    async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        self.blobs.delete(names).await
+    }
+}
+
+/// The worker's own checkpoint is recent enough to be preferred, were it not for the shortcut.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_does_not_gain_starts_again_from_the_other_ones_checkpoint() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    cluster.kill(1);
+    auditor.audit(&mut world).await;
+
+    let mut host = world.host("worker-1");
+    let old = world.log.blobs.list("segments").await.unwrap();
+    assert!(!old.is_empty());
+    host.log.blobs = Arc::new(SlowForOld { blobs: world.log.blobs.clone(), old });
+    cluster.revive_on(host, 1);
+    auditor.check_during(&world, cluster.whole()).await;
+
+    cluster.kill(0);
+    auditor.audit(&mut world).await;
+}

@@ -1,0 +1,69 @@
+//! Turns the batches sent to a table with a primary key into changes to its rows, and takes rows out when they expire.
+
+use std::sync::Arc;
+
+use deltaflow_model::{self as model, Chunk, CommitTime, RowOrder};
+use deltaflow_state::{Arrangement, HeldRows, KeyRevision};
+use parking_lot::Mutex;
+
+use super::keyed_revision::{KeyedChanges, revise_in_batches};
+use super::table::RUN_WEIGHT;
+use super::table::admission::{Expiries, TableAdmission};
+use super::{ByRole, Intake, PhysicalOperator, Pieces, StateRole, first_input};
+use crate::table_sketch::{SharedSketch, TableSketch};
+
+pub(super) struct KeyedTableOperator {
+    table: model::Table,
+    rows: Arrangement,
+    expiries: Option<Expiries>,
+    sketch: SharedSketch,
+}
+
+impl PhysicalOperator for KeyedTableOperator {
+    fn step(&mut self, now: CommitTime, sent: Vec<Vec<Chunk>>) -> Pieces {
+        let due = self.expiries.as_ref().map(|expiries| expiries.release(now)).into_iter().flatten();
+        let sent = first_input(&sent);
+        let admission = TableAdmission::new(&self.table, now, &self.expiries, &self.sketch);
+        let sketch = Arc::clone(&self.sketch);
+        sketch.lock().advance_to(now);
+        // The rows that expire go first, so an upsert finds only rows that its changes may retract.
+        let rows = self.rows.clone();
+        let expired = due.filter(|due| !due.is_empty()).map(move |due| rows.apply(now, &due));
+        let expired = expired.inspect(move |expired| sketch.lock().record(expired));
+        let sent = admission.expired_as_deletes(&sent);
+        let changes = revise_in_batches(&self.rows, now, sent, RUN_WEIGHT, last_changes);
+        Box::new(expired.chain(changes.inspect(move |changes| admission.record(changes))))
+    }
+
+    fn intake(&self) -> Intake {
+        Intake::InOrder
+    }
+
+    fn table_sketch(&self) -> Option<SharedSketch> {
+        Some(Arc::clone(&self.sketch))
+    }
+}
+
+impl KeyedTableOperator {
+    pub(super) fn new(table: &model::Table, arrangements: &ByRole<Arrangement>, now: CommitTime) -> Self {
+        let rows = arrangements[&StateRole::Output].clone();
+        let expiries = Expiries::of(table, arrangements, now);
+        let size = rows.size();
+        let restored = super::table::content(table, &rows.latest(), now);
+        let sketch = TableSketch::new(table, now, size.rows.saturating_sub(size.undone_rows()), restored);
+        Self { table: table.clone(), rows, expiries, sketch: Arc::new(Mutex::new(sketch)) }
+    }
+}
+
+/// Lets the last of the `sent` changes to each key replace or delete its row.
+fn last_changes(sent: &KeyedChanges, held: &HeldRows) -> Vec<KeyRevision> {
+    let mut lasts = sent.firsts.clone();
+    sent.rows.positions().zip(&sent.keys).for_each(|(row, &key)| lasts[key as usize] = row);
+    let order = RowOrder::by_columns(&sent.rows, &held.rows, (0..sent.rows.width()).rev());
+    let revision = |(last, place): (u32, &Option<u32>)| match *place {
+        _ if sent.rows.diffs()[last as usize] < 0 => KeyRevision::Delete,
+        Some(old) if order.equal(last as usize, old as usize) => KeyRevision::Keep,
+        _ => KeyRevision::Take(last),
+    };
+    lasts.into_iter().zip(&held.places).map(revision).collect()
+}

@@ -1,0 +1,19 @@
+//! The stamp on whatever is derived from a definition's text.
+
+use serde::{Deserialize, Serialize};
+
+/// Which release's binder and planner gave a view or a rule its stored form. The default stands for 0.1.0 and 0.2.0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BinderVersion(u32);
+
+impl BinderVersion {
+    /// This release's version. Raise it if some text is bound otherwise than in the last release, or if that release's
+    /// recorded choices no longer fit the planner. Every definition is then bound again before anything is served, so
+    /// raise `OLDEST_PEER_VERSION` with it. See `journal/a-views-text-is-its-definition.md`.
+    pub const CURRENT: Self = Self(1);
+
+    /// Whether a form with this stamp must be derived again before it is used.
+    pub fn is_outdated(self) -> bool {
+        self < Self::CURRENT
+    }
+}

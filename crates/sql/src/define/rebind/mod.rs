@@ -1,0 +1,134 @@
+//! Binds every definition again from its text, once after an upgrade. See `journal/a-views-text-is-its-definition.md`.
+//!
+//! Invariant: this cannot fail, since nothing is served until its edits are committed. A definition either gets the
+//! meaning that this release gives to its text, or is put in [`Doubt`].
+//!
+//! Invariant: a view keeps its columns, and reads only the tables and views that it read before. The rights of its owner
+//! were checked for those.
+
+mod prints;
+mod rules;
+
+use std::sync::Arc;
+
+use deltaflow_catalog::{Catalog, Doubt, Edit, Item, SuspensionCause, View};
+use deltaflow_model::containment::contain;
+use deltaflow_model::{Error, ViewId};
+
+use self::prints::{LostQuotes, constants_of_query};
+use super::archive::check_replacement;
+use super::view::{bind_query, bind_text};
+use crate::algebra::{limit_drift, meaning_of};
+use crate::parse::{ViewSyntax, with_view_syntax};
+
+/// The change that brings a catalog's definitions up to date.
+pub struct Rebinding {
+    /// The edits, which give every view a new id and no plan.
+    pub edits: Vec<Edit>,
+    /// The catalog after the edits.
+    pub draft: Catalog,
+    /// A sentence for the operator about each definition that has been put in doubt.
+    pub warnings: Vec<String>,
+}
+
+/// A doubt, and what the operator is told of it.
+struct Objection {
+    doubt: Doubt,
+    detail: String,
+}
+
+/// Binds all the defaults, constraints and views of `catalog` again. A view that was suspended stays so.
+pub fn rebind(catalog: &Catalog) -> Rebinding {
+    let mut rebinding = Rebinding { edits: Vec::new(), draft: catalog.clone(), warnings: Vec::new() };
+
+    // End whatever only served a client or a gateway of the earlier release.
+    rebinding.add(Edit::CancelReplan);
+    catalog.ad_hoc_queries().keys().for_each(|&id| rebinding.add(Edit::EndQuery(id)));
+    catalog.live_queries().keys().for_each(|&id| rebinding.add(Edit::DropLiveQuery(id)));
+    let views = rebinding.draft.items().filter_map(Item::as_view).cloned();
+    let (shadow_views, views): (Vec<_>, Vec<_>) = views.partition(|view| view.is_shadow());
+    shadow_views.iter().rev().for_each(|view| rebinding.add(Edit::Drop(view.name.clone())));
+
+    for table in catalog.tables().filter(|table| !(table.defaults.is_empty() && table.checks.is_empty())) {
+        let table = rules::rebind_rules(catalog, table, &mut rebinding.warnings);
+        rebinding.add(Edit::SetRules(Arc::new(table)));
+    }
+
+    // Each view comes after all that it reads, so it is bound against their new forms.
+    let mut suspensions = Vec::new();
+    for old in views {
+        let id = ViewId(rebinding.draft.next_id());
+        let view = contain_objection(|| rebind_view(&old, catalog, &rebinding.draft)).unwrap_or_else(|objection| {
+            rebinding.warnings.push(format!("view \"{}\" is suspended: {objection}", old.name));
+            old.in_doubt(id, objection.doubt)
+        });
+        let carried = || catalog.carry_suspension(old.id, id, |cause| cause != SuspensionCause::Inherited);
+        let in_doubt = view.doubt.map(|doubt| Edit::suspend(id, SuspensionCause::InDoubt, doubt.cause()));
+        suspensions.extend(in_doubt.or_else(carried));
+        rebinding.add(Edit::Replace(Arc::new(view)));
+    }
+    // These come last, since no view can be created on a suspended one. A reader goes first, so as to keep its own reason.
+    suspensions.into_iter().rev().for_each(|edit| rebinding.add(edit));
+    rebinding
+}
+
+impl Rebinding {
+    fn add(&mut self, edit: Edit) {
+        self.draft.edit(&edit).expect("each edit is made for the draft");
+        self.edits.push(edit);
+    }
+}
+
+/// Binds the text of `old`, which is a view of the catalog `before`, to replace it in `draft`.
+fn rebind_view(old: &View, before: &Catalog, draft: &Catalog) -> Result<View, Objection> {
+    if let Some(doubt) = old.doubt {
+        return Err(doubt.into());
+    }
+    let bind = |syntax: &ViewSyntax| {
+        if let Some(lost) = LostQuotes::possible_in(&old.sql) {
+            // The views beneath must have their former forms, since a plain one is part of this one's.
+            let relation = limit_drift(before, &bind_query(&before.known_to(old), syntax)?.0.relation);
+            let is_faithful = match lost {
+                LostQuotes::OfConstant => constants_of_query(&old.relation).are_among(&constants_of_query(&relation)),
+                LostQuotes::OfName => meaning_of(&old.relation) == meaning_of(&relation),
+            };
+            if !is_faithful {
+                return Ok(None);
+            }
+        }
+        bind_text(draft, old, syntax, &old.fields).map(Some)
+    };
+    let view = with_view_syntax(&old.sql, old.materialized, bind)?.ok_or(Doubt::Misprinted)?;
+    if !view.dependencies.is_subset(&old.dependencies) {
+        return Err(Doubt::Misprinted.into());
+    }
+    if !view.fields.iter().map(|field| field.ty).eq(old.fields.iter().map(|field| field.ty)) {
+        return Err(Doubt::OtherColumns.into());
+    }
+    check_replacement(draft, &view)?;
+    Ok(view)
+}
+
+/// Runs `bind`, and treats a bug that it meets as a refusal of the text.
+fn contain_objection<T>(bind: impl FnOnce() -> Result<T, Objection>) -> Result<T, Objection> {
+    contain(bind).unwrap_or_else(|detail| Err(Objection { doubt: Doubt::Refused, detail }))
+}
+
+impl From<Doubt> for Objection {
+    fn from(doubt: Doubt) -> Self {
+        Self { doubt, detail: String::new() }
+    }
+}
+
+impl From<Error> for Objection {
+    fn from(error: Error) -> Self {
+        Self { doubt: Doubt::Refused, detail: error.message }
+    }
+}
+
+impl std::fmt::Display for Objection {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.doubt.cause())?;
+        if self.detail.is_empty() { Ok(()) } else { write!(f, " ({})", self.detail) }
+    }
+}

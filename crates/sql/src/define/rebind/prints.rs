@@ -1,0 +1,88 @@
+//! Tells whether a stored text can be trusted to say what was written.
+//!
+//! Release 0.1.0 stored the parser's print of a view's query, and every release stores that of a default or a constraint.
+//! The print leaves a quote undoubled after another quote or a backslash, and writes `- -x` as a comment. So `'a''''b'`
+//! is printed as `'a''b'`, which binds without an error. Only the stored form still has the right constant.
+
+use std::collections::BTreeMap;
+
+use deltaflow_ir::{Operator, Relation};
+use deltaflow_model::Value;
+use deltaflow_scalar::Expr;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
+
+/// Where a print may differ from what was written.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum LostQuotes {
+    /// A constant may have other content, or may have ended too soon.
+    OfConstant,
+    /// The same may be so of a quoted name.
+    OfName,
+}
+
+impl LostQuotes {
+    /// What `sql` may have lost. `None` means that it says what was written, or else cannot be parsed at all.
+    pub(super) fn possible_in(sql: &str) -> Option<Self> {
+        let is_doubtful = |text: &str, quote| text.contains(quote) || text.ends_with('\\');
+        let mut lost = None;
+        for token in tokens(sql) {
+            lost = lost.max(match token {
+                // A print is one line, so this text was stored as it was written.
+                Token::Whitespace(Whitespace::Newline) if lost.is_none() => return None,
+                Token::Whitespace(Whitespace::SingleLineComment { .. }) => Some(Self::OfConstant),
+                Token::SingleQuotedString(text) | Token::NationalStringLiteral(text) if is_doubtful(&text, '\'') => {
+                    Some(Self::OfConstant)
+                }
+                Token::Word(word) if is_doubtful(&word.value, '"') => Some(Self::OfName),
+                _ => None,
+            });
+        }
+        lost
+    }
+}
+
+/// How often each constant occurs in a bound form.
+#[derive(Default)]
+pub(super) struct ConstantCounts(BTreeMap<Value, usize>);
+
+impl ConstantCounts {
+    /// Whether `others` has each of these at least as often. A later binder may add constants, but a misprint loses one.
+    pub(super) fn are_among(&self, others: &Self) -> bool {
+        self.0.iter().all(|(value, count)| others.0.get(value) >= Some(count))
+    }
+
+    fn add(&mut self, value: &Value) {
+        *self.0.entry(value.clone()).or_default() += 1;
+    }
+
+    fn add_all_in(&mut self, expr: &Expr) {
+        expr.visit(&mut |part| {
+            if let Expr::Literal(value, _) = part {
+                self.add(value);
+            }
+        });
+    }
+}
+
+pub(super) fn constants_of_query(relation: &Relation) -> ConstantCounts {
+    let mut counts = ConstantCounts::default();
+    for part in relation.parts() {
+        if let Operator::Constant { rows, .. } = part.operator() {
+            rows.iter().flatten().for_each(|value| counts.add(value));
+        }
+        part.operator().exprs().into_iter().for_each(|expr| counts.add_all_in(expr));
+    }
+    counts
+}
+
+pub(super) fn constants_of_rule(expr: &Expr) -> ConstantCounts {
+    let mut counts = ConstantCounts::default();
+    counts.add_all_in(expr);
+    counts
+}
+
+/// The tokens of `sql`, with its white space. There are none if it has a quote that is never closed.
+pub(super) fn tokens(sql: &str) -> Vec<Token> {
+    Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().unwrap_or_default()
+}

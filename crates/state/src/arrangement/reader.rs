@@ -1,0 +1,60 @@
+//! The reader's side of a piece of state, however it is kept.
+
+use std::sync::Arc;
+
+use deltaflow_model::CommitTime;
+
+use super::in_place::InPlaceReader;
+use crate::format::StateFormat;
+use crate::snapshot::Snapshot;
+use crate::trace::RunReader;
+
+/// The right to read an arrangement from some time on. What that takes is kept until the reader advances or is dropped.
+pub struct ArrangementReader(LayoutReader);
+
+enum LayoutReader {
+    Runs(Box<RunReader>),
+    Table(InPlaceReader),
+}
+
+impl ArrangementReader {
+    pub(super) fn of_runs(reader: RunReader) -> Self {
+        Self(LayoutReader::Runs(Box::new(reader)))
+    }
+
+    pub(super) fn of_table(reader: InPlaceReader) -> Self {
+        Self(LayoutReader::Table(reader))
+    }
+
+    /// The columns, key and order of the rows.
+    pub fn format(&self) -> &Arc<StateFormat> {
+        match &self.0 {
+            LayoutReader::Runs(runs) => runs.format(),
+            LayoutReader::Table(table) => &table.format,
+        }
+    }
+
+    /// The rows as of the time before `time`, which the writer must have completed.
+    pub fn before(&self, time: CommitTime) -> Snapshot {
+        match &self.0 {
+            LayoutReader::Runs(runs) => runs.before(time),
+            LayoutReader::Table(table) => table.before(time),
+        }
+    }
+
+    /// Keeps a reader that lags from slowing the others, without giving up any time. In a key table it never does.
+    pub fn detach(&mut self) {
+        match &mut self.0 {
+            LayoutReader::Runs(runs) => runs.detach(),
+            LayoutReader::Table(table) => table.detach(),
+        }
+    }
+
+    /// Gives up the right to read before any time earlier than `time`.
+    pub fn advance_to(&mut self, time: CommitTime) {
+        match &mut self.0 {
+            LayoutReader::Runs(runs) => runs.advance_to(time),
+            LayoutReader::Table(table) => table.advance_to(time),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Keeps the key tables of a process within their share of its budget.
+//!
+//! A key table cannot leave memory, so when the tables near their share, the largest turn into runs, which can. One that has
+//! done so counts until its last reader has left it. See `journal/key-table-memory.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::memory::{Charge, MemoryBudget};
+
+/// The tables may take this many fifths of the budget. Once half of it cannot spill, a burst can have rows refused.
+const SHARE_FIFTHS: usize = 2;
+/// Their share is less by this much, since the program and a burst of wide rows need nearly all of a small budget.
+const WITHHELD_BYTES: usize = 96 << 20;
+/// However small the budget is, they may take this fraction of it.
+const LEAST_SHARE_FRACTION: usize = 32;
+/// A table that has less than this fraction of an even share never has to give way, since that would free little.
+const SMALL_FRACTION: usize = 8;
+
+/// What all the key tables of a process take.
+#[derive(Debug, Default)]
+pub(crate) struct TableAccounts {
+    bytes: AtomicUsize,
+    tables: AtomicUsize,
+}
+
+/// One table's part of the tables' share, which is counted until this is dropped.
+pub(crate) struct TableShare {
+    memory: Arc<MemoryBudget>,
+    bytes: usize,
+}
+
+/// The memory that one table takes, as a part of the budget and of the tables' share.
+pub(crate) struct TableCharge(Charge, TableShare);
+
+impl TableAccounts {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+}
+
+impl TableShare {
+    fn new(memory: &Arc<MemoryBudget>) -> Self {
+        memory.key_tables.tables.fetch_add(1, Relaxed);
+        Self { memory: Arc::clone(memory), bytes: 0 }
+    }
+
+    /// Reserves `bytes`, unless a table of that size would have to give way.
+    pub(crate) fn reserve(memory: &Arc<MemoryBudget>, bytes: usize) -> Option<Self> {
+        let mut share = Self::new(memory);
+        let grown = |total: usize| Some(total + bytes).filter(|&total| !is_excessive(memory, bytes, total));
+        memory.key_tables.bytes.fetch_update(Relaxed, Relaxed, grown).ok()?;
+        share.bytes = bytes;
+        Some(share)
+    }
+
+    pub(crate) fn set(&mut self, bytes: usize) {
+        if bytes != self.bytes {
+            let growth = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+            self.memory.key_tables.bytes.fetch_add(growth, Relaxed);
+        }
+    }
+}
+
+impl Drop for TableShare {
+    fn drop(&mut self) {
+        self.set(0);
+        self.memory.key_tables.tables.fetch_sub(1, Relaxed);
+    }
+}
+
+impl TableCharge {
+    pub(crate) fn new(memory: &Arc<MemoryBudget>) -> Self {
+        Self(Charge::new(memory), TableShare::new(memory))
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
+    pub(crate) fn set(&mut self, bytes: usize) {
+        self.0.set(bytes);
+        self.1.set(bytes);
+    }
+
+    /// Whether the table should give way.
+    pub(crate) fn is_excessive(&self) -> bool {
+        let TableShare { memory, bytes } = &self.1;
+        is_excessive(memory, *bytes, memory.key_tables.bytes())
+    }
+}
+
+/// Whether a table of `bytes` should give way, while all take `total_bytes`. It should once it is larger than the room that is
+/// left, so the largest go first.
+fn is_excessive(memory: &MemoryBudget, bytes: usize, total_bytes: usize) -> bool {
+    let budget = memory.budget_bytes();
+    let share = (budget / 5 * SHARE_FIFTHS).saturating_sub(WITHHELD_BYTES).max(budget / LEAST_SHARE_FRACTION);
+    total_bytes + bytes > share && bytes > share / SMALL_FRACTION / memory.key_tables.tables.load(Relaxed)
+}

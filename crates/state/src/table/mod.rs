@@ -1,0 +1,265 @@
+//! The key table: state with at most one row for a key, changed in place and readable at earlier times.
+//!
+//! ```text
+//!  key ──▶ hash ──▶ KeyIndex ──▶ id ──▶ slot: link, row ──▶ long strings
+//!                                              │
+//!                                              ▼
+//!                        undo log:  ◀── old row ◀── old row ──▶ when trimmed, an old snapshot's rescued rows
+//! ```
+//!
+//! A key is found with one probe however often it has changed, and nothing is ever merged. One thread writes. Any thread
+//! may read, since all of it is behind a lock that is held for a piece at a time. Keys are looked up in any order, and a
+//! scan gives rows in the order of their ranks, as runs do. `journal/key-table.md` gives the reasons.
+//!
+//! Invariant: what a snapshot of a time reads depends only on the changes before that time. Nothing here leaves memory,
+//! so a table that has [outgrown](KeyTable::is_outgrown) its share must give way to runs.
+
+mod cells;
+mod fences;
+mod ids;
+mod image;
+mod index;
+mod pins;
+mod read;
+mod rescue;
+mod row;
+mod sizes;
+mod slots;
+mod snapshot;
+mod store;
+#[cfg(test)]
+mod tests;
+mod text;
+mod undo;
+mod upkeep;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use deltaflow_model::work::{self, Work};
+use deltaflow_model::{Chunk, CommitTime};
+use parking_lot::{Mutex, RwLock};
+
+pub(crate) use self::image::TableImage;
+use self::image::{ChangedKeys, LastImage};
+use self::pins::PinnedTimes;
+pub(crate) use self::pins::TableReader;
+use self::read::LocatedKeys;
+pub use self::sizes::TableSizes;
+pub(crate) use self::snapshot::TableSnapshot;
+use self::store::TableStore;
+use crate::format::{Sorted, StateFormat};
+use crate::memory::MemoryBudget;
+use crate::memory::table_share::{TableCharge, TableShare};
+use crate::run::Run;
+use crate::run::cursor::MergeCursor;
+use crate::snapshot::Found;
+
+/// How many rows ahead of the one that it reads a loop prefetches.
+const AHEAD: usize = 24;
+/// How many rows are worked on together, so that their cache misses overlap and they all stay in cache.
+const AT_ONCE: usize = 128;
+/// A scan reads all the keys of a segment for each piece, so a table with a longer string than this in a key is better in runs.
+const MAX_KEY_BYTES: usize = 1024;
+/// A call that only tidies does this many times the upkeep of a write.
+const TIDY_FACTOR: usize = 16;
+
+/// The writer's handle to a key table. Clones refer to the same table, and only one thread at a time may use them.
+#[derive(Clone)]
+pub(crate) struct KeyTable(Arc<SharedTable>);
+
+/// Locks are taken in the order of these fields.
+struct SharedTable {
+    last_image: Mutex<Option<LastImage>>,
+    store: RwLock<TableStore>,
+    pins: Mutex<PinnedTimes>,
+    changed: Mutex<ChangedKeys>,
+    charge: Mutex<TableCharge>,
+    is_outgrown: AtomicBool,
+    format: Arc<StateFormat>,
+    /// The position of every column.
+    columns: Vec<usize>,
+    memory: Arc<MemoryBudget>,
+    sizes: TableSizes,
+}
+
+/// Some keys that have been looked up, and can be [written](KeyTable::write) without another probe.
+pub(crate) struct TableEntries {
+    /// The rows that the keys have, in their order.
+    pub(crate) old: Found,
+    keys: Chunk,
+    located: LocatedKeys,
+    version: u64,
+}
+
+/// A change to one of some [`TableEntries`].
+#[derive(Clone, Copy)]
+pub(crate) struct KeyWrite {
+    /// The position of the key.
+    pub(crate) key: u32,
+    /// The position of a row that has the key.
+    pub(crate) row: u32,
+    /// Whether the key gets that row. Otherwise it loses its own.
+    pub(crate) is_put: bool,
+}
+
+impl KeyTable {
+    /// Creates an empty table of a unique `format`. It ignores the format's expiry, and keeps a row until it is deleted.
+    pub(crate) fn new(format: &Arc<StateFormat>, memory: &Arc<MemoryBudget>, sizes: TableSizes) -> Self {
+        assert!(format.is_unique(), "a key table has one row for a key");
+        Self(Arc::new(SharedTable {
+            last_image: Mutex::default(),
+            store: RwLock::new(TableStore::new(format, sizes)),
+            pins: Mutex::default(),
+            changed: Mutex::default(),
+            charge: Mutex::new(TableCharge::new(memory)),
+            is_outgrown: AtomicBool::new(false),
+            format: Arc::clone(format),
+            columns: (0..format.layouts.len()).collect(),
+            memory: Arc::clone(memory),
+            sizes,
+        }))
+    }
+
+    /// Creates a table with the rows that `runs` held at `time`, unless it would be [outgrown](Self::is_outgrown). They may be
+    /// a table's image or an arrangement's.
+    pub(crate) fn restore(
+        format: &Arc<StateFormat>,
+        memory: &Arc<MemoryBudget>,
+        sizes: TableSizes,
+        time: CommitTime,
+        runs: &[Arc<Run>],
+    ) -> Option<Self> {
+        if sizes.max_rows == 0 {
+            return None;
+        }
+        let table = Self::new(format, memory, sizes);
+        // The table will be about as large as the runs. Reserving that keeps several from filling the share only to give up.
+        let expected_bytes: usize = runs.iter().map(|run| run.bytes()).sum();
+        let mut reserved = TableShare::reserve(memory, expected_bytes)?;
+        for rows in MergeCursor::new(format, runs, |run| 0..run.len()).without_expired(time.next()) {
+            reserved.set(expected_bytes.saturating_sub(table.bytes() + rows.heap_bytes()));
+            table.insert(time, &format.sort(&rows));
+            *table.0.changed.lock() = ChangedKeys::default();
+            if table.is_outgrown() {
+                return None;
+            }
+        }
+        let without_indexes = |run: &Arc<Run>| Arc::new(Run::unindexed(memory, run.pages().to_vec()));
+        let runs = Vec::from_iter(runs.iter().map(without_indexes));
+        image::evict_saved(runs.iter(), sizes);
+        *table.0.last_image.lock() = Some(LastImage::new(time, runs));
+        Some(table)
+    }
+
+    /// The number of rows.
+    pub(crate) fn len(&self) -> usize {
+        self.0.store.read().len
+    }
+
+    /// The time of the last change.
+    pub(crate) fn changed_at(&self) -> CommitTime {
+        self.0.store.read().changed_at.unwrap_or_default()
+    }
+
+    /// Whether a write has left the table too large for its share of the memory, or given it a very long key.
+    #[inline]
+    pub(crate) fn is_outgrown(&self) -> bool {
+        self.0.is_outgrown.load(Relaxed)
+    }
+
+    /// The memory that is charged for the table and its earlier times. The runs of its images are charged by themselves.
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.charge.lock().bytes()
+    }
+
+    /// Whether any reader exists.
+    pub(crate) fn is_read(&self) -> bool {
+        self.0.pins.lock().readers.times().next().is_some()
+    }
+
+    /// Creates a reader of the table just `before` a time, and before each later one. No change at or after that time may
+    /// have been written yet.
+    pub(crate) fn reader(&self, before: CommitTime) -> TableReader {
+        let changed_at = self.0.store.read().changed_at;
+        assert!(changed_at.is_none_or(|time| time < before), "a reader from {before:?} on missed {changed_at:?}");
+        TableReader::new(&self.0, before)
+    }
+
+    /// A snapshot that follows the table, and so holds nothing.
+    pub(crate) fn latest(&self) -> TableSnapshot {
+        TableSnapshot { table: Arc::clone(&self.0), pin: None }
+    }
+
+    /// Looks up some distinct `keys`, which have just the key's columns. Returns `None` if there are several and their rows
+    /// weigh more than `max_weight`.
+    pub(crate) fn entries(&self, keys: Chunk, max_weight: usize) -> Option<TableEntries> {
+        self.entries_with(keys, &self.0.columns, max_weight)
+    }
+
+    /// Makes some `writes` of `rows` at `time`, to ascending keys of `entries`. The table must not have been written or tidied
+    /// since the lookup, and no change may have had a later time.
+    pub(crate) fn write(&self, time: CommitTime, entries: &TableEntries, writes: &[KeyWrite], rows: &Chunk) {
+        assert!(writes.is_sorted_by(|this, next| this.key < next.key), "each key has one change");
+        if writes.is_empty() {
+            return;
+        }
+        work::count(Work::RowsWritten, writes.len());
+        let sizes = &self.0.sizes;
+        let store = &mut *self.0.store.write();
+        assert_eq!(entries.version, store.version, "the table has changed since its keys were looked up");
+        assert!(store.changed_at <= Some(time), "a change at {time:?} follows one at {:?}", store.changed_at);
+        store.changed_at = Some(time);
+        let is_logged = self.0.pins.lock().precede(time);
+        let logged_from = is_logged.then(|| store.log.begin(time));
+        let gains = store.write(&entries.located, writes, rows, logged_from);
+
+        let keys = entries.keys.gather_columns(&Vec::from_iter(writes.iter().map(|write| write.key)));
+        self.0.changed.lock().note(time, keys, gains, sizes.journal_weight.max(store.len / 2));
+        self.upkeep(store, sizes.upkeep_steps + 2 * writes.len());
+        let is_unsuited = store.len > sizes.max_rows || store.codec.text.longest_key_bytes > MAX_KEY_BYTES;
+        self.0.is_outgrown.fetch_or(is_unsuited || self.0.charge.lock().is_excessive(), Relaxed);
+    }
+
+    /// Applies `changes` at `time`. A key gets the row that is added under it, or loses its row if there are only
+    /// retractions.
+    pub(crate) fn insert(&self, time: CommitTime, changes: &Sorted) {
+        let groups = self.0.format.groups(changes.clone());
+        let diffs = groups.rows.diffs();
+        let write = |key: usize| {
+            let rows = groups.rows_of(key);
+            let row = rows.clone().find(|&row| diffs[row] > 0).unwrap_or(rows.start);
+            KeyWrite { key: key as u32, row: row as u32, is_put: diffs[row] >= 0 }
+        };
+        let writes = Vec::from_iter((0..groups.len()).map(write));
+        let keys = groups.rows.project(groups.key.iter().copied());
+        let keys = keys.gather(&Vec::from_iter(writes.iter().map(|write| write.row)));
+        let entries = self.entries_with(keys, &[], usize::MAX).expect("there is no limit");
+        self.write(time, &entries, &writes, &groups.rows);
+    }
+
+    /// Frees some of what readers have passed. Writes do so too, so this matters once they have stopped.
+    pub(crate) fn tidy(&self) {
+        self.upkeep(&mut self.0.store.write(), TIDY_FACTOR * self.0.sizes.upkeep_steps);
+    }
+
+    fn entries_with(&self, keys: Chunk, columns: &[usize], max_weight: usize) -> Option<TableEntries> {
+        work::count(Work::KeysProbed, keys.len());
+        let store = self.0.store.read();
+        let (located, found) = store.find(&keys, CommitTime::END);
+        Some(TableEntries {
+            old: store.decode(&keys, found, columns, max_weight)?,
+            keys,
+            located,
+            version: store.version,
+        })
+    }
+
+    fn upkeep(&self, store: &mut TableStore, steps: usize) {
+        let needed_from = store.review(&self.0.pins.lock());
+        store.collect(needed_from, steps);
+        let bytes = store.bytes() + self.0.changed.lock().bytes;
+        self.0.charge.lock().set(bytes);
+    }
+}

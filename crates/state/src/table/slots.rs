@@ -1,0 +1,265 @@
+//! One bit-packed row of words for each dense id, changed in place.
+//!
+//! Each block of slots learns a base and a range of bits for each word. A row that does not fit them is kept *loose*, unpacked
+//! beside the block, and the block is packed again only when a few of its rows are loose. So a value that is new to every
+//! block, such as a later time, does not make one tick pack the whole table. A new block is unpacked until it is full.
+//!
+//! ```text
+//! a packed slot:   | link, 32 bits | 0 | word 0 - its base | word 1 - its base | ... |
+//! a loose slot:    | link, 32 bits | 1 | the row's position among the loose, 15 bits |
+//! ```
+
+use deltaflow_model::prefetch_at;
+
+use super::cells::RowShape;
+use super::ids::KeyId;
+use super::row::{RowField, StoredRow, WORD_BYTES, append_unpacked, load, store};
+
+const LINK_BYTES: usize = size_of::<u32>();
+const LOOSE_SLOT_BYTES: usize = LINK_BYTES + size_of::<u16>();
+/// A block is packed again when this fraction of it is loose, so no update pays for packing more rows than this.
+const LOOSE_FRACTION: usize = 16;
+/// With more blocks than this, the fields of a block are seldom in cache.
+const MANY_BLOCKS: usize = 512;
+
+/// Rows by id. Each has a *link* beside it, which is its owner's to interpret.
+pub(super) struct SlotArray {
+    shape: RowShape,
+    block_bits: u32,
+    blocks: Vec<SlotBlock>,
+    loose_fields: Box<[RowField]>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct SlotBlock {
+    /// The slots that have been written, which are the first ones, and padding.
+    data: Vec<u8>,
+    fields: Box<[RowField]>,
+    loose: Vec<u8>,
+    slot_bytes: u32,
+    is_packed: bool,
+}
+
+impl SlotArray {
+    pub(super) fn new(shape: RowShape, block_bits: u32) -> Self {
+        Self { shape, block_bits, blocks: Vec::new(), loose_fields: RowField::unpacked(shape.width, 0), bytes: 0 }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes + size_of_val(&*self.blocks)
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch(&self, id: KeyId) {
+        let (block, start) = self.place(id);
+        prefetch_at(block.data.as_ptr().addr() + start, block.slot_bytes as usize + WORD_BYTES - 1);
+        if self.blocks.len() > MANY_BLOCKS {
+            prefetch_at(block.fields.as_ptr().addr(), size_of_val(&*block.fields));
+        }
+    }
+
+    /// The row of `id`, and its link.
+    #[inline(always)]
+    pub(super) fn get(&self, id: KeyId) -> (StoredRow<'_>, u32) {
+        let (block, start) = self.place(id);
+        block.get(start, &self.loose_fields)
+    }
+
+    /// The rows of `ids`.
+    pub(super) fn get_all(&self, ids: &[KeyId]) -> Vec<StoredRow<'_>> {
+        let row = |(at, &id): (usize, &KeyId)| {
+            ids.get(at + super::AHEAD).inspect(|&&later| self.prefetch(later));
+            self.get(id).0
+        };
+        ids.iter().enumerate().map(row).collect()
+    }
+
+    /// Marks the row of `id` as vacant, and writes its link. The slot keeps its key.
+    #[inline]
+    pub(super) fn vacate(&mut self, id: KeyId, link: u32) {
+        let (_, start) = self.place(id);
+        let SlotBlock { data, fields, loose, .. } = &mut self.blocks[id as usize >> self.block_bits];
+        data[start..][..LINK_BYTES].copy_from_slice(&link.to_le_bytes());
+        let flags = self.shape.first_flags;
+        match loose_position(load(data, start)) {
+            Some(at) => loose[(at * self.shape.width + flags) * WORD_BYTES] |= 1,
+            None => data[start + fields[flags].byte as usize] |= 1 << fields[flags].rotation,
+        }
+    }
+
+    /// Writes the row and the link of `id`. The slots of a block must first be written in ascending order.
+    #[inline]
+    pub(super) fn set(&mut self, id: KeyId, row: &[i64], link: u32) {
+        let slots = 1 << self.block_bits;
+        if id as usize >> self.block_bits == self.blocks.len() {
+            self.blocks.push(SlotBlock::default());
+        }
+        let block = &mut self.blocks[id as usize >> self.block_bits];
+        let slot = id as usize & (slots - 1);
+        if block.is_packed && block.set_in_place(self.shape, slot, row, link) {
+            return;
+        }
+        self.bytes -= block.bytes();
+        let is_due = if block.is_packed {
+            block.set_loose(slot, row, link) >= slots.div_ceil(LOOSE_FRACTION).max(2)
+        } else {
+            block.set_unpacked(slot, row, link);
+            slot + 1 == slots
+        };
+        if is_due {
+            *block = block.repack(self.shape, slots, &self.loose_fields);
+        }
+        self.bytes += block.bytes();
+    }
+
+    /// Frees the block of `id`, none of whose slots is in use.
+    pub(super) fn clear_block(&mut self, id: KeyId) {
+        self.bytes -= std::mem::take(&mut self.blocks[id as usize >> self.block_bits]).bytes();
+    }
+
+    /// The block of `id`, and the byte at which its slot begins.
+    #[inline(always)]
+    fn place(&self, id: KeyId) -> (&SlotBlock, usize) {
+        let block = &self.blocks[id as usize >> self.block_bits];
+        (block, (id as usize & ((1 << self.block_bits) - 1)) * block.slot_bytes as usize)
+    }
+}
+
+impl SlotBlock {
+    fn bytes(&self) -> usize {
+        self.data.capacity() + size_of_val(&*self.fields) + self.loose.capacity()
+    }
+
+    #[inline(always)]
+    fn get<'a>(&'a self, start: usize, loose_fields: &'a [RowField]) -> (StoredRow<'a>, u32) {
+        let data = &self.data[start..];
+        let head = load(data, 0);
+        let row = match loose_position(head) {
+            Some(at) => StoredRow { data: &self.loose[at * loose_fields.len() * WORD_BYTES..], fields: loose_fields },
+            None => StoredRow { data, fields: &self.fields },
+        };
+        (row, head as u32)
+    }
+
+    /// Overwrites a slot of a packed block. Returns false if the row must become loose, and leaves the slot in pieces.
+    #[inline]
+    fn set_in_place(&mut self, shape: RowShape, slot: usize, row: &[i64], link: u32) -> bool {
+        let slot_bytes = self.slot_bytes as usize;
+        let slot = &mut self.data[slot * slot_bytes..];
+        if let Some(at) = loose_position(load(slot, 0)) {
+            slot[..LINK_BYTES].copy_from_slice(&link.to_le_bytes());
+            store_unpacked(&mut self.loose[at * size_of_val(row)..], row);
+            return true;
+        }
+        // Whole words are stored, each with the bits so far, so the bytes of the next slot are put back afterwards.
+        let following = load(slot, slot_bytes);
+        store(slot, 0, link.into());
+        let mut fits = true;
+        let mut pending = 0_u64;
+        let mut byte = 0;
+        for (at, (&word, field)) in row.iter().zip(&self.fields).enumerate() {
+            if !field.fits(word) {
+                fits &= shape.is_null(row, at);
+            }
+            let bits = (word.wrapping_sub(field.base) as u64 & field.mask).rotate_left(field.rotation);
+            pending = pending.unbounded_shr(8 * (field.byte - byte)) | bits;
+            byte = field.byte;
+            store(slot, byte as usize, pending);
+        }
+        store(slot, slot_bytes, following);
+        fits
+    }
+
+    /// Makes a packed slot loose, and returns how many are.
+    fn set_loose(&mut self, slot: usize, row: &[i64], link: u32) -> usize {
+        let at = self.loose.len() / size_of_val(row);
+        append_unpacked(&mut self.loose, row);
+        let head = u64::from(link) | ((at as u64) << 1 | 1) << u32::BITS;
+        self.data[slot * self.slot_bytes as usize..][..LOOSE_SLOT_BYTES]
+            .copy_from_slice(&head.to_le_bytes()[..LOOSE_SLOT_BYTES]);
+        at + 1
+    }
+
+    #[inline]
+    fn set_unpacked(&mut self, slot: usize, row: &[i64], link: u32) {
+        let slot_bytes = WORD_BYTES + size_of_val(row);
+        if self.data.is_empty() {
+            self.fields = RowField::unpacked(row.len(), WORD_BYTES);
+            self.slot_bytes = slot_bytes as u32;
+        }
+        let start = slot * slot_bytes;
+        assert!(start <= self.data.len(), "a block's slots are first written in order");
+        self.data.resize(self.data.len().max(start + slot_bytes), 0);
+        store(&mut self.data, start, link.into());
+        store_unpacked(&mut self.data[start + WORD_BYTES..], row);
+    }
+
+    /// The same rows, all packed.
+    #[cold]
+    fn repack(&self, shape: RowShape, slots: usize, loose_fields: &[RowField]) -> Self {
+        let mut cells = vec![0; slots * shape.width];
+        let unpack = |(slot, words)| {
+            let (row, link) = self.get(slot * self.slot_bytes as usize, loose_fields);
+            row.unpack(words);
+            link
+        };
+        let links = Vec::from_iter(cells.chunks_exact_mut(shape.width).enumerate().map(unpack));
+
+        let mut bit = 8 * LINK_BYTES as u32 + 1;
+        let field = |word: usize| {
+            let values = cells.chunks_exact(shape.width).filter(|row| !shape.is_null(row, word)).map(|row| row[word]);
+            let (base, mask) = match word == shape.first_flags {
+                // With no base, the flag of a vacant row is one bit of the slot.
+                true => (0, u64::MAX >> values.fold(1, |all, flags| all | flags).leading_zeros()),
+                false => fit(self.is_packed.then(|| &self.fields[word]), &Vec::from_iter(values)),
+            };
+            // A field must lie within one word that begins at a byte.
+            if bit % 8 + mask.count_ones() > u64::BITS {
+                bit = bit.next_multiple_of(8);
+            }
+            let rotation = (bit % 8).wrapping_sub(mask.trailing_zeros()) % u64::BITS;
+            let field = RowField { base, mask, byte: bit / 8, rotation };
+            bit += mask.count_ones();
+            field
+        };
+        let fields = (0..shape.width).map(field).collect();
+        let slot_bytes = bit.div_ceil(8).max(LOOSE_SLOT_BYTES as u32);
+
+        let data = vec![0; slots * slot_bytes as usize + WORD_BYTES];
+        let mut packed = Self { data, fields, loose: Vec::new(), slot_bytes, is_packed: true };
+        for (slot, (row, link)) in cells.chunks_exact(shape.width).zip(links).enumerate() {
+            let fits = packed.set_in_place(shape, slot, row, link);
+            assert!(fits, "a block's fields fit its rows");
+        }
+        packed
+    }
+}
+
+#[inline]
+fn store_unpacked(bytes: &mut [u8], row: &[i64]) {
+    bytes.as_chunks_mut().0.iter_mut().zip(row).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
+}
+
+/// The position among the loose rows that the first word of a slot gives, if the slot is loose.
+#[inline(always)]
+fn loose_position(head: u64) -> Option<usize> {
+    (head >> u32::BITS & 1 == 1).then_some(usize::from((head >> u32::BITS) as u16 >> 1))
+}
+
+/// The base and the mask of a field for these `words`. Low bits in which they all agree, as the ends of equally long strings
+/// do, are left out. A field that has been outgrown gets room to grow by half, on the side where it grew, so that a
+/// drifting value outgrows it ever more seldom.
+fn fit(old: Option<&RowField>, words: &[i64]) -> (i64, u64) {
+    let Some(&first) = words.first() else { return (0, 0) };
+    if let Some(old) = old.filter(|old| words.iter().all(|&word| old.fits(word))) {
+        return (old.base, old.mask);
+    }
+    let (least, most) = words.iter().fold((first, first), |(least, most), &it| (least.min(it), most.max(it)));
+    let agreed_bits = words.iter().fold(0, |differing, word| differing | (word ^ first)).trailing_zeros() % u64::BITS;
+    let steps = most.abs_diff(least) >> agreed_bits;
+    let wanted_steps = if old.is_some() { steps.saturating_add(steps / 2) } else { steps };
+    let max_steps = u64::MAX.unbounded_shr(wanted_steps.leading_zeros().max(agreed_bits));
+    let steps_below = if old.is_some_and(|old| least < old.base) { (max_steps - steps) / 2 } else { 0 };
+    (least.wrapping_sub_unsigned(steps_below << agreed_bits), max_steps << agreed_bits)
+}

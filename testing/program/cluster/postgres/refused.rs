@@ -1,0 +1,139 @@
+//! What reads a table fails for exactly as long as the table lacks a row that its source has refused.
+
+use deltaflow_client::ViewSubscription;
+use serde_json::json;
+
+use super::Database;
+use super::sources::slot;
+use crate::engine::{Engine, Sql, until};
+
+/// Waits until `query` fails because `table` lacks so many `rows`.
+async fn lacks(sql: &Sql, query: &str, table: &str, rows: usize) {
+    let words = format!("table \"{table}\" lacks {rows} row");
+    let failure = async || Some(sql.0.sql(query).await.err()?.to_string()).filter(|error| error.contains(&words));
+    let error = until(&format!("{query} says that {words}"), failure).await;
+    assert!(error.contains("source \"erp\"") && error.contains("\"erp_refused\""), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_kind_of_reader_fails_until_the_last_refused_row_is_mended() {
+    let database = Database::start().await;
+    let mut engine = database.engine(&[]);
+    let schema = "
+        CREATE TABLE prices (id int PRIMARY KEY, due date, pence numeric); CREATE TABLE hubs (id int PRIMARY KEY);
+        INSERT INTO prices SELECT n, NULL, n FROM generate_series(1, 4) AS n; INSERT INTO hubs VALUES (1);
+        CREATE PUBLICATION erp FOR TABLE prices, hubs; CREATE SCHEMA live";
+    database.run(schema).await;
+    engine.sql.run(&database.source()).await;
+    let first_slot = slot(&engine.sql).await;
+    let views = "
+        CREATE MATERIALIZED VIEW total AS SELECT sum(pence)::int AS pence FROM prices;
+        CREATE MATERIALIZED VIEW doubled AS SELECT 2 * pence FROM total; CREATE VIEW plain AS TABLE prices;
+        CREATE MATERIALIZED VIEW third AS SELECT pence FROM prices WHERE id = 3;
+        CREATE MATERIALIZED VIEW fourth AS SELECT pence FROM prices WHERE id = 4;
+        CREATE MATERIALIZED VIEW others AS TABLE hubs";
+    engine.sql.run(views).await;
+    engine
+        .sql
+        .run(&format!("CREATE SINK boards FROM total INTO POSTGRES ({}, schema = 'live')", database.options()))
+        .await;
+    database.comes_to("TABLE live.total", &json!([["10"]])).await;
+    let mut subscription = ViewSubscription::new(engine.sql.0.clone(), "total");
+    subscription.next().await.unwrap();
+
+    database.run("UPDATE prices SET due = 'infinity' WHERE id = 1; UPDATE prices SET pence = 'NaN' WHERE id = 2").await;
+    let by_key = "SELECT pence FROM prices WHERE id = 3";
+    let readers =
+        ["TABLE total", "TABLE doubled", "TABLE plain", "TABLE third", "TABLE fourth", "TABLE prices", by_key];
+    for query in readers {
+        lacks(&engine.sql, query, "prices", 2).await;
+    }
+    assert_eq!(engine.sql.rows("VERIFY doubled").await[0][2], 0);
+    engine.sql.fails_with("boards", "lacks 2 rows").await;
+    assert_eq!(database.rows("TABLE live.total").await, json!([["10"]]));
+    assert_eq!(engine.sql.rows("TABLE others").await, json!([[1]]));
+    assert_eq!(engine.sql.rows("SHOW TABLES").await, json!([["erp_refused"], ["hubs"], ["prices"]]));
+
+    println!("a subscriber gets the error at the time at which the rows go");
+    let changes = until("the view changes", async || subscription.next().await.unwrap().changes.pop()).await;
+    assert_eq!(changes.rows::<[i64; 1]>().unwrap().into_iter().find(|(diff, _)| *diff > 0), Some((1, [7])));
+    let address = &engine.sql.0.addresses()[0];
+    let read =
+        reqwest::get(format!("http://{address}/v1/views/total?as_of={}", changes.time().unwrap())).await.unwrap();
+    assert!(read.text().await.unwrap().contains("lacks 2 rows"));
+    let page = reqwest::get(format!("http://{address}/v1/tables/prices/rows")).await.unwrap();
+    assert!(page.text().await.unwrap().contains("lacks 2 rows"));
+
+    println!("the count outlasts a crash, the deletion of the records, and changes to good rows and bad");
+    engine.sql.run("DELETE FROM erp_refused").await;
+    engine.crash_and_restart().await;
+    let sql = &engine.sql;
+    let changes = "
+        UPDATE prices SET pence = 5, id = 11 WHERE id = 1; UPDATE prices SET pence = 30 WHERE id = 3;
+        DELETE FROM prices WHERE id = 4; INSERT INTO prices VALUES (5, NULL, 50), (6, '-infinity', 0), (7, 'infinity', 0);
+        DELETE FROM prices WHERE id = 7";
+    database.run(changes).await;
+    lacks(sql, "TABLE total", "prices", 3).await;
+    sql.run("CREATE MATERIALIZED VIEW later AS SELECT count(*) FROM prices").await;
+    lacks(sql, "TABLE later", "prices", 3).await;
+    database.run("UPDATE prices SET due = NULL WHERE id = 11; DELETE FROM prices WHERE id = 6").await;
+    lacks(sql, by_key, "prices", 1).await;
+    database.run("UPDATE prices SET pence = 2 WHERE id = 2").await;
+    database.is_replicated(sql, "prices", "id due pence").await;
+    assert_eq!(sql.rows("TABLE doubled").await, json!([[174]]));
+    assert_eq!(sql.rows(by_key).await.to_string().replace('"', ""), "[[30]]");
+    database.comes_to("TABLE live.total", &json!([["87"]])).await;
+    assert_eq!(sql.rows("VERIFY total").await[0][2], 0);
+    assert_eq!(slot(sql).await, first_slot);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_count_of_refused_rows_follows_snapshots_truncations_and_options() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let schema = "
+        CREATE TABLE offers (due date); ALTER TABLE offers REPLICA IDENTITY FULL; CREATE TABLE days (day date PRIMARY KEY);
+        INSERT INTO offers VALUES ('infinity'), ('infinity'), ('2027-01-01'); INSERT INTO days VALUES ('infinity');
+        CREATE PUBLICATION erp FOR TABLE offers, days";
+    database.run(schema).await;
+    sql.run("CREATE TABLE offers (due date); CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM offers").await;
+    sql.run(&database.source()).await;
+    lacks(sql, "TABLE counted", "offers", 2).await;
+    lacks(sql, "TABLE days", "days", 1).await;
+
+    println!("one of two copies goes, and a key that did not fit is mended");
+    let changes = "
+        DELETE FROM offers WHERE ctid = '(0,1)' OR due = '2027-01-01'; INSERT INTO offers VALUES (NULL);
+        UPDATE days SET day = '2027-01-01'";
+    database.run(changes).await;
+    lacks(sql, "TABLE counted", "offers", 1).await;
+    assert_eq!(sql.rows("TABLE days").await, json!([["2027-01-01"]]));
+
+    println!("a row that was purged here is not taken for the one that was refused");
+    sql.run("PURGE FROM days WHERE true").await;
+    database.run("INSERT INTO days VALUES ('infinity')").await;
+    lacks(sql, "TABLE days", "days", 1).await;
+    database.run("DELETE FROM days WHERE day = '2027-01-01'; INSERT INTO days VALUES ('-infinity')").await;
+    lacks(sql, "TABLE days", "days", 2).await;
+    database.run("DELETE FROM days").await;
+
+    println!("the option sets rows aside, until it is reset");
+    sql.run("ALTER SOURCE erp SET (on_refused = 'set_aside')").await;
+    database.run("INSERT INTO days VALUES ('2027-01-02')").await;
+    until("the view answers", async || sql.0.sql("TABLE counted").await.ok()).await;
+    assert_eq!(sql.rows("TABLE counted").await, json!([[1]]));
+    sql.run("ALTER SOURCE erp SET (on_refused = 'fail_reads')").await;
+    lacks(sql, "TABLE counted", "offers", 1).await;
+
+    database.run("TRUNCATE offers; INSERT INTO offers VALUES (NULL), (NULL)").await;
+    database.is_replicated(sql, "offers", "due").await;
+
+    println!("a table that has left the publication, or whose source is dropped, is an ordinary table");
+    database.run("INSERT INTO offers VALUES ('infinity'); INSERT INTO days VALUES ('infinity')").await;
+    lacks(sql, "TABLE days", "days", 1).await;
+    database.run("ALTER PUBLICATION erp DROP TABLE days").await;
+    until("the table answers", async || sql.0.sql("TABLE days").await.ok()).await;
+    lacks(sql, "TABLE counted", "offers", 1).await;
+    sql.run("DROP SOURCE erp").await;
+    assert_eq!(sql.rows("TABLE counted").await, json!([[2]]));
+}

@@ -1,0 +1,112 @@
+//! Runs commands, one after another or in several lanes at once.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Instant;
+use std::{env, fs, io, thread};
+
+/// A command that must succeed.
+pub(crate) struct Step {
+    pub(crate) name: String,
+    pub(crate) command: Command,
+}
+
+impl Step {
+    pub(crate) fn cargo(arguments: &str) -> Self {
+        Self { name: format!("cargo {arguments}"), command: cargo(arguments) }
+    }
+
+    pub(crate) fn with(mut self, variable: &str, value: &str) -> Self {
+        self.command.env(variable, value);
+        self
+    }
+
+    /// The same step, at a low priority.
+    pub(crate) fn in_background(self) -> Self {
+        let mut nice = Command::new("nice");
+        nice.arg(self.command.get_program()).args(self.command.get_args()).current_dir(root());
+        for (name, value) in self.command.get_envs() {
+            match value {
+                Some(value) => nice.env(name, value),
+                None => nice.env_remove(name),
+            };
+        }
+        Self { command: nice, ..self }
+    }
+
+    /// Runs the command, and returns a line for the summary.
+    fn run(mut self) -> Outcome {
+        eprintln!("$ {}", self.name);
+        let began = Instant::now();
+        let status = self.command.status().inspect_err(|error| eprintln!("cannot run {}: {error}", self.name));
+        Outcome { passed: status.is_ok_and(|it| it.success()), seconds: began.elapsed().as_secs(), name: self.name }
+    }
+
+    /// Runs the command with its output in `log`, and prints that when it ends, so that lanes do not mix their lines.
+    fn run_aside(mut self, log: &Path) -> io::Result<Outcome> {
+        let file = fs::File::create(log)?;
+        self.command.stdout(file.try_clone()?).stderr(file);
+        let outcome = self.run();
+        let mut stdout = io::stdout().lock();
+        writeln!(stdout, "\n--- {}", outcome.name)?;
+        stdout.write_all(&fs::read(log)?)?;
+        Ok(outcome)
+    }
+}
+
+struct Outcome {
+    name: String,
+    seconds: u64,
+    passed: bool,
+}
+
+/// Whether all steps succeed. It carries on after a failure, so that one run shows everything there is to fix.
+pub(crate) fn run_in_turn(steps: impl IntoIterator<Item = Step>) -> bool {
+    summarize(steps.into_iter().map(Step::run).collect())
+}
+
+/// Does the same for several lanes at once. While a step runs, its output is in `target/lanes`.
+pub(crate) fn run_in_lanes(lanes: Vec<Vec<Step>>) -> bool {
+    let logs = root().join("target/lanes");
+    fs::create_dir_all(&logs).expect("the target folder can be written");
+    let run_lane = |number: usize, steps: Vec<Step>| {
+        let log = logs.join(format!("{number}.log"));
+        Vec::from_iter(steps.into_iter().map(|step| step.run_aside(&log).expect("a lane's output can be kept")))
+    };
+    summarize(thread::scope(|scope| {
+        let lanes = lanes.into_iter().enumerate();
+        let running = Vec::from_iter(lanes.map(|(number, steps)| scope.spawn(move || run_lane(number, steps))));
+        running.into_iter().flat_map(|lane| lane.join().expect("a lane does not panic")).collect()
+    }))
+}
+
+fn summarize(outcomes: Vec<Outcome>) -> bool {
+    eprintln!();
+    for Outcome { name, seconds, passed } in &outcomes {
+        eprintln!("{:6} {seconds:5} s  {name}", if *passed { "ok" } else { "FAILED" });
+    }
+    outcomes.iter().all(|outcome| outcome.passed)
+}
+
+pub(crate) fn cargo(arguments: &str) -> Command {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(arguments.split_whitespace());
+    // `cargo run` describes this package in variables that some build scripts watch, which would make them run again.
+    for (name, _) in
+        env::vars().filter(|(name, _)| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_"))
+    {
+        cargo.env_remove(name);
+    }
+    cargo
+}
+
+pub(crate) fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is in the repository")
+}
+
+/// The folder in which `scripts/setup.sh` installs tools.
+pub(crate) fn tools() -> PathBuf {
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")));
+    cache.expect("there is a home folder").join("deltaflow/tools")
+}
