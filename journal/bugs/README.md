@@ -510,3 +510,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [A divisor that was rounded to zero failed a query for a row that a join excludes](bug-found-861-a-divisor-rounded-to-zero.md)
 - [`lag` and other short frames stored the retractions of expired rows](bug-found-862-short-frames-stored-expiries.md)
 - [A window that was partitioned by the event time kept rows that had gone](bug-found-863-a-walk-hid-rows-keyed-by-time.md)
+- [found-960](bug-found-960-syncs-blocked-a-single-threaded-runtime.md): On a single-threaded runtime, every sync of the log stopped the whole engine

@@ -59,7 +59,7 @@ pub use reader::{LogReader, Tick};
 pub use replay::Replay;
 pub use segment::{Origin, Shares, Write};
 pub use sequencer::{Sequencer, TICK};
-pub use tasks::offload;
+pub use tasks::{offload, simulate_on_this_thread};
 pub use tick_store::{Appended, TickIndex, TickStore};
 pub use view_names::ViewNames;
 pub use watermark::Watermark;

@@ -1,5 +1,6 @@
 //! Helpers for spawning tasks and for running blocking work.
 
+use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -36,11 +37,19 @@ pub(crate) fn spawn_apart(future: impl Future<Output = ()> + Send + 'static) -> 
     AbortOnDropHandle::new(APART.spawn(future))
 }
 
+thread_local! {
+    /// Whether this thread runs on a simulated clock, as this crate's unit tests do.
+    static IS_SIMULATED: Cell<bool> = const { Cell::new(cfg!(test)) };
+}
+
+/// Has [`offload`] run this thread's work in place, so that a simulation replays exactly.
+pub fn simulate_on_this_thread() {
+    IS_SIMULATED.set(true);
+}
+
 /// Runs work that computes or blocks for long, away from the threads that serve sockets.
-///
-/// Only tests use a single-threaded runtime. There the work runs in place, so that a simulation replays exactly.
 pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+    if IS_SIMULATED.get() {
         return work();
     }
     joined(tokio::task::spawn_blocking(work).await).await
@@ -58,4 +67,20 @@ pub(crate) async fn joined<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
 /// A random id that distinguishes one run of a writer, a sequencer or a replica from every other.
 pub(crate) fn unique_id() -> u64 {
     RandomState::new().hash_one(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocking_work_leaves_a_single_threaded_runtime_free() {
+        let own_thread = || thread::current().id();
+        IS_SIMULATED.set(false);
+        assert_ne!(offload(own_thread).await, own_thread());
+        simulate_on_this_thread();
+        assert_eq!(offload(own_thread).await, own_thread());
+    }
 }

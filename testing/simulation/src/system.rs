@@ -39,6 +39,7 @@ pub(crate) fn run_alone<T: Send>(seed: u64, logs: bool, schedule: impl AsyncFnOn
     // A new thread has drawn no entropy yet.
     let run = || {
         fastrand::seed(seed);
+        deltaflow_log::simulate_on_this_thread();
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
         runtime.block_on(async {
             elapsed();
