@@ -2,8 +2,9 @@
 //!
 //! Such a replica can load its tables from the log. But its views need every message that the other shards have sent
 //! since the views began, and those are soon released. So it starts a new *build*: every replica of its pool ends, and
-//! starts again from one snapshot of the log's tables. That snapshot is a minute old, so the views come back with their history, and
-//! subscribers see only a pause. A purge also starts a new build, even where there is only one replica. A new pool of
+//! starts again from one snapshot of the log's tables. That snapshot is at least a minute old, and from before the views
+//! stopped, so they come back with their history, and subscribers see only a pause.
+//! A purge also starts a new build, even where there is only one replica. A new pool of
 //! workers begins in the same way, and disturbs no other pool.
 //!
 //! Invariant: replicas of different builds exchange nothing, and no checkpoint is used outside its build and its pool.
@@ -60,7 +61,11 @@ pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> R
 pub(crate) async fn rebuild(host: &Host, writer: &Writer, old: Build) -> Result<()> {
     tracing::warn!("no checkpoint of this replica will do, so its whole pool must start from the log's tables");
     let progress = Progress::start(host.link.clone(), host.place.shard);
-    let base = host.log.base().await?.position.next;
+    // The views stopped when the shard was lost, which may be minutes ago. They were complete at the last checkpoints.
+    let base = match host.is_serving() {
+        true => host.log.base_before_pins().await?,
+        false => host.log.base().await?.position.next,
+    };
     progress.keep_from(base);
     let pool = host.pool();
     amend(writer, |catalog| (catalog.build(pool) == old).then_some(Edit::Rebuild { pool, base })).await;

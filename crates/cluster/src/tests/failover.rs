@@ -342,18 +342,42 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
         })
         .await;
         for worker in shard {
-            world.checkpointed(&format!("worker-{worker}"), stamp).await;
+            auditor.check_during(&world, world.checkpointed(&format!("worker-{worker}"), stamp)).await;
         }
         shard.into_iter().for_each(|worker| cluster.kill(worker));
         // If the machine stalls now, the log refuses input until the shard is back. The next audit then resends the batch.
-        if let Err(refusal) = with_timeout(world.try_churn()).await {
+        if let Err(refusal) = auditor.read_during(with_timeout(world.try_churn())).await {
             assert!(matches!(refusal.code, Code::Overloaded | Code::Unavailable), "{refusal}");
         }
         shard.into_iter().for_each(|worker| cluster.revive_without_checkpoints(&world, worker));
         auditor.audit(&mut world).await;
-        cluster.whole().await;
+        auditor.check_during(&world, cluster.whole()).await;
     }
     assert!(world.head().await.catalog.build(0).base > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_outlasts_a_shard_that_is_down_for_over_a_minute_and_returns_without_checkpoints() {
+    let mut world = TestWorld::hurried().await;
+    let sharding = Sharding { leaves: 2, root_shards: 0 };
+    let mut cluster = Cluster::sharding(&world, sharding, 4, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    let stamp = auditor.audit(&mut world).await;
+    let owner = sharding.owner_of(world.view(&gateway, "loads").await.unwrap().id());
+    let lost = [1 - owner, 3 - owner];
+    lost.into_iter().for_each(|worker| cluster.kill(worker));
+    // The first build cannot be joined again, as it cannot once the lost shard has saved checkpoints.
+    for node in cluster.nodes.iter().flatten() {
+        node.worker.exchange().inspect(|exchange| exchange.release(1 - owner, stamp));
+    }
+
+    let stopped = world.head().await.time;
+    while world.log.base().await.map_or(true, |base| base.position.time <= stopped) {
+        auditor.read_during(tokio::time::sleep(Duration::from_millis(100))).await;
+    }
+    lost.into_iter().for_each(|worker| cluster.revive_without_checkpoints(&world, worker));
+    auditor.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

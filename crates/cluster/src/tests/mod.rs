@@ -8,7 +8,6 @@ mod sharding;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{CatalogChange, Edit};
@@ -16,10 +15,9 @@ use deltaflow_ir::Relation;
 use deltaflow_log::{Batch, Clock, Log, Origin, Position, Sequencer, SequencerLink, SystemClock, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Layout, Op, Result, Value, ViewId};
 use deltaflow_sql::{SelectSource, Statement};
-use futures::FutureExt;
 use tempfile::TempDir;
 
-use crate::{FeedSubscription, Host, Replicas, RowSet, ViewFeed, WorkerStats};
+use crate::{Advance, FeedSubscription, Host, Replicas, RowSet, ViewFeed, WorkerStats};
 
 const SCHEMA: &str = "
     CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
@@ -50,6 +48,8 @@ struct TestWorld {
 /// Subscribes to the view `loads`, and checks it against the expected rows.
 struct Auditor {
     subscription: FeedSubscription,
+    /// The steps that have been read from the subscription, and are yet to be checked.
+    unchecked: Vec<Advance>,
     rows: RowCounts,
 }
 
@@ -205,7 +205,7 @@ impl Auditor {
         let subscription =
             with_timeout(FeedSubscription::open(vec![view.clone()], CommitTime::default())).await.unwrap();
         let rows = add(RowCounts::new(), &view.read_as_of(subscription.position()).await.unwrap().rows);
-        Self { subscription, rows }
+        Self { subscription, unchecked: Vec::new(), rows }
     }
 
     /// Resumes the subscription at its position, on other replicas.
@@ -216,31 +216,40 @@ impl Auditor {
 
     /// Changes the table, and checks the view at each complete time until it shows those changes.
     async fn audit(&mut self, world: &mut TestWorld) -> CommitTime {
-        world.churn().await;
-        let stamp = world.churn().await;
+        self.read_during(world.churn()).await;
+        let stamp = self.read_during(world.churn()).await;
         while self.subscription.position() < stamp {
-            self.check_next(world).await;
+            self.unchecked.push(with_timeout(self.subscription.next()).await.unwrap());
         }
+        self.check(world);
         stamp
     }
 
-    /// Goes on checking the view until `work` ends. A subscription that is not read falls out of the view's history.
+    /// Checks the view at each time that is completed until `work` ends.
     async fn check_during<T>(&mut self, world: &TestWorld, work: impl Future<Output = T>) -> T {
-        let has_ended = AtomicBool::new(false);
-        let work = work.inspect(|_| has_ended.store(true, Ordering::Relaxed));
-        let check = async {
-            while !has_ended.load(Ordering::Relaxed) {
-                self.check_next(world).await;
-            }
-        };
-        tokio::join!(work, check).0
+        let outcome = self.read_during(work).await;
+        self.check(world);
+        outcome
     }
 
-    async fn check_next(&mut self, world: &TestWorld) {
-        let advance = with_timeout(self.subscription.next()).await.unwrap();
-        let changes = advance.updates.iter().map(|(_, update)| update.changes().rows);
-        self.rows = changes.fold(std::mem::take(&mut self.rows), |rows, changes| add(rows, &changes));
-        assert_eq!(self.rows, world.loads_at(advance.complete));
+    /// Goes on reading until `work` ends, as a connected client does. A subscription that is not read falls out of the
+    /// view's history.
+    async fn read_during<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let mut work = Box::pin(work);
+        loop {
+            tokio::select! {
+                outcome = &mut work => return outcome,
+                advance = with_timeout(self.subscription.next()) => self.unchecked.push(advance.unwrap()),
+            }
+        }
+    }
+
+    fn check(&mut self, world: &TestWorld) {
+        for advance in self.unchecked.drain(..) {
+            let changes = advance.updates.iter().map(|(_, update)| update.changes().rows);
+            self.rows = changes.fold(std::mem::take(&mut self.rows), |rows, changes| add(rows, &changes));
+            assert_eq!(self.rows, world.loads_at(advance.complete));
+        }
     }
 }
 

@@ -29,8 +29,13 @@ impl Log {
         self.open_base(self.last_manifest().await?.base(), |_| true).await
     }
 
-    /// The base whose position has this `next`, as [`base`](Self::base) once returned it, or `None` if it is no longer
-    /// kept.
+    /// The `next` of a base that is no later than [`base`](Self::base), nor than any checkpoint of the last ten minutes
+    /// that the log is kept for.
+    pub async fn base_before_pins(&self) -> Result<TickIndex> {
+        Ok(self.last_manifest().await?.base_before_pins().next)
+    }
+
+    /// The base whose position has this `next`, or `None` if it is no longer kept.
     pub async fn base_at(&self, next: TickIndex) -> Result<Option<Base>> {
         let Some(snapshot_ref) = self.last_manifest().await?.base_at(next) else { return Ok(None) };
         self.open_base(snapshot_ref, |_| true).await.map(Some)

@@ -17,6 +17,7 @@ use super::table_files::TableFiles;
 use crate::entry::CompactionState;
 use crate::ledger::Ledger;
 use crate::log::unreadable;
+use crate::progress::ABSENCE_TIMEOUT;
 use crate::tasks::offload;
 use crate::{BlobName, Log, Position, TickIndex};
 
@@ -59,11 +60,11 @@ pub(super) struct SnapshotRef {
 }
 
 impl Manifest {
-    /// The manifest of the next generation. The log then starts at the latest snapshot that is old enough and not past
-    /// the pin.
+    /// The manifest of the next generation. The log then starts at the latest snapshot that is old enough, and whose
+    /// successor is not past the pin. That successor is what [`Self::base_before_pins`] may choose.
     ///
     /// For example, with a snapshot every 10 s, no pin, and the new one at 100 s, the log starts at the snapshot at 30
-    /// s, which is [`KEPT_AGE`] old. If a replica has pinned a tick at 25 s, the log starts at 20 s.
+    /// s, which is [`KEPT_AGE`] old. If a replica has pinned a tick at 25 s, the log starts at 10 s.
     pub(super) fn succeed(
         &self,
         position: Position,
@@ -73,11 +74,13 @@ impl Manifest {
         pinned_from: Option<TickIndex>,
     ) -> Self {
         let mut earlier: Vec<SnapshotRef> = self.earlier.iter().cloned().chain([self.snapshot_ref()]).collect();
-        let can_start_at = |snapshot_ref: &SnapshotRef| {
-            let age = position.running - snapshot_ref.running;
-            age >= KEPT_AGE && (pinned_from.is_none_or(|pin| snapshot_ref.next <= pin) || age >= MAX_PINNED_AGE)
+        let can_start_at = |&at: &usize| {
+            let age = position.running - earlier[at].running;
+            let successor = earlier.get(at + 1).map_or(position.next, |it| it.next);
+            age >= KEPT_AGE && (pinned_from.is_none_or(|pin| successor <= pin) || age >= MAX_PINNED_AGE)
         };
-        earlier.drain(..earlier.iter().rposition(can_start_at).unwrap_or(0));
+        let first = (0..earlier.len()).rfind(can_start_at).unwrap_or(0);
+        earlier.drain(..first);
 
         let generation = self.generation + 1;
         let script = Some(script);
@@ -123,6 +126,17 @@ impl Manifest {
         let old_enough =
             self.earlier.iter().rfind(|snapshot_ref| snapshot_ref.running + BASE_AGE <= self.position.running);
         old_enough.cloned().unwrap_or_else(|| self.oldest())
+    }
+
+    /// A base that no pin precedes, unless that is older than the log is kept for an absent replica.
+    ///
+    /// It is the second oldest snapshot, since the oldest may be deleted before a new pin takes effect. Only at the start
+    /// of the log has there been no snapshot to spare.
+    pub(super) fn base_before_pins(&self) -> SnapshotRef {
+        let usual = self.base();
+        let before_pins = self.earlier.get(usize::from(self.oldest().generation > 0));
+        let is_recent = |it: &SnapshotRef| self.position.running - it.running <= ABSENCE_TIMEOUT;
+        before_pins.filter(|it| it.next < usual.next && is_recent(it)).cloned().unwrap_or(usual)
     }
 
     pub(super) fn base_at(&self, next: TickIndex) -> Option<SnapshotRef> {

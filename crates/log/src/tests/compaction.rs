@@ -208,6 +208,23 @@ async fn a_replica_pins_the_log_only_while_it_lives() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_build_starts_before_a_checkpoint_of_the_last_ten_minutes() {
+    let server = Server::with(scans()).await;
+    sleep(UNTIL_COMPACTED).await;
+    let progress = Progress::start(server.sequencer.link(), 0);
+    let checkpoint = server.writer.latest();
+    progress.keep_from(checkpoint.next);
+    for _ in 0..75 {
+        let next = server.log.base_before_pins().await.unwrap();
+        sleep(Duration::from_secs(7)).await;
+        let base = server.log.base_at(next).await.unwrap().unwrap().position;
+        assert!(base.next <= checkpoint.next && checkpoint.running - base.running <= Duration::from_secs(81));
+    }
+    sleep(Duration::from_secs(90)).await;
+    assert_eq!(server.log.base_before_pins().await.unwrap(), server.log.base().await.unwrap().position.next);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_that_is_stuck_loses_its_pin() {
     let server = Server::with(scans()).await;
     let progress = Progress::start(server.sequencer.link(), 0);
