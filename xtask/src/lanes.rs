@@ -1,21 +1,18 @@
 //! Divides the test programs into lanes that run at the same time. See `journal/a-quick-loop.md`.
 //!
-//! Cargo runs one test program after another, and those that start clusters spend most of their time waiting. Programs
-//! of different lanes must use different ranges of ports.
+//! Only programs that start no server share the machine. A server takes a peer for dead after 750 ms of silence, and
+//! syncs at every tick, so the others run one at a time, with the disk and the cores to themselves.
 
 use std::collections::BTreeSet;
+use std::process::Command;
 use std::thread;
 
 use serde_json::Value;
 
 use crate::step::{Step, cargo, run_in_lanes, run_in_turn};
 
-/// The fault suite starts nineteen clusters at once and gives them deadlines, so nothing runs beside it.
-const ALONE: &str = "faults";
-/// This program takes longest, and mostly waits, so it begins a lane. The unit tests and the lints follow it.
-const LONGEST: &str = "cluster";
-/// These keep every core busy, and so get only the time that the tests with deadlines leave.
-const IN_BACKGROUND: [&str; 6] = ["expressions", "known_issues", "large", "oracle", "schedules", "sharding"];
+/// The programs that only compute, in two lanes of about the same length. The lints make a third.
+const WITHOUT_DEADLINES: [&[&str]; 2] = [&["expressions", "oracle", "sharding"], &["large", "schedules"]];
 /// A smaller machine runs one program at a time.
 const CORES_FOR_LANES: usize = 24;
 const TEST: &str = "test --workspace --locked --no-fail-fast";
@@ -25,18 +22,18 @@ pub(crate) fn all_pass(also: Vec<Step>) -> bool {
     if thread::available_parallelism().is_ok_and(|cores| cores.get() < CORES_FOR_LANES) {
         return run_in_turn(also.into_iter().chain([Step::cargo(TEST)]));
     }
-    if !run_in_turn([Step::cargo(&format!("{TEST} --no-run"))]) {
+    // The build leaves gigabytes unwritten, and the first tests' syncs would queue behind them.
+    let sync = Step { name: "sync".into(), command: Command::new("sync") };
+    if !run_in_turn([Step::cargo(&format!("{TEST} --no-run")), sync]) {
         return false;
     }
     let mut others = test_programs();
-    for name in [ALONE, LONGEST].into_iter().chain(IN_BACKGROUND) {
+    for name in WITHOUT_DEADLINES.concat() {
         assert!(others.remove(name), "there is no test program {name}");
     }
-    let passed_alone = run_in_turn([run_programs([ALONE])]);
-    let mut first = vec![run_programs([LONGEST])];
-    first.extend(["--lib --bins", "--doc"].map(|targets| Step::cargo(&format!("{TEST} {targets}"))));
-    first.extend(also.into_iter().map(Step::in_background));
-    let lanes = vec![first, vec![run_programs(others)], vec![run_programs(IN_BACKGROUND).in_background()]];
+    let passed_alone = run_in_turn([run_programs(others), Step::cargo(&format!("{TEST} --lib --bins"))]);
+    let mut lanes = Vec::from(WITHOUT_DEADLINES.map(|names| vec![run_programs(names)]));
+    lanes.push(Vec::from_iter([Step::cargo(&format!("{TEST} --doc"))].into_iter().chain(also)));
     run_in_lanes(lanes) && passed_alone
 }
 

@@ -22,19 +22,6 @@ impl Step {
         self
     }
 
-    /// The same step, at a low priority.
-    pub(crate) fn in_background(self) -> Self {
-        let mut nice = Command::new("nice");
-        nice.arg(self.command.get_program()).args(self.command.get_args()).current_dir(root());
-        for (name, value) in self.command.get_envs() {
-            match value {
-                Some(value) => nice.env(name, value),
-                None => nice.env_remove(name),
-            };
-        }
-        Self { command: nice, ..self }
-    }
-
     /// Runs the command, and returns a line for the summary.
     fn run(mut self) -> Outcome {
         eprintln!("$ {}", self.name);
