@@ -62,8 +62,13 @@ class Client:
         body = to_json({"query": query, "parameters": list(parameters), "expires_in_seconds": expires_in_seconds})
         return str(self.retry("/v1/signed-tokens", body.encode(), {}, give_up_after_s=30)["token"])
 
-    def retry(self, path: str, body: bytes | None, headers: Mapping[str, str], give_up_after_s: float) -> Any:
-        """Sends a request that is safe to repeat, until a gateway gives a definite answer or the time is up."""
+    def retry(
+        self, path: str, body: bytes | None, headers: Mapping[str, str], give_up_after_s: float, patience_s: float | None = None
+    ) -> Any:
+        """Sends a request that is safe to repeat, until a gateway gives a definite answer or the time is up.
+
+        The first gateway is left after a silence of `patience_s`, if that is given.
+        """
         began = time.monotonic()
         failures = 0
         while True:
@@ -74,6 +79,8 @@ class Client:
             try:
                 # The timeout grows, since a gateway that is only slow gets slower if requests are repeated.
                 timeout_s = FIRST_TIMEOUT_S * 2 ** min(failures, 4)
+                if failures == 0 and patience_s is not None:
+                    timeout_s = min(timeout_s, patience_s)
                 return self._exchange(self._kept.connection, url, path, body, headers, timeout_s)
             except Failure as failure:
                 if not failure.is_retryable or time.monotonic() - began > give_up_after_s:

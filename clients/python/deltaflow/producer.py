@@ -2,6 +2,7 @@
 
 import re
 import threading
+import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from .client import Client, Failure, to_json
+from .hedging import HedgeBudget
 
 # A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long.
 GIVE_UP_AFTER_S = 600
@@ -57,6 +59,7 @@ class Producer:
         self._client = client
         self._options = {option: value for option, value in [("date_order", date_order), ("epoch_unit", epoch_unit)] if value}
         self._numbering = threading.Lock()
+        self._hedges = HedgeBudget()
 
     def insert(self, table: str, rows: Iterable[Mapping[str, Any]]) -> Receipt:
         """Inserts up to 100,000 rows at one stamp. In a table with a key, each replaces the row that has its key."""
@@ -86,13 +89,17 @@ class Producer:
             self.next_sequence += 1
         headers = {"Content-Type": content_type, "Deltaflow-Producer": self.name, "Deltaflow-Sequence": str(sequence)}
         path = f"/v1/tables/{quote(table, safe='')}/rows?{urlencode(self._options | options)}".removesuffix("?")
+        began = time.monotonic()
+        patience_s = self._hedges.patience_s() if len(self._client.urls) > 1 else None
         try:
-            answer = self._client.retry(path, body, headers, GIVE_UP_AFTER_S)
+            answer = self._client.retry(path, body, headers, GIVE_UP_AFTER_S, patience_s)
         except Failure as failure:
             if failure.code != "already_applied":
                 raise
             head = self._client.retry("/v1/head", None, {}, GIVE_UP_AFTER_S)
             return Receipt(head["time"], accepted=0, refused=[], duplicate=True, is_forgotten=True)
+        finally:
+            self._hedges.note_answer(began, patience_s)
         return Receipt(answer["time"], answer["accepted"], answer["refused"], answer["duplicate"])
 
 

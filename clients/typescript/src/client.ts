@@ -105,14 +105,18 @@ export class Client {
     return this.retry("/v1/signed-tokens", { method: "POST", body }, 30_000);
   }
 
-  /** Sends a request that is safe to repeat, until a gateway gives a definite answer or `giveUpAfterMs` have passed. */
-  async retry<T>(path: string, init: RequestInit, giveUpAfterMs: number): Promise<T> {
+  /**
+   * Sends a request that is safe to repeat, until a gateway gives a definite answer or `giveUpAfterMs` have passed.
+   * The first gateway is left after `patienceMs` at the latest.
+   */
+  async retry<T>(path: string, init: RequestInit, giveUpAfterMs: number, patienceMs = Infinity): Promise<T> {
     const began = performance.now();
     for (let failures = 0; ; failures++) {
       const origin = this.origin;
       try {
         // The timeout grows, since a gateway that is only slow gets slower if requests are repeated.
-        const signal = AbortSignal.timeout(5000 * 2 ** Math.min(failures, 4));
+        const timeoutMs = 5000 * 2 ** Math.min(failures, 4);
+        const signal = AbortSignal.timeout(failures === 0 ? Math.min(timeoutMs, patienceMs) : timeoutMs);
         return await (await this.request(path, { ...init, signal })).json();
       } catch (error) {
         const failure = asFailure(error);

@@ -1,6 +1,7 @@
 // Sends batches that are applied exactly once, however often they have to be resent.
 
 import { type Client, Failure, toJson } from "./client.js";
+import { HedgeBudget } from "./hedging.js";
 
 /** A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long. */
 const GIVE_UP_AFTER_MS = 600_000;
@@ -20,6 +21,8 @@ export type Receipt = {
 
 /** Numbers its batches, so that the engine can recognise a resend. Batches that overlap in time have no promised order. */
 export class Producer {
+  private readonly hedges = new HedgeBudget();
+
   /**
    * By default a producer has a new name. To carry on after a restart of your program, give the same `name` and the
    * `nextSequence` of the first batch that had not been acknowledged, and send the same batches again.
@@ -48,12 +51,16 @@ export class Producer {
       "Deltaflow-Sequence": String(this.nextSequence++),
     };
     const path = `/v1/tables/${encodeURIComponent(table)}/rows${options}`;
+    const began = performance.now();
+    const patienceMs = this.client.origins.length > 1 ? this.hedges.patienceMs : undefined;
     try {
-      return await this.client.retry<Receipt>(path, { method: "POST", headers, body }, GIVE_UP_AFTER_MS);
+      return await this.client.retry<Receipt>(path, { method: "POST", headers, body }, GIVE_UP_AFTER_MS, patienceMs);
     } catch (error) {
       if (!(error instanceof Failure) || error.problem.code !== "already_applied") throw error;
       const { time } = await this.client.retry<{ time: number }>("/v1/head", {}, GIVE_UP_AFTER_MS);
       return { time, order: 0, accepted: 0, refused: [], duplicate: true, isForgotten: true };
+    } finally {
+      this.hedges.noteAnswer(began, patienceMs);
     }
   }
 }

@@ -4,10 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use crate::hedging::HedgeBudget;
 use crate::now_ms;
 
 /// How long a gateway is avoided after a request to it has failed.
 const AVOID_MS: u64 = 1000;
+/// How long a pinned client stays away from its own gateway after that was silent. It has earned a hedge by then.
+const DETOUR_MS: u64 = 30_000;
 
 #[derive(Clone, Copy)]
 enum GatewayChoice {
@@ -22,6 +25,8 @@ pub(super) struct Gateways {
     all: Vec<GatewayAddress>,
     turn: AtomicUsize,
     choice: GatewayChoice,
+    /// Until this time, a pinned client prefers the gateway after its own.
+    detour_until_ms: AtomicU64,
 }
 
 struct GatewayAddress {
@@ -33,7 +38,7 @@ impl Gateways {
     pub(super) fn new(addresses: Vec<String>) -> Self {
         assert!(!addresses.is_empty(), "a client needs a gateway");
         let all = addresses.into_iter().map(|address| GatewayAddress { address, avoided_until_ms: 0.into() }).collect();
-        Self { all, turn: 0.into(), choice: GatewayChoice::RoundRobin }
+        Self { all, turn: 0.into(), choice: GatewayChoice::RoundRobin, detour_until_ms: 0.into() }
     }
 
     /// Returns the same gateways for a new client, which is pinned to the next gateway in the rotation.
@@ -51,11 +56,11 @@ impl Gateways {
 
     /// Returns the address for the next request. If every gateway has failed recently, picks the one that failed first.
     pub(super) fn pick(&self) -> &str {
+        let now_ms = now_ms();
         let turn = match self.choice {
             GatewayChoice::RoundRobin => self.turn.fetch_add(1, Relaxed),
-            GatewayChoice::Pinned => self.turn.load(Relaxed),
+            GatewayChoice::Pinned => self.turn.load(Relaxed) + usize::from(now_ms < self.detour_until_ms.load(Relaxed)),
         };
-        let now_ms = now_ms();
         let in_turn = (0..self.all.len()).map(|step| &self.all[(turn + step) % self.all.len()]);
         let best = in_turn.min_by_key(|gateway| gateway.avoided_until_ms.load(Relaxed).max(now_ms));
         &best.expect("there is at least one gateway").address
@@ -68,6 +73,18 @@ impl Gateways {
         }
     }
 
+    /// Records that `address` has been silent. Trying it again would cost another wait, so a pinned client stays away.
+    pub(super) fn leave(&self, address: &str) {
+        self.avoid(address);
+        let is_own = self.all[self.turn.load(Relaxed) % self.all.len()].address == address;
+        self.detour_until_ms.store(if is_own { now_ms() + DETOUR_MS } else { 0 }, Relaxed);
+    }
+
+    /// Returns how long to wait before hedging, if `budget` allows that and it would come before the timeout.
+    pub(super) fn patience(&self, budget: &HedgeBudget) -> Option<Duration> {
+        budget.patience().filter(|&patience| self.all.len() > 1 && patience < self.timeout())
+    }
+
     /// Returns how long to wait for a gateway that does not answer.
     ///
     /// With only one gateway, a retry would just add to its work. Pinned clients come in thousands, and would overload
@@ -77,6 +94,28 @@ impl Gateways {
             _ if self.all.len() == 1 => Duration::from_secs(30),
             GatewayChoice::RoundRobin => Duration::from_millis(400),
             GatewayChoice::Pinned => Duration::from_secs(5),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_pinned_client_hedges_early_if_it_has_another_gateway_and_then_stays_there() {
+        let mut budget = HedgeBudget::default();
+        let began = Instant::now();
+        budget.note_answer(began, began + Duration::from_millis(150));
+        assert_eq!(Gateways::new(vec!["a".into()]).pinned().patience(&budget), None);
+        let gateways = Gateways::new(vec!["a".into(), "b".into()]).pinned();
+        assert_eq!(gateways.patience(&budget), Some(Duration::from_millis(300)));
+        for (silent, other) in [("a", "b"), ("b", "a")] {
+            gateways.leave(silent);
+            gateways.all.iter().for_each(|gateway| gateway.avoided_until_ms.store(0, Relaxed));
+            assert_eq!(gateways.pick(), other);
         }
     }
 }

@@ -4,6 +4,7 @@
 //! once, and [`ViewSubscription`] follows the changes of views.
 
 mod gateways;
+mod hedging;
 pub mod load;
 mod producer;
 mod subscription;
@@ -243,9 +244,9 @@ fn percent_encoded(name: &str) -> String {
     name.bytes().map(|byte| if is_plain(byte) { char::from(byte).into() } else { format!("%{byte:02X}") }).collect()
 }
 
-/// Returns whether the same request may succeed later, or at another gateway.
+/// Returns whether the same request may succeed later, or at another gateway. Only a proxy answers 502 or 504.
 fn is_transient(status: StatusCode) -> bool {
-    matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+    matches!(status.as_u16(), 429 | 502..=504)
 }
 
 fn refusal(status: StatusCode, body: &[u8]) -> anyhow::Error {

@@ -1,15 +1,18 @@
 //! Sends batches so that each is applied exactly once, whatever fails on the way.
 
+use std::time::Instant;
+
 use anyhow::{Result, bail};
 use arrow_array::RecordBatch;
 use arrow_ipc::writer::StreamWriter;
 use arrow_schema::ArrowError;
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Method, StatusCode};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize};
 
-use super::{ApiClient, Problem, percent_encoded, problem, refusal};
+use super::hedging::HedgeBudget;
+use super::{ApiClient, Problem, exchange, is_transient, percent_encoded, problem, refusal};
 
 pub(crate) const ARROW: &str = "application/vnd.apache.arrow.stream";
 
@@ -19,6 +22,7 @@ pub struct BatchProducer {
     client: ApiClient,
     name: String,
     sequence: u64,
+    hedges: HedgeBudget,
 }
 
 /// An encoded batch of rows for one table, ready to be sent.
@@ -67,17 +71,24 @@ pub struct Refused {
 impl BatchProducer {
     /// Creates a producer. If `name` has been used before, the same batches must follow in the same order.
     pub fn new(client: ApiClient, name: String) -> Self {
-        Self { client, name, sequence: 0 }
+        Self::at(client, name, 0)
     }
 
     /// A producer whose last batch had this `sequence`.
     pub(crate) fn at(client: ApiClient, name: String, sequence: u64) -> Self {
-        Self { client, name, sequence }
+        Self { client, name, sequence, hedges: HedgeBudget::default() }
     }
 
     /// Sends a batch, and resends it until the outcome is known. Returns `None` if every row was too late.
     pub async fn send(&mut self, upload: &BatchUpload) -> Result<Option<BatchReceipt>> {
-        match self.offer(upload).await? {
+        self.sequence += 1;
+        let began = Instant::now();
+        let outcome = match self.offer_briefly(upload).await {
+            Some((status, body)) => UploadOutcome::of(status, &body)?,
+            None => self.offer_again(upload).await?,
+        };
+        self.hedges.note_answer(began, Instant::now());
+        match outcome {
             UploadOutcome::Applied(receipt) => Ok(Some(receipt)),
             UploadOutcome::Refused(problem) if problem.code == "too_late" => Ok(None),
             UploadOutcome::Refused(problem) => bail!("the batch was refused: {}", problem.message),
@@ -88,6 +99,23 @@ impl BatchProducer {
         }
     }
 
+    /// Sends the last batch to one gateway, and returns its answer if that is definite and comes about as soon as usual.
+    async fn offer_briefly(&mut self, upload: &BatchUpload) -> Option<(StatusCode, Bytes)> {
+        let gateways = &self.client.gateways;
+        let patience = gateways.patience(&self.hedges)?;
+        let address = gateways.pick();
+        match exchange(self.request(address, upload).timeout(patience)).await {
+            Ok((status, body)) if !is_transient(status) => return Some((status, body)),
+            Err(error) if error.is_timeout() => {
+                self.hedges.spend();
+                gateways.leave(address);
+            }
+            _ => gateways.avoid(address),
+        }
+        None
+    }
+
+    /// Sends the next batch. It does not hedge, since callers take a duplicate receipt to mean an earlier run.
     pub(crate) async fn offer(&mut self, upload: &BatchUpload) -> Result<UploadOutcome> {
         self.sequence += 1;
         self.offer_again(upload).await
@@ -96,11 +124,7 @@ impl BatchProducer {
     /// A producer for the parts of the last batch, if no batch has more than `max_parts`. It has a name of its own, so that
     /// the parts neither change the sequences of later batches nor make the engine forget the last batch's receipt.
     pub(crate) fn for_parts(&self, max_parts: usize) -> Self {
-        Self {
-            client: self.client.clone(),
-            name: format!("{}-parts", self.name),
-            sequence: self.sequence * max_parts as u64,
-        }
+        Self::at(self.client.clone(), format!("{}-parts", self.name), self.sequence * max_parts as u64)
     }
 
     /// Moves on to the next sequence, without sending anything.
@@ -110,23 +134,36 @@ impl BatchProducer {
 
     /// Sends a batch under the same sequence as the last.
     pub(crate) async fn offer_again(&self, upload: &BatchUpload) -> Result<UploadOutcome> {
-        let request = |address: &str| {
-            (self.client.request(Method::POST, address, &upload.path))
-                .header(CONTENT_TYPE, upload.content_type)
-                .header("Deltaflow-Producer", &self.name)
-                .header("Deltaflow-Sequence", self.sequence)
-                .body(upload.body.clone())
-        };
+        let request = |address: &str| self.request(address, upload);
         let (status, body) = self.client.send_with_retries(self.client.gateways.timeout(), request).await?;
+        UploadOutcome::of(status, &body)
+    }
+
+    fn request(&self, address: &str, upload: &BatchUpload) -> RequestBuilder {
+        (self.client.request(Method::POST, address, &upload.path))
+            .header(CONTENT_TYPE, upload.content_type)
+            .header("Deltaflow-Producer", &self.name)
+            .header("Deltaflow-Sequence", self.sequence)
+            .body(upload.body.clone())
+    }
+}
+
+impl UploadOutcome {
+    fn of(status: StatusCode, body: &[u8]) -> Result<Self> {
         if status.is_success() {
-            return Ok(UploadOutcome::Applied(serde_json::from_slice(&body)?));
+            return Ok(Self::Applied(serde_json::from_slice(body)?));
         }
-        match problem(&body) {
-            Some(problem) if status == StatusCode::UNPROCESSABLE_ENTITY => Ok(UploadOutcome::Refused(problem)),
-            Some(problem) if problem.code == "already_applied" => Ok(UploadOutcome::AppliedLongAgo),
-            Some(problem) if problem.code == "sequence_conflict" => Ok(UploadOutcome::Conflict),
-            Some(problem) if problem.code == "too_large" => Ok(UploadOutcome::TooLarge(refusal(status, &body))),
-            _ => Err(refusal(status, &body)),
+        match problem(body) {
+            Some(problem) if status == StatusCode::UNPROCESSABLE_ENTITY => Ok(Self::Refused(problem)),
+            Some(problem) if problem.code == "already_applied" => Ok(Self::AppliedLongAgo),
+            Some(problem) if problem.code == "sequence_conflict" => Ok(Self::Conflict),
+            Some(problem) if problem.code == "too_large" => Ok(Self::TooLarge(refusal(status, body))),
+            // A proxy cannot tell whether the batch was applied by an earlier run, so sending it in parts could repeat it.
+            None if status == StatusCode::PAYLOAD_TOO_LARGE => bail!(
+                "a proxy refused a batch for its size. Let it pass bodies of 64 MiB (in nginx, `client_max_body_size 64m`), \
+                 or give a gateway's own address, and run the command again"
+            ),
+            _ => Err(refusal(status, body)),
         }
     }
 }

@@ -12,6 +12,7 @@ use reqwest::{Method, Response, Url};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
+use super::hedging::HedgeBudget;
 use super::{ApiClient, RETRY_PAUSE, is_transient, percent_encoded, refusal};
 
 /// The longest wait for a line. It is long because a view's initial snapshot can take a while to arrive.
@@ -27,6 +28,8 @@ pub struct ViewSubscription {
     /// How long a gateway may send no progress. The timeout doubles while resuming fails, since resuming takes time
     /// too.
     timeout: Duration,
+    /// Only a subscription to views hedges. One to a query is rightly silent for a second whenever its rows are.
+    hedges: Option<HedgeBudget>,
 }
 
 /// A newly completed time, and the changes since the previous one.
@@ -55,6 +58,8 @@ struct SubscriptionConnection {
     /// The changes that no `complete` line covers yet.
     undeclared: Vec<ViewChanges>,
     last_progress: Instant,
+    /// When this connection last completed a time.
+    completed_at: Option<std::time::Instant>,
 }
 
 #[derive(Deserialize)]
@@ -69,14 +74,21 @@ impl ViewSubscription {
     /// of [`Self::next`].
     pub fn new(client: ApiClient, views: &str) -> Self {
         let target = format!("views={}", percent_encoded(views));
-        Self { client, target, connection: None, complete: None, timeout: MAX_SILENCE }
+        Self {
+            client,
+            target,
+            connection: None,
+            complete: None,
+            timeout: MAX_SILENCE,
+            hedges: Some(HedgeBudget::default()),
+        }
     }
 
     /// Creates a subscription to a `query`, with values for its `parameters`. Its changes are those of the view `query`.
     pub fn to_query(client: ApiClient, query: &str, parameters: &[serde_json::Value]) -> Self {
         let options = [("query", query.to_owned()), ("parameters", serde_json::Value::from(parameters).to_string())];
         let encoded = Url::parse_with_params("http://any", options).expect("the address is well formed");
-        Self { target: encoded.query().unwrap_or_default().into(), ..Self::new(client, "") }
+        Self { target: encoded.query().unwrap_or_default().into(), hedges: None, ..Self::new(client, "") }
     }
 
     /// Waits, through any outage, until a later time is complete. Cancelling the call loses no changes.
@@ -86,11 +98,24 @@ impl ViewSubscription {
                 self.connection = self.connect().await?;
                 continue;
             };
-            if let Some(progress) = connection.progress(self.complete, self.timeout).await? {
-                (self.complete, self.timeout) = (Some(progress.complete), self.client.gateways.timeout());
+            let gateways = &self.client.gateways;
+            // Resuming takes time, so a connection is left early only once it has got going.
+            let hedging = self.hedges.as_mut().zip(connection.completed_at);
+            let patience = hedging.as_ref().and_then(|(hedges, _)| gateways.patience(hedges));
+            if let Some(progress) = connection.progress(self.complete, patience.unwrap_or(self.timeout)).await? {
+                let now = *connection.completed_at.insert(std::time::Instant::now());
+                if let Some((hedges, began)) = hedging {
+                    hedges.note_answer(began, now);
+                }
+                (self.complete, self.timeout) = (Some(progress.complete), gateways.timeout());
                 return Ok(progress);
             }
-            self.client.gateways.avoid(&connection.address);
+            if let Some((hedges, _)) = hedging
+                && patience.is_some_and(|patience| connection.last_progress.elapsed() >= patience)
+            {
+                hedges.spend();
+            }
+            gateways.avoid(&connection.address);
             self.connection = None;
             self.timeout = MAX_SILENCE.min(2 * self.timeout);
         }
@@ -155,7 +180,7 @@ impl SubscriptionConnection {
         let address = address.into();
         let unread = BytesMut::new();
         let last_progress = Instant::now();
-        Self { address, response, unread, searched: 0, undeclared: Vec::new(), last_progress }
+        Self { address, response, unread, searched: 0, undeclared: Vec::new(), last_progress, completed_at: None }
     }
 
     /// Reads until a time later than `known` is declared complete. Returns `None` if the connection breaks or times

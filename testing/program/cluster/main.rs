@@ -9,6 +9,7 @@ mod clients;
 mod counters;
 mod drivers;
 mod engine;
+mod hedging;
 mod interruptions;
 mod kafka;
 mod layout;

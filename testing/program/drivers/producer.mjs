@@ -22,3 +22,21 @@ answers.push(Response.json({ error: { code: "already_applied", message: "long ag
 answers.push(Response.json({ time: 9 }));
 const { time, duplicate, isForgotten } = await producer.insert("t", [{ a: 1 }]);
 assert.deepEqual([time, duplicate, isForgotten], [9, true, true]);
+
+// A gateway that falls silent is left long before the usual 5 s, but only three times in a row.
+const timeouts = [];
+AbortSignal.timeout = (ms) => (timeouts.push(ms), undefined);
+let clockMs = 0;
+performance.now = () => clockMs;
+const hedger = new Producer(new Client({ urls: ["http://127.0.0.1:1", "http://127.0.0.1:2"] }));
+const attempts = [];
+globalThis.fetch = async (url, { headers }) => {
+  attempts.push([url, headers.get("Deltaflow-Sequence")]);
+  if (attempts.length % 2) return Response.json({ time: 7 });
+  clockMs += timeouts.at(-1);
+  throw new DOMException("silent", "TimeoutError");
+};
+for (let batch = 0; batch < 5; batch++) await hedger.insert("t", [{ a: 1 }]);
+assert.deepEqual(timeouts, [5000, 200, 10_000, 200, 10_000, 200, 10_000, 5000, 10_000]);
+assert.notEqual(attempts[1][0], attempts[2][0]);
+assert.equal(attempts[1][1], attempts[2][1]);

@@ -5,6 +5,7 @@ A gateway says `already_applied` only after a minute, so the answers are scripte
 
 import json
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pyarrow
@@ -56,3 +57,24 @@ try:
     raise AssertionError("a refused batch was acknowledged")
 except Failure as failure:
     assert failure.code == "too_large" and len(answers) == 4
+
+
+# A gateway that falls silent is left long before the usual 5 s, but only three times in a row.
+class OftenSilent(Client):
+    def request(self, connection, path, body, headers, timeout_s):
+        attempts.append((timeout_s, self.url, headers["Deltaflow-Sequence"]))
+        if len(attempts) % 2 == 0:
+            silences.append(timeout_s + 0.001)
+            raise TimeoutError
+        return super().request(connection, path, body, headers, None)
+
+
+attempts = []
+silences = []
+time.monotonic = lambda: sum(silences)
+answers[:] = [APPLIED] * 5
+hedger = Producer(OftenSilent([f"http://127.0.0.1:{server.server_port}{end}" for end in ["", "/"]]))
+for _ in range(5):
+    hedger.insert("t", [{"a": 1}])
+assert [attempt[0] for attempt in attempts] == [5, 0.2, 10, 0.2, 10, 0.2, 10, 5, 10]
+assert attempts[1][1] != attempts[2][1] and attempts[1][2] == attempts[2][2]
