@@ -26,7 +26,7 @@ use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
-use crate::client::{Client, Engine};
+use crate::client::{Client, Engine, send};
 use crate::live;
 use crate::restart::{launch, launch_with, launch_with_postgres};
 use crate::roles::{Depot, scan};
@@ -211,6 +211,19 @@ impl TwoGateways {
         while near.get("/readyz").await.status != 200 {}
         Self { near, far, cut, _sequencer: sequencer, _data: data }
     }
+}
+
+#[tokio::test]
+async fn an_event_source_that_reconnects_during_an_outage_is_not_closed_for_good() {
+    let TwoGateways { near, far, cut, .. } = &TwoGateways::start(Some("sesame"), false).await;
+    let time = near.bearing("sesame").sql("CREATE TABLE t (k int); CREATE MATERIALIZED VIEW v AS TABLE t").await.time();
+    cut.send_replace(true);
+    let far = far.bearing("sesame");
+    let request = || far.request(reqwest::Method::GET, "/v1/subscribe?views=v").header("Accept", "text/event-stream");
+    let (first, again) = tokio::join!(send(request()), send(request().header("Last-Event-ID", time)));
+    first.fails(503, "unavailable");
+    assert_eq!((again.status, again.text.as_str()), (200, ": try again\n\n"));
+    assert_eq!(again.headers["content-type"], "text/event-stream");
 }
 
 #[tokio::test]

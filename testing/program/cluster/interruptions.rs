@@ -31,7 +31,9 @@ async fn a_command_may_be_killed_while_it_connects_a_namespace() {
     if !trial.is_ok_and(|trial| trial.status.success()) {
         return deltaflow_tests::skipping::skip("isolating nodes needs root");
     }
-    let cluster = Cluster::up("--nodes 12 --isolate", &[]).await;
+    // No node may use the machine's proxy for the web. Within a node's namespace, nothing listens there.
+    let proxy = [("HTTPS_PROXY", "http://127.0.0.1:1".into()), ("NO_PROXY", "localhost".into())];
+    let cluster = Cluster::up("--nodes 12 --isolate", &proxy).await;
     cluster.run("down", &[]).await;
     let namespace = Path::new("/var/run/netns").join(cluster.node("store-1").netns.unwrap());
     interrupt_up(&cluster, || namespace.exists()).await;

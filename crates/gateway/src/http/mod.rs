@@ -119,6 +119,7 @@ async fn respond(
 ) -> Result<Response, Infallible> {
     let origin = request.headers().get(header::ORIGIN).filter(|origin| guard.allows(origin)).cloned();
     let is_preflight = request.method() == Method::OPTIONS;
+    let is_reconnecting = request.uri().path() == SUBSCRIBE_PATH && subscribe::is_reconnecting(request.headers());
     let admitted = guard.admit(request.method(), request.uri(), request.headers(), connection_bytes).await;
     let admitted = admitted.and_then(|credentials| {
         if request.uri().path() == SUBSCRIBE_PATH && !is_preflight {
@@ -157,6 +158,9 @@ async fn respond(
             HttpFailure::from(refusal).into_response()
         }
     };
+    if is_reconnecting && matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+        response = subscribe::come_back();
+    }
     if let Some(origin) = origin {
         origins::share_with(origin, is_preflight, response.headers_mut());
     }

@@ -28,6 +28,7 @@ use crate::follow::{LineEncoding, SharedAs, ViewFollower};
 use crate::live::{LiveRequest, QueryText};
 
 const EVENT_STREAM: &str = "text/event-stream";
+const LAST_EVENT_ID: &str = "Last-Event-ID";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,9 +54,9 @@ pub(super) async fn open(
 ) -> Result<Response, HttpFailure> {
     let Query(options) = options?;
     let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
-    let events = header("Accept").is_some_and(|accept| accept.contains(EVENT_STREAM));
+    let events = accepts_events(&headers);
     // A browser that reconnects by itself sends the id of the last `complete` event, and the same address as before.
-    let after = header("Last-Event-ID").and_then(|id| id.parse().ok()).map(CommitTime).or(options.after);
+    let after = header(LAST_EVENT_ID).and_then(|id| id.parse().ok()).map(CommitTime).or(options.after);
     let lines = JsonLines { events, bigints: options.bigint };
 
     let signed = signed.map(|Extension(signed)| signed);
@@ -101,6 +102,20 @@ pub(super) async fn open(
         (HeaderName::from_static("x-accel-buffering"), "no"),
     ];
     Ok((headers, Body::from_stream(pieces)).into_response())
+}
+
+fn accepts_events(headers: &HeaderMap) -> bool {
+    headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok()).is_some_and(|it| it.contains(EVENT_STREAM))
+}
+
+/// Whether these are the headers of a browser's `EventSource` that has lost its connection.
+pub(super) fn is_reconnecting(headers: &HeaderMap) -> bool {
+    accepts_events(headers) && headers.contains_key(LAST_EVENT_ID)
+}
+
+/// A stream that ends at once, after which an `EventSource` reconnects. Any status but 200 would close it for good.
+pub(super) fn come_back() -> Response {
+    ([(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store")], ": try again\n\n").into_response()
 }
 
 /// Subscribes to a query, and also returns the line that describes its columns.

@@ -3,6 +3,8 @@
 //! Only plain reads and writes are used. A blob's name determines its bytes, so nothing depends on conditional writes,
 //! which some servers silently ignore.
 
+use std::iter;
+use std::pin::pin;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,10 +17,16 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 
+use crate::hedge::hedged;
 use crate::unavailable;
 
 /// How long a failed request is retried. It is short because callers also retry, and a gateway's client is waiting.
 const RETRY_FOR: Duration = Duration::from_secs(5);
+/// A request without an answer is sent again after this long, as Amazon advises. The first goes on meanwhile.
+const RESEND_AFTER: Duration = Duration::from_secs(2);
+/// A write also gets the time that its bytes take on a slow link.
+const SLOW_BYTES_PER_S: f64 = 2e6;
+const MAX_ATTEMPTS_AT_ONCE: usize = 3;
 
 /// A blob store in one cluster's folder of an S3 bucket.
 pub struct Bucket(PrefixStore<AmazonS3>);
@@ -45,11 +53,14 @@ impl Bucket {
 #[async_trait]
 impl BlobStore for Bucket {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
-        self.0.put(&key(name), bytes.into()).await.map(drop).map_err(failed)
+        let key = key(name);
+        let patience = RESEND_AFTER + Duration::from_secs_f64(bytes.len() as f64 / SLOW_BYTES_PER_S);
+        first_answer(patience, || self.0.put(&key, bytes.clone().into())).await.map(drop).map_err(failed)
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let bytes = match self.0.get(&key(name)).await {
+        let key = key(name);
+        let bytes = match first_answer(RESEND_AFTER, || self.0.get(&key)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found.map_err(failed)?.bytes().await.map_err(failed)?,
         };
@@ -71,10 +82,46 @@ impl BlobStore for Bucket {
     }
 }
 
+/// Makes a `request`, and again whenever none has been answered for as long as `patience`.
+async fn first_answer<F: Future>(patience: Duration, request: impl FnMut() -> F) -> F::Output {
+    let answers = hedged(iter::repeat_with(request).take(MAX_ATTEMPTS_AT_ONCE), patience);
+    pin!(answers).next().await.expect("a request was made")
+}
+
 fn key(name: &BlobName) -> Path {
     name.as_str().into()
 }
 
 fn failed(error: object_store::Error) -> Error {
     unavailable(format!("the bucket: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_write_that_gets_no_answer_is_sent_again() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let bucket = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_access_key_id("test")
+            .with_secret_access_key("test")
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_bucket_name("log");
+        let bucket = Bucket(PrefixStore::new(bucket.build().unwrap(), "cluster"));
+        tokio::spawn(async move {
+            let _unanswered = listener.accept().await.unwrap();
+            let mut second = BufReader::new(listener.accept().await.unwrap().0);
+            second.read_until(0, &mut Vec::new()).await.unwrap();
+            second.write_all(b"HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\n\r\n").await.unwrap();
+            std::future::pending::<()>().await;
+        });
+        let bytes = Bytes::from_static(&[0]);
+        bucket.put(&BlobName::new("tables/1", "test", &bytes), bytes).await.unwrap();
+    }
 }

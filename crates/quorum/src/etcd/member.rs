@@ -197,6 +197,8 @@ impl Member {
         let members =
             self.members.iter().enumerate().map(|(number, member)| format!("etcd-{number}=https://{}", member.peer));
         let mut command = Command::new(PROGRAM);
+        // Etcd would otherwise call its peers through the machine's proxy for the web.
+        command.env("NO_PROXY", "*");
         command.arg(format!("--name={}", self.name())).arg("--data-dir").arg(&self.folder).args([
             format!("--listen-client-urls={}", client_url(&self.listen_address(&own.client))),
             format!("--advertise-client-urls={}", client_url(&own.client)),
