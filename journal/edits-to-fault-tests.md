@@ -161,3 +161,27 @@ Someone who wrote none of that code read every test that lost lines or changed a
 | The mutant of a top-k drops a batch's later retractions, in the rewritten code. | It is a like bug, and names the same test. |
 | The recorded plans read `events` in place, derive two `DISTINCT`s, and exchange the sides of one join. | Yes. Each still shows what its comment says. |
 | The test of operators in the middle of a step moved, and others follow new names and fields. | Yes. Their assertions are the same. |
+
+## From d54c0a1c to 09e5c3b9, read again as a whole
+
+Someone who wrote none of that code read every line that the fault suite, the simulation, the history checker and the tests of clusters had lost.
+**No limit, timeout or seed has changed.** The earlier verdicts stand, with these additions.
+
+| edit | is it as strict? |
+| --- | --- |
+| The tests' `spill_through` first lists the updates that can spill. | Yes. The feed now spills only what it has listed, so the old form would have spilled nothing. One test asserts that the update has runs. |
+| `key_tables_and_runs_restore_each_others_checkpoints` has a budget of 64 MiB. | Yes. It is new since 0.2.0, and asserts the form of the state, and that no work was done, after each restart. |
+| `a_replica_that_finds_a_page_damaged_as_it_fills_a_key_table_recovers_by_itself` is new. | **It had no key table.** Its budget of 256 KiB leaves them 8 KiB, and their size was 0 both before the damage and after it. It now has 64 MiB, and asserts the form. The engine passes. |
+| The cluster's other unit tests have that small budget too. | As strict as in 0.2.0. But they run on runs, so the section above was wrong to say that they run on key tables. The oracle, the fault suite and the history checker crash those. |
+| The test of two versions of workers lost the case of release 0.1.0. | It went with that promise (W15). |
+| `a_source_follows_what_is_altered_here` adds a label that the upstream type lacks. | Yes. The source now adds the upstream label itself. The row must still arrive with no new snapshot. |
+| The history checker takes `duplicate_column` to mean that a repeated rename is done, and excuses a rebuild that a `PURGE` overlaps. | The first ends an endless loop, and the second belongs to a new check. |
+
+## The auditor that reads while it waits, and syncs on other threads
+
+Someone who wrote neither read the edits that came with [found-950](bugs/bug-found-950-long-outage-of-a-shard-ends-subscriptions.md) and [found-960](bugs/bug-found-960-syncs-blocked-a-single-threaded-runtime.md).
+
+| edit | is it as strict? |
+| --- | --- |
+| The auditor reads its subscription during each wait, and checks those steps afterwards. | Yes. The old one was wrong to leave it unread for longer than history is promised. Every step is still compared, any error fails the test, and the timeout is the same. `FeedSubscription::next` changes nothing before its one wait, so a cancelled read loses no step. |
+| The simulation says that its thread is simulated, and other tests' syncs leave their runtime. | Yes. The simulation's work runs in place, as before. `holding_runtime` needs a lookup's planning to be its first blocking job, and it still is, since the head and the ticks are read from memory. |

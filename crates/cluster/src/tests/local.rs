@@ -17,6 +17,10 @@ fn start(world: &TestWorld, folder: &str, threads: usize) -> Replicas {
     Replicas::local(world.host(folder), threads)
 }
 
+async fn uses_key_tables(replicas: &Replicas) -> bool {
+    replicas.stats().await[0].workers.iter().flat_map(|it| &it.nodes).any(|node| node.key_table_bytes > 0)
+}
+
 async fn restart_after_partial_checkpoint(replicas: Replicas, host: &Host, stamp: CommitTime) -> Replicas {
     until(async || host.folder.latest_partial().await.is_some_and(|part| part.checkpoint.time > stamp)).await;
     stop(replicas, host).await;
@@ -97,8 +101,7 @@ async fn key_tables_and_runs_restore_each_others_checkpoints() {
         host.key_tables = if has_key_tables { TableSizes::TINY } else { TableSizes::TINY.up_to(0) };
         replicas = Replicas::local(host.clone(), 2);
         assert_eq!(work_done(&replicas, "local").await, 0);
-        let workers = replicas.stats().await.remove(0).workers;
-        assert_eq!(workers.iter().flat_map(|it| &it.nodes).any(|node| node.key_table_bytes > 0), has_key_tables);
+        assert_eq!(uses_key_tables(&replicas).await, has_key_tables);
         auditor.resume(&world, &replicas).await;
     }
     auditor.audit(&mut world).await;
@@ -240,19 +243,24 @@ async fn a_replica_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_check
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_finds_a_page_damaged_after_it_has_started_recovers_by_itself() {
-    recover_from_damaged_pages(TestWorld { key_tables: TableSizes::USUAL.up_to(0), ..TestWorld::new().await }).await;
+    let world = TestWorld { key_tables: TableSizes::USUAL.up_to(0), ..TestWorld::new().await };
+    recover_from_damaged_pages(world, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_finds_a_page_damaged_as_it_fills_a_key_table_recovers_by_itself() {
-    recover_from_damaged_pages(TestWorld { key_tables: TableSizes::TINY, ..TestWorld::new().await }).await;
+    // The usual budget of these tests has no room for a key table.
+    let world = TestWorld { key_tables: TableSizes::TINY, memory_bytes: 64 << 20, ..TestWorld::new().await };
+    recover_from_damaged_pages(world, true).await;
 }
 
-async fn recover_from_damaged_pages(mut world: TestWorld) {
+async fn recover_from_damaged_pages(mut world: TestWorld, has_key_tables: bool) {
     let original = start(&world, "replica", 2);
     let mut auditor = Auditor::open(&world, &original).await;
     let stamp = auditor.audit(&mut world).await;
     world.checkpointed("replica", stamp).await;
+    work_done(&original, "local").await;
+    assert_eq!(uses_key_tables(&original).await, has_key_tables);
 
     // Copying races with the next checkpoint, so it is repeated until the copy is whole.
     let mut copies = 0;

@@ -40,6 +40,8 @@ struct TestWorld {
     checkpoint_every: Duration,
     /// The key tables that each new host gets.
     key_tables: deltaflow_dataflow::TableSizes,
+    /// The budget that each new host gets.
+    memory_bytes: usize,
     writer: Writer,
     /// Each parcel's hub, as of each stamp.
     truth: BTreeMap<CommitTime, BTreeMap<i64, i64>>,
@@ -81,6 +83,7 @@ impl TestWorld {
             link: sequencer.link(),
             checkpoint_every: Duration::from_millis(100),
             key_tables: deltaflow_dataflow::TableSizes::USUAL,
+            memory_bytes: MEMORY_BYTES,
             sequencer,
             writer,
             truth: [Default::default()].into(),
@@ -90,7 +93,8 @@ impl TestWorld {
     }
 
     fn host(&self, name: &str) -> Host {
-        let mut host = Host::new(self.log.clone(), self.link.clone(), &self.directory.path().join(name), MEMORY_BYTES);
+        let mut host =
+            Host::new(self.log.clone(), self.link.clone(), &self.directory.path().join(name), self.memory_bytes);
         host.checkpoint_every = self.checkpoint_every;
         host.key_tables = self.key_tables;
         host
