@@ -6,6 +6,7 @@ use bytes::Bytes;
 use deltaflow_model::{Chunk, Packed, Result, Table};
 use deltaflow_wire::Format;
 
+use super::packing::FilePacking;
 use super::{Manifest, TABLES, parquet};
 use crate::log::{damaged, unreadable};
 use crate::tasks::offload;
@@ -65,9 +66,9 @@ impl FileStore {
     }
 
     /// Writes the rows as Parquet. Returns `None` if that cannot hold some of them.
-    pub(super) async fn write_rows(&self, table: &Arc<Table>, rows: Chunk) -> Result<Option<BlobName>> {
+    pub(super) async fn write_rows(&self, table: &Arc<Table>, packing: FilePacking) -> Result<Option<BlobName>> {
         let definition = table.clone();
-        match offload(move || parquet::encode(&definition.fields, &rows)).await {
+        match offload(move || parquet::encode(&definition.fields, &packing.rows, &packing.encodings)).await {
             Ok(bytes) => self.put(table, PARQUET, bytes).await.map(Some),
             Err(error) => {
                 tracing::debug!("some rows of \"{}\" are not stored as Parquet: {error}", table.name);

@@ -19,6 +19,7 @@ mod layers;
 mod manifest;
 mod needed;
 mod net;
+mod packing;
 mod parquet;
 mod periods;
 mod read_timeout;
@@ -161,7 +162,7 @@ impl CompactionTask {
         let mut ticks = self.log.fetched(ledger.position.next, budget_bytes).boxed();
         while let Some(tick) = ticks.try_next().await? {
             // Apply the tick to the tables and the ledger.
-            tables.keep_up_with(&self.status.borrow());
+            tables.keep_up_with(&self.status.borrow(), &ledger.position);
             tables.add(tick.batches, &ledger.position).await?;
             for purge in tick.entry.change_in(&tick.headers).into_iter().flat_map(|change| change.purges()) {
                 tables.purge(purge, &ledger.position).await?;

@@ -1,8 +1,7 @@
 //! Encodes rows as a Parquet file, and decodes them without loss.
 //!
-//! Integers and times are bit-packed as differences, which needs no sorting and no compressor. Text goes through a
-//! dictionary. Parquet has no type for every `numeric` or every `interval`, so those are stored as they print,
-//! as are UUIDs, enums and arrays.
+//! Each column has a [`ColumnEncoding`], which the file itself records. Parquet has no type for every `numeric` or every
+//! `interval`, so those are stored as they print, as are UUIDs, enums and arrays.
 
 use std::sync::Arc;
 
@@ -21,21 +20,43 @@ use parquet::schema::types::{ColumnPath, Type as Schema};
 
 use super::size::FILE_BYTES;
 
+/// Values are converted for the library this many at a time, so that they are still in the cache when it encodes them.
+const ROWS_AT_ONCE: usize = 4096;
+
+/// How one column of a file is encoded.
+#[derive(Clone, Copy)]
+pub(super) enum ColumnEncoding {
+    /// The values are bit-packed as differences, if they are integers or times. Others go through a dictionary.
+    Differences,
+    /// The values go through a dictionary, until that is full, and through zstd.
+    Dictionary,
+}
+
 /// Encodes the rows as one row group, since a file is small enough to be read at once.
-pub(super) fn encode(fields: &[Field], rows: &Chunk) -> Result<Bytes> {
+pub(super) fn encode(fields: &[Field], rows: &Chunk, encodings: &[ColumnEncoding]) -> Result<Bytes> {
     let columns = || fields.iter().zip(rows.columns());
     let schemas = columns().map(|(field, column)| schema(field, is_optional(field, column)).map(Arc::new));
     let schema = Schema::group_type_builder("row").with_fields(schemas.collect::<Result<_>>()?).build()?;
 
-    let mut file = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties(fields)))?;
+    let mut file = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties(fields, encodings)))?;
     let mut group = file.next_row_group()?;
-    for (field, column) in columns() {
+    for (index, (field, column)) in columns().enumerate() {
         let mut writer = group.next_column()?.expect("the schema has a column for each field");
-        write_column(writer.untyped(), field, column)?;
+        let values = rows.project([index]);
+        for first in (0..rows.len()).step_by(ROWS_AT_ONCE) {
+            let some = values.slice(first..rows.len().min(first + ROWS_AT_ONCE));
+            write_values(writer.untyped(), field.ty, is_optional(field, column), some.column(0))?;
+        }
         writer.close()?;
     }
     group.close()?;
     Ok(file.into_inner()?.into())
+}
+
+/// The size of each column of `rows` under one `encoding`.
+pub(super) fn column_bytes(fields: &[Field], rows: &Chunk, encoding: ColumnEncoding) -> Result<Vec<u64>> {
+    let file = SerializedFileReader::new(encode(fields, rows, &vec![encoding; rows.width()])?)?;
+    Ok(file.metadata().row_group(0).columns().iter().map(|column| column.compressed_size() as u64).collect())
 }
 
 /// For each of the rows, whether it can be encoded. Arithmetic can give values beyond the range that their type reads.
@@ -98,21 +119,24 @@ fn types(ty: Type) -> (Physical, Option<LogicalType>) {
     }
 }
 
-fn properties(fields: &[Field]) -> WriterProperties {
+fn properties(fields: &[Field], encodings: &[ColumnEncoding]) -> WriterProperties {
     let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-    for field in fields.iter().filter(|field| matches!(types(field.ty).0, Physical::INT32 | Physical::INT64)) {
+    let is_integer = |field: &Field| matches!(types(field.ty).0, Physical::INT32 | Physical::INT64);
+    for (field, encoding) in fields.iter().zip(encodings).filter(|(field, _)| is_integer(field)) {
         let path = || ColumnPath::new(vec![field.name.clone()]);
-        properties = properties
-            .set_column_dictionary_enabled(path(), false)
-            .set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED)
-            .set_column_compression(path(), Compression::UNCOMPRESSED);
+        properties = properties.set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED);
+        if let ColumnEncoding::Differences = encoding {
+            properties = properties
+                .set_column_dictionary_enabled(path(), false)
+                .set_column_compression(path(), Compression::UNCOMPRESSED);
+        }
     }
     properties.build()
 }
 
-fn write_column(writer: &mut ColumnWriter<'_>, field: &Field, column: &Column) -> Result<usize> {
+fn write_values(writer: &mut ColumnWriter<'_>, ty: Type, is_optional: bool, column: &Column) -> Result<usize> {
     let levels = || (0..column.len()).map(|row| i16::from(!column.is_null(row))).collect();
-    let levels: Option<Vec<i16>> = is_optional(field, column).then(levels);
+    let levels: Option<Vec<i16>> = is_optional.then(levels);
     let levels = levels.as_deref();
     match writer {
         ColumnWriter::BoolColumnWriter(writer) => writer.write_batch(&words(column, |word| word != 0), levels, None),
@@ -122,7 +146,7 @@ fn write_column(writer: &mut ColumnWriter<'_>, field: &Field, column: &Column) -
             writer.write_batch(&words(column, |word| word_to_float(word) as f32), levels, None)
         }
         ColumnWriter::DoubleColumnWriter(writer) => writer.write_batch(&words(column, word_to_float), levels, None),
-        ColumnWriter::ByteArrayColumnWriter(writer) => writer.write_batch(&texts(column, field.ty)?, levels, None),
+        ColumnWriter::ByteArrayColumnWriter(writer) => writer.write_batch(&texts(column, ty)?, levels, None),
         _ => unreachable!("no type is stored that way"),
     }
 }

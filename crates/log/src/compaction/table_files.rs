@@ -233,16 +233,9 @@ impl TableFiles {
             next = steps.next(&writer.file_store).await?;
         }
         // Only a file whose keys cross a bound is rewritten, so keys that came in order cost little.
-        for file in std::mem::take(&mut self.files) {
-            if let Some(range) = bounds.range_of(file.keys) {
-                self.ranges[range].content.files.push(file);
-                continue;
-            }
-            let rows = writer.read(&file.blob).await?;
-            for (range, piece) in self.ranges.iter_mut().zip(bounds.split(&writer.table, rows).await) {
-                range.content.files.extend(writer.write(piece).await?);
-            }
-            writer.file_store.discard(&file.blob).await;
+        let jobs = std::mem::take(&mut self.files).into_iter().map(|file| writer.divide(file, &bounds)).collect();
+        for (range, file) in writer.together(jobs).await?.into_iter().flatten() {
+            self.ranges[range].content.files.push(file);
         }
         Ok(())
     }

@@ -10,8 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::file_store::FileStore;
+use super::key_bounds::KeyBounds;
 use super::key_filter::KeyFilter;
 use super::net::{KeySpan, NetChanges};
+use super::packing::FilePacking;
 use super::parquet;
 use super::periods::Periods;
 use super::size::{FILE_BYTES, estimate};
@@ -82,6 +84,19 @@ impl TableWriter {
         self.replace(file, offload(move || purge.remove_from(&rows)).await).await
     }
 
+    /// Returns the files that hold the rows of `file`, each with the one key range that it is in.
+    pub(super) async fn divide(&self, file: RowFile, bounds: &KeyBounds) -> Result<Vec<(usize, RowFile)>> {
+        if let Some(range) = bounds.range_of(file.keys) {
+            return Ok(vec![(range, file)]);
+        }
+        let mut files = Vec::new();
+        for (range, piece) in bounds.split(&self.table, self.read(&file.blob).await?).await.into_iter().enumerate() {
+            files.extend(self.write(piece).await?.into_iter().map(|file| (range, file)));
+        }
+        self.file_store.discard(&file.blob).await;
+        Ok(files)
+    }
+
     /// Returns the files that hold the `survivors` among the rows of `file`, which is that file if all survive.
     async fn replace(&self, file: RowFile, survivors: Chunk) -> Result<Vec<RowFile>> {
         if survivors.len() == file.rows {
@@ -101,9 +116,10 @@ impl TableWriter {
 
     /// Writes one Parquet file. Any rows that Parquet cannot hold go to a second file, in the format of changes.
     async fn write_one(&self, rows: Arc<Chunk>, positions: Vec<u32>) -> Result<Vec<RowFile>> {
-        let gather = move || if positions.len() == rows.len() { Chunk::clone(&rows) } else { rows.gather(&positions) };
-        let rows = offload(gather).await;
-        if let Some(blob) = self.file_store.write_rows(&self.table, rows.clone()).await? {
+        let table = self.table.clone();
+        let packing = offload(move || FilePacking::choose(&table, &rows, positions)).await;
+        let rows = packing.rows.clone();
+        if let Some(blob) = self.file_store.write_rows(&self.table, packing).await? {
             return Ok(vec![self.describe(blob, rows).await]);
         }
         let table = self.table.clone();
@@ -114,7 +130,7 @@ impl TableWriter {
         .await;
         let mut files = Vec::new();
         if !fit.is_empty() {
-            match self.file_store.write_rows(&self.table, fit.clone()).await? {
+            match self.file_store.write_rows(&self.table, FilePacking::plain(fit.clone())).await? {
                 Some(blob) => files.push(self.describe(blob, fit).await),
                 None => unfit.append(&fit),
             }

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::Purge;
 use deltaflow_model::{Chunk, Op, Result, Table, TableId};
@@ -30,6 +31,11 @@ const MAX_CONCURRENCY: usize = 8;
 const STEPS_PER_BUDGET: usize = 16;
 /// The smallest step is that of a budget of 256 MiB.
 const MIN_STEP_BYTES: usize = 16 << 20;
+/// Compaction takes one more core for each such span by which it trails the log. A steady load that one core keeps up
+/// with trails by less, while a file is written.
+const LAG_PER_CORE: Duration = Duration::from_millis(1500);
+/// A step of this size has room for all the changes that a table ever defers, so a larger one would save no rewriting.
+const AMPLE_STEP_BYTES: usize = 256 << 20;
 /// For how many snapshots no file is rewritten after the disk was full. That is long enough for the log to delete the
 /// files of a table that has been dropped, which the snapshots of the last 70 s keep.
 const POSTPONED_GENERATIONS: u64 = 10;
@@ -77,11 +83,11 @@ impl Tables {
         }
     }
 
-    /// Sets the concurrency from the number of shards, as far as the memory budget allows. A small cluster compacts with
-    /// one core and little memory, which leaves the rest to its replicas.
-    pub(super) fn keep_up_with(&mut self, status: &SequencerStatus) {
+    /// Sets the concurrency and the size of a step for a compactor that has reached `position`.
+    pub(super) fn keep_up_with(&mut self, status: &SequencerStatus, position: &Position) {
         let room_bytes = (status.budget_bytes / STEPS_PER_BUDGET).max(MIN_STEP_BYTES);
-        self.concurrency = status.shards.min(room_bytes / MIN_STEP_BYTES).clamp(1, MAX_CONCURRENCY);
+        let lag = status.head.running.saturating_sub(position.running);
+        self.concurrency = concurrency(status.shards, lag, room_bytes);
         self.step_bytes = room_bytes / self.concurrency;
     }
 
@@ -233,5 +239,25 @@ impl Tables {
             self.files.insert(table, joined(writing.await).await?);
         }
         Ok(())
+    }
+}
+
+/// How many files to work on at once, with `room_bytes` of memory for all their steps. That follows the number of `shards`,
+/// and the `lag` behind the log, as in a bulk load. So a small cluster usually compacts with one core and little memory,
+/// which leaves the rest to its replicas.
+fn concurrency(shards: usize, lag: Duration, room_bytes: usize) -> usize {
+    let for_shards = shards.min(room_bytes / MIN_STEP_BYTES);
+    let for_lag = (1 + lag.div_duration_f64(LAG_PER_CORE) as usize).min(room_bytes / AMPLE_STEP_BYTES);
+    for_shards.max(for_lag).clamp(1, MAX_CONCURRENCY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compaction_that_trails_takes_more_cores_unless_that_would_shrink_its_steps() {
+        let cores = |lag_s, room_mib: usize| concurrency(1, Duration::from_secs(lag_s), room_mib << 20);
+        assert_eq!([cores(1, 4096), cores(5, 4096), cores(300, 4096), cores(300, 256)], [1, 4, MAX_CONCURRENCY, 1]);
     }
 }
