@@ -6,10 +6,13 @@
 //! window grows if the replicas apply it within a tick. A bulk load gets two windows, or the replicas would be idle
 //! half of the time.
 //!
+//! The limits in rows suit replicas that apply up to about a million a second. For faster ones each limit is a span of
+//! time instead, at the speed that they have lately shown.
+//!
 //! Rows are measured by their [weight](deltaflow_model::weight), so a limit of 250,000 is that many narrow rows, or 64
 //! MB of wide ones.
 //!
-//! See `journal/backlogs-are-paced-by-the-replicas.md`.
+//! See `journal/backlogs-are-paced-by-the-replicas.md` and `journal/limits-that-follow-the-speed.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -48,9 +51,20 @@ const LIVE_WEIGHT_PER_TICK: usize = 250_000;
 /// The initial and the largest backlog window, as a weight per shard.
 const MIN_BACKLOG_WINDOW: usize = 50_000;
 const MAX_BACKLOG_WINDOW: usize = 400_000;
-/// Input is a bulk load while it has this many backlog rows per live row, and the lag stays within [`BULK_LAG_TICKS`].
+/// Input is a bulk load while it has this many backlog rows per live row.
 const BULK_ROWS_TO_ONE_LIVE: usize = 5;
+/// A bulk load gets its second window while the lag stays within this many ticks.
 const BULK_LAG_TICKS: u64 = 8;
+/// Fast replicas may lag by this much work, though it weighs more than [`MAX_LAG_WEIGHT`]. That outlasts the longest
+/// interval between ticks twice over, so they do not run dry while input is stopped.
+const MAX_LAG_WORK: Duration = Duration::from_millis(500);
+/// One tick may admit this much work in live rows, though it weighs more than [`LIVE_WEIGHT_PER_TICK`].
+const LIVE_WORK_PER_TICK: Duration = Duration::from_millis(150);
+/// A bulk load may have this much work unapplied, though it is more than two windows. Rows take about two ticks to be
+/// fetched, applied and reported, and the rest covers a worker that is held up.
+const BULK_WORK: Duration = Duration::from_millis(250);
+/// Backoff adds rows of at most this weight to a tick, per shard. The fixed cost of a tick is then under a twentieth of it.
+const MAX_BACKOFF_WEIGHT: usize = 150_000;
 /// A replica that has not reported for this long no longer counts towards the lag.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a new sequencer waits for reports before it lets any of the log be trimmed.
@@ -70,6 +84,8 @@ pub(crate) struct AdmissionControl {
     accumulated_lag: Duration,
     /// The number of shards that report their progress. The limits on weights are multiplied by it.
     shards: usize,
+    /// The weight that the replicas have applied in a second, on average over the latest ticks.
+    weight_per_second: f64,
 }
 
 /// A replica, or some other reader that pins the log.
@@ -106,6 +122,7 @@ impl AdmissionControl {
             backlog_window: MIN_BACKLOG_WINDOW,
             accumulated_lag: Duration::ZERO,
             shards: 1,
+            weight_per_second: 0.0,
         }
     }
 
@@ -136,7 +153,26 @@ impl AdmissionControl {
         self.backlogs.retain(|&(tick, _)| applied_by_slow_views.is_some_and(|next| tick >= next));
         self.loads.push_back(load);
         self.loads.pop_front_if(|oldest| oldest.index + MAX_LAG_TICKS < index);
+        self.measure_speed(now);
         self.forget_silent_reporters(now);
+    }
+
+    /// Only rows that have been applied count, and over at least [`MAX_LAG`], so a burst raises no limit.
+    fn measure_speed(&mut self, now: Instant) {
+        let applied = self.applied(now).unwrap_or(0);
+        let weight: usize = self.loads.iter().filter(|load| load.index < applied).map(|load| load.weight).sum();
+        let span = self.loads.front().map_or(MAX_LAG, |oldest| MAX_LAG.max(now - oldest.at));
+        self.weight_per_second = weight as f64 / span.as_secs_f64();
+    }
+
+    /// The weight that the replicas apply in the time of `work`.
+    fn weight_of(&self, work: Duration) -> usize {
+        (self.weight_per_second * work.as_secs_f64()) as usize
+    }
+
+    /// The larger of a weight for each shard and a time's `work`.
+    fn limit(&self, weight_per_shard: usize, work: Duration) -> usize {
+        self.weight_of(work).max(weight_per_shard * self.shards)
     }
 
     fn forget_silent_reporters(&mut self, now: Instant) {
@@ -188,7 +224,8 @@ impl AdmissionControl {
     /// How much later than usual the next tick should come. Even an empty tick costs a replica some work, so holding
     /// back rows is not enough. All replicas must see the same ticks, so only the sequencer can make fewer of them.
     pub(crate) fn tick_backoff(&self) -> Duration {
-        self.accumulated_lag.saturating_sub(TOLERATED_LAG)
+        let useful_s = (MAX_BACKOFF_WEIGHT * self.shards) as f64 / self.weight_per_second.max(1.0);
+        self.accumulated_lag.saturating_sub(TOLERATED_LAG).min(Duration::from_secs_f64(useful_s))
     }
 
     fn next_accumulated_lag(&self, next: TickIndex, now: Instant) -> Duration {
@@ -222,27 +259,30 @@ impl AdmissionControl {
             let recent_weight = self.loads.iter().map(|load| load.weight).sum();
             return AdmissionBudget { live_weight: allowed.saturating_sub(recent_weight), backlog_weight: 0 };
         }
-        let max_backlog_weight = self.backlog_window + if self.is_bulk_load() { self.backlog_window } else { 0 };
-        let in_window = max_backlog_weight.saturating_sub(unapplied().map(|load| load.backlog_weight).sum());
+        let in_window = self.max_backlog_weight().saturating_sub(unapplied().map(|load| load.backlog_weight).sum());
         let waiting_for_slow_views = self.backlogs.iter().map(|&(_, weight)| weight).sum();
         let backlog_weight =
-            in_window.min((MAX_BACKLOG_FOR_SLOW_VIEWS * self.shards).saturating_sub(waiting_for_slow_views));
-        AdmissionBudget { live_weight: LIVE_WEIGHT_PER_TICK * self.shards, backlog_weight }
+            in_window.min(self.limit(MAX_BACKLOG_FOR_SLOW_VIEWS, BULK_WORK).saturating_sub(waiting_for_slow_views));
+        AdmissionBudget { live_weight: self.limit(LIVE_WEIGHT_PER_TICK, LIVE_WORK_PER_TICK), backlog_weight }
     }
 
     /// Whether the last `lag` ticks before `next` are too many, too old or too heavy to be left unapplied.
     fn is_past_limits(&self, next: TickIndex, lag: u64, now: Instant) -> bool {
         let is_stale = self.unapplied(next, lag).next().is_some_and(|oldest| now - oldest.at >= MAX_LAG);
         let weight: usize = self.unapplied(next, lag).map(|load| load.weight).sum();
-        is_stale || weight >= MAX_LAG_WEIGHT * self.shards || lag >= MAX_LAG_TICKS
+        is_stale || weight >= self.limit(MAX_LAG_WEIGHT, MAX_LAG_WORK) || lag >= MAX_LAG_TICKS
     }
 
-    /// Whether recent input is nearly all backlog, and the replicas have kept up with at least three windows of it.
-    fn is_bulk_load(&self) -> bool {
+    /// The weight of backlog that may be unapplied. That is one window, unless recent input is nearly all backlog, and
+    /// has had at least three windows of it.
+    fn max_backlog_weight(&self) -> usize {
         let live_weight: usize = self.loads.iter().map(|load| load.weight - load.backlog_weight).sum();
         let backlog_weight: usize = self.loads.iter().map(|load| load.backlog_weight).sum();
-        backlog_weight >= (BULK_ROWS_TO_ONE_LIVE * live_weight).max(3 * self.backlog_window)
-            && self.loads.iter().all(|load| load.lag <= BULK_LAG_TICKS)
+        if backlog_weight < (BULK_ROWS_TO_ONE_LIVE * live_weight).max(3 * self.backlog_window) {
+            return self.backlog_window;
+        }
+        let windows = if self.loads.iter().all(|load| load.lag <= BULK_LAG_TICKS) { 2 } else { 1 };
+        self.weight_of(BULK_WORK).max(windows * self.backlog_window)
     }
 
     /// The backlog window for tick `next`. It doubles if a full window was applied within one tick. It halves if a

@@ -51,7 +51,7 @@ const MIN_BACKLOG_SEGMENT_WEIGHT: usize = 50_000;
 /// which is about what a replica of four threads applies.
 const BACKLOG_SEGMENT_WEIGHT_PER_LEAF: usize = 6_250;
 /// How many full segments of backlog may await a tick. The rest stays queued, since in a segment it would grow too old
-/// to admit and would have to be written again.
+/// to admit and would have to be written again. While ticks admit them all, half as many again may await the next.
 const BACKLOG_SEGMENTS_IN_FLIGHT: usize = 3;
 /// A backlog request that has been queued for this long is refused as overloaded.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(30);
@@ -87,6 +87,8 @@ pub(crate) struct Batcher {
     gather_until: [Instant; 3],
     held_bytes: usize,
     late_weight_in_live: usize,
+    /// The weight of this writer's backlog that the last tick admitted.
+    admitted_backlog_weight: usize,
     /// How many leaf shards share the rows of each segment.
     leaves: usize,
     effects: Vec<Effect>,
@@ -177,6 +179,7 @@ impl Batcher {
             gather_until: [now; 3],
             held_bytes: 0,
             late_weight_in_live: 0,
+            admitted_backlog_weight: 0,
             leaves: 1,
             effects: Vec::new(),
         }
@@ -252,13 +255,15 @@ impl Batcher {
             && in_flight().filter(|pending| pending.announced.is_none()).count() < WRITES_PER_LANE
             && (lane != Lane::Backlog
                 || in_flight().map(|pending| pending.weight).sum::<usize>()
-                    < BACKLOG_SEGMENTS_IN_FLIGHT * self.segment_weight(lane))
+                    < (BACKLOG_SEGMENTS_IN_FLIGHT * self.segment_weight(lane))
+                        .max(self.admitted_backlog_weight * 3 / 2))
     }
 
     fn draft(&mut self, lane: Lane, now: Instant) {
         while self.gather_until[lane as usize] <= now && self.can_draft(lane) {
             let tickets = self.gather(lane, now);
-            if lane != Lane::Solo {
+            // After a full segment, lingering would only limit the rate.
+            if lane != Lane::Solo && self.queues[lane as usize].is_empty() {
                 self.gather_until[lane as usize] = now + self.linger.duration();
             }
             if !tickets.is_empty() {
@@ -323,6 +328,7 @@ impl Batcher {
         self.linger.receive(entry.time.since(self.position.time), entry.admitted.len());
         self.position = position;
         self.throttled = entry.throttled;
+        self.admitted_backlog_weight = 0;
         // Go newest first, so that requests that return to the front of a queue keep their order.
         for (number, mut pending) in std::mem::take(&mut self.in_flight).into_iter().rev() {
             if let Some((notice, announced_at)) = &mut pending.announced {
@@ -330,6 +336,7 @@ impl Batcher {
                     // This tick made the segment's catalog change. The answer waits for the next tick, which admits its
                     // rows.
                 } else if entry.segments().any(|segment| *segment == notice.segment) {
+                    self.admitted_backlog_weight += if pending.lane == Lane::Backlog { pending.weight } else { 0 };
                     self.answer_admitted(pending, entry, now);
                     continue;
                 } else if !notice.header.is_admissible(entry.time.next(), &self.position.catalog) {

@@ -48,6 +48,8 @@ struct FlowScenario {
     costly_view_micros: &'static [u64],
     /// Whether the replica does without its overload watch.
     is_unwatched: bool,
+    /// How many rows the replica applies in a second, if not [`REPLICA_SPEED`].
+    replica_speed: Option<usize>,
 }
 
 /// What the clients and the readers of views saw in one run.
@@ -167,7 +169,7 @@ impl FlowSimulation {
             proposer: Proposer::new(1, 0, TICK, ledger, started),
             head,
             unread: VecDeque::new(),
-            dataflow: ModelDataflow::new(REPLICA_SPEED),
+            dataflow: ModelDataflow::new(scenario.replica_speed.unwrap_or(REPLICA_SPEED)),
             slow_view: ModelDataflow::new(scenario.slow_view_speed.max(1)),
             slow_view_work: Duration::ZERO,
             costly_views: CostlyViews::new(scenario.costly_view_micros),
@@ -355,6 +357,17 @@ fn a_bulk_load_goes_at_the_speed_of_the_replica() {
     assert_eq!(measured.backlog_finished_at.map(|at| at.as_secs()), Some(10), "{measured:?}");
     assert_eq!(measured.rows_refused, 0);
     assert!(measured.max_staleness <= Duration::from_millis(350), "{measured:?}");
+}
+
+#[test]
+fn a_replica_that_applies_millions_of_rows_a_second_is_kept_busy() {
+    let replica_speed = Some(10 * REPLICA_SPEED);
+    let overload = FlowSimulation::run(FlowScenario { replica_speed, ..live(15, 12 * REPLICA_SPEED) });
+    let bulk = FlowSimulation::run(FlowScenario { replica_speed, backlog_rows: 100 * REPLICA_SPEED, ..live(30, 0) });
+    assert!(overload.live_rows_accepted >= 70_000_000, "{overload:?}");
+    assert!(overload.max_staleness <= Duration::from_secs(1), "{overload:?}");
+    assert!(bulk.backlog_finished_at.is_some_and(|at| at.as_secs() <= 11), "{bulk:?}");
+    assert!(bulk.max_staleness <= Duration::from_millis(350), "{bulk:?}");
 }
 
 fn with_slow_views(slow_views: usize, slow_view_speed: usize, scenario: FlowScenario) -> FlowMeasurements {
