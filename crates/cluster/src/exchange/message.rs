@@ -1,7 +1,7 @@
 //! Exchange messages as they are sent and kept: encoded once, and split into fragments so that none blocks a connection
 //! for long.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use deltaflow_dataflow::ExchangeMessage;
@@ -12,6 +12,10 @@ use crate::checkpoint::nonce;
 
 /// A connection queues up to 16 messages at each end, so a tick waits behind some 8 MiB of fragments.
 const FRAGMENT_BYTES: usize = 256 << 10;
+/// So many of each shard's latest messages are remembered, which is those of about three ticks.
+const RECENT_MESSAGES: usize = 16;
+/// Only messages up to this size are remembered. Larger ones have rows, which two replicas seldom list in one order.
+const MAX_RECENT_BYTES: usize = 4 << 10;
 
 /// An encoded exchange message, a fragment of a large one, or a heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +52,26 @@ pub(super) struct Fragment {
 /// The fragments of the exchange messages that have arrived only in part, by time and id.
 #[derive(Default)]
 pub(super) struct Reassembly(HashMap<(CommitTime, u64), BTreeMap<usize, Bytes>>);
+
+/// The small messages that have lately arrived from one replica of each shard, and not yet from the other.
+#[derive(Default)]
+pub(super) struct RecentMessages(BTreeMap<usize, VecDeque<Bytes>>);
+
+impl RecentMessages {
+    /// Records `message`, and returns whether the same bytes have arrived before. The engine would only discard them.
+    pub(super) fn is_repeated(&mut self, message: &OutboxMessage) -> bool {
+        if !matches!(message.kind, MessageKind::Whole) || message.bytes.len() > MAX_RECENT_BYTES {
+            return false;
+        }
+        let recent = self.0.entry(message.from).or_default();
+        let first_copy = recent.iter().position(|bytes| *bytes == message.bytes).and_then(|at| recent.remove(at));
+        if first_copy.is_none() {
+            recent.truncate(RECENT_MESSAGES - 1);
+            recent.push_front(message.bytes.clone());
+        }
+        first_copy.is_some()
+    }
+}
 
 impl OutboxMessage {
     /// The memory that the message takes.

@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use self::message::OutboxMessage;
-use self::message::{MessageKind, Reassembly};
+use self::message::{MessageKind, Reassembly, RecentMessages};
 pub(crate) use self::outbox::{ChunkMessages, OutboxChunk, OutboxSnapshot};
 use self::outbox::{ExchangeOutbox, OutboxCursor, UnreadMessages};
 
@@ -52,6 +52,7 @@ struct EndpointState {
     /// Has a permit for each byte of bulk that may yet wait for the engine.
     bulk_permits: Arc<Semaphore>,
     reassembly: Mutex<Reassembly>,
+    recent: Mutex<RecentMessages>,
     /// The latest heartbeat from each shard: its time, and how many of its views are keeping up.
     heartbeats: Mutex<Vec<(CommitTime, usize)>>,
     /// The time of the oldest checkpoint that this replica might restart from.
@@ -140,6 +141,9 @@ impl ExchangeEndpoint {
         {
             *latest = (message.time, punctual_views).max(*latest);
         }
+        if self.0.recent.lock().is_repeated(&message) {
+            return;
+        }
         let needed_from = self.0.progress.borrow().map(|progress| progress.received_before).unwrap_or_default();
         let is_bulk = message.is_bulk();
         let Some(fragments) = self.0.reassembly.lock().join(message, needed_from) else { return };
@@ -180,6 +184,7 @@ impl ExchangeEndpoint {
             inbox: Mutex::default(),
             bulk_permits: Arc::new(Semaphore::new(MAX_WAITING_BULK_BYTES)),
             reassembly: Mutex::default(),
+            recent: Mutex::default(),
             heartbeats: Mutex::new(vec![Default::default(); shards]),
             saved: Mutex::default(),
             progress: watch::Sender::default(),
@@ -197,6 +202,7 @@ impl ExchangeEndpoint {
             outbox.lock().restore(OutboxSnapshot { released: kept.released.clone(), chunks });
         }
         *self.0.inbox.lock() = inbox;
+        *self.0.recent.lock() = RecentMessages::default();
         self.0.progress.send_replace(Some(ExchangeProgress {
             build,
             sent_before: CommitTime::default(),

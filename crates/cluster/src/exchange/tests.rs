@@ -89,3 +89,15 @@ async fn ordinary_messages_overtake_bulk_even_after_a_restart_and_none_is_lost()
         assert_eq!(messages.take(99).collect::<Vec<_>>().await, [5; 99]);
     }
 }
+
+#[test]
+fn only_the_second_copy_of_a_recent_whole_message_is_passed_over() {
+    let mut recent = RecentMessages::default();
+    let mut is_repeated = |from, byte: u8, is_bulk| {
+        recent.is_repeated(&message::split(from, CommitTime(1), &vec![byte].into(), is_bulk)[0])
+    };
+    let arrivals = [(1, 7), (2, 7), (1, 8), (1, 7), (2, 7)].map(|(from, byte)| is_repeated(from, byte, false));
+    assert_eq!(arrivals, [false, false, false, true, true]);
+    assert!(!is_repeated(1, 8, true), "equal fragments may be of different messages");
+    assert!(!(0..100).chain([0]).any(|byte| is_repeated(3, byte, false)), "what one replica alone sends is forgotten");
+}

@@ -45,6 +45,8 @@ struct Collector {
     /// The time of the last [`EngineReport::Applied`].
     applied: Option<CommitTime>,
     sinks: HashMap<SinkId, SinkState>,
+    /// The sinks that report the progress of tables.
+    table_sinks: BTreeSet<SinkId>,
     /// The views of which this shard computes a part.
     views: HashMap<ViewId, ViewState>,
     /// The views that may have completed a tick since the last report.
@@ -112,6 +114,7 @@ pub(crate) fn run(
         ticks: BTreeSet::new(),
         applied: None,
         sinks: HashMap::default(),
+        table_sinks: BTreeSet::new(),
         views: HashMap::default(),
         dirty: BTreeSet::new(),
         router,
@@ -169,6 +172,7 @@ impl Collector {
                 self.router.tick(time);
             }
             CollectorEvent::SinkAdded(sink) => {
+                self.table_sinks.extend((sink.purpose == Purpose::Pacing).then_some(sink));
                 self.sinks.insert(
                     sink,
                     SinkState { frontiers: vec![CommitTime::default(); self.processes], ..SinkState::default() },
@@ -191,7 +195,7 @@ impl Collector {
             },
             CollectorEvent::Dropped { views, sinks, exchanges } => {
                 views.into_iter().for_each(|view| self.remove(view));
-                sinks.iter().for_each(|sink| drop(self.sinks.remove(sink)));
+                sinks.iter().for_each(|sink| drop((self.sinks.remove(sink), self.table_sinks.remove(sink))));
                 exchanges.into_iter().for_each(|node| self.router.remove(ExchangeChannel::Node(node)));
             }
             CollectorEvent::ImportHasRoom { node, batch } => self.router.acknowledge(node, batch),
@@ -371,8 +375,7 @@ impl Collector {
     }
 
     fn report_tables(&mut self, report: &dyn Fn(EngineReport)) {
-        let tables = self.sinks.iter().filter(|(id, _)| id.purpose == Purpose::Pacing);
-        let frontier = tables.map(|(_, sink)| sink.frontier).min().unwrap_or(CommitTime::END);
+        let frontier = self.table_sinks.iter().map(|id| self.sinks[id].frontier).min().unwrap_or(CommitTime::END);
         if let Some(&applied) = self.ticks.range(..frontier).next_back()
             && Some(applied) > self.applied
         {

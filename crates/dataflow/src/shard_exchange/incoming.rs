@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::blocks::Blocks;
 use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage, PayloadPart, ReceivedPayload};
+use super::positions::ChannelPositions;
 use crate::MemoryBudget;
 
 /// The payloads that this shard has received and not yet released.
@@ -16,6 +17,8 @@ pub(crate) struct Incoming {
     /// The time of the last tick.
     now: CommitTime,
     channels: HashMap<ExchangeChannel, Arrivals>,
+    /// The next time of each channel that is expected.
+    positions: ChannelPositions<CommitTime>,
     /// The channels that may have a complete time to release.
     dirty: HashSet<ExchangeChannel>,
 }
@@ -53,7 +56,13 @@ struct UnfinishedPayload {
 impl Incoming {
     pub(crate) fn new(memory: &Arc<MemoryBudget>) -> Self {
         let blocks = Blocks::new(memory);
-        Self { blocks, now: CommitTime::default(), channels: HashMap::default(), dirty: HashSet::default() }
+        Self {
+            blocks,
+            now: CommitTime::default(),
+            channels: HashMap::default(),
+            positions: ChannelPositions::default(),
+            dirty: HashSet::default(),
+        }
     }
 
     /// Whether the payloads that are waiting fit neither in memory nor on disk.
@@ -75,17 +84,20 @@ impl Incoming {
     /// Declares that from `next` on, this many `senders` each send a payload on `channel` at every tick.
     pub(crate) fn expect(&mut self, channel: ExchangeChannel, senders: usize, next: CommitTime) {
         let arrivals = self.channels.entry(channel).or_default();
-        arrivals.expected = Some(Expected { senders, next });
+        let earlier = arrivals.expected.replace(Expected { senders, next });
+        self.positions.shift(earlier.map(|expected| expected.next), Some(next));
         arrivals.forget_before(next);
         self.dirty.insert(channel);
     }
 
     /// Stops expecting `channel`. Payloads for later times are kept, since the channel may be installed again by then.
     pub(crate) fn forget(&mut self, channel: ExchangeChannel) {
-        self.channels.entry(channel).and_modify(|arrivals| arrivals.expected = None);
+        let expected = self.channels.get_mut(&channel).and_then(|arrivals| arrivals.expected.take());
+        self.positions.shift(expected.map(|expected| expected.next), None);
     }
 
-    pub(crate) fn take(&mut self, ExchangeMessage { from, time, payloads }: ExchangeMessage) {
+    pub(crate) fn take(&mut self, ExchangeMessage { from, time, payloads, empty }: ExchangeMessage) {
+        empty.into_iter().for_each(|channel| self.take_payload(from, time, channel, ChannelPayload::default()));
         payloads.into_iter().for_each(|(channel, payload)| self.take_payload(from, time, channel, payload));
     }
 
@@ -102,7 +114,9 @@ impl Incoming {
         if time < arrivals.expected.as_ref().map_or(self.now, |expected| expected.next) {
             return;
         }
-        let partial = arrivals.times.entry(time).or_default();
+        let senders = arrivals.expected.as_ref().map_or(0, |expected| expected.senders);
+        let new = || PartialInput { senders: Vec::with_capacity(senders), ..PartialInput::default() };
+        let partial = arrivals.times.entry(time).or_insert_with(new);
         let Err(at) = partial.senders.binary_search(&from) else { return };
         let rows = payload.rows.into_iter().map(|rows| self.blocks.hold(rows)).collect();
         let received = ReceivedPayload { rows, errors: payload.errors };
@@ -114,7 +128,9 @@ impl Incoming {
             partial.senders.insert(at, from);
             partial.payload.extend(whole);
             partial.unfinished.retain(|&(shard, _), _| shard != from);
-            self.dirty.insert(channel);
+            if partial.senders.len() == senders {
+                self.dirty.insert(channel);
+            }
         }
     }
 
@@ -131,6 +147,7 @@ impl Incoming {
                 && first.get().senders.len() == expected.senders
                 && ticks.range(expected.next..).next() == Some(first.key())
             {
+                self.positions.shift(Some(expected.next), Some(first.key().next()));
                 expected.next = first.key().next();
                 complete.push((channel, *first.key(), first.remove().payload));
             }
@@ -140,7 +157,7 @@ impl Incoming {
 
     /// The earliest time that some channel is waiting for.
     pub(crate) fn oldest(&self) -> Option<CommitTime> {
-        self.channels.values().filter_map(|arrivals| Some(arrivals.expected.as_ref()?.next)).min()
+        self.positions.within(..).next()
     }
 }
 

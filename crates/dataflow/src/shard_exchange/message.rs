@@ -18,6 +18,8 @@ pub struct ExchangeMessage {
     /// The tick that the payloads belong to.
     pub time: CommitTime,
     pub(super) payloads: Vec<(ExchangeChannel, ChannelPayload)>,
+    /// The channels whose payloads are empty, as most are at most ticks.
+    pub(super) empty: Vec<ExchangeChannel>,
 }
 
 /// Identifies a stream of rows between shards.
@@ -57,6 +59,26 @@ pub(crate) struct ReceivedPayload {
 }
 
 impl ExchangeMessage {
+    pub(super) fn new(from: usize, time: CommitTime) -> Self {
+        Self { from, time, payloads: Vec::new(), empty: Vec::new() }
+    }
+
+    pub(super) fn add(&mut self, channel: ExchangeChannel, payload: ChannelPayload) {
+        if payload.rows.is_empty() && payload.errors.is_empty() && payload.part.is_none() {
+            self.empty.push(channel);
+        } else {
+            self.payloads.push((channel, payload));
+        }
+    }
+
+    /// Puts the channels in order. Both replicas then mostly send the same bytes, and the receiver need not decode the
+    /// second copy.
+    pub(super) fn sorted(mut self) -> Self {
+        self.empty.sort_unstable();
+        self.payloads.sort_unstable_by_key(|&(channel, _)| channel);
+        self
+    }
+
     /// Whether the message is a part of a large payload that was sent ahead of the rest.
     pub fn is_bulk(&self) -> bool {
         self.payloads.iter().any(|(_, payload)| payload.part.is_some_and(|part| !part.is_last))

@@ -21,6 +21,7 @@ mod import;
 mod incoming;
 mod message;
 mod outgoing;
+mod positions;
 
 pub(crate) use self::blocks::ReceivedRows;
 pub(crate) use self::export::Export;

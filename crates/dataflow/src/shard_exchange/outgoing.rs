@@ -11,6 +11,7 @@ use foldhash::HashMap;
 
 use super::incoming::Incoming;
 use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage, PayloadPart};
+use super::positions::ChannelPositions;
 use crate::EngineReport;
 
 /// The longest that a payload waits for the others of its round. A slow channel causes this delay only once: after that
@@ -22,6 +23,8 @@ const LINGER: Duration = Duration::from_millis(40);
 pub(crate) struct Outgoing {
     shard: usize,
     channels: HashMap<ExchangeChannel, Sending>,
+    /// The next time and the round of each channel.
+    positions: ChannelPositions<(CommitTime, usize)>,
     /// The payloads that are waiting to be batched, by time and round.
     held: BTreeMap<(CommitTime, usize), PendingMessages>,
     /// The parts of large payloads, with their destinations. They wait for nothing.
@@ -41,7 +44,7 @@ struct PendingMessages {
     since: Instant,
     /// The time just after the previous tick. A channel that has not reached it is behind.
     previous: CommitTime,
-    by_shard: BTreeMap<usize, Vec<(ExchangeChannel, ChannelPayload)>>,
+    by_shard: BTreeMap<usize, ExchangeMessage>,
 }
 
 impl Outgoing {
@@ -50,12 +53,14 @@ impl Outgoing {
     }
 
     pub(crate) fn open(&mut self, channel: ExchangeChannel, round: usize, next: CommitTime) {
+        self.close(channel);
+        self.positions.shift(None, Some((next, round)));
         self.channels
             .insert(channel, Sending { round, next, sender_id: fastrand::u64(..), parts_sent: BTreeMap::new() });
     }
 
     pub(crate) fn close(&mut self, channel: ExchangeChannel) {
-        self.channels.remove(&channel);
+        self.positions.shift(self.channels.remove(&channel).map(|sending| (sending.next, sending.round)), None);
     }
 
     /// Sends some `rows` of the payload for the shard `to` at `time`, ahead of the rest.
@@ -78,7 +83,9 @@ impl Outgoing {
         if to == self.shard {
             own.take_payload(to, time, channel, payload);
         } else {
-            self.ready.push((to, ExchangeMessage { from: self.shard, time, payloads: vec![(channel, payload)] }));
+            let mut message = ExchangeMessage::new(self.shard, time);
+            message.add(channel, payload);
+            self.ready.push((to, message));
         }
     }
 
@@ -93,6 +100,7 @@ impl Outgoing {
     ) {
         let sending = self.channels.get_mut(&channel).expect("a channel is opened before it is used");
         let previous = std::mem::replace(&mut sending.next, time.next());
+        self.positions.shift(Some((previous, sending.round)), Some((sending.next, sending.round)));
         for (shard, mut payload) in payloads {
             let parts_sent = sending.parts_sent.remove(&(time, shard));
             payload.part = parts_sent.map(|number| PayloadPart { sender_id: sending.sender_id, number, is_last: true });
@@ -102,7 +110,7 @@ impl Outgoing {
             }
             let new = || PendingMessages { since: Instant::now(), previous, by_shard: BTreeMap::new() };
             let held = self.held.entry((time, sending.round)).or_insert_with(new);
-            held.by_shard.entry(shard).or_default().push((channel, payload));
+            held.by_shard.entry(shard).or_insert_with(|| ExchangeMessage::new(self.shard, time)).add(channel, payload);
         }
     }
 
@@ -110,20 +118,19 @@ impl Outgoing {
     pub(crate) fn dispatch(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
         self.ready.drain(..).for_each(|(to, message)| report(EngineReport::Message { to, message }));
         let is_ready = |&(time, round): &(CommitTime, usize), held: &mut PendingMessages| {
-            let is_awaited = |other: &Sending| other.round == round && (held.previous..=time).contains(&other.next);
-            held.since.elapsed() >= LINGER || !self.channels.values().any(is_awaited)
+            let mut unsent = self.positions.within((held.previous, 0)..).take_while(|&(next, _)| next <= time);
+            held.since.elapsed() >= LINGER || !unsent.any(|(_, other_round)| other_round == round)
         };
-        for ((time, _), held) in self.held.extract_if(.., is_ready) {
-            for (to, payloads) in held.by_shard {
-                report(EngineReport::Message { to, message: ExchangeMessage { from: self.shard, time, payloads } });
-            }
+        for (to, message) in self.held.extract_if(.., is_ready).flat_map(|(_, held)| held.by_shard) {
+            report(EngineReport::Message { to, message: message.sorted() });
         }
         self.held.values().map(|held| LINGER.saturating_sub(held.since.elapsed())).min()
     }
 
     /// The earliest time for which a message may still be reported.
     pub(crate) fn oldest(&self) -> Option<CommitTime> {
-        self.channels.values().map(|sending| sending.next).chain(self.held.keys().next().map(|&(time, _)| time)).min()
+        let firsts = self.positions.within(..).take(1).chain(self.held.keys().next().copied());
+        firsts.map(|(time, _)| time).min()
     }
 
     /// The first time that `channel` has not sent, or `None` if this shard does not send on it.
