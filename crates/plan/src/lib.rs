@@ -30,6 +30,7 @@ mod planner;
 mod prepare;
 mod replan;
 mod rescale;
+mod rewrite;
 mod sharding;
 mod shortcuts;
 mod statistics;

@@ -10,11 +10,18 @@ use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
 use crate::exprs::{as_column, conjuncts};
+use crate::rewrite::cap_behind_expression;
 use crate::shortcuts::{aggregate_before_clock, limit_early};
 use crate::ties::postpone_columns;
 
 /// Puts `relation` in normal form. If `now` is given, it replaces every `now()`.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
+    let has_ranks = relation.parts().iter().any(|part| matches!(part.operator(), Operator::Number { .. }));
+    let capped = |rows: Relation, first, terms: &[Expr]| if has_ranks { cap_all(rows, first, terms) } else { rows };
+    let filter = |input: Relation, predicate: Expr| {
+        let terms = conjuncts([predicate]);
+        if terms.is_empty() { input } else { capped(input, 0, &terms).filter(Expr::and(terms)) }
+    };
     postpone_columns(relation).rewrite(|_, mut operator| {
         for expr in operator.exprs_mut() {
             *expr = solve_for_now(stop_clock(expr.clone(), now).fold());
@@ -26,7 +33,7 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
             }
             Operator::Join { left, right, kind, on } if kind != JoinType::Full => {
                 let terms = conjuncts([on]);
-                let right = cap_all(right, left.width(), &terms);
+                let right = capped(right, left.width(), &terms);
                 left.join(right, kind, Expr::and(terms))
             }
             Operator::Top { input, window, offset, limit: Some(limit) } => {
@@ -37,11 +44,6 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
             other => other.into(),
         }
     })
-}
-
-fn filter(input: Relation, predicate: Expr) -> Relation {
-    let terms = conjuncts([predicate]);
-    if terms.is_empty() { input } else { cap_all(input, 0, &terms).filter(Expr::and(terms)) }
 }
 
 fn stop_clock(mut expr: Expr, now: Option<CommitTime>) -> Expr {
@@ -68,7 +70,8 @@ pub(crate) fn upper_bound(term: &Expr) -> Option<(usize, u64)> {
 fn cap_all(relation: Relation, first: usize, terms: &[Expr]) -> Relation {
     let own = first..first + relation.width();
     let bounds = terms.iter().filter_map(upper_bound).filter(|(column, _)| own.contains(column));
-    bounds.fold(relation, |relation, (column, max)| cap(&relation, column - first, max).unwrap_or(relation))
+    let capped = bounds.fold(relation, |rows, (column, max)| cap(&rows, column - first, max).unwrap_or(rows));
+    terms.iter().fold(capped, |rows, term| cap_behind_expression(&rows, first, term).unwrap_or(rows))
 }
 
 /// If `column` is a rank that a `Number` computes, limits that operator's input to the first `max` ranks.

@@ -9,14 +9,15 @@
 use std::collections::{BTreeSet, HashMap};
 
 use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
-use deltaflow_model::Type;
+use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::Expr;
 
 use crate::exprs::{as_column, inline, intern};
 use crate::lower::is_unique_on;
+use crate::rewrite::order_without_clock;
 
 /// A column with more terms than this is not postponed any further, since inlining can double it at each step.
-const MAX_TERMS: usize = 500;
+pub(crate) const MAX_TERMS: usize = 500;
 
 /// A relation, restated as `rows.project(columns)`.
 #[derive(Clone)]
@@ -34,7 +35,8 @@ struct Postponer(HashMap<Relation, PostponedColumns>);
 ///
 /// `SELECT id, now() - at ... ORDER BY score LIMIT 10` then ranks `(id, at, score)`, and subtracts for ten rows.
 pub(crate) fn postpone_columns(relation: &Relation) -> Relation {
-    if !relation.parts().into_iter().any(|part| needs_postponing(part.operator())) {
+    let may_change = |operator: &Operator| needs_postponing(operator) || matches!(operator, Operator::Number { .. });
+    if !relation.parts().into_iter().any(|part| may_change(part.operator())) {
         return relation.clone();
     }
     let mut postponer = Postponer::default();
@@ -79,11 +81,27 @@ fn needs_postponing(operator: &Operator) -> bool {
     }
 }
 
+/// If the ranking `operator` sorts by an age, makes it sort by the time instead, which is added to its input's `columns`.
+fn sorted_without_clock(operator: &Operator, columns: &mut Vec<Expr>) -> Option<Operator> {
+    let mut operator = matches!(operator, Operator::Top { .. } | Operator::Number { .. }).then(|| operator.clone())?;
+    let (Operator::Top { window, .. } | Operator::Number { window, .. }) = &mut operator else { return None };
+    let width = columns.len();
+    for key in &mut window.order {
+        if let Some((time, is_reversed)) = order_without_clock(&columns[key.column]) {
+            *key = SortKey { column: columns.len(), descending: key.descending != is_reversed, ..*key };
+            columns.push(time.clone());
+        }
+    }
+    (columns.len() > width).then_some(operator)
+}
+
 impl Postponer {
     /// The ranking `operator` with the postponed columns of its input above it, or `None` if there are none to move.
     fn ranking(&self, operator: &Operator) -> Option<Relation> {
-        let input = *operator.inputs().first().filter(|_| needs_postponing(operator))?;
+        let input = *operator.inputs().first()?;
         let PostponedColumns { rows, mut columns } = self.0.get(input)?.clone();
+        let by_time = sorted_without_clock(operator, &mut columns);
+        let operator = by_time.as_ref().or(needs_postponing(operator).then_some(operator))?;
         let (keys, arguments) = match operator {
             Operator::Top { window, .. } | Operator::Number { window, .. } => (window.keys(), Vec::new()),
             Operator::Frames { framing, .. } => (framing.keys(), framing.columns()),
@@ -122,6 +140,7 @@ impl Postponer {
             _ => unreachable!("it is a ranking"),
         }
         let moved = Relation::from(moved);
+        columns.truncate(input.width());
         columns.extend(moved.columns().split_off(width));
         Some(moved.project(columns))
     }
@@ -177,6 +196,7 @@ fn store_operands(expr: &mut Expr, stored: &mut Vec<Expr>) {
     }
 }
 
-fn terms(expr: &Expr) -> usize {
+/// The number of parts in `expr`.
+pub(crate) fn terms(expr: &Expr) -> usize {
     1 + expr.children().map(terms).sum::<usize>()
 }

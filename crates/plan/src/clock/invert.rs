@@ -117,7 +117,7 @@ impl TurningPoints {
     }
 }
 
-pub(super) fn is_instant(ty: Type) -> bool {
+pub(crate) fn is_instant(ty: Type) -> bool {
     matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz)
 }
 

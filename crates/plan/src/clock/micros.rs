@@ -43,13 +43,13 @@ pub(super) fn as_timestamp(value: Expr) -> Expr {
 }
 
 /// An interval's length in microseconds. As in PostgreSQL's comparisons, a month counts as 30 days.
-pub(super) fn as_span(interval: Expr) -> Expr {
+pub(crate) fn as_span(interval: Expr) -> Expr {
     let [months, days, micros] = interval.split_interval().map(as_numeric);
     whole(call("+", [call("+", [times(months, 30 * DAY), times(days, DAY)]), micros]))
 }
 
 /// Converts a whole numeric count of microseconds to a bigint. A count beyond [`LONGEST_SPAN`] is cut down to that.
-pub(super) fn whole(micros: Expr) -> Expr {
+pub(crate) fn whole(micros: Expr) -> Expr {
     let exact = micros.clone().cast(Type::Int8, Coercion::Explicit).expect("it is a number");
     if !fails_itself(&exact) && !micros.columns().is_empty() {
         return exact.fold();

@@ -14,5 +14,6 @@ mod solve;
 
 pub(crate) use self::doubt::{ClockDoubt, doubts};
 pub(crate) use self::grain::{is_in_odd_zone, read_clock};
-pub(crate) use self::micros::{instant, next_tick, offset_from_column, split_offset};
+pub(crate) use self::invert::is_instant;
+pub(crate) use self::micros::{as_span, instant, next_tick, offset_from_column, split_offset, whole};
 pub(crate) use self::solve::{Bound, solve_for_now, solve_within_range, turning_points};

@@ -71,7 +71,7 @@ pub(crate) struct Lowered {
 
 /// Plans a relation that has been [prepared](crate::prepare).
 pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
-    let relation = &partners::drop_failing_strays(&join::regroup_joins(relation));
+    let relation = &partners::drop_failing_strays(&join::regroup_joins(&crate::rewrite::avoid_pairs(relation)));
     let [barriers, barriers_for_now] = barriers::find(relation);
     let mut lowering = Lowering {
         context,

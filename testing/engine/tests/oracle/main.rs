@@ -21,6 +21,7 @@ mod pieces;
 mod script;
 mod suites;
 
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::Ordering;
@@ -37,8 +38,21 @@ use script::Step;
 
 #[test]
 fn views_equal_postgresql_at_every_complete_time() {
+    let is_replay = try_seeds(0..80, generate::script);
+    let lookups = actual::LOOKUPS_WITH_ROWS.load(Ordering::Relaxed);
+    eprintln!("{lookups} lookups found rows.");
+    assert!(is_replay || lookups > 0, "no lookup found a row");
+}
+
+#[test]
+fn rewritten_queries_equal_postgresql_at_every_complete_time() {
+    try_seeds(0..20, generate::script_of_rewrites);
+}
+
+/// Plays the `script` of each seed, and returns whether just one was replayed.
+fn try_seeds(usual: Range<u64>, script: fn(u64) -> Vec<Step>) -> bool {
     let postgres = Postgres::start();
-    let seeds = seeds(0..80);
+    let seeds = seeds(usual);
     hush_timely();
     let is_replay = seeds.clone().count() == 1;
     let seeds = Mutex::new(seeds);
@@ -50,7 +64,7 @@ fn views_equal_postgresql_at_every_complete_time() {
                 let mut client = postgres.new_database();
                 client.batch_execute("SET statement_timeout = '10 s'").expect("PostgreSQL has that setting");
                 for seed in std::iter::from_fn(next_seed) {
-                    if let Err(report) = try_seed(&mut client, seed, is_replay) {
+                    if let Err(report) = try_seed(&mut client, script(seed), seed, is_replay) {
                         eprintln!("{report}");
                         failed.lock().unwrap().push(seed);
                     }
@@ -59,9 +73,7 @@ fn views_equal_postgresql_at_every_complete_time() {
         }
     });
     assert_eq!(failed.into_inner().unwrap(), [0_u64; 0], "these seeds failed");
-    let lookups = actual::LOOKUPS_WITH_ROWS.load(Ordering::Relaxed);
-    eprintln!("{lookups} lookups found rows.");
-    assert!(is_replay || lookups > 0, "no lookup found a row");
+    is_replay
 }
 
 #[test]
@@ -69,8 +81,7 @@ fn a_seed_always_gives_the_same_script() {
     assert_eq!(generate::script(1).iter().join("\n"), generate::script(1).iter().join("\n"));
 }
 
-fn try_seed(client: &mut Client, seed: u64, shorten: bool) -> Result<(), String> {
-    let mut script = generate::script(seed);
+fn try_seed(client: &mut Client, mut script: Vec<Step>, seed: u64, shorten: bool) -> Result<(), String> {
     let Err(mut failure) = play(client, &script, seed) else { return Ok(()) };
     for index in (0..script.len()).rev().filter(|_| shorten) {
         let length = script.len();

@@ -15,6 +15,7 @@ use super::pair::Side;
 use crate::exprs::{columns_of, conjuncts, inline, inline_map, intern};
 use crate::lower::context::Lowering;
 use crate::lower::stream::Stream;
+use crate::rewrite::fails_only_by_overflow;
 
 /// The most choices of an `OR` that are joined separately. Each stores both sides once more.
 const MAX_CHOICES: usize = 8;
@@ -29,7 +30,7 @@ pub(super) struct ConditionalJoin {
 
 /// A term that compares a point, on one side of a join, with a bound on the other side.
 #[derive(Clone)]
-struct PointBound<'a> {
+pub(super) struct PointBound<'a> {
     term: &'a Expr,
     /// The side of the point: 0 for the left, and 1 for the right.
     side: usize,
@@ -52,10 +53,24 @@ impl Lowering<'_> {
         terms: &[Expr],
         read: &BTreeSet<usize>,
     ) -> ConditionalJoin {
-        // A constant is small and never changes, so nothing is gained by an order.
-        let is_constant = |side: &Stream| matches!(self.graph.node(side.node), Node::Constant { .. });
-        if !is_constant(&left) && !is_constant(&right) {
-            let bounds = self.choose_bounds([&left, &right], &keys, terms);
+        match self.join_by_cases([&left, &right], &keys, terms, read) {
+            Some(pairs) => ConditionalJoin { pairs, enforced: Vec::new() },
+            None => self.join_in_one_case(left, right, keys, terms, read),
+        }
+    }
+
+    /// Like [`Self::join_by_condition`], with one band join at most.
+    pub(super) fn join_in_one_case(
+        &mut self,
+        left: Stream,
+        right: Stream,
+        keys: Vec<Key>,
+        terms: &[Expr],
+        read: &BTreeSet<usize>,
+    ) -> ConditionalJoin {
+        if !self.has_constant([&left, &right]) {
+            let candidates = self.with_implied_bounds([&left, &right], &keys, terms);
+            let bounds = self.choose_bounds([&left, &right], &keys, &candidates);
             if !bounds.is_empty() {
                 let enforced = Vec::from_iter(bounds.iter().map(|bound| bound.term.clone()));
                 let mut read = read.clone();
@@ -99,8 +114,18 @@ impl Lowering<'_> {
         self.union(branches)
     }
 
+    /// Whether a side is a constant. That is small and never changes, so nothing is gained by an order.
+    pub(super) fn has_constant(&self, sides: [&Stream; 2]) -> bool {
+        sides.iter().any(|side| matches!(self.graph.node(side.node), Node::Constant { .. }))
+    }
+
     /// Returns the one or two bounds of one point for which a band join pays, or none.
-    fn choose_bounds<'a>(&self, sides: [&Stream; 2], keys: &[Key], terms: &'a [Expr]) -> Vec<PointBound<'a>> {
+    pub(super) fn choose_bounds<'a>(
+        &self,
+        sides: [&Stream; 2],
+        keys: &[Key],
+        terms: &'a [Expr],
+    ) -> Vec<PointBound<'a>> {
         let key = [0, 1].map(|side| Vec::from_iter(keys.iter().map(|key| [&key.left, &key.right][side].clone())));
         let is_unique = [0, 1].map(|side| self.is_unique_on(sides[side], &key[side]));
 
@@ -113,6 +138,8 @@ impl Lowering<'_> {
                 _ if is_unique[side] => false,
                 _ if keys.is_empty() => true,
                 Node::Sum { .. } | Node::Percentiles { .. } => true,
+                // The window of a sweep gives each row a narrow interval.
+                Node::Window { input, .. } if matches!(self.computing_node(input.node), Node::Union(_)) => true,
                 Node::Top { .. } => !is_partitioned_by_key,
                 _ => !is_partitioned_by_key && !is_unique[1 - side],
             }
@@ -260,17 +287,6 @@ impl<'a> PointBound<'a> {
             Some(Self { term, side, point: own(point), bound: own(1 - point), is_lower, edge })
         };
         [read_as(0, *comparison), read_as(1, comparison.flipped())].into_iter().flatten().collect()
-    }
-}
-
-/// Whether `expr` can fail only where arithmetic overflows. A bound is computed for every row of its side, as a key is,
-/// so it must not be something that the rest of the condition may be there to guard, such as a division.
-fn fails_only_by_overflow(expr: &Expr) -> bool {
-    match expr {
-        Expr::Call(Function::Add | Function::Subtract | Function::Multiply | Function::Canonical, operands, _) => {
-            operands.iter().all(fails_only_by_overflow)
-        }
-        _ => !expr.can_fail(),
     }
 }
 

@@ -6,6 +6,7 @@ mod lookups;
 mod ordered;
 mod queries;
 mod recursion;
+mod rewrites;
 mod scalars;
 mod tables;
 mod thresholds;
@@ -37,16 +38,7 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
         _ if is_star => (vec![40, 16], 16, 10),
         _ => (Vec::new(), dice.within(4..=9), dice.within(10..=16)),
     };
-    let mut author = Author {
-        dice: &dice,
-        live_dice: Dice::new(seed.rotate_left(32) + 1),
-        now: START,
-        tables: Vec::new(),
-        views: Vec::new(),
-        names: 0,
-        is_star,
-        steps: Vec::new(),
-    };
+    let mut author = Author::new(&dice, seed, is_star);
     let small_tables = dice.several(2..=4, || dice.pick(&[6, 10, 16])).into_iter().skip(large_tables.len());
     large_tables.into_iter().chain(small_tables).for_each(|size| author.create_table(size, false));
     (0..3).filter(|_| is_star).for_each(|_| author.create_table(6, true));
@@ -73,6 +65,31 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
     author.steps
 }
 
+/// A script whose queries all have the shapes that the planner rewrites.
+pub(crate) fn script_of_rewrites(seed: u64) -> Vec<Step> {
+    use Kind::*;
+    let dice = Dice::new(seed);
+    let mut author = Author::new(&dice, seed, false);
+    let kind = [Int, Time, Float, Number, Text, Date, Money, Huge, Span, Bool][seed as usize % 10];
+    for name in ["t0", "t1", "t2"] {
+        let kinds = vec![Int, Int, Int, kind, kind, Time];
+        let table = Table::beginning_with(&dice, kinds, name.into(), dice.pick(&[16, 40]), false);
+        author.steps.push(Step::CreateTable(table.definition.clone()));
+        author.tables.push(table);
+    }
+    for _ in 0..6 {
+        for _ in 0..6 {
+            let mut writer = author.writer();
+            writer.sources.truncate(author.tables.len());
+            let query = writer.rewritable();
+            author.add_view(query, Comparison::Rows, true);
+        }
+        author.create_siblings();
+        author.tick();
+    }
+    author.steps
+}
+
 struct Author<'a> {
     dice: &'a Dice,
     /// The dice for subscriptions, so that those do not change the rest of a seed's script.
@@ -96,7 +113,21 @@ struct View {
     opened: usize,
 }
 
-impl Author<'_> {
+impl<'a> Author<'a> {
+    fn new(dice: &'a Dice, seed: u64, is_star: bool) -> Self {
+        let live_dice = Dice::new(seed.rotate_left(32) + 1);
+        Self {
+            dice,
+            live_dice,
+            now: START,
+            tables: Vec::new(),
+            views: Vec::new(),
+            names: 0,
+            is_star,
+            steps: Vec::new(),
+        }
+    }
+
     fn create_table(&mut self, size: usize, is_dimension: bool) {
         let table = Table::random(self.dice, format!("t{}", self.tables.len()), size, is_dimension);
         self.steps.push(Step::CreateTable(table.definition.clone()));

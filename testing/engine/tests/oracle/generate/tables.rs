@@ -27,6 +27,17 @@ impl Table {
     pub(super) fn random(dice: &Dice, name: String, size: usize, is_dimension: bool) -> Self {
         let mut kinds = vec![dice.pick(&[Kind::Int, Kind::Int, Kind::Text]), Kind::Int];
         kinds.extend(dice.several(1..=3, || Kind::random(dice)));
+        Self::beginning_with(dice, kinds, name, size, is_dimension)
+    }
+
+    /// Like [`Self::random`], with these `kinds` for its first columns, of which there are at least three.
+    pub(super) fn beginning_with(
+        dice: &Dice,
+        mut kinds: Vec<Kind>,
+        name: String,
+        size: usize,
+        is_dimension: bool,
+    ) -> Self {
         // Rows that leave only by expiring let the planner keep less, so such tables get more than their share.
         let is_events = !is_dimension && dice.percent(35);
         let timed = is_events || !is_dimension && dice.percent(50);
