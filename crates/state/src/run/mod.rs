@@ -56,8 +56,8 @@ pub(crate) enum RunRole {
     Plain,
     /// Rows whose keys have been [replaced with ids](crate::slab::coder).
     Coded,
-    /// The keys that have consecutive ids.
-    Keys { first_id: KeyRank },
+    /// The keys that have consecutive ids, which they got when a `slab` was coded.
+    Keys { first_id: KeyRank, slab: CommitTime },
 }
 
 /// The least and the greatest rank of a page, and the position after its last row.
@@ -167,7 +167,11 @@ impl Run {
 
     /// The ids of the run's rows, if it is a run of keys.
     pub(crate) fn ids(&self) -> Option<Range<KeyRank>> {
-        if let RunRole::Keys { first_id } = self.role { Some(first_id..first_id + self.len() as KeyRank) } else { None }
+        if let RunRole::Keys { first_id, .. } = self.role {
+            Some(first_id..first_id + self.len() as KeyRank)
+        } else {
+            None
+        }
     }
 
     /// The run's membership of a directory, if it is listed.

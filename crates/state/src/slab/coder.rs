@@ -13,8 +13,8 @@
 //! Ids rise with the keys within each run of keys. So rows that are sorted by key need only be divided by the run that
 //! has their key, to be sorted by id.
 //!
-//! Invariant: only the newest runs of keys give out their ids, so an older one is dropped with the last slab that uses it.
-//! A key that outlives its run gets another id, and may have several at once. Ids never leave this crate.
+//! Invariant: a run of keys gives out its ids only until its own slab has expired, so it is dropped with the last slab that
+//! uses it. A key that outlives its run gets another id, and may have several at once. Ids never leave this crate.
 
 use std::sync::Arc;
 
@@ -25,7 +25,6 @@ use super::SLABS;
 use super::cut::SlabCut;
 use crate::format::rank::KeyRank;
 use crate::format::{Sorted, StateFormat};
-use crate::memory::MemoryBudget;
 use crate::run::builder::RunBuilder;
 use crate::run::search::RunSearch;
 use crate::run::{Run, RunRole};
@@ -35,11 +34,17 @@ use crate::snapshot::Snapshot;
 /// A rank with more rows than this in one piece of a merge keeps its key. It would gain nothing, and so all the coded rows
 /// of one key can be decoded at once.
 const MAX_ROWS_PER_RANK: usize = 64;
+/// At most this many runs of keys give out their ids, since up to a page of unpacked rows waits for each.
+const MAX_KNOWN_RUNS: usize = 8 * SLABS;
 /// About what a short key and its index take in a run.
 const KEY_BYTES: usize = 12;
 /// A smaller slab is not coded, since its pages would be nearly empty. Under a small budget the limit is lower.
 const MIN_ROWS: usize = 8192;
 const BUDGET_BYTES_PER_MIN_ROW: usize = 16 << 10;
+/// A slab is first coded once it has this fraction of the rows of a usual one, since more are likely to follow until then.
+const FIRST_FRACTION: usize = 4;
+/// The rows that follow are coded once they are this fraction of those limits.
+const LATER_FRACTION: usize = 4;
 /// How many of a slab's keys are looked for in the others.
 const SAMPLES: usize = 64;
 
@@ -65,34 +70,40 @@ impl SlabCoder {
         slab: CommitTime,
         input: &[Arc<Run>],
         runs: &[Arc<Run>],
+        now: CommitTime,
     ) -> Option<Self> {
         let largest = input.iter().max_by_key(|run| run.len()).filter(|_| format.may_code_keys())?;
         let memory = largest.memory();
         let size: StateSize = runs.iter().map(|run| run.size()).sum();
         let pages = input.iter().flat_map(|run| run.pages());
         let rows: usize = pages.filter(|page| cut.slab_of(page.expiries.sampled) == slab).map(|page| page.len).sum();
-        let min_rows = MIN_ROWS.min(memory.budget_bytes() / BUDGET_BYTES_PER_MIN_ROW).max(size.rows / (4 * SLABS));
-        // A coded run is never merged or cut again. So it must be large, and few of its rows may be retracted early.
+        let min_rows = MIN_ROWS.min(memory.budget_bytes() / BUDGET_BYTES_PER_MIN_ROW);
+        let min_rows = min_rows.max(size.rows / (FIRST_FRACTION * SLABS));
+        let is_begun = runs.iter().any(|run| run.role() == RunRole::Coded && cut.home_of(run) == slab);
+        let min_rows = if is_begun { min_rows.div_ceil(LATER_FRACTION) } else { min_rows };
+        // A coded row never meets its retraction, so few rows may be retracted early.
         let is_lasting = rows >= min_rows && 16 * size.retractions <= size.rows && slab != CommitTime::END;
         // A retraction keeps its key. If it counted, what is left of a coded slab would be coded again without end.
         let codable_keys = largest.keys().saturating_sub(largest.size().retractions);
         let has_costly_keys = 4 * KEY_BYTES * codable_keys >= largest.bytes();
         let is_other = |run: &&Arc<Run>| run.role() != RunRole::Coded && !input.iter().any(|it| Arc::ptr_eq(it, run));
         (is_lasting && has_costly_keys && shares_keys(largest, runs.iter().filter(is_other)))
-            .then(|| Self::new(format, slab, runs, memory))
+            .then(|| Self::new(format, slab, runs, now))
     }
 
-    fn new(format: &StateFormat, slab: CommitTime, runs: &[Arc<Run>], memory: &Arc<MemoryBudget>) -> Self {
+    fn new(format: &StateFormat, slab: CommitTime, runs: &[Arc<Run>], now: CommitTime) -> Self {
+        let memory = runs[0].memory();
         let keys = runs.iter().filter(|run| run.ids().is_some()).sorted_by_key(|run| run.ids().map(|ids| ids.start));
-        let known = Vec::from_iter(keys.tail(SLABS + 1).cloned());
-        let next_id = known.last().and_then(|run| run.ids()).map_or(1, |ids| ids.end);
+        let next_id = keys.clone().next_back().and_then(|run| run.ids()).map_or(1, |ids| ids.end);
+        let gives_ids = |run: &&Arc<Run>| matches!(run.role(), RunRole::Keys { slab, .. } if slab >= now);
+        let known = Vec::from_iter(keys.filter(gives_ids).tail(MAX_KNOWN_RUNS).cloned());
         let first_ids = Vec::from_iter(known.iter().filter_map(|run| Some(run.ids()?.start)).chain([next_id]));
         Self {
             slab,
             known: Snapshot::of_plain_runs(format.of_keys(), known, CommitTime::default()),
             rows: first_ids.iter().map(|_| RunBuilder::new(memory, RunRole::Coded)).collect(),
             first_ids,
-            new_keys: RunBuilder::new(memory, RunRole::Keys { first_id: next_id }),
+            new_keys: RunBuilder::new(memory, RunRole::Keys { first_id: next_id, slab }),
             next_id,
         }
     }

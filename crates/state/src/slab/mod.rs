@@ -48,6 +48,8 @@ const MIN_CUT_ROWS: usize = 2 * SLABS * PAGE_ROWS;
 const MIN_CUT_BYTES: usize = 8 << 20;
 /// A run is merged with the smaller ones of its slab once it is no more than this many times as large as they are.
 const MAX_SIZE_RATIO: usize = 4;
+/// The same for coded runs, whose rows take less than half as long to write.
+const MAX_CODED_SIZE_RATIO: usize = 8;
 /// All the runs of a slab are merged if that drops one row for at most this many.
 const MAX_REWRITES_PER_DROPPED_ROW: usize = 3;
 
@@ -121,20 +123,24 @@ impl Slabs {
         let of_rows = Vec::from_iter(runs.iter().filter(|run| run.ids().is_none()).cloned());
         self.cut.adapt(&of_rows, now);
         let size = runs.iter().map(|run| run.size()).sum();
-        let plain = of_rows.into_iter().filter(|run| run.role() == RunRole::Plain);
-        let by_slab = plain.sorted_by_cached_key(|run| (self.cut.home_of(run), run.len()));
+        let cut = self.cut;
+        let place = |run: &Arc<Run>| (cut.home_of(run), run.role() == RunRole::Coded);
+        let by_slab = of_rows.into_iter().sorted_by_cached_key(|run| (place(run), run.len()));
         // Only one merge at a time may give out ids.
         let mut is_coding = false;
-        let cut = self.cut;
-        for (slab, own) in &by_slab.chunk_by(|run| cut.home_of(run)) {
+        for ((slab, is_coded), own) in &by_slab.chunk_by(place) {
             let own = Vec::from_iter(own);
-            let chosen = runs_to_merge(self.cut, own.clone(), size);
+            let chosen = runs_to_merge(cut, own.clone(), size);
             // A load of many slabs at once leaves runs that need no merge, but that are worth coding.
-            let input = if chosen.is_empty() { own[own.len() - 1..].to_vec() } else { chosen.clone() };
-            let is_candidate = !is_coding && (!chosen.is_empty() || self.is_unexamined(&input[0], slab, now));
-            let coder = is_candidate.then(|| SlabCoder::if_worthwhile(format, self.cut, slab, &input, runs)).flatten();
+            let longest = chosen.iter().map(|run| run.len()).max().unwrap_or(own[own.len() - 1].len());
+            let to_code = Vec::from_iter(own.iter().filter(|run| run.len() <= longest).cloned());
+            let is_candidate =
+                !is_coding && !is_coded && (!chosen.is_empty() || self.is_unexamined(&own[own.len() - 1], slab, now));
+            let coder =
+                is_candidate.then(|| SlabCoder::if_worthwhile(format, cut, slab, &to_code, runs, now)).flatten();
             is_coding |= coder.is_some();
-            if !chosen.is_empty() || coder.is_some() {
+            let input = if coder.is_some() { to_code } else { chosen };
+            if !input.is_empty() {
                 let merge = Arc::new(Seal::job(format, &input, since, self.cut, coder));
                 merge_thread::hand_over(&merge);
                 self.merges.push((input, merge));
@@ -191,7 +197,8 @@ fn runs_to_merge(cut: SlabCut, slab: Vec<Arc<Run>>, size: StateSize) -> Vec<Arc<
     let tiny_weight = PAGE_ROWS.min(size.rows / (SLABS * SLABS));
     let mut joining = 0;
     for (count, run) in (1..).zip(&others) {
-        let is_small = run.len() <= MAX_SIZE_RATIO * merged.rows || run.weight() <= tiny_weight;
+        let max_ratio = if run.role() == RunRole::Coded { MAX_CODED_SIZE_RATIO } else { MAX_SIZE_RATIO };
+        let is_small = run.len() <= max_ratio * merged.rows || run.weight() <= tiny_weight;
         merged += run.size();
         if is_small && !is_too_large(merged, size, run.memory()) {
             joining = count;

@@ -23,14 +23,15 @@ pub(super) struct Seal {
     cut: SlabCut,
     unmerged: MergeCursor,
     coder: Option<SlabCoder>,
-    /// The rows of each slab that keep their keys.
-    plain: BTreeMap<CommitTime, RunBuilder>,
+    /// The role of the input, and the rows of each slab that keep that role.
+    role: RunRole,
+    merged: BTreeMap<CommitTime, RunBuilder>,
     /// The runs that have been made. It is empty until the last step.
     pub(super) output: Vec<Arc<Run>>,
 }
 
 impl Seal {
-    /// Prepares to merge `runs`, without the rows that expire before `since`.
+    /// Prepares to merge `runs` of one role, without the rows that expire before `since`.
     pub(super) fn job(
         format: &Arc<StateFormat>,
         runs: &[Arc<Run>],
@@ -45,7 +46,8 @@ impl Seal {
             cut,
             unmerged: MergeCursor::new(format, runs, |run| 0..run.len()).without_expired(since),
             coder,
-            plain: BTreeMap::new(),
+            role: runs[0].role(),
+            merged: BTreeMap::new(),
             output: Vec::new(),
         };
         Stepwise::of(seal, runs.iter().map(|run| run.weight()).sum(), format, memory)
@@ -62,8 +64,8 @@ impl Seal {
             work::count(Work::RowsMerged, rows.len());
             self.push_rows(Sorted { ranks, rows });
         } else {
-            let empty = || RunBuilder::new(&self.memory, RunRole::Plain);
-            self.plain.entry(slab).or_insert_with(empty).push_page(&self.format, page);
+            let empty = || RunBuilder::new(&self.memory, self.role);
+            self.merged.entry(slab).or_insert_with(empty).push_page(&self.format, page);
         }
     }
 
@@ -74,8 +76,8 @@ impl Seal {
                 None => Some(rows),
             };
             if let Some(rows) = plain {
-                let empty = || RunBuilder::new(&self.memory, RunRole::Plain);
-                self.plain.entry(slab).or_insert_with(empty).push_rows(&self.format, rows);
+                let empty = || RunBuilder::new(&self.memory, self.role);
+                self.merged.entry(slab).or_insert_with(empty).push_rows(&self.format, rows);
             }
         });
     }
@@ -84,9 +86,9 @@ impl Seal {
 impl Steps for Seal {
     fn step(&mut self) -> bool {
         if self.unmerged.is_done() {
-            let plain = std::mem::take(&mut self.plain).into_values().map(|slab| slab.finish(&self.format));
+            let merged = std::mem::take(&mut self.merged).into_values().map(|slab| slab.finish(&self.format));
             let coded = self.coder.take().into_iter().flat_map(|coder| coder.finish(&self.format));
-            for mut run in coded.chain(plain).filter(|run| run.len() > 0) {
+            for mut run in coded.chain(merged).filter(|run| run.len() > 0) {
                 // A run of a few late rows will be merged again.
                 run.is_sealed = run.pages().len() > 1;
                 self.output.push(Arc::new(run));

@@ -248,3 +248,32 @@ fn the_retractions_of_a_coded_slab_are_not_merged_again_and_again() {
     assert!(!(0..100).all(is_busy), "the merges never end");
     assert_reads(&stream.rows.latest(), &stream.expected, &mut random);
 }
+
+/// Each tick brings a third of a slab, and a twentieth of the rows are for any earlier slab.
+#[test]
+fn nearly_all_the_rows_of_a_fast_load_are_coded() {
+    MERGES_AT_ONCE.set(true);
+    const ROWS_A_MS: u64 = 500;
+    let mut random = Rng::with_seed(1);
+    let mut stream = Stream::empty(&MemoryBudget::unbounded());
+    let start_ms = stream.now.0 - RETENTION_MS + 200;
+    for ms in (start_ms..start_ms + RETENTION_MS).step_by(12) {
+        stream.now.0 += 1;
+        let scan = |_| {
+            let at_ms = if random.u8(..20) == 0 { random.u64(start_ms..=ms) } else { ms + random.u64(..12) };
+            (
+                row(
+                    Some((at_ms * ROWS_A_MS - random.u64(..RETENTION_MS * ROWS_A_MS)) / 12),
+                    random.i64(0..1000),
+                    at_ms,
+                ),
+                1,
+            )
+        };
+        stream.queue.apply(stream.now, &chunk((0..12 * ROWS_A_MS).map(scan)));
+    }
+    finish_background_work(&stream.rows);
+    let all = stream.rows.latest();
+    let plain = rows_in_role(&all, RunRole::Plain);
+    assert!(plain < all.stored_updates() / 10, "{plain} of {} rows have their keys", all.stored_updates());
+}
