@@ -31,6 +31,8 @@ use super::{ByRole, Intake, PhysicalOperator, Pieces, StateRole, Workspace, one}
 
 /// How many rows of the source a new tally counts for each change. That costs about as much as the change's lookup.
 const COUNTED_PER_CHANGE: usize = 16;
+/// A tally that is still being taken is given up after this long without a change. Its scan keeps old runs from being freed.
+const MAX_IDLE_MS: u64 = 10_000;
 
 pub(super) struct DeriveOperator {
     source: ArrangementReader,
@@ -42,6 +44,7 @@ pub(super) struct DeriveOperator {
     /// The number of all the changes at the current time.
     change_count: usize,
     tally: Option<SharedTally>,
+    changed_at: CommitTime,
 }
 
 /// The formats of the storing operator's state, and of the set of heavy keys.
@@ -85,7 +88,7 @@ impl DeriveOperator {
         let light = Rc::new(LightKeys::new(derivation, source.format(), &workspace));
         let storing = Rc::new(StoringPlan::new(derivation, &light, &workspace));
         let heavy = Rc::new(RefCell::new(HeavyKeys::new(&storing, state, now)));
-        Self { source, changes: light.buffer(), change_count: 0, tally: None, light, storing, heavy }
+        Self { source, changes: light.buffer(), change_count: 0, tally: None, changed_at: now, light, storing, heavy }
     }
 
     /// Sets the `changes` to light keys aside, and returns those to heavy keys.
@@ -129,6 +132,7 @@ impl PhysicalOperator for DeriveOperator {
 
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let of_heavy_keys = self.divide(&changes[0]);
+        self.changed_at = time;
         let [before, after] = [time, time.next()].map(|time| self.source.before(time));
         let counting = self.keep_tally(&after);
         let revisions = Rc::clone(&self.light).revise(&mut self.changes, Some(before.clone()), self.tally.clone());
@@ -162,5 +166,6 @@ impl PhysicalOperator for DeriveOperator {
 
     fn advance_to(&mut self, frontier: CommitTime) {
         self.source.advance_to(frontier);
+        self.tally.take_if(|tally| frontier.0 > self.changed_at.0 + MAX_IDLE_MS && !tally.borrow().is_complete());
     }
 }

@@ -73,6 +73,10 @@ impl GroupTally {
         Some(rows.len())
     }
 
+    pub(super) fn is_complete(&self) -> bool {
+        self.uncounted.is_none()
+    }
+
     /// Counts some `changes`. A retraction must not come in an earlier call than the addition that it undoes.
     pub(super) fn apply(&mut self, changes: &HashedRows) {
         let (additions, retractions): (HashedRows, HashedRows) = changes.iter().partition(|(_, diff)| *diff > 0);
@@ -88,7 +92,7 @@ impl GroupTally {
     /// For each of the `changes`, which have been applied, whether its group has no rows but those that it added. Returns
     /// `None` if the tally is not complete.
     pub(super) fn are_alone(&mut self, changes: &HashedRows) -> Option<Vec<bool>> {
-        self.uncounted.is_none().then(|| {
+        self.is_complete().then(|| {
             let mut are_alone = Vec::with_capacity(changes.len());
             self.visit(changes, |bucket, fingerprint, diff| {
                 are_alone.push(bucket.has_at_most(fingerprint, diff.max(0)))

@@ -158,3 +158,14 @@ fn only_a_key_with_many_rows_is_stored_and_its_changes_then_cost_few_pieces() {
         assert!(pieces.len() < 20 && pieces.iter().map(Chunk::len).sum::<usize>() < 10);
     }
 }
+
+#[test]
+fn a_tally_that_is_unfinished_when_the_source_goes_idle_lets_go_of_its_runs() {
+    let source = source();
+    source.apply(CommitTime(1), &Chunk::from_rows(&LAYOUTS, (0..50_000).map(|key| (values([key, 0]), 1))));
+    let mut derived = Derived::start(KeyFunction::Distinct, &source, 1, 8192);
+    derived.feed(2, &[([0, 1], 1)], 1);
+    assert!(derived.operator.tally.as_ref().is_some_and(|tally| !tally.borrow().is_complete()));
+    derived.operator.advance_to(CommitTime(60_000));
+    assert!(derived.operator.tally.is_none());
+}
