@@ -25,6 +25,7 @@ mod route;
 mod sharding;
 mod slice;
 mod statistics;
+mod swept;
 mod tier;
 mod top;
 

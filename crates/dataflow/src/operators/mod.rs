@@ -142,7 +142,10 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> ByRole<StateFormat> {
     let layouts = graph.layouts(id);
     match graph.node(id) {
         Node::Table(table) => table::formats(table),
-        Node::Temporal { .. } => [(StateRole::Schedule, StateFormat::schedule(layouts))].into(),
+        Node::SharedTemporal { .. } if graph.swept_table(id).is_none() => ByRole::new(),
+        Node::Temporal { .. } | Node::SharedTemporal { .. } => {
+            [(StateRole::Schedule, StateFormat::schedule(layouts))].into()
+        }
         Node::Clock { input, .. } => {
             let layouts = graph.layouts(*input);
             output(StateFormat::multiset(layouts, &(0..layouts.len()).collect::<Vec<_>>()).seldom_read())
@@ -161,7 +164,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> ByRole<StateFormat> {
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
         Node::Derive { source, derivation } => derive::formats(graph, *source, derivation),
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => ByRole::new(),
-        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } | Node::SharedTemporal { .. } => ByRole::new(),
+        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } => ByRole::new(),
         Node::BandJoin { .. } => ByRole::new(),
         Node::Broadcast { .. } | Node::OnWorker { .. } => ByRole::new(),
     }
@@ -188,6 +191,10 @@ pub(crate) fn build<'a>(
     let own = arrangements(id);
     let output = || &own[&StateRole::Output];
     let net = |operator| Box::new(NetOutput::new(operator, output().format(), &workspace));
+    if let Some(table) = graph.swept_table(id).map(|table| &arrangements(table)[&StateRole::Output]) {
+        let account = &own[&StateRole::Schedule];
+        return Box::new(temporal::SweptTemporalOperator::new(graph, id, table, account, now, workspace));
+    }
     match graph.node(id) {
         Node::Table(table) if !table.key.is_empty() => Box::new(keyed_table::KeyedTableOperator::new(table, own, now)),
         Node::Table(table) => Box::new(table::TableOperator::new(table, own, now)),

@@ -23,6 +23,15 @@ impl Schedule {
         Self { changes: changes.clone(), released: now, soonest_deferred: CommitTime::END, soonest_written: now }
     }
 
+    pub(super) fn changes(&self) -> &Arrangement {
+        &self.changes
+    }
+
+    /// The time by which all changes that were due have been released.
+    pub(super) fn released(&self) -> CommitTime {
+        self.released
+    }
+
     /// Returns the changes that have become due by `now`. Call it before adding any changes at that time.
     pub(super) fn release(&mut self, now: CommitTime) -> Pieces {
         let first = std::mem::replace(&mut self.released, now).next();

@@ -1,8 +1,13 @@
 //! The temporal filter: a row is in the output for as long as `from <= now() < until`, which are its last two columns.
 
+mod swept;
+
+use std::ops::Range;
+
 use deltaflow_model::{Chunk, CommitTime, EventTime};
 use deltaflow_state::{Arrangement, ArrangementReader, Picks};
 
+pub(super) use self::swept::SweptTemporalOperator;
 use super::schedule::{Schedule, due};
 use super::{PhysicalOperator, Pieces};
 
@@ -22,18 +27,8 @@ impl PhysicalOperator for TemporalOperator {
             return due;
         }
         let changes = Chunk::concat(&changes[0]);
-        // Schedule an insertion at each row's start and a retraction at its end, where those lie in the future.
-        let mut later = Picks::with_capacity(changes.len());
-        let mut times = Vec::with_capacity(changes.len());
-        for (row, ((start, end), &diff)) in lifetimes(&changes).zip(changes.diffs()).enumerate() {
-            for (time, diff) in [(start, diff), (end, -diff)] {
-                if start < end && now < time && time != CommitTime::END && diff != 0 {
-                    later.push(row, diff);
-                    times.push(time.0 as i64);
-                }
-            }
-        }
-        self.0.add(now, &later.gather(&without_bounds(&changes)), times);
+        let (later, times) = changes_due(&changes, now.next()..CommitTime::END);
+        self.0.add(now, &later, times);
         Box::new(due.chain([visible(&changes, now)]))
     }
 }
@@ -85,6 +80,21 @@ impl PhysicalOperator for SharedTemporalOperator {
 pub(super) fn visible(rows: &Chunk, now: CommitTime) -> Chunk {
     let is_visible: Vec<bool> = lifetimes(rows).map(|(start, end)| start <= now && now < end).collect();
     without_bounds(rows).filter(|row| is_visible[row])
+}
+
+/// The insertions at the starts of `rows` and the retractions at their ends that fall among these `times`, and the time of each.
+fn changes_due(rows: &Chunk, times: Range<CommitTime>) -> (Chunk, Vec<i64>) {
+    let mut changes = Picks::with_capacity(rows.len());
+    let mut due = Vec::with_capacity(rows.len());
+    for (row, ((start, end), &diff)) in lifetimes(rows).zip(rows.diffs()).enumerate() {
+        for (time, diff) in [(start, diff), (end, -diff)] {
+            if start < end && times.contains(&time) && diff != 0 {
+                changes.push(row, diff);
+                due.push(time.0 as i64);
+            }
+        }
+    }
+    (changes.gather(&without_bounds(rows)), due)
 }
 
 /// For each row, the first time at which it passes the filter, and the first at which it no longer does.

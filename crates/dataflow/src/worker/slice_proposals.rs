@@ -88,7 +88,7 @@ impl SlicedBackfills {
                     upstream.is_filled = false;
                     status.unfilled.insert(id, has_turn.then(|| self.next_slice(running, id, work)).flatten());
                 }
-            } else if is_sliceable(node) && !running.graph.contains(id) {
+            } else if is_sliceable(&self.wanted.graph, id) && !running.graph.contains(id) {
                 let first = Slice { node: id, shard: running.place.shard, round: 0, end: SliceBound::START };
                 status.unfilled.insert(id, upstream.is_filled.then_some(first));
                 upstream.is_filled = false;

@@ -76,8 +76,11 @@ pub(super) struct GateHandle {
 }
 
 /// Whether a node can be backfilled in slices. A recursion cannot, since it may never end if retractions are deferred.
-pub(super) fn is_sliceable(node: &Node) -> bool {
-    only_adds_up(node) || node.route().is_some() && !matches!(node, Node::Recursion { .. })
+/// A temporal filter that sweeps a table needs no backfill.
+pub(super) fn is_sliceable(graph: &Graph, id: NodeId) -> bool {
+    let node = graph.node(id);
+    only_adds_up(node) && graph.swept_table(id).is_none()
+        || node.route().is_some() && !matches!(node, Node::Recursion { .. })
 }
 
 /// Whether `node` only gathers the rows that a view begins with.
@@ -285,7 +288,7 @@ impl SlicedBackfills {
 
     /// Whether `node` is wanted, and can take slices.
     pub(super) fn takes_slices(&self, node: NodeId) -> bool {
-        self.wanted.set.contains(&node) && is_sliceable(self.wanted.graph.node(node))
+        self.wanted.set.contains(&node) && is_sliceable(&self.wanted.graph, node)
     }
 
     /// Begins the backfill of a wanted `node`. Returns the nodes that must run for it, each after its inputs.

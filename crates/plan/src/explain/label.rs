@@ -32,6 +32,8 @@ impl<'a> NodeLabels<'a> {
         let state = match node {
             Node::Top { top, .. } => input.retained(top),
             Node::Arrange { expiry, .. } | Node::Window { expiry, .. } => input.expiring(*expiry),
+            _ if self.graph.swept_table(id).is_some() => ", storing only the changes that are due soonest".to_owned(),
+            Node::SharedTemporal { .. } => ", using the schedule of a longer one".to_owned(),
             _ => String::new(),
         };
         operator + &route + &state
@@ -63,14 +65,9 @@ impl<'a> NodeLabels<'a> {
                 "Union".to_owned()
             }
             Node::Union(_) => format!("Union into ({})", output.join(", ")),
-            Node::SharedTemporal { .. } => {
-                format!(
-                    "Temporal filter {} <= now() < {}, using the schedule of a longer one",
-                    from_end(2),
-                    from_end(1)
-                )
+            Node::Temporal { .. } | Node::SharedTemporal { .. } => {
+                format!("Temporal filter {} <= now() < {}", from_end(2), from_end(1))
             }
-            Node::Temporal { .. } => format!("Temporal filter {} <= now() < {}", from_end(2), from_end(1)),
             Node::Clock { is_for_rare_rows: true, .. } => {
                 format!("Clock into ({}), for rows with extreme values", added())
             }

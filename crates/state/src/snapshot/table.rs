@@ -2,10 +2,12 @@
 
 use std::ops::RangeInclusive;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use deltaflow_ir::{Probe, ProbeBound};
 use deltaflow_model::work::{self, Work};
 use deltaflow_model::{Chunk, Diff, Value};
+use itertools::Either;
 
 use super::{Found, Snapshot};
 use crate::PIECE_WEIGHT;
@@ -25,6 +27,14 @@ pub(super) struct TableRows {
 }
 
 impl Snapshot {
+    /// Reads every row, faster than a [scan](Self::scan) does, in an order that differs between replicas. Only the ascending
+    /// `columns` are sure to be filled in.
+    pub fn sweep(&self, columns: Vec<usize>) -> impl Iterator<Item = Chunk> + use<> {
+        let Some(table) = self.table() else { return Either::Left(self.scan()) };
+        let format = Arc::clone(&self.format);
+        Either::Right(table.whole().sweep(columns.clone()).map(move |rows| rows.spread(&format.layouts, &columns)))
+    }
+
     /// Reads some `columns` of the row that has the `key` of each of `rows`, which may be in any order. Each row that is found
     /// comes with the position of the one that it matches, and those ascend.
     ///

@@ -48,6 +48,11 @@ impl IdAllocator {
         self.free[id as usize / 64] >> (id % 64) & 1 == 1
     }
 
+    /// How many ids have ever been in use.
+    pub(super) fn end(&self) -> usize {
+        self.end
+    }
+
     /// Takes an id. Those of a block that was empty come in ascending order.
     pub(super) fn take(&mut self) -> KeyId {
         while let Some(&block) = self.reusable.front() {

@@ -27,6 +27,7 @@ mod sizes;
 mod slots;
 mod snapshot;
 mod store;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod text;

@@ -164,7 +164,7 @@ impl TableSnapshot {
         None
     }
 
-    fn before(&self) -> CommitTime {
+    pub(super) fn before(&self) -> CommitTime {
         self.pin.as_ref().map_or(CommitTime::END, |pin| pin.before)
     }
 }

@@ -1,0 +1,37 @@
+//! Reads a key table in the order of its slots, which needs no hash, no sort and no cache miss.
+//!
+//! That order differs between replicas, so it suits only a reader that sorts or adds up what it keeps.
+
+use deltaflow_model::Chunk;
+
+use super::TableSnapshot;
+use super::ids::KeyId;
+use crate::PIECE_WEIGHT;
+
+/// The most slots that make one piece. They stay in the CPU's cache while each column is unpacked.
+const SLOTS_AT_ONCE: usize = 2048;
+
+impl TableSnapshot {
+    /// Reads some `columns` of every row, in pieces that may be empty.
+    pub(crate) fn sweep(&self, columns: Vec<usize>) -> impl Iterator<Item = Chunk> + use<> {
+        let snapshot = self.clone();
+        let mut unread = 0..self.table.store.read().ids.end();
+        let mut slots = SLOTS_AT_ONCE;
+        std::iter::from_fn(move || {
+            let store = snapshot.table.store.read();
+            // Fewer slots are read for as long as their rows are too heavy for one piece.
+            while !unread.is_empty() {
+                let ids = unread.clone().take(slots).map(|id| id as KeyId).filter(|&id| !store.ids.is_free(id));
+                let rows = store.read(&Vec::from_iter(ids), snapshot.before()).rows;
+                let light_rows = store.codec.rows_within(&rows, &columns, PIECE_WEIGHT).max(1);
+                if rows.len() <= light_rows {
+                    unread.start += slots;
+                    slots = SLOTS_AT_ONCE.min(2 * slots);
+                    return Some(Chunk::new(store.codec.decode(&rows, &columns), vec![1; rows.len()]));
+                }
+                slots = light_rows;
+            }
+            None
+        })
+    }
+}
