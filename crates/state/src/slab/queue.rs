@@ -53,7 +53,11 @@ impl ExpiryQueue {
     /// Takes over the writing of `rows`, which have no reader yet, and whose retractions have been made up to `now`.
     pub fn new(rows: &Arrangement, now: CommitTime) -> Self {
         // No other worker retracts these rows, so every step of this one counts as a tick.
-        let rows = rows.clone().minding(&TickGaps::default());
+        Self::writing(rows.clone().minding(&TickGaps::default()), now)
+    }
+
+    /// A queue that has yet to sort any of the `rows`.
+    fn writing(rows: Arrangement, now: CommitTime) -> Self {
         Self {
             by_time: Arc::new(StateFormat::schedule(&rows.format().layouts)),
             memory: Arc::clone(rows.in_runs().memory()),
@@ -142,10 +146,15 @@ impl ExpiryQueue {
             self.next_unsorted = self.next_unsorted.min(sort.next_expiry);
         }
         let cut = self.rows.in_runs().slab_cut().expect("a stream is cut into slabs");
+        // A stream that has grown fast would keep a second copy of all the rows before the horizon that it chose while small.
+        let is_horizon_far = self.horizon.0 > now.0.saturating_add(SLABS_SORTED_WHILE_SMALL / 2 * cut.width_ms());
+        if is_horizon_far && Slabs::suit(self.rows.size(), &self.memory) {
+            *self = Self::writing(self.rows.clone(), self.released);
+        }
         if self.sort.is_none() && self.next_unsorted.0 <= now.0.saturating_add(cut.width_ms() / 2) {
             let first = std::mem::replace(&mut self.next_unsorted, CommitTime::END);
             // Each sort makes a pass over the runs that are not sealed, and those are all there are of a small stream.
-            let later_slabs = if Slabs::suit(self.rows.size(), &self.memory) { 0 } else { SLABS as u64 / 3 };
+            let later_slabs = if Slabs::suit(self.rows.size(), &self.memory) { 0 } else { SLABS_SORTED_WHILE_SMALL };
             let last = (first.0 + later_slabs * cut.width_ms()).max(now.0.min(first.0 + MIN_OVERDUE_MS));
             self.horizon = cut.end_of_width(CommitTime(last));
             let sort = Arc::new(TimeSort::job(self.rows.latest(), &self.by_time, &self.memory, first..self.horizon));
@@ -159,6 +168,8 @@ impl ExpiryQueue {
     }
 }
 
+/// A stream that is too small to be cut is sorted this many slabs further ahead.
+const SLABS_SORTED_WHILE_SMALL: u64 = SLABS as u64 / 3;
 /// Rows that are overdue are sorted at least this much time at once.
 const MIN_OVERDUE_MS: u64 = 1000;
 /// A lighter sort is done on the worker, since it takes less time than waking the merge thread.

@@ -251,14 +251,15 @@ fn the_retractions_of_a_coded_slab_are_not_merged_again_and_again() {
 
 /// Each tick brings a third of a slab, and a twentieth of the rows are for any earlier slab.
 #[test]
-fn nearly_all_the_rows_of_a_fast_load_are_coded() {
+fn nearly_all_the_rows_of_a_fast_load_are_coded_and_few_are_also_kept_by_time() {
     MERGES_AT_ONCE.set(true);
     const ROWS_A_MS: u64 = 500;
     let mut random = Rng::with_seed(1);
     let mut stream = Stream::empty(&MemoryBudget::unbounded());
-    let start_ms = stream.now.0 - RETENTION_MS + 200;
+    let start_ms = stream.now.0 - RETENTION_MS + 10;
     for ms in (start_ms..start_ms + RETENTION_MS).step_by(12) {
         stream.now.0 += 1;
+        while stream.queue.next_due(stream.now).is_some() {}
         let scan = |_| {
             let at_ms = if random.u8(..20) == 0 { random.u64(start_ms..=ms) } else { ms + random.u64(..12) };
             (
@@ -276,4 +277,6 @@ fn nearly_all_the_rows_of_a_fast_load_are_coded() {
     let all = stream.rows.latest();
     let plain = rows_in_role(&all, RunRole::Plain);
     assert!(plain < all.stored_updates() / 10, "{plain} of {} rows have their keys", all.stored_updates());
+    let by_time_bytes = stream.rows.size().bytes - stream.rows.in_runs().trace().size().bytes;
+    assert!(by_time_bytes < 2 * all.stored_updates(), "the rows that expire next take {by_time_bytes} bytes");
 }
