@@ -252,7 +252,9 @@ pub(crate) fn build<'a>(
 /// The nodes whose arrangements [`content`] reads for the node `id`.
 pub(crate) fn content_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
     let node = graph.node(id);
-    if matches!(node, Node::Temporal { .. } | Node::Derive { .. }) || formats(graph, id).is_empty() {
+    if matches!(node, Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Derive { .. })
+        || formats(graph, id).is_empty()
+    {
         node.inputs().into_iter().flat_map(|input| content_sources(graph, input)).collect()
     } else {
         vec![id]
