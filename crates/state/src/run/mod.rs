@@ -4,6 +4,7 @@ pub(crate) mod builder;
 pub(crate) mod cursor;
 pub(crate) mod directory;
 pub(crate) mod expiry;
+pub(crate) mod extract;
 pub(crate) mod index;
 pub(crate) mod lane;
 pub(crate) mod mark;

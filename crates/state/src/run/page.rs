@@ -21,6 +21,7 @@ use crate::format::rank::KeyRank;
 use crate::memory::disk::{SpillDisk, Spilled};
 use crate::memory::{Evictable, MemoryBudget};
 use crate::run::RunRole;
+use crate::run::extract::PageExtracts;
 use crate::run::index::Index;
 use crate::run::mark::RowMark;
 
@@ -76,6 +77,8 @@ pub struct Page {
     /// The account that pays when the page is written to disk. A page that was restored is there already.
     #[serde(skip)]
     pub(crate) owner: Option<WorkAccount>,
+    #[serde(skip)]
+    pub(crate) extracts: Mutex<PageExtracts>,
 }
 
 /// The part of a page that can leave memory. It is not evicted while anyone but the page holds it.
@@ -139,6 +142,7 @@ impl Page {
             memory: OnceLock::new(),
             used_at: AtomicU64::new(0),
             owner: WorkAccount::current(),
+            extracts: Mutex::default(),
         }
     }
 
@@ -252,7 +256,7 @@ impl Page {
     }
 
     #[inline]
-    fn memory(&self) -> &Arc<MemoryBudget> {
+    pub(crate) fn memory(&self) -> &Arc<MemoryBudget> {
         self.memory.get().expect("a page is read through its run")
     }
 

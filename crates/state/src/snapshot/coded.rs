@@ -15,6 +15,7 @@ use crate::PIECE_WEIGHT;
 use crate::format::rank::KeyRank;
 use crate::format::{Groups, StateFormat};
 use crate::run::cursor::MergeCursor;
+use crate::run::extract::ExtractShape;
 use crate::run::{Run, RunRole};
 
 /// A scan that must cancel retractions decodes about this many rows of each run of keys at once.
@@ -27,6 +28,8 @@ pub(crate) struct CodedRows {
     pub(super) keys: Snapshot,
     /// The coded runs.
     pub(super) rows: Snapshot,
+    /// The grain of the times that lookups need, if they may use [extracts](crate::run::extract).
+    pub(super) extract_grain_micros: Option<i64>,
 }
 
 impl CodedRows {
@@ -41,7 +44,11 @@ impl CodedRows {
         keys.sort_by_key(|run| run.ids().map(|ids| ids.start));
         (!rows.is_empty()).then(|| {
             let keys = Snapshot::of_plain_runs(format.of_keys(), keys, CommitTime::default());
-            Arc::new(Self { keys, rows: Snapshot::of_plain_runs(format, rows, expired_before) })
+            Arc::new(Self {
+                keys,
+                rows: Snapshot::of_plain_runs(format, rows, expired_before),
+                extract_grain_micros: None,
+            })
         })
     }
 
@@ -56,7 +63,7 @@ impl CodedRows {
     /// Reads `columns` of the rows at `hits`. Their keys are those of their groups.
     pub(super) fn read(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> Found {
         let key = &self.rows.format.key;
-        let found = self.rows.unpack(hits, &Vec::from_iter(columns.iter().copied().filter(|at| !key.contains(at))));
+        let found = self.unpack(hits, &Vec::from_iter(columns.iter().copied().filter(|at| !key.contains(at))));
         let firsts = Vec::from_iter(found.groups.iter().map(|&group| groups.rows_of(group as usize).start as u32));
         let mut values = found.rows.columns().iter().cloned();
         let column = |column: &usize| match key.iter().position(|part| part == column) {
@@ -64,6 +71,21 @@ impl CodedRows {
             None => values.next(),
         };
         Found { rows: found.rows.with_columns(columns.iter().filter_map(column).collect()), groups: found.groups }
+    }
+
+    /// Unpacks `columns` of the rows at `hits`, from extracts where that spares the disk.
+    fn unpack(&self, hits: &[Hit<'_>], columns: &[usize]) -> Found {
+        let Some(grain_micros) = self.extract_grain_micros else { return self.rows.unpack(hits, columns) };
+        // The expiry column is read whenever any hit may have expired. It is always kept, so that a reader has one shape.
+        let kept = columns.iter().copied().chain(self.rows.format.expiry.map(|expiry| expiry.column));
+        let shape = ExtractShape { columns: kept.sorted().dedup().collect(), grain_micros };
+        let by_page = hits.chunk_by(|this, next| Arc::ptr_eq(this.page, next.page));
+        let pages = Vec::from_iter(by_page.clone().map(|hits| hits[0].page));
+        let pages = shape.stand_ins(&self.rows.format, &pages, self.rows.expired_before);
+        let moved = by_page
+            .zip(&pages)
+            .flat_map(|(hits, page)| hits.iter().map(move |hit| Hit { page, rows: hit.rows.clone(), ..*hit }));
+        self.rows.unpack(&Vec::from_iter(moved), columns)
     }
 
     /// Fills in the keys of coded `rows`, which have these ascending `ids`.
@@ -137,6 +159,17 @@ impl CodedRows {
 }
 
 impl Snapshot {
+    /// Declares that the same few columns are looked up at every tick, so that they are worth keeping in memory by themselves.
+    /// A lookup may then give any time in the expiry column that has the same quotient by `grain_micros` as the true one.
+    pub fn read_often(mut self, grain_micros: i64) -> Self {
+        if self.may_read_disk()
+            && let Some(coded) = &mut self.coded
+        {
+            Arc::make_mut(coded).extract_grain_micros = Some(grain_micros);
+        }
+        self
+    }
+
     /// In a snapshot of runs of keys, pairs each id of the keys of the `wanted` groups with its group.
     pub(crate) fn ids_of(&self, groups: &Groups, wanted: Vec<u32>) -> impl Iterator<Item = (KeyRank, u32)> + use<> {
         let found = self.resolve(groups, &self.locate(groups, wanted, false), &self.format.key);

@@ -23,7 +23,7 @@ impl Snapshot {
         }
         self.coded = self.coded.and_then(|coded| {
             let rows = coded.rows.clone().expiring_within(times);
-            (!rows.runs().is_empty()).then(|| Arc::new(CodedRows { keys: coded.keys.clone(), rows }))
+            (!rows.runs().is_empty()).then(|| Arc::new(CodedRows { keys: coded.keys.clone(), rows, ..*coded }))
         });
         self
     }

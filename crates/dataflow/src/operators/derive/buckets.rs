@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use deltaflow_ir::Expiry;
+use deltaflow_ir::{Derivation, Expiry};
 use deltaflow_model::bounds;
-use deltaflow_state::{Groups, Snapshot};
+use deltaflow_state::{Groups, Snapshot, StateFormat};
 
 /// A batch of keys is divided into no more lookups than this, since each has a fixed cost. A tick usually needs two: one for
 /// the rows that arrive, and one for those that expire.
@@ -42,5 +42,16 @@ impl TimeBuckets {
             (keys, source.clone().expiring_within(expiry_at(first)..=expiry_at(last + 1)))
         });
         limited.chain([(others, source.clone())]).collect()
+    }
+}
+
+/// The length of the stretches of time within which `derivation` cannot tell the expiry column of its `source` apart.
+pub(super) fn grain_micros(derivation: &Derivation, source: &StateFormat) -> i64 {
+    let exprs = derivation.map.filter.iter().chain(&derivation.map.project);
+    let readers = exprs.filter(|expr| source.expiry.is_some_and(|expiry| expr.columns().contains(&expiry.column)));
+    match (readers.count(), derivation.time_bucket) {
+        (0, _) => i64::MAX,
+        (1, Some(length)) => length.as_micros() as i64,
+        _ => 1,
     }
 }

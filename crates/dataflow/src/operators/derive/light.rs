@@ -9,7 +9,7 @@ use deltaflow_scalar::{Expr, Map, PreparedMap};
 use deltaflow_state::{Found, Groups, Snapshot, StateFormat};
 use itertools::Itertools;
 
-use super::buckets::TimeBuckets;
+use super::buckets::{TimeBuckets, grain_micros};
 use super::function::NumberedFunction;
 use super::tally::{GroupTally, HashedRows, SharedTally};
 use crate::operators::sort_buffer::SortBuffer;
@@ -35,6 +35,8 @@ pub(super) struct LightKeys {
     /// The positions of the key's columns in the output.
     output_key: Vec<usize>,
     buckets: Option<TimeBuckets>,
+    /// The function's input is the same for all the source's times that have one quotient by this.
+    grain_micros: i64,
     max_rows: Diff,
     /// The most that the rows of a batch may weigh.
     max_weight: usize,
@@ -75,6 +77,7 @@ impl LightKeys {
                 .expiry
                 .zip(derivation.time_bucket)
                 .map(|(expiry, length)| TimeBuckets::new(Expiry { column: narrow(expiry.column), ..expiry }, length)),
+            grain_micros: grain_micros(derivation, source),
             max_rows: MAX_LIGHT_ROWS.min(workspace.piece_weight()) as Diff,
             max_weight: 4 * workspace.piece_weight() / function.widening(),
             function,
@@ -246,6 +249,7 @@ impl LightKeys {
         let mut pieces = vec![known.rows];
         let mut groups = known.groups;
         for (wanted, source) in lookups.into_iter().filter(|(wanted, _)| !wanted.is_empty()) {
+            let source = source.read_often(self.grain_micros);
             for found in source.lookup_in_pieces(Rc::new(changes.select(&wanted)), Rc::clone(&self.read)) {
                 let rows = self.narrowed(&found.rows);
                 room = room.checked_sub(rows.weight())?;

@@ -1,8 +1,10 @@
 //! Tests of streams in slabs, against a plain map. A row is a text key, a number and an event time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deltaflow_ir::Expiry;
+use deltaflow_model::work::{Work, WorkAccount};
 
 use super::*;
 use crate::run::RunRole;
@@ -279,4 +281,43 @@ fn nearly_all_the_rows_of_a_fast_load_are_coded_and_few_are_also_kept_by_time() 
     assert!(plain < all.stored_updates() / 10, "{plain} of {} rows have their keys", all.stored_updates());
     let by_time_bytes = stream.rows.size().bytes - stream.rows.in_runs().trace().size().bytes;
     assert!(by_time_bytes < 2 * all.stored_updates(), "the rows that expire next take {by_time_bytes} bytes");
+}
+
+/// The numbers are 64 random bits, so the slabs are far larger than the budget, and their keys and rounded times are not.
+#[test]
+fn a_reader_of_few_columns_stops_reading_the_disk_and_sees_no_row_that_has_expired() {
+    MERGES_AT_ONCE.set(true);
+    const GRAIN_MICROS: i64 = 100_000;
+    let mut random = Rng::with_seed(1);
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(3 << 20, folder.path().into());
+    memory.pretend_resident(0);
+    let mut stream = Stream::empty(&memory);
+    for _ in 0..RETENTION_MS / TICK_MS + 10 {
+        let now = stream.now.0;
+        let scan = |_| (row(Some(random.u64(..5000)), random.i64(..), now + random.u64(..TICK_MS)), 1);
+        stream.tick(TICK_MS, (0..2000).map(scan).collect());
+    }
+    finish_background_work(&stream.rows);
+
+    let coarse = |rows: Chunk| {
+        let buckets = Vec::from_iter(rows.column(2).words().iter().map(|time| time / GRAIN_MICROS));
+        rows.with_columns(vec![rows.column(0).clone(), buckets.into()])
+    };
+    let all = stream.rows.latest();
+    let mut read_bytes = Vec::new();
+    for first in 0..20 {
+        let keys = chunk((first..5000).step_by(20).map(|key| (row(Some(key), 0, 0), 1)));
+        let keys = Rc::new(all.format().groups(all.format().sort(&keys)));
+        let account = WorkAccount::default();
+        let charged = account.charge();
+        let pieces = all.clone().read_often(GRAIN_MICROS).lookup_in_pieces(Rc::clone(&keys), [0, 2].into());
+        let found = tally(pieces.map(|found| coarse(found.rows)));
+        drop(charged);
+        read_bytes.push(account.counts()[Work::DiskReadBytes]);
+        let asked = BTreeSet::from_iter((0..keys.len()).map(|key| keys.rows.column(0).get(key).to_value()));
+        let wanted = stream.expected.iter().filter(|(row, _)| asked.contains(&row[0]));
+        assert!(found == tally([coarse(chunk(wanted.map(|(row, &copies)| (row.clone(), copies))))]));
+    }
+    assert!(read_bytes[19] < read_bytes[0] / 4, "the lookups read {read_bytes:?} bytes");
 }
