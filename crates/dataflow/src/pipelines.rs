@@ -45,7 +45,7 @@ pub(crate) enum PipelineInput<'a> {
 /// What a reader may assume of each chunk that a pipeline sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Sortedness {
-    /// Nothing.
+    /// Nothing. Whatever changes rows in place, as a key table or a sum does, sends them in the order of its input.
     Unsorted,
     /// While the node's output has a reader, each chunk is consolidated and in the order of that arrangement.
     AsArranged,
@@ -58,9 +58,9 @@ pub(crate) fn compile<'a>(graph: &'a Graph, nodes: &[NodeId]) -> Vec<Pipeline<'a
 
 fn pipeline(graph: &Graph, id: NodeId) -> Pipeline<'_> {
     let node = graph.node(id);
-    if let Node::Join { .. } | Node::BandJoin { .. } | Node::Derive { .. } = node {
+    if let Node::BandJoin { .. } | Node::Derive { .. } = node {
         let is_sorted = |input| sortedness(graph, input) == Sortedness::AsArranged;
-        assert!(node.inputs().into_iter().all(is_sorted), "{id} joins rows that are not sorted");
+        assert!(node.inputs().into_iter().all(is_sorted), "{id} reads rows that are not sorted");
     }
     let input = match graph.shard_exchange(id) {
         Some((from, route)) => PipelineInput::Imported { from, route },
@@ -86,36 +86,43 @@ fn pipeline(graph: &Graph, id: NodeId) -> Pipeline<'_> {
 }
 
 fn sortedness(graph: &Graph, id: NodeId) -> Sortedness {
-    if graph.arranged_by(id).is_some() { Sortedness::AsArranged } else { Sortedness::Unsorted }
+    match graph.node(id) {
+        Node::Arrange { .. } => Sortedness::AsArranged,
+        Node::Table(table) if table.key.is_empty() && table.stream_key().is_some() => Sortedness::AsArranged,
+        _ => Sortedness::Unsorted,
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use deltaflow_ir::JoinKind;
+    use deltaflow_ir::{Band, BandEdge, JoinKind, RoutedInput};
     use deltaflow_model::{Field, Table, TableId, Type};
 
     use super::*;
 
-    /// A table with this `key`, and its join with itself.
-    fn self_join(key: Vec<usize>) -> (Graph, [NodeId; 2]) {
+    fn keyed_table(graph: &mut Graph) -> NodeId {
         let fields = vec![Field { name: String::new(), ty: Type::Int8, nullable: false }];
+        graph.add(Node::Table(Table { key: vec![0], ..Table::new(TableId(1), "", fields) }))
+    }
+
+    #[test]
+    fn an_index_sends_sorted_chunks_and_a_keyed_table_and_a_join_do_not() {
         let mut graph = Graph::default();
-        let table = graph.add(Node::Table(Table { key, ..Table::new(TableId(1), "", fields) }));
-        let join = graph.add(Node::Join { left: table, right: table, kind: JoinKind::Inner });
-        (graph, [table, join])
+        let table = keyed_table(&mut graph);
+        let input = RoutedInput { node: table, route: Route::Stay };
+        let index = graph.add(Node::Arrange { input, key: vec![0], expiry: None, is_ordered: false });
+        let join = graph.add(Node::Join { left: table, right: index, kind: JoinKind::Inner });
+        let outputs = Vec::from_iter(compile(&graph, &[index, table, join]).iter().map(|pipeline| pipeline.output));
+        assert_eq!(outputs, [Sortedness::AsArranged, Sortedness::Unsorted, Sortedness::Unsorted]);
     }
 
     #[test]
-    fn a_keyed_table_sends_sorted_chunks_and_a_join_does_not() {
-        let (graph, nodes) = self_join(vec![0]);
-        let outputs = Vec::from_iter(compile(&graph, &nodes).iter().map(|pipeline| pipeline.output));
-        assert_eq!(outputs, [Sortedness::AsArranged, Sortedness::Unsorted]);
-    }
-
-    #[test]
-    #[should_panic(expected = "joins rows that are not sorted")]
-    fn a_join_of_unsorted_rows_is_not_compiled() {
-        let (graph, nodes) = self_join(Vec::new());
-        compile(&graph, &nodes);
+    #[should_panic(expected = "reads rows that are not sorted")]
+    fn a_band_join_of_unsorted_rows_is_not_compiled() {
+        let mut graph = Graph::default();
+        let table = keyed_table(&mut graph);
+        let band = Band { lower: BandEdge::Unbounded, upper: BandEdge::Unbounded };
+        let join = graph.add(Node::BandJoin { points: table, intervals: table, band });
+        compile(&graph, &[join]);
     }
 }

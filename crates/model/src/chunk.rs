@@ -156,14 +156,8 @@ impl Chunk {
     }
 
     /// The rows for whose positions `keep` holds.
-    pub fn filter(&self, mut keep: impl FnMut(usize) -> bool) -> Self {
-        let mut rows = vec![0; self.len()];
-        let mut kept = 0;
-        for row in self.positions() {
-            rows[kept] = row;
-            kept += usize::from(keep(row as usize));
-        }
-        rows.truncate(kept);
+    pub fn filter(&self, keep: impl FnMut(usize) -> bool) -> Self {
+        let rows = positions_where((0..self.len()).map(keep));
         if rows.len() == self.len() { self.clone() } else { self.gather(&rows) }
     }
 
@@ -241,6 +235,21 @@ impl Chunk {
     pub fn heap_bytes(&self) -> usize {
         self.columns.iter().chain([&self.diffs]).map(Column::heap_bytes).sum()
     }
+}
+
+/// The positions of the `outcomes` that are true.
+#[inline]
+pub fn positions_where(outcomes: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
+    let len = u32::try_from(outcomes.len()).expect("a chunk has fewer than 2^32 rows");
+    let mut positions = vec![0; outcomes.len()];
+    let mut kept = 0;
+    // Every position is written, and `kept` advances only if it is wanted. That avoids an unpredictable branch.
+    for (position, outcome) in (0..len).zip(outcomes) {
+        positions[kept] = position;
+        kept += usize::from(outcome);
+    }
+    positions.truncate(kept);
+    positions
 }
 
 impl Serialize for Chunk {

@@ -194,6 +194,23 @@ impl Column {
             }
     }
 
+    /// Clears the flag of each row whose value differs from the next row's. The last row has no flag.
+    pub fn keep_if_next_is_equal(&self, flags: &mut [bool]) {
+        fn keep<T: PartialEq>(flags: &mut [bool], values: &[T]) {
+            flags.iter_mut().zip(values.windows(2)).for_each(|(flag, pair)| *flag &= pair[0] == pair[1]);
+        }
+        assert_eq!(flags.len(), self.len().saturating_sub(1), "each row but the last has a flag");
+        keep(flags, self.nulls().unwrap_or_default());
+        match self.values() {
+            ValueSlice::Words(words) => keep(flags, words),
+            ValueSlice::Strings(strings) => {
+                for row in crate::positions_where(flags.iter().copied()).into_iter().map(|row| row as usize) {
+                    flags[row] = strings.is_equal(row, strings, row + 1);
+                }
+            }
+        }
+    }
+
     /// Mixes each value into the hash of its row. Files and routing depend on this, so it must never change.
     pub fn mix_into(&self, hashes: &mut [u64]) {
         self.mix_with(hashes, xxhash_rust::xxh3::xxh3_64);

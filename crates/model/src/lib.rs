@@ -29,7 +29,7 @@ pub mod work;
 
 pub use binder_version::BinderVersion;
 pub use blanks::Blanks;
-pub use chunk::{Chunk, Diff};
+pub use chunk::{Chunk, Diff, positions_where};
 pub use column::{Column, ColumnBuilder};
 pub use enum_type::EnumType;
 pub use error::{Code, Error, Result};

@@ -88,16 +88,8 @@ impl KeyedRecords {
         let mut ids = Vec::with_capacity(hashes.len());
         for hashes in hashes.chunks(AT_ONCE) {
             self.make_room(hashes.len());
-            hashes.iter().for_each(|&hash| prefetch(&self.slots[self.first_slot(hash)]));
-            // Guess each key's record from the hash bits alone, and only then compare keys.
             let first_row = ids.len();
-            ids.extend(hashes.iter().map(|&hash| {
-                let id = (self.slots[self.next_slot_like(hash, self.first_slot(hash))] as u32).wrapping_sub(1);
-                let start = if id == u32::MAX { 0 } else { id as usize * self.stride };
-                prefetch_index::prefetch_index(&self.words, start);
-                prefetch_index::prefetch_index(&self.words, start + self.stride - 1);
-                id
-            }));
+            ids.extend(self.guess(hashes));
             let guesses = &mut ids[first_row..];
             keys.iter().zip(&self.fields).for_each(|(key, &field)| self.verify(guesses, field, key, first_row));
             for ((id, &hash), row) in guesses.iter_mut().zip(hashes).zip(first_row..) {
@@ -107,6 +99,35 @@ impl KeyedRecords {
             }
         }
         ids
+    }
+
+    /// Finds the keys of `rows` without adding any. Returns the positions of the rows whose key has a record with a mark
+    /// other than zero, and the ids of those records.
+    pub fn find_marked(&self, rows: &Chunk) -> (Vec<u32>, Vec<u32>) {
+        let hashes = if self.is_empty() { Vec::new() } else { rows.seeded_hashes(0..self.keys) };
+        let keys = &rows.columns()[..self.keys];
+        let mut positions = vec![0; hashes.len()];
+        let mut ids = vec![0; hashes.len()];
+        let mut found = 0;
+        for (hashes, first_row) in hashes.chunks(AT_ONCE).zip((0..).step_by(AT_ONCE)) {
+            let mut guesses = [u32::MAX; AT_ONCE];
+            guesses.iter_mut().zip(self.guess(hashes)).for_each(|(guess, id)| *guess = id);
+            let verified = &mut { guesses }[..hashes.len()];
+            keys.iter().zip(&self.fields).for_each(|(key, &field)| self.verify(verified, field, key, first_row));
+            for (at, &(mut id)) in verified.iter().enumerate() {
+                if id != guesses[at] {
+                    id = self.search(hashes[at], keys, first_row + at).unwrap_or(u32::MAX);
+                }
+                if id != u32::MAX {
+                    positions[found] = (first_row + at) as u32;
+                    ids[found] = id;
+                    found += usize::from(self.mark(id) != 0);
+                }
+            }
+        }
+        positions.truncate(found);
+        ids.truncate(found);
+        (positions, ids)
     }
 
     /// Copies the records at `ids`, and returns the id of the first copy. The others follow it. No key finds a copy, and
@@ -235,6 +256,19 @@ impl KeyedRecords {
         self.rebuild_slots(self.len, |number| renamed[number as usize - 1]);
     }
 
+    /// Guesses the record of each key from the bits of its hash alone, and prefetches it. A key that gets `u32::MAX` has none.
+    #[inline]
+    fn guess(&self, hashes: &[u64]) -> impl Iterator<Item = u32> {
+        hashes.iter().for_each(|&hash| prefetch(&self.slots[self.first_slot(hash)]));
+        hashes.iter().map(|&hash| {
+            let id = (self.slots[self.next_slot_like(hash, self.first_slot(hash))] as u32).wrapping_sub(1);
+            let start = if id == u32::MAX { 0 } else { id as usize * self.stride };
+            prefetch_index::prefetch_index(&self.words, start);
+            prefetch_index::prefetch_index(&self.words, start + self.stride - 1);
+            id
+        })
+    }
+
     /// Replaces with `u32::MAX` each of `guesses` whose record lacks its value of `key`. Those begin at `first_row`.
     fn verify(&self, guesses: &mut [u32], field: RecordField, key: &Column, first_row: usize) {
         let guesses = guesses.iter_mut().zip(first_row..).filter(|(id, _)| **id != u32::MAX);
@@ -263,15 +297,25 @@ impl KeyedRecords {
         if at + 1 == self.slots.len() { 0 } else { at + 1 }
     }
 
-    fn find_or_add(&mut self, hash: u64, keys: &[Column], row: usize) -> u32 {
+    /// The id of the key at `row`, or else the vacant slot at which the search ended.
+    #[inline]
+    fn search(&self, hash: u64, keys: &[Column], row: usize) -> Result<u32, usize> {
         let mut at = self.next_slot_like(hash, self.first_slot(hash));
         while self.slots[at] != 0 {
             let id = self.slots[at] as u32 - 1;
             if keys.iter().zip(&self.fields).all(|(key, &field)| self.matches(self.record(id), field, key, row)) {
-                return id;
+                return Ok(id);
             }
             at = self.next_slot_like(hash, self.slot_after(at));
         }
+        Err(at)
+    }
+
+    fn find_or_add(&mut self, hash: u64, keys: &[Column], row: usize) -> u32 {
+        let at = match self.search(hash, keys, row) {
+            Ok(id) => return id,
+            Err(at) => at,
+        };
         let id = self.len as u32;
         self.len += 1;
         self.slots[at] = hash >> 32 << 32 | self.len as u64;

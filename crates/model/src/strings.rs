@@ -138,6 +138,13 @@ impl Strings {
         (view[INLINE] != IN_HEAP).then(|| u128::from_be_bytes(view))
     }
 
+    /// Whether each string is the short one that has this [number](Self::inline).
+    #[inline]
+    pub fn each_is(&self, number: u128) -> impl Iterator<Item = bool> {
+        let wanted = number.to_be_bytes();
+        self.views.iter().map(move |view| *view == wanted)
+    }
+
     /// The first eight bytes of each string as a word. If two such words differ, they order as their strings do.
     pub fn heads(&self) -> Vec<i64> {
         let head = |index: usize| {

@@ -3,7 +3,7 @@
 use deltaflow_model::{Chunk, CommitTime};
 use deltaflow_state::Arrangement;
 
-use super::{PhysicalOperator, Pieces, first_input, one};
+use super::{Intake, PhysicalOperator, Pieces, first_input, one};
 
 /// The operator that indexes its input by key.
 pub(super) struct ArrangeOperator(pub(super) Arrangement);
@@ -11,5 +11,10 @@ pub(super) struct ArrangeOperator(pub(super) Arrangement);
 impl PhysicalOperator for ArrangeOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         one(self.0.apply(time, &first_input(&changes)))
+    }
+
+    /// A row is often replaced by an equal one, and the two cancel only if they are in one part.
+    fn intake(&self) -> Intake {
+        Intake::Unordered
     }
 }

@@ -3,20 +3,25 @@
 //! At each time it emits only pairs that exist before or after that time (`departures`). However many rows a change
 //! matches, they are found and emitted one piece at a time.
 //!
-//! Changes may come in any order. Where the other side is a key table, each is probed as it is and has its match appended.
-//! Only for a search of runs are they grouped by key.
+//! Changes may come in any order. Where the other side is a key table, or is small enough to be mirrored (`mirror`), each is
+//! probed as it is and has its match appended. Only for a search of runs are they grouped by key.
 //!
 //! Columns that no consumer reads are left blank, and a row that changes only in those columns is not looked up at all.
 
-use std::cell::RefCell;
+mod mirror;
+#[cfg(test)]
+mod tests;
+
+use std::cell::{LazyCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::JoinKind;
-use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, Layout, RowOrder, ValueRef, diffs};
+use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, Layout, ValueRef, diffs, positions_where};
 use deltaflow_state::{ArrangementReader, Found, Groups, MemoryBudget, Snapshot, StateFormat};
 
+use self::mirror::{MirrorKeeper, MirroredRows};
 use super::departures::{ChangingKeys, Departures};
 use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, one, piece_rows};
 
@@ -26,8 +31,19 @@ pub(super) struct JoinOperator {
     kind: JoinKind,
     read: ColumnsRead,
     departures: Departures,
+    mirror: MirrorKeeper,
+    /// The changes to the right input that follow the first part of the current time, if they have been shown.
+    foreseen: Option<Vec<Chunk>>,
+    /// The keys under which the right input changes at the current time, once that time has begun.
+    changing_keys: Option<ChangingKeys>,
     /// How many chunks of changes the right input has had at the current time.
     right_chunks: usize,
+}
+
+/// Where some changes to the left input find their matches.
+enum RightRows {
+    Stored(Snapshot),
+    Mirrored(Rc<MirroredRows>),
 }
 
 #[derive(Clone, Copy)]
@@ -54,7 +70,17 @@ impl JoinOperator {
         memory: &Arc<MemoryBudget>,
     ) -> Self {
         let read = ColumnsRead::all([left.format(), right.format()]);
-        Self { left, right, kind, read, departures: Departures::new(memory), right_chunks: 0 }
+        Self {
+            left,
+            right,
+            kind,
+            read,
+            departures: Departures::new(memory),
+            mirror: MirrorKeeper::new(memory),
+            foreseen: None,
+            changing_keys: None,
+            right_chunks: 0,
+        }
     }
 
     /// Joins one part of the `changes` at `time`.
@@ -69,18 +95,34 @@ impl JoinOperator {
         };
         let left = seen(JoinInput::Left, left);
         let right = seen(JoinInput::Right, right);
-        let left_before = self.left.before(time);
-        let right_rows = [time, time.next()].map(|time| self.right.before(time));
-        let keys = if is_last { ChangingKeys::of(&right, &self.right.format().key) } else { ChangingKeys::Any };
+        let left_before = LazyCell::new(|| self.left.before(time));
+        let right_before = LazyCell::new(|| self.right.before(time));
+        let right_after = LazyCell::new(|| self.right.before(time.next()));
+
+        // At the first part of a time, learn which keys of the right input change, and bring its mirror up to date.
+        let keys = &*self.changing_keys.get_or_insert_with(|| {
+            let later = self.foreseen.take().or(is_last.then(Vec::new));
+            let keys = later.map_or(ChangingKeys::Any, |later| {
+                ChangingKeys::of(right.iter().chain(&seen(JoinInput::Right, later)), &self.right.format().key)
+            });
+            self.mirror.follow(&keys, || &right_after);
+            keys
+        });
+        let is_right_unchanged = matches!(keys, ChangingKeys::Among(keys, _) if keys.is_empty());
+        let probes = if let ChangingKeys::Any = keys { 0 } else { left.iter().map(Chunk::len).sum() };
+        let mirror = self.mirror.for_probes(probes, &self.read.0[1], || &right_after);
+        let after = || mirror.clone().map_or_else(|| RightRows::Stored(right_after.clone()), RightRows::Mirrored);
 
         let mut left_work = Vec::new();
         for changes in left {
             let side = |rows| SideChanges { rows, format: Arc::clone(self.left.format()) };
-            let Some(divided) = self.departures.record(&changes, &left_before, &keys) else {
-                left_work.push((side(changes), right_rows[1].clone()));
+            let divided = if is_right_unchanged { None } else { self.departures.record(&changes, &left_before, keys) };
+            let Some(divided) = divided else {
+                left_work.push((side(changes), after()));
                 continue;
             };
-            for (rows, right) in divided.iter().zip(right_rows.clone()).filter(|(rows, _)| !rows.is_empty()) {
+            let sides = [RightRows::Stored(right_before.clone()), after()];
+            for (rows, right) in divided.iter().zip(sides).filter(|(rows, _)| !rows.is_empty()) {
                 left_work.push((side(select(&changes, rows, &self.read.0[0])), right));
             }
         }
@@ -88,14 +130,19 @@ impl JoinOperator {
         let read = self.read.clone();
         let of_left =
             left_work.into_iter().flat_map(move |(changes, right)| left_changed(changes, right, kind, read.clone()));
+        if right.is_empty() {
+            return in_bounded_pieces(of_left);
+        }
 
         self.right_chunks += right.len();
         let is_divided = !is_last || self.right_chunks > 1;
-        let staying = self.departures.staying(left_before);
+        let staying = self.departures.staying(left_before.clone());
+        let right_rows = is_divided.then(|| [right_before.clone(), right_after.clone()]);
+        let format = Arc::clone(self.right.format());
         let read = self.read.clone();
         let of_right = right.into_iter().flat_map(move |rows| {
-            let changes = SideChanges { rows, format: Arc::clone(right_rows[0].format()) };
-            right_changed(changes, staying.clone(), kind, read.clone(), is_divided.then_some(&right_rows))
+            let changes = SideChanges { rows, format: Arc::clone(&format) };
+            right_changed(changes, staying.clone(), kind, read.clone(), right_rows.as_ref())
         });
         in_bounded_pieces(of_left.chain(of_right))
     }
@@ -144,8 +191,15 @@ impl PhysicalOperator for JoinOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let pieces = self.take_part(time, changes, true);
         self.departures.clear();
+        self.changing_keys = None;
         self.right_chunks = 0;
         pieces
+    }
+
+    fn foresee(&mut self, later: &dyn Fn() -> Option<Vec<Chunk>>) {
+        if self.changing_keys.is_none() {
+            self.foreseen = later();
+        }
     }
 
     fn note_columns_read(&mut self, columns: &BTreeSet<usize>) {
@@ -153,7 +207,11 @@ impl PhysicalOperator for JoinOperator {
             let is_read = |column: &usize| side.key.contains(column) || columns.contains(&(first + column));
             (0..side.layouts.len()).filter(is_read).collect()
         };
-        self.read = ColumnsRead([of(self.left.format(), 0), of(self.right.format(), self.left.format().layouts.len())]);
+        let read = ColumnsRead([of(self.left.format(), 0), of(self.right.format(), self.left.format().layouts.len())]);
+        if read.0[1] != self.read.0[1] {
+            self.mirror.forget();
+        }
+        self.read = read;
     }
 
     fn intake(&self) -> Intake {
@@ -168,6 +226,7 @@ impl PhysicalOperator for JoinOperator {
     fn advance_to(&mut self, frontier: CommitTime) {
         self.left.advance_to(frontier);
         self.right.advance_to(frontier);
+        self.mirror.yield_memory();
     }
 }
 
@@ -175,7 +234,9 @@ impl PhysicalOperator for JoinOperator {
 pub(super) fn content(format: Arc<StateFormat>, left: Pieces, right: Snapshot, kind: JoinKind) -> Pieces {
     let read = ColumnsRead::all([&format, right.format()]);
     let left = left.map(move |rows| SideChanges { rows, format: Arc::clone(&format) });
-    in_bounded_pieces(left.flat_map(move |rows| left_changed(rows, right.clone(), kind, read.clone())))
+    in_bounded_pieces(
+        left.flat_map(move |rows| left_changed(rows, RightRows::Stored(right.clone()), kind, read.clone())),
+    )
 }
 
 /// Sorts `rows` and groups them by the key of `format`.
@@ -187,33 +248,23 @@ pub(super) fn by_key(format: &StateFormat, rows: &Chunk) -> Groups {
 fn without_unseen(rows: Chunk, read: &[usize]) -> Chunk {
     let diffs = rows.diffs();
     // Each row that may cancel with the next is a candidate, and each column in turn rules some out.
-    let mut firsts = Vec::from_iter(0..rows.positions().end.saturating_sub(1));
-    retain(&mut firsts, |row| diffs[row] == diffs[row + 1].wrapping_neg());
-    for &column in read {
-        let order = RowOrder::by_columns(&rows, &rows, [column]);
-        retain(&mut firsts, |row| order.equal(row, row + 1));
-        if firsts.is_empty() {
-            return rows;
+    let mut cancels = Vec::from_iter(diffs.windows(2).map(|pair| pair[0] == pair[1].wrapping_neg()));
+    // Words are the quickest to compare, so they come first.
+    for layout in [Layout::Word, Layout::Bytes] {
+        for column in read.iter().map(|&column| rows.column(column)).filter(|column| column.layout() == layout) {
+            if !cancels.contains(&true) {
+                return rows;
+            }
+            column.keep_if_next_is_equal(&mut cancels);
         }
     }
-    let mut is_seen = vec![true; rows.len()];
-    for row in firsts.into_iter().map(|row| row as usize) {
-        if is_seen[row] {
-            is_seen[row..row + 2].fill(false);
-        }
-    }
-    rows.filter(|row| is_seen[row])
-}
-
-/// Does what [`Vec::retain`] does, without a branch.
-#[inline]
-fn retain(rows: &mut Vec<u32>, keep: impl Fn(usize) -> bool) {
-    let mut kept = 0;
-    for at in 0..rows.len() {
-        rows[kept] = rows[at];
-        kept += usize::from(keep(rows[at] as usize));
-    }
-    rows.truncate(kept);
+    let mut is_second = false;
+    let seen = positions_where((0..rows.len()).map(|row| {
+        let is_first = !is_second & (cancels.get(row) == Some(&true));
+        !(is_first | std::mem::replace(&mut is_second, is_first))
+    }));
+    // A departure is recorded with all its columns, so none may be blanked here.
+    if seen.len() == rows.len() { rows } else { rows.gather(&seen) }
 }
 
 /// The rows at some ascending `positions`, with blanks for the columns that are not `read`.
@@ -223,19 +274,21 @@ fn select(rows: &Chunk, positions: &[u32], read: &[usize]) -> Chunk {
 }
 
 /// The output changes that `changes` to the left input cause.
-fn left_changed(changes: SideChanges, right: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
+fn left_changed(changes: SideChanges, right: RightRows, kind: JoinKind, read: ColumnsRead) -> Pieces {
     let columns = if matches!(kind, JoinKind::Inner | JoinKind::Left) { &read.0[1][..] } else { &[] };
-    let Some(matches) = changes.matches(&right, columns) else {
-        return left_groups_changed(changes.groups(), right, kind, read);
+    let (matches, format) = match &right {
+        RightRows::Mirrored(right) => (right.match_each(&changes.rows, &changes.format.key, columns), right.format()),
+        RightRows::Stored(right) => match changes.matches(right, columns) {
+            Some(matches) => (matches, &**right.format()),
+            None => return left_groups_changed(changes.groups(), right.clone(), kind, read),
+        },
     };
-    let layouts = &right.format().layouts;
+    let layouts = &format.layouts;
     let pairs = || changes.beside(JoinInput::Left, &matches, layouts, &read);
     let unmatched = || {
         let mut is_unmatched = vec![true; changes.rows.len()];
         matches.groups.iter().for_each(|&row| is_unmatched[row as usize] = false);
-        let mut rows = Vec::from_iter(changes.rows.positions());
-        retain(&mut rows, |row| is_unmatched[row]);
-        select(&changes.rows, &rows, &read.0[0])
+        select(&changes.rows, &positions_where(is_unmatched.into_iter()), &read.0[0])
     };
     match kind {
         JoinKind::Inner => one(pairs()),

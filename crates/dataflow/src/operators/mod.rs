@@ -77,6 +77,10 @@ pub(crate) trait PhysicalOperator {
         self.step(time, changes)
     }
 
+    /// Precedes each [staged](Self::stage) part of a time that is taken [by input](Intake::ByInput). `later` gives all the
+    /// changes to the second input that follow that part, unless they are many.
+    fn foresee(&mut self, _later: &dyn Fn() -> Option<Vec<Chunk>>) {}
+
     /// Promises that no more steps will come at times before `frontier`. Once that has passed the last step, the next
     /// call may wait for up to a second, or until just before the next step.
     fn advance_to(&mut self, _frontier: CommitTime) {}
@@ -126,6 +130,8 @@ pub(crate) enum Intake {
     /// Times in order, beginning before they are complete. Retractions come after the additions that they undo. The
     /// operator is told which part is the last only if its output at that time is read.
     InParts,
+    /// Times in order, beginning before they are complete. A retraction may come before the addition that it undoes.
+    Unordered,
     /// Like [`InParts`](Self::InParts), but only once a time is complete, and the operator is always told which part is the
     /// last. This is for operators that would redo much of their work for each part.
     WholeTimes,
@@ -187,7 +193,7 @@ pub(crate) fn build<'a>(
 ) -> Box<dyn PhysicalOperator> {
     let own = arrangements(id);
     let output = || &own[&StateRole::Output];
-    let net = |operator| Box::new(NetOutput::new(operator, output().format(), &workspace));
+    let net = |operator| Box::new(NetOutput::new(operator, own, &workspace));
     match graph.node(id) {
         Node::Table(table) if !table.key.is_empty() => Box::new(keyed_table::KeyedTableOperator::new(table, own, now)),
         Node::Table(table) => Box::new(table::TableOperator::new(table, own, now)),

@@ -8,7 +8,7 @@
 
 use std::sync::LazyLock;
 
-use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, diffs};
+use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, diffs, positions_where};
 use deltaflow_state::{Arrangement, StateFormat, TouchedRows};
 
 use super::reduction::while_it_pays;
@@ -141,11 +141,21 @@ fn add_terms(terms: impl Iterator<Item = i64>, owners: &[u32], groups: usize) ->
 /// Builds a row for each group, of the first `keys` columns of its first row, its count and its `sums`. A group is left
 /// out if all of those are zero.
 fn totals(rows: &Chunk, keys: usize, firsts: &[u32], sums: impl Iterator<Item = Column>) -> Chunk {
-    let key = |column: &Column| if firsts.len() == rows.len() { column.clone() } else { column.gather(firsts) };
-    let totals = Chunk::new(rows.columns()[..keys].iter().map(key).chain(sums).collect(), vec![1; firsts.len()]);
-    let counts = totals.column(keys).words();
-    let sums = &totals.columns()[keys + 1..];
-    totals.filter(|row| counts[row] != 0 || sums.iter().any(|sum| sum.get(row) != zero(sum.layout()).get(0)))
+    let sums = Vec::from_iter(sums);
+    let mut is_kept = vec![false; firsts.len()];
+    for sum in &sums {
+        let nothing = zero(sum.layout()).get(0);
+        match sum.layout() {
+            Layout::Word => is_kept.iter_mut().zip(sum.words()).for_each(|(is_kept, &sum)| *is_kept |= sum != 0),
+            Layout::Bytes => is_kept.iter_mut().zip(sum.iter()).for_each(|(is_kept, sum)| *is_kept |= sum != nothing),
+        }
+    }
+    let kept = positions_where(is_kept.into_iter());
+    let firsts = Vec::from_iter(kept.iter().map(|&group| firsts[group as usize]));
+    let pick =
+        |column: &Column, rows: &[u32]| if rows.len() == column.len() { column.clone() } else { column.gather(rows) };
+    let key = rows.columns()[..keys].iter().map(|column| pick(column, &firsts));
+    Chunk::new(key.chain(sums.iter().map(|sum| pick(sum, &kept))).collect(), vec![1; kept.len()])
 }
 
 /// A column whose one value is the sum of nothing.

@@ -321,7 +321,7 @@ impl Harness {
         let can_begin = match self.operator.intake() {
             Intake::AsItComes => self.emitting.last().is_none_or(|later| time < later.time),
             _ if !self.emitting.is_empty() => false,
-            Intake::InParts => time < frontier || has_a_part(),
+            Intake::InParts | Intake::Unordered => time < frontier || has_a_part(),
             // A backfill may be a whole table, and its order does not matter, so it may begin before it is complete.
             Intake::InOrder | Intake::ByInput | Intake::WholeTimes => {
                 time < frontier || time == self.opening && has_a_part()
@@ -353,7 +353,7 @@ impl Harness {
         let part = self.queue.take_part(size, prepare, pool, &mut shared);
 
         let is_told_of_last_part = match intake {
-            Intake::AsItComes | Intake::InOrder => false,
+            Intake::AsItComes | Intake::InOrder | Intake::Unordered => false,
             Intake::InParts => !self.discards(time) && self.outlet.is_read_at(time),
             Intake::WholeTimes | Intake::ByInput => true,
         };
@@ -363,6 +363,9 @@ impl Harness {
             self.queue.set_aside(time, *inlet, pool.hold(Chunk::empty(&rows.layouts())));
         }
         let is_staged = is_told_of_last_part && self.queue.earliest() == Some(time);
+        if is_staged && is_complete && intake == Intake::ByInput {
+            self.operator.foresee(&|| self.queue.peek_earliest(|inlet| self.inlets[inlet].port == 1, weight));
+        }
         // Only these operators work on their input as it is. Hundreds of them may be partway through one wide chunk.
         if intake != Intake::AsItComes {
             shared.clear();
@@ -400,7 +403,7 @@ impl Harness {
         let mut first = None;
         let mut others = Vec::new();
         let mut weight = 0;
-        // A join takes each chunk for sorted, which two pieces together need not be.
+        // A band join or a derivation takes each chunk for sorted, which two pieces together need not be.
         let may_join_pieces = !self.sorted_as.as_ref().is_some_and(Arrangement::is_read);
         for drawn in 1.. {
             let Some(piece) = pieces.next() else {

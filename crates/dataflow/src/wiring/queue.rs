@@ -112,6 +112,14 @@ impl InputQueue {
         self.times.values().next().map_or(0, |pending| pending.arrived_weight)
     }
 
+    /// The changes of the earliest time that came by the `wanted` inlets, unless they weigh more than `max_weight`.
+    pub(super) fn peek_earliest(&self, wanted: impl Fn(usize) -> bool, max_weight: usize) -> Option<Vec<Chunk>> {
+        let pending = self.times.values().next()?;
+        let buffers = pending.arrived.iter().chain(&pending.retractions).filter(|(inlet, _)| wanted(*inlet));
+        let weight: usize = buffers.clone().map(|(_, buffer)| buffer.weight()).sum();
+        (weight <= max_weight).then(|| buffers.map(|(_, buffer)| buffer.read()).collect())
+    }
+
     /// Takes a part of the earliest time's changes, each with its inlet and as `prepare` makes it. The chunks that it
     /// was made from are added to `shared`, and other operators need not read them again while they are held.
     pub(super) fn take_part(

@@ -80,7 +80,7 @@ impl<'a> Call<'a> {
     /// branch, so the compiler can vectorize it.
     #[inline]
     pub(super) fn tested(&self, outcomes: impl Iterator<Item = bool>) -> Evaluated {
-        with_nulls(outcomes.map(i64::from).collect::<Vec<_>>().into(), &self.nulls()).into()
+        with_nulls(Column::from_words(outcomes.map(i64::from)), &self.nulls()).into()
     }
 
     /// Computes every row, including those with null arguments.

@@ -30,13 +30,18 @@ fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Ca
     use Comparison::*;
     let negated = matches!(comparison, Ne | Ge | Gt);
     Some(match (constant.get(0), comparison) {
-        (ValueRef::Word(word), Eq | Ne) => call.tested(column.words().iter().map(|&each| (each == word) != negated)),
-        (ValueRef::Word(word), Lt | Ge) => call.tested(column.words().iter().map(|&each| (each < word) != negated)),
-        (ValueRef::Word(word), Le | Gt) => call.tested(column.words().iter().map(|&each| (each <= word) != negated)),
+        (ValueRef::Word(word), Eq | Ne) => {
+            call.tested(column.words().iter().map(move |&each| (each == word) != negated))
+        }
+        (ValueRef::Word(word), Lt | Ge) => {
+            call.tested(column.words().iter().map(move |&each| (each < word) != negated))
+        }
+        (ValueRef::Word(word), Le | Gt) => {
+            call.tested(column.words().iter().map(move |&each| (each <= word) != negated))
+        }
         (ValueRef::Bytes(_), Eq | Ne) if call.family_of(0) == TypeFamily::Text => {
-            let strings = column.strings();
             let short = constant.strings().inline(0)?;
-            call.tested((0..strings.len()).map(|row| (strings.inline(row) == Some(short)) != negated))
+            call.tested(column.strings().each_is(short).map(move |is_equal| is_equal != negated))
         }
         _ => return None,
     })
@@ -54,6 +59,12 @@ fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
             let these = left.column.strings();
             let those = right.column.strings();
             call.strictly(move |row| comparison.holds(these.compare(left.index(row), those, right.index(row))))
+        }
+        _ if left.column.len() == call.len && right.column.len() == call.len => {
+            let [less, equal, greater] =
+                [Ordering::Less, Ordering::Equal, Ordering::Greater].map(|it| comparison.holds(it));
+            let pairs = left.column.words().iter().zip(right.column.words());
+            call.tested(pairs.map(move |(a, b)| (a < b) & less | (a == b) & equal | (a > b) & greater))
         }
         _ => call.map2(move |a: i64, b: i64| comparison.holds(a.cmp(&b))),
     }

@@ -25,7 +25,7 @@ mod time;
 use std::rc::Rc;
 
 pub(crate) use compare::comparable;
-use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef, positions_where};
 pub(crate) use failures::Failures;
 pub(crate) use list::write_key;
 pub(crate) use pattern::{check_like, check_regex, is_valid_pattern};
@@ -90,14 +90,7 @@ impl<'a> Rows<'a> {
 
     /// The positions of the rows whose boolean is true.
     pub(crate) fn positions_where(&self, booleans: &[i64]) -> Vec<u32> {
-        // Every position is written, and `count` advances only if it is wanted. That avoids an unpredictable branch.
-        let mut kept = vec![0; booleans.len()];
-        let mut count = 0;
-        for (row, &boolean) in (0..).zip(booleans) {
-            kept[count] = row;
-            count += usize::from(boolean != 0);
-        }
-        kept.truncate(count);
+        let mut kept = positions_where(booleans.iter().map(|&boolean| boolean != 0));
         if let Some(positions) = &self.positions {
             kept.iter_mut().for_each(|row| *row = positions[*row as usize]);
         }
@@ -109,7 +102,7 @@ impl<'a> Rows<'a> {
         let diffs = self.chunk.diffs();
         match &self.positions {
             None => self.chunk.with_columns(columns),
-            Some(positions) => Chunk::new(columns, positions.iter().map(|&row| diffs[row as usize]).collect()),
+            Some(positions) => Chunk::new(columns, positions.iter().map(move |&row| diffs[row as usize]).collect()),
         }
     }
 

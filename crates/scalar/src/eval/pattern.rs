@@ -25,6 +25,20 @@ pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
     let text = call.reader(0);
     let pattern = call.reader(1);
     let literal = literal_like(call.arguments);
+    if let Some((plain, is_open)) = literal.as_deref().filter(|_| !any_case).and_then(plain_text) {
+        // Checking one byte first spares most rows a call.
+        let has_start = |text: &[u8]| text.first() == plain.first() && text.starts_with(&plain);
+        let has_end = |text: &[u8]| text.last() == plain.last() && text.ends_with(&plain);
+        return match is_open {
+            [false, false] => call.strictly(|row| text.read::<&[u8]>(row) == plain),
+            [false, true] => call.strictly(|row| has_start(text.read(row))),
+            [true, false] => call.strictly(|row| has_end(text.read(row))),
+            [true, true] => {
+                let finder = memchr::memmem::Finder::new(&plain);
+                call.strictly(|row| finder.find(text.read(row)).is_some())
+            }
+        };
+    }
     call.strictly(|row| match &literal {
         Some(tokens) => Ok(is_like(text.read(row), tokens, any_case)),
         None => Ok(is_like(text.read(row), &tokenize(pattern.read(row), call.optional(2, row))?, any_case)),
@@ -262,6 +276,14 @@ fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<LikeToken>> {
         }
     }
     Ok(tokens)
+}
+
+/// The text of a pattern whose only wildcards are a `%` at its start or end, and whether it has each of those.
+fn plain_text(tokens: &[LikeToken]) -> Option<(Vec<u8>, [bool; 2])> {
+    let is_open = [tokens.first(), tokens.last()].map(|token| matches!(token, Some(LikeToken::AnyRun)));
+    let inner = tokens.get(usize::from(is_open[0])..tokens.len() - usize::from(is_open[1]))?;
+    let bytes = inner.iter().map(|token| if let LikeToken::Byte(byte) = token { Some(*byte) } else { None });
+    Some((bytes.collect::<Option<_>>()?, is_open)).filter(|_| !inner.is_empty())
 }
 
 /// Matches a `LIKE` pattern. On a mismatch, the latest `%` takes one more character and matching resumes after it. An

@@ -16,9 +16,11 @@ use crate::format::rank::KeyRank;
 /// Input that consists of up to about this many sorted stretches is sorted by merging them. Other input is sorted
 /// afresh.
 const MAX_STRETCHES: usize = 16;
-/// From this many rows on, they are sorted by buckets, unless they are in no more stretches than the next limit allows.
-const MIN_ROWS_FOR_BUCKETS: usize = 128;
+/// From this many rows on, they are sorted by digits, unless they are in no more stretches than the next limit allows.
+const MIN_ROWS_FOR_DIGITS: usize = 128;
 const MAX_LONG_STRETCHES: usize = 4;
+/// The counts of a digit of this many bits, and the ends of its buckets, still fit in the nearest caches.
+const MAX_DIGIT_BITS: u32 = 11;
 /// With fewer spare bits than this, one more column would break too few ties to be worth adding.
 const MIN_BITS: u32 = 8;
 /// With fewer rows than this, comparing columns directly is cheaper than adding them to the numbers.
@@ -50,7 +52,7 @@ pub(crate) fn sort(rows: &Chunk, ranks: &[KeyRank], mut terms: &[SortKey], expec
     {
         terms = rest;
     }
-    let mut order = prefixes.sort();
+    let mut order = prefixes.sort(expects_ties);
     if !(has_ranks && terms.is_empty()) && order.is_last.contains(&false) {
         order.break_ties((!has_ranks).then_some(ranks), &RowOrder::new(rows, rows, terms));
     }
@@ -95,11 +97,18 @@ impl Prefixes {
         dropped == 0
     }
 
-    fn sort(self) -> SortedPositions {
-        let Self { mut numbers, position_bits, .. } = self;
+    fn sort(self, expects_ties: bool) -> SortedPositions {
+        let Self { mut numbers, position_bits, spare_bits } = self;
         let stretches = 1 + numbers.windows(2).filter(|pair| pair[0] > pair[1]).take(MAX_STRETCHES).count();
-        if stretches > MAX_LONG_STRETCHES && numbers.len() >= MIN_ROWS_FOR_BUCKETS {
-            numbers = sort_by_buckets(&numbers);
+        if stretches > MAX_LONG_STRETCHES && numbers.len() >= MIN_ROWS_FOR_DIGITS {
+            // Two digits tell nearly all rows apart if their ranks are distinct, and a third is for the rows of one rank.
+            let digit_bits = numbers.len().ilog2().min(MAX_DIGIT_BITS);
+            let key_bits = u64::BITS - position_bits - spare_bits;
+            let leading_bits = key_bits.min(if expects_ties { 3 } else { 2 } * digit_bits);
+            sort_by_digits(&mut numbers, leading_bits, digit_bits);
+            if leading_bits < key_bits {
+                sort_ties(&mut numbers, leading_bits);
+            }
         } else if stretches > MAX_STRETCHES {
             numbers.sort_unstable();
         } else if stretches > 1 {
@@ -113,42 +122,39 @@ impl Prefixes {
     }
 }
 
-/// Sorts `numbers` in linear time if their leading bits are spread evenly, and otherwise no slower than by comparisons.
-fn sort_by_buckets(numbers: &[u64]) -> Vec<u64> {
-    /// A bucket with more numbers than this is sorted by itself.
-    const MAX_INSERTED: u32 = 12;
-    // There are one or two buckets for each number, as long as their counts stay in the cache.
-    let bits = (numbers.len().ilog2() + 1).min(14);
-    let bucket = |number: u64| (number >> (u64::BITS - bits)) as usize;
-    let mut ends = vec![0_u32; 1 << bits];
-    numbers.iter().for_each(|&number| ends[bucket(number)] += 1);
-    let mut crowded = Vec::new();
-    let mut start = 0;
-    for end in &mut ends {
-        let size = std::mem::replace(end, start);
-        if size > MAX_INSERTED {
-            crowded.push(start as usize..(start + size) as usize);
-        }
-        start += size;
-    }
+/// Sorts `numbers` by their leading `bits`, and keeps the order of those that tie. It takes one pass for each digit, from the
+/// last digit to the first, and none has a branch that depends on the numbers.
+fn sort_by_digits(numbers: &mut Vec<u64>, bits: u32, max_digit_bits: u32) {
+    let digits = bits.div_ceil(max_digit_bits);
     let mut sorted = vec![0; numbers.len()];
-    for &number in numbers {
-        let end = &mut ends[bucket(number)];
-        sorted[*end as usize] = number;
-        *end += 1;
-    }
-    crowded.into_iter().for_each(|bucket| sorted[bucket].sort_unstable());
-    // Every number is now within a few places of its own.
-    for next in 1..sorted.len() {
-        let number = sorted[next];
-        let mut at = next;
-        while at > 0 && sorted[at - 1] > number {
-            sorted[at] = sorted[at - 1];
-            at -= 1;
+    let mut next = [0_u32; 1 << MAX_DIGIT_BITS];
+    for digit in (0..digits).rev() {
+        let [first_bit, end_bit] = [digit, digit + 1].map(|digit| digit * bits / digits);
+        let values = 1 << (end_bit - first_bit);
+        let mask = (values - 1) % next.len();
+        let value = |number: u64| (number >> (u64::BITS - end_bit)) as usize & mask;
+        next[..values].fill(0);
+        numbers.iter().for_each(|&number| next[value(number)] += 1);
+        next[..values].iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
+        for &number in &*numbers {
+            let next = &mut next[value(number)];
+            sorted[*next as usize] = number;
+            *next += 1;
         }
-        sorted[at] = number;
+        std::mem::swap(numbers, &mut sorted);
     }
-    sorted
+}
+
+/// Finishes sorting `numbers` that are in the order of their leading `bits`.
+fn sort_ties(numbers: &mut [u64], bits: u32) {
+    let mut end = 0;
+    while let Some(at) = numbers[end..].windows(2).position(|pair| pair[0] > pair[1]).map(|at| end + at) {
+        let number = numbers[at];
+        let ties = |other: &&u64| (*other ^ number).leading_zeros() >= bits;
+        let start = at - numbers[..at].iter().rev().take_while(ties).count();
+        end = at + numbers[at..].iter().take_while(ties).count();
+        numbers[start..end].sort_unstable();
+    }
 }
 
 impl SortedPositions {
@@ -192,14 +198,16 @@ fn sort_tie(rows: &mut [u32], is_last: &mut [bool], order: &RowOrder<'_>) {
 }
 
 #[test]
-fn buckets_sort_numbers_however_unevenly_they_are_spread() {
+fn prefixes_are_sorted_however_unevenly_they_are_spread() {
     let mut random = fastrand::Rng::with_seed(1);
     for len in [1, 2, 128, 1000, 40_000] {
-        for max_shift in [0, 10, 63] {
-            let mut numbers = Vec::from_iter((0..len).map(|_| random.u64(..) >> random.u32(..=max_shift)));
-            let sorted = sort_by_buckets(&numbers);
-            numbers.sort_unstable();
-            assert_eq!(sorted, numbers);
+        for shifts in [0..=0, 0..=10, 0..=63, 30..=33, 45..=63, 63..=63] {
+            let words = Vec::from_iter((0..len).map(|_| random.i64(..) >> random.u32(shifts.clone())));
+            let mut prefixes = Prefixes::new(len);
+            prefixes.append(&words, random.bool());
+            let mut expected = Vec::from_iter(0..len);
+            expected.sort_by_key(|&row| prefixes.numbers[row as usize]);
+            assert_eq!(prefixes.sort(random.bool()).rows, expected);
         }
     }
 }
