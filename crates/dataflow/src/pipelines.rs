@@ -47,7 +47,7 @@ pub(crate) enum PipelineInput<'a> {
 pub(crate) enum Sortedness {
     /// Nothing. Whatever changes rows in place, as a key table or a sum does, sends them in the order of its input.
     Unsorted,
-    /// While the node's output has a reader, each chunk is consolidated and in the order of that arrangement.
+    /// While the node's output has a reader that needs it, each chunk is consolidated and in the order of that arrangement.
     AsArranged,
 }
 

@@ -6,10 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::column::ValueSlice;
 use crate::strings::common_prefix;
-use crate::{Chunk, Strings};
+use crate::{Chunk, Strings, bounds, sort_prefixes};
 
 /// Fewer strings than this are compared as they are, since making a number of each would cost more than it saves.
 const MIN_ROWS_FOR_HEADS: usize = 12;
+/// The same for words, which are cheaper to compare.
+const MIN_WORDS_FOR_HEADS: usize = 48;
 
 /// One term of an `ORDER BY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -114,6 +116,17 @@ fn sort(terms: &[Term<'_>], rows: &mut [u32], visit: &mut impl FnMut(&[u32])) {
     let terms = &terms[terms.iter().take_while(alike).count()..];
     match terms.split_first() {
         None => visit(rows),
+        Some((Term { values: Pair::Words(words, _), nulls: None, .. }, _)) if rows.len() >= MIN_WORDS_FOR_HEADS => {
+            let words = Vec::from_iter(rows.iter().map(|&row| words[row as usize]));
+            let (least, greatest) = bounds(&words);
+            let unused_bits = greatest.abs_diff(least).leading_zeros();
+            sort_by_heads(
+                terms,
+                words.into_iter().map(|word| word.abs_diff(least) << unused_bits).collect(),
+                rows,
+                visit,
+            );
+        }
         Some((Term { values: Pair::Words(words, _), nulls: None, key }, rest)) => {
             let flip = -i64::from(key.descending);
             sort_by(rows, rest, visit, |left, right| (words[left] ^ flip).cmp(&(words[right] ^ flip)));
@@ -149,7 +162,8 @@ fn sort_by_heads(terms: &[Term<'_>], mut heads: Vec<u64>, rows: &mut [u32], visi
     let positions = rows.len().next_power_of_two() as u64 - 1;
     let flip = if terms[0].key.descending { u64::MAX } else { 0 };
     heads.iter_mut().zip(0..).for_each(|(head, position)| *head = (*head ^ flip) & !positions | position);
-    heads.sort();
+    let differing = heads.iter().fold(0, |bits, head| bits | (head ^ heads[0])) & !positions;
+    sort_prefixes(&mut heads, u64::BITS - differing.trailing_zeros(), true);
     let unsorted = rows.to_vec();
     rows.iter_mut().zip(&heads).for_each(|(row, head)| *row = unsorted[(head & positions) as usize]);
     let mut done = 0;

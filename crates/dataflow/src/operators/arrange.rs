@@ -10,7 +10,7 @@ pub(super) struct ArrangeOperator(pub(super) Arrangement);
 
 impl PhysicalOperator for ArrangeOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        one(self.0.apply(time, &first_input(&changes)))
+        one(self.0.apply_when_needed(time, &first_input(&changes)))
     }
 
     /// A row is often replaced by an equal one, and the two cancel only if they are in one part.

@@ -70,6 +70,8 @@ impl JoinOperator {
         memory: &Arc<MemoryBudget>,
     ) -> Self {
         let read = ColumnsRead::all([left.format(), right.format()]);
+        left.accept_unsorted();
+        right.accept_unsorted();
         Self {
             left,
             right,

@@ -72,6 +72,9 @@ impl Installer<'_> {
             let memory = &self.context.memory;
             let arrangement = match key_table == Some(role) {
                 true => Arrangement::key_table(format, memory, now, image, self.context.key_tables),
+                false if matches!(node, Node::Arrange { .. }) => {
+                    Arrangement::restore(format, memory, now, image).postponing()
+                }
                 false => Arrangement::restore(format, memory, now, image),
             };
             (role, arrangement.minding(&self.clock.gaps))

@@ -101,6 +101,14 @@ pub(super) fn null_if(call: &Call<'_>) -> Evaluated {
 
 /// Computes `greatest` or `least`: the first argument that no other exceeds in `direction`. Nulls are ignored.
 pub(super) fn extreme(direction: Ordering, call: &Call<'_>) -> Evaluated {
+    if call.ty.layout() == Layout::Word && call.columns.iter().all(|column| column.nulls().is_none()) {
+        let better = |best: i64, word: i64| if direction.is_gt() { best.max(word) } else { best.min(word) };
+        let columns = call.columns.iter().map(|column| Evaluated::from(column.clone()).spread(call.len).column);
+        let of_both = |this: Column, that: Column| {
+            Column::from_words(this.words().iter().zip(that.words()).map(|(&best, &word)| better(best, word)))
+        };
+        return columns.reduce(of_both).expect("there is an argument").into();
+    }
     let readers: Vec<_> = (0..call.columns.len()).map(|argument| call.reader(argument)).collect();
     let beats = |value, best| match call.ty.is_stored_in_order() {
         true => key(value, call.ty).cmp(&key(best, call.ty)) == direction,

@@ -8,6 +8,7 @@
 pub(crate) mod cache;
 mod deferred;
 mod in_place;
+mod postponed;
 pub(crate) mod reader;
 pub(crate) mod revise;
 mod runs;
@@ -19,6 +20,7 @@ use deltaflow_model::{Chunk, CommitTime};
 
 use self::cache::TouchedRows;
 use self::in_place::InPlaceWriter;
+use self::postponed::PostponedChanges;
 use self::reader::ArrangementReader;
 use self::runs::RunWriter;
 use crate::format::{Sorted, StateFormat};
@@ -34,6 +36,8 @@ use crate::tick_gaps::TickGaps;
 pub struct Arrangement {
     format: Arc<StateFormat>,
     writer: LayoutWriter,
+    /// The changes that the writer has yet to be given, if the arrangement is [postponing](Self::postponing).
+    postponed: Option<Rc<PostponedChanges>>,
 }
 
 #[derive(Clone)]
@@ -52,7 +56,7 @@ impl Arrangement {
     pub fn restore(format: StateFormat, memory: &Arc<MemoryBudget>, time: CommitTime, image: StateImage) -> Self {
         let format = Arc::new(format);
         let writer = LayoutWriter::Runs(RunWriter::restore(&format, memory, time, image.into_runs()));
-        Self { format, writer }
+        Self { format, writer, postponed: None }
     }
 
     /// Creates a key table that holds an `image`, which was taken at `time`, or runs if that is too large. The format must
@@ -67,7 +71,7 @@ impl Arrangement {
         assert!(format.is_unique(), "a key table has one row for a key");
         let format = Arc::new(format);
         let writer = InPlaceWriter::restore(&format, memory, time, image.into_runs(), sizes);
-        Self { format, writer }
+        Self { format, writer, postponed: None }
     }
 
     /// Declares that the writer may step within these `gaps` between ticks.
@@ -139,6 +143,7 @@ impl Arrangement {
 
     /// A snapshot with every change that has been added. That of a key table must be read before the next is made.
     pub fn latest(&self) -> Snapshot {
+        self.write_postponed();
         match self.writer() {
             LayoutWriter::Runs(runs) => runs.latest(),
             LayoutWriter::Table(writer) => Snapshot::of_table(writer.table().latest()),
@@ -152,6 +157,9 @@ impl Arrangement {
 
     /// Creates a reader of the times after `time`. No later change may have been inserted yet.
     pub fn reader(&self, time: CommitTime) -> ArrangementReader {
+        if let Some(postponed) = &self.postponed {
+            return ArrangementReader::of_postponed(postponed.reader(time));
+        }
         match self.writer() {
             LayoutWriter::Runs(runs) => ArrangementReader::of_runs(runs.reader(time)),
             LayoutWriter::Table(writer) => ArrangementReader::of_table(writer.reader(time)),
@@ -161,6 +169,9 @@ impl Arrangement {
     /// Arranges for an image as of `time`, when no later change has been inserted yet. Call the result once the writer has
     /// completed that time. Unlike a [reader](Self::reader), this leaves the writer no cached changes to sort.
     pub fn image_at(&self, time: CommitTime) -> Box<dyn FnOnce() -> StateImage> {
+        if let Some(postponed) = &self.postponed {
+            return Box::new(postponed.image_at(time));
+        }
         if let Some(runs) = self.runs() {
             return Box::new(runs.image_at(time));
         }
@@ -171,7 +182,7 @@ impl Arrangement {
     /// The size of all the changes that are held, written or not.
     pub fn size(&self) -> StateSize {
         match self.writer() {
-            LayoutWriter::Runs(runs) => runs.size(),
+            LayoutWriter::Runs(runs) => runs.size() + self.postponed.iter().map(|it| it.size()).sum(),
             LayoutWriter::Table(writer) => StateSize::of_key_table(writer.table().len(), writer.table().bytes()),
         }
     }
@@ -202,6 +213,7 @@ impl Arrangement {
 
     /// Frees what no reader needs any longer, where no new changes would. Call it about once a second.
     pub fn tidy(&self) {
+        self.postponed.iter().for_each(|postponed| postponed.tidy());
         match self.writer() {
             LayoutWriter::Runs(runs) => runs.tidy(),
             LayoutWriter::Table(writer) => writer.table().tidy(),
@@ -225,6 +237,7 @@ impl Arrangement {
 
     /// The writer that takes the next change. A key table that has been outgrown first gives way.
     fn ready_writer(&self) -> &LayoutWriter {
+        self.write_postponed();
         while matches!(&self.writer, LayoutWriter::Table(table) if table.give_way()) {}
         self.writer()
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use deltaflow_model::CommitTime;
 
 use super::in_place::InPlaceReader;
+use super::postponed::PostponedReader;
 use crate::format::StateFormat;
 use crate::snapshot::Snapshot;
 use crate::trace::RunReader;
@@ -15,6 +16,7 @@ pub struct ArrangementReader(LayoutReader);
 enum LayoutReader {
     Runs(Box<RunReader>),
     Table(InPlaceReader),
+    Postponed(PostponedReader),
 }
 
 impl ArrangementReader {
@@ -26,11 +28,23 @@ impl ArrangementReader {
         Self(LayoutReader::Table(reader))
     }
 
+    pub(super) fn of_postponed(reader: PostponedReader) -> Self {
+        Self(LayoutReader::Postponed(reader))
+    }
+
+    /// Declares that the reader takes the writer's changes in any order, which lets the writer postpone sorting them.
+    pub fn accept_unsorted(&self) {
+        if let LayoutReader::Postponed(reader) = &self.0 {
+            reader.accept_unsorted();
+        }
+    }
+
     /// The columns, key and order of the rows.
     pub fn format(&self) -> &Arc<StateFormat> {
         match &self.0 {
             LayoutReader::Runs(runs) => runs.format(),
             LayoutReader::Table(table) => &table.format,
+            LayoutReader::Postponed(reader) => reader.format(),
         }
     }
 
@@ -39,6 +53,7 @@ impl ArrangementReader {
         match &self.0 {
             LayoutReader::Runs(runs) => runs.before(time),
             LayoutReader::Table(table) => table.before(time),
+            LayoutReader::Postponed(reader) => reader.before(time),
         }
     }
 
@@ -47,6 +62,7 @@ impl ArrangementReader {
         match &mut self.0 {
             LayoutReader::Runs(runs) => runs.detach(),
             LayoutReader::Table(table) => table.detach(),
+            LayoutReader::Postponed(reader) => reader.detach(),
         }
     }
 
@@ -55,6 +71,7 @@ impl ArrangementReader {
         match &mut self.0 {
             LayoutReader::Runs(runs) => runs.advance_to(time),
             LayoutReader::Table(table) => table.advance_to(time),
+            LayoutReader::Postponed(reader) => reader.advance_to(time),
         }
     }
 }

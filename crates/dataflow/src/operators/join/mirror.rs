@@ -19,7 +19,7 @@ use crate::operators::departures::ChangingKeys;
 /// No more updates than this are read to make a mirror, which then takes a few milliseconds.
 const MAX_UPDATES: usize = 8 * PIECE_WEIGHT;
 /// Reading one changed key again costs about what this many probes save.
-const PROBES_PER_CHANGE: usize = 2;
+const PROBES_PER_CHANGE: usize = 4;
 /// The mark of a record whose key has a row.
 const HAS_ROW: u32 = 1;
 
