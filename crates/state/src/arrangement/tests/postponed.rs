@@ -5,6 +5,7 @@ use deltaflow_model::Layout;
 use deltaflow_model::work::Work;
 
 use super::*;
+use crate::MemoryBudget;
 
 const LAYOUTS: [Layout; 2] = [Layout::Word; 2];
 
