@@ -214,14 +214,17 @@ impl TwoGateways {
 }
 
 #[tokio::test]
-async fn an_event_source_that_reconnects_during_an_outage_is_not_closed_for_good() {
-    let TwoGateways { near, far, cut, .. } = &TwoGateways::start(Some("sesame"), false).await;
-    let time = near.bearing("sesame").sql("CREATE TABLE t (k int); CREATE MATERIALIZED VIEW v AS TABLE t").await.time();
-    cut.send_replace(true);
-    let far = far.bearing("sesame");
-    let request = || far.request(reqwest::Method::GET, "/v1/subscribe?views=v").header("Accept", "text/event-stream");
-    let (first, again) = tokio::join!(send(request()), send(request().header("Last-Event-ID", time)));
-    first.fails(503, "unavailable");
+async fn an_event_source_that_is_refused_for_a_while_is_not_closed_for_good() {
+    let engine = Engine::with_token(Some("sesame")).await;
+    let schema = "CREATE TABLE t (k int); CREATE MATERIALIZED VIEW v AS TABLE t;
+        CREATE ROLE page CONNECTION LIMIT 1; GRANT SELECT ON v TO page; CREATE TOKEN page FOR ROLE page";
+    let issued = engine.bearing("sesame").rows(schema).await;
+    let page = || engine.bearing(issued[0][1].as_str().unwrap());
+    let _only_connection = page().subscribe("views=v").await;
+    let request =
+        || page().request(reqwest::Method::GET, "/v1/subscribe?views=v").header("Accept", "text/event-stream");
+    send(request()).await.expect(429);
+    let again = send(request().header("Last-Event-ID", "1")).await;
     assert_eq!((again.status, again.text.as_str()), (200, ": try again\n\n"));
     assert_eq!(again.headers["content-type"], "text/event-stream");
 }

@@ -122,6 +122,9 @@ impl Binder<'_> {
                 let ty = self.operand(value)?.ty().map_or("unknown".into(), |ty| unconstrained(ty).to_string());
                 Expr::Literal((*ty.replace("bpchar", "character")).into(), Type::Text)
             }
+            _ if let ("pg_input_is_valid", [text, ty]) = (&*name, &arguments.values[..]) => {
+                self.input_is_valid(text, ty)?
+            }
             // The name of a type, called with one argument, is a cast.
             _ if let ([value], Some(known)) =
                 (&arguments.values[..], TYPES.iter().find(|known| known.name == name && !known.ty.is_of_catalog())) =>

@@ -31,6 +31,9 @@ impl Binder<'_> {
                 data_type,
                 format: None,
             } => binder.cast(expr, data_type),
+            ast::Expr::Cast { kind: ast::CastKind::TryCast, expr, data_type, format: None } => {
+                binder.try_cast(expr, data_type).map(BoundOperand::Typed)
+            }
             ast::Expr::Function(call) if let Some(registry) = Registry::searched_by(&call.name) => {
                 binder.search(registry, call)
             }
@@ -117,7 +120,7 @@ impl Binder<'_> {
         Ok(cast.into())
     }
 
-    fn cast_to(&mut self, value: BoundOperand, to: &ast::DataType) -> Result<Expr> {
+    pub(super) fn cast_to(&mut self, value: BoundOperand, to: &ast::DataType) -> Result<Expr> {
         let cast = self.coerce(value, types::of_value(self.catalog, to)?, Coercion::Explicit)?;
         Ok(types::time_precision(to).into_iter().fold(cast, Expr::round_time))
     }

@@ -35,6 +35,7 @@ mod spread;
 mod subquery;
 mod system;
 mod time_windows;
+mod try_cast;
 mod values;
 mod window;
 mod write;

@@ -123,7 +123,7 @@ impl<'a> Binder<'a> {
         Ok(Expr::Literal(i64::from(self.session()?.process_id).into(), Type::Int4))
     }
 
-    fn folded(&mut self, argument: &ast::Expr, ty: Type) -> Result<Expr> {
+    pub(super) fn folded(&mut self, argument: &ast::Expr, ty: Type) -> Result<Expr> {
         let operand = self.operand(argument)?;
         self.coerce(operand, ty, Coercion::Implicit).map(Expr::fold)
     }

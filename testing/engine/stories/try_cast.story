@@ -1,0 +1,45 @@
+CREATE TYPE kind AS ENUM ('in', 'out');
+CREATE TABLE notes (id int PRIMARY KEY, kg text, kind text, parts int, due text);
+CREATE TABLE limits (kg int PRIMARY KEY, class text);
+INSERT INTO limits VALUES (12, 'light');
+CREATE MATERIALIZED VIEW weights AS SELECT id, TRY_CAST(kg AS int) AS kg, pg_input_is_valid(kg, 'numeric(3, 1)') FROM notes;
+CREATE MATERIALIZED VIEW total AS SELECT sum(TRY_CAST(kg AS numeric)), count(TRY_CAST(kg AS numeric)) FROM notes;
+CREATE MATERIALIZED VIEW classes AS SELECT id, class FROM notes JOIN limits ON limits.kg = TRY_CAST(notes.kg AS int);
+CREATE MATERIALIZED VIEW overdue AS SELECT id FROM notes WHERE TRY_CAST(due AS timestamptz) < now();
+CREATE MATERIALIZED VIEW odd_kinds AS SELECT id FROM notes WHERE TRY_CAST(kind AS kind) IS NULL;
+CREATE MATERIALIZED VIEW invalid_kinds AS SELECT id FROM notes WHERE NOT pg_input_is_valid(kind, 'kind');
+CREATE MATERIALIZED VIEW strict_total AS SELECT sum(kg::numeric) FROM notes
+---
+
+# A bad value fails only the view that casts it plainly.
+INSERT INTO notes VALUES (1, '12', 'in', 1, '2001-01-01'), (2, '12 kg', 'lost', 0, 'soon'), (3, NULL, 'out', 1, NULL), (4, '99999999999', 'in', 1, '2999-01-01')
+---
+
+DROP MATERIALIZED VIEW strict_total;
+ALTER TYPE kind ADD VALUE 'lost'
+---
+
+TABLE odd_kinds UNION ALL TABLE invalid_kinds
+---
+
+SELECT TRY_CAST('x' AS date), TRY_CAST(70000 AS smallint), TRY_CAST('abcd' AS varchar(3)), TRY_CAST(NULL AS int), TRY_CAST('{' AS jsonb), TRY_CAST('{1,x}' AS int[])
+---
+
+SELECT pg_input_is_valid('abcd', 'varchar(3)'), pg_input_is_valid('abc ', 'varchar(3)'), pg_input_is_valid('{ab}', 'char(1)[]'), pg_input_is_valid('null', 'jsonb')
+---
+
+# The operand's own error is not forgiven, and neither is a cast that no value allows.
+SELECT TRY_CAST(12 / parts AS smallint) FROM notes
+---
+
+SELECT TRY_CAST(12 / (id - 1) AS smallint) FROM notes
+---
+
+SELECT TRY_CAST(now() AS int)
+---
+
+SELECT pg_input_is_valid(kg, kind) FROM notes
+---
+
+SELECT pg_input_is_valid('1', 'weight')
+---
