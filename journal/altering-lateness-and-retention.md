@@ -33,4 +33,4 @@ CPU. That is one run on a busy machine.
 **A trap.** A transaction that alters the retention and then reads the table would have installed the new version on the workers, and a `ROLLBACK` would not have brought the
 rows back. Such a read now goes to the committed version.
 
-**Look again** if the retention of a table with billions of rows must change without a pause. The views could be backfilled as shadow views first.
+**Look again** if the retention of a table with billions of rows must grow without a pause. A shorter one is [prepared in the shadow](purging-without-a-pause.md).

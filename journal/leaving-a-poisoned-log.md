@@ -39,7 +39,7 @@ middle of its life.
 **Choice.** The last, because it is made of parts that we had and had tested: replacing a view, starting a new build, and leaving out what
 was dropped. The rows vanish from a replay *before* the purge's stamp, but only the replaced views could show that, and they are never built. Their
 successors begin at the stamp, over a table that never held the rows, so no plan has to handle a delete. Other views come back with their
-last minute of changes. Look again if a cluster comes to hold large tables that have nothing to do with each other.
+last minute of changes. While the workers are well, [a purge goes another way](purging-without-a-pause.md).
 
 In a table with a key, a purged row has replaced its predecessor, so it is read as a delete of that key. The fold applies the condition to the
 table's files when it reaches the tick. A row on which the condition fails is kept: a second purge can remove it, and nothing could bring it back.

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Chunk, Op, Result, Table, TableId, ViewId};
+use deltaflow_model::{Result, Table, TableId, ViewId};
 
 use crate::replan::with_new_ids;
-use crate::{Catalog, Item, Purge, View};
+use crate::{Catalog, Item, Purge, PurgeMethod, View};
 
 impl Catalog {
     /// The id of the first view in the chain of replacements that led to `view`. It identifies a view across
@@ -89,6 +89,7 @@ impl Catalog {
         assert!(table.revision == old.revision + 1 && table.placement() == old.placement(), "rows keep their place");
         Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table.clone()));
         self.redirect_readers(table.id, table);
+        Arc::make_mut(&mut self.prepared_purges).retain(|purge| purge.table.id != table.id);
     }
 
     /// Replaces the table that has the same name. Grants, comments and connectors refer to names, so they pass to the
@@ -176,31 +177,24 @@ impl Catalog {
 impl Catalog {
     /// The purges that were applied after the catalog `earlier`, oldest first.
     pub fn purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
-        self.purges.range(earlier.restarts + 1..).map(|(_, purge)| purge)
+        self.purges.range(earlier.restarts + earlier.online_purges + 1..).map(|(_, purge)| purge)
     }
 
-    /// Rewrites `batches`, which were written under the catalog `earlier`, to leave out the rows purged since then.
-    pub fn without_purged_rows(
-        &self,
-        earlier: &Self,
-        mut batches: Vec<(TableId, Op, Chunk)>,
-    ) -> Vec<(TableId, Op, Chunk)> {
-        for purge in self.purges_since(earlier) {
-            for (table, op, rows) in std::mem::take(&mut batches) {
-                let rewritten = if table == purge.table.id { purge.rewrite(op, rows) } else { vec![(op, rows)] };
-                let nonempty = rewritten.into_iter().filter(|(_, rows)| !rows.is_empty());
-                batches.extend(nonempty.map(|(op, rows)| (table, op, rows)));
-            }
-        }
-        batches
+    /// Those of them whose rows a replica leaves out of its replay.
+    pub fn rebuilding_purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
+        self.purges_since(earlier).filter(|purge| purge.method() == PurgeMethod::Rebuild)
     }
 
-    /// Records a purge. Plans assume that nothing is deleted from an append-only table, so the views that read the
-    /// purged table restart under new ids, and the ad-hoc queries that read it end.
+    /// Records a purge. A rebuild leaves the rows out from its start, so the views that read the table restart under new
+    /// ids, and the ad-hoc queries that read it end.
     pub(crate) fn purge(&mut self, purge: &Arc<Purge>) {
-        self.renew_views_keeping_suspensions(&purge.table.name);
-        self.restarts += 1;
-        Arc::make_mut(&mut self.purges).insert(self.restarts, purge.clone());
-        Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|table| table != purge.table.id));
+        if purge.method() == PurgeMethod::Rebuild {
+            self.renew_views_keeping_suspensions(&purge.table.name);
+            self.restarts += 1;
+            Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|it| it != purge.table.id));
+        } else {
+            self.online_purges += 1;
+        }
+        Arc::make_mut(&mut self.purges).insert(self.restarts + self.online_purges, purge.clone());
     }
 }

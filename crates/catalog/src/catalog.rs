@@ -42,8 +42,12 @@ pub struct Catalog {
     pub(crate) restarts: u64,
     /// For each pool of workers that has started again on its own account, how often it has and from which base.
     pub(crate) rebuilds: Arc<BTreeMap<usize, (u64, u64)>>,
-    /// Each purge of a table that still exists, by the value that it gave to `restarts`.
+    /// How many purges there have been that made no worker start again.
+    pub(crate) online_purges: u64,
+    /// Each purge of a table that still exists, by the value that it gave to the sum of `restarts` and `online_purges`.
     pub(crate) purges: Arc<BTreeMap<u64, Arc<Purge>>>,
+    /// The purges that have been prepared since their tables were last revised.
+    pub(crate) prepared_purges: Arc<Vec<Arc<Purge>>>,
     /// Connectors by name. Their names are separate from those of tables and views.
     pub(crate) connectors: Arc<BTreeMap<String, Arc<Connector>>>,
     pub(crate) access: Arc<Access>,
@@ -219,7 +223,7 @@ impl Catalog {
         let suspended = later.suspensions.iter().filter(|&(&id, _)| self.view(id).is_some());
         Arc::make_mut(&mut surviving.suspensions).extend(suspended.map(|(&id, reason)| (id, reason.clone())));
         let counts = |catalog: &Self| [catalog.items.len(), catalog.ad_hoc_queries.len(), catalog.suspensions.len()];
-        surviving.awaiting_purge = Arc::new(later.purges_since(self).map(|purge| purge.table.id).collect());
+        surviving.awaiting_purge = Arc::new(later.rebuilding_purges_since(self).map(|purge| purge.table.id).collect());
         (counts(&surviving) != counts(self) || !surviving.awaiting_purge.is_empty()).then_some(surviving)
     }
 
@@ -300,6 +304,7 @@ impl Catalog {
         Arc::make_mut(&mut self.origins).remove(&ViewId(id));
         Arc::make_mut(&mut self.table_origins).remove(&TableId(id));
         Arc::make_mut(&mut self.purges).retain(|_, purge| purge.table.id.0 != id);
+        Arc::make_mut(&mut self.prepared_purges).retain(|purge| purge.table.id.0 != id);
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
         Arc::make_mut(&mut self.suspension_causes).remove(&ViewId(id));
         Arc::make_mut(&mut self.backfilling).remove(&ViewId(id));

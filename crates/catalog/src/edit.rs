@@ -64,9 +64,10 @@ pub enum Edit {
     /// Replaces the view of the same name with this one, whose id must be [`Catalog::next_id`]. The change must go on
     /// to replace every view that depends on it.
     Replace(Arc<View>),
-    /// Removes rows from a table, and begins the next [`Build`]. The views that depend on the table get new ids, as if
-    /// each had been replaced by itself.
+    /// Removes rows from a table. One that [revises](crate::PurgeMethod::Revise) the table follows a [`Self::Revise`].
     Purge(Arc<Purge>),
+    /// States which rows a revision will lack, so that shadow views can read it before this purge is committed.
+    PreparePurge(Arc<Purge>),
     /// Recomputes a suspended view, and every view that reads it, from the start. Those views get new ids, as if each
     /// had been replaced by itself.
     Resume(ViewId),
@@ -218,6 +219,10 @@ impl Catalog {
             Arc::make_mut(&mut table).former_limits.last_mut().expect("it has been altered").until = time;
             Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table));
         }
+        for mut table in Vec::from_iter(self.tables().filter(|table| table.purged_at == CommitTime::END).cloned()) {
+            Arc::make_mut(&mut table).purged_at = time;
+            Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table));
+        }
         let created = Vec::from_iter(self.archives().filter(|(_, archive)| archive.since == CommitTime::END));
         let dated = |(connector, archive): (&Arc<Connector>, &Archive)| {
             let flow = Flow::Archive(Archive { since: time, ..archive.clone() });
@@ -276,6 +281,7 @@ impl Catalog {
             Edit::Widen(table) => self.widen(table),
             Edit::Replace(view) => self.replace(view)?,
             Edit::Purge(purge) => self.purge(purge),
+            Edit::PreparePurge(purge) => Arc::make_mut(&mut self.prepared_purges).push(purge.clone()),
             Edit::Access(edit) => Arc::make_mut(&mut self.access).edit(edit)?,
         }
         Ok(())

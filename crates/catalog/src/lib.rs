@@ -38,7 +38,7 @@ pub use index::DeclaredIndex;
 pub use item::{AdHocQuery, Item, View};
 pub use live_query::LiveQuery;
 pub use names::{Commented, NameEdit, NameResolution, Namespace, PUBLIC, full_name, split_name};
-pub use purge::Purge;
+pub use purge::{Purge, PurgeMethod};
 pub use rebinding::Doubt;
 pub use replication::{PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn, UpstreamEnum, UpstreamTable};
 pub use suspension::SuspensionCause;

@@ -1,9 +1,7 @@
-//! Removes the rows that match a condition from a table, without involving any worker.
+//! Removes the rows that match a condition from a table.
 //!
-//! A purge replaces every view that reads its table and begins a new [`Build`](crate::Build), so every shard restarts
-//! from the log's table files. While a shard replays the log up to the purge's tick, it already omits the purged rows.
-//! No client can observe this early removal, because the views that would have shown the rows are never built. See
-//! `journal/leaving-a-poisoned-log.md`.
+//! The log only records the condition, so a purge needs no worker. Its [`PurgeMethod`] says how the workers follow it.
+//! See `journal/purging-without-a-pause.md`.
 //!
 //! Invariant: whether a row is removed depends on the row alone, so every replica and the compactor agree. The limits
 //! here are therefore counted and not timed, and follow no process's budget. A piece of rows has no more room than any one
@@ -11,9 +9,12 @@
 
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Column, Op, Table, ValueRef};
+use deltaflow_ir::{Operator, Relation};
+use deltaflow_model::{Chunk, Column, CommitTime, Op, Table, TableId, ValueRef};
 use deltaflow_scalar::{Expr, Function, Map, PreparedMap, TextFunction, meter, with_fresh_patterns, work};
 use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Edit, Item};
 
 /// The most that the values computed for a piece of several rows may take.
 const PIECE_BYTES: usize = 4 << 20;
@@ -30,9 +31,67 @@ pub struct Purge {
     pub table: Arc<Table>,
     /// A boolean expression that depends on the row alone. A row on which it fails, or is too costly, is kept.
     pub condition: Expr,
+    /// How the workers follow the purge, which 0.1.0 and 0.2.0 did not state. See [`Self::method`].
+    pub method: Option<PurgeMethod>,
+}
+
+/// How the workers follow a purge, from the cheapest way to the one that always works. Views have the same rows by each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PurgeMethod {
+    /// The table retracts the rows at the purge's tick, as it would for deletes.
+    Retract,
+    /// The table's next revision is a copy without the rows, and the views that read the table get new ids.
+    Revise,
+    /// Those views get new ids, and every shard starts again from the log's table files. While it replays the log up to
+    /// the purge's tick, it already omits the rows. See `journal/leaving-a-poisoned-log.md`.
+    Rebuild,
+}
+
+impl Catalog {
+    /// The edits that purge a table, by the cheapest method from `least` on that its readers allow.
+    pub fn purge_edits(&self, table: TableId, condition: Expr, least: PurgeMethod) -> Vec<Edit> {
+        let table = self.table(table).expect("it was bound against this catalog").clone();
+        let mut purge = Purge { table, condition, method: Some(least) };
+        if !self.can_retract(&purge) {
+            purge.method = Some(least.max(PurgeMethod::Revise));
+        }
+        if purge.method() != PurgeMethod::Revise {
+            return vec![Edit::Purge(Arc::new(purge))];
+        }
+        let purged = Relation::from(Operator::Table(purge.table.clone())).filter(purge.condition.clone());
+        let revised = Arc::make_mut(&mut purge.table);
+        revised.revision += 1;
+        revised.purge_digest = purged.digest();
+        revised.purged_at = CommitTime::END;
+        vec![Edit::Revise(purge.table.clone()), Edit::Purge(Arc::new(purge))]
+    }
+
+    /// The purges whose revisions shadow views may be reading, although they have not been committed.
+    pub fn prepared_purges(&self) -> &[Arc<Purge>] {
+        &self.prepared_purges
+    }
+
+    /// Plans rely on a table that only grows, all views wait while a table is searched, and an archive learns of a purge
+    /// from its view's new id.
+    fn can_retract(&self, purge: &Purge) -> bool {
+        let archived = self.archives().filter_map(|(_, archive)| self.get(&archive.view).and_then(Item::as_view));
+        let is_archived = archived.flat_map(|view| self.tables_read_by(view)).any(|table| table.id == purge.table.id);
+        !purge.table.only_grows() && !purge.may_be_too_costly() && !is_archived
+    }
 }
 
 impl Purge {
+    /// How the workers follow the purge.
+    pub fn method(&self) -> PurgeMethod {
+        self.method.unwrap_or(PurgeMethod::Rebuild)
+    }
+
+    /// The `rows` that the purge removes.
+    pub fn find_in(&self, rows: &Chunk) -> Chunk {
+        let is_purged = self.matches(rows);
+        rows.filter(|row| is_purged[row])
+    }
+
     /// The `rows` that the purge does not remove, in their original order.
     pub fn remove_from(&self, rows: &Chunk) -> Chunk {
         let is_purged = self.matches(rows);
@@ -94,11 +153,26 @@ impl Purge {
         Some(matches)
     }
 
+    /// Rewrites `batches`, which came before these `purges`, to leave out the rows that those remove.
+    pub fn leave_out<'a>(
+        purges: impl IntoIterator<Item = &'a Arc<Self>>,
+        mut batches: Vec<(TableId, Op, Chunk)>,
+    ) -> Vec<(TableId, Op, Chunk)> {
+        for purge in purges {
+            for (table, op, rows) in std::mem::take(&mut batches) {
+                let rewritten = if table == purge.table.id { purge.rewrite(op, rows) } else { vec![(op, rows)] };
+                let nonempty = rewritten.into_iter().filter(|(_, rows)| !rows.is_empty());
+                batches.extend(nonempty.map(|(op, rows)| (table, op, rows)));
+            }
+        }
+        batches
+    }
+
     /// The batches to apply in place of one that came before the purge, so that the table never holds a purged row.
     ///
     /// In a table with a key, a purged row has still replaced its predecessor, so it becomes a delete. If the rows `(1, 'ok')`
     /// and then `(1, 'bad')` were written, and `'bad'` is purged, no row must be left with the key 1.
-    pub(crate) fn rewrite(&self, op: Op, rows: Chunk) -> Vec<(Op, Chunk)> {
+    fn rewrite(&self, op: Op, rows: Chunk) -> Vec<(Op, Chunk)> {
         let key = &self.table.key;
 
         // Filtering is enough if the condition treats all writes of a row alike: without a key, or if it reads only the

@@ -167,6 +167,7 @@ impl Engine {
             Command::Tick { time, batches } => self.route_batches(time, batches),
             Command::Install(install) => vec![WorkerCommand::Install(Box::new(self.prepare(*install))); self.workers],
             Command::Backfill(slices) => vec![WorkerCommand::Backfill(slices); self.workers],
+            Command::Purge(purge) => vec![WorkerCommand::Purge(purge); self.workers],
             Command::Drop { tables, views } => {
                 self.tables.retain(|table, _| !tables.contains(table));
                 vec![WorkerCommand::Drop { tables, views }; self.workers]

@@ -1,8 +1,10 @@
 //! The commands that an [`Engine`](crate::Engine) takes, and the reports that it makes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::Purge;
 use deltaflow_ir::{Graph, NodeId, Sharding, Slice, SliceBound, TableIndex, ViewPlan};
 use deltaflow_model::work::WorkCounts;
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
@@ -30,6 +32,9 @@ pub enum Command {
     ///
     /// Neither this nor an install that needs such a node may follow a checkpoint before the next tick.
     Backfill(Vec<Slice>),
+    /// Has the next tick retract a purge's rows before it applies its batches. If the purge revises its table, this
+    /// instead says which rows that revision leaves out, whenever it is started.
+    Purge(Arc<Purge>),
     /// Removes tables and views, and frees whatever only they used.
     Drop {
         /// The tables to remove.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
+use deltaflow_catalog::Purge;
 use deltaflow_ir::{Graph, NodeId, Route, Slice, TableIndex, ViewPlan};
 use deltaflow_model::{CommitTime, TableId, ViewId};
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ pub(crate) enum WorkerCommand {
     },
     Install(Box<Installation>),
     Backfill(Vec<Slice>),
+    Purge(Arc<Purge>),
     Drop {
         tables: Vec<TableId>,
         views: Vec<ViewId>,

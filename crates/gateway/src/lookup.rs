@@ -74,12 +74,12 @@ impl Gateway {
     }
 }
 
-/// Whether a table that `plan` probes got its retention at `time`, when a worker may still publish the index that had the
-/// former one. The plan cannot know that if it was made earlier, so `catalog` is that of `time` or a later one. If it
+/// Whether a table that `plan` probes was revised at `time`, when a worker may still publish the index of the former
+/// revision. The plan cannot know that if it was made earlier, so `catalog` is that of `time` or a later one. If it
 /// no longer has the table, the answer is not known.
 fn may_have_expired_rows(plan: &LookupPlan, catalog: &Catalog, time: CommitTime) -> bool {
     plan.inputs.iter().filter_map(LookupInput::as_probe).any(|probe| match probe.source {
-        LookupSource::Table { id, .. } => catalog.table(id).is_none_or(|table| time <= table.retention_since()),
+        LookupSource::Table { id, .. } => catalog.table(id).is_none_or(|table| time <= table.revised_at()),
         LookupSource::View(_) => false,
     })
 }

@@ -8,7 +8,7 @@ use deltaflow_cluster::{ChangeSet, Content, RowStore, recompute, unreadable};
 use deltaflow_ir::Relation;
 use deltaflow_log::Position;
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, CommitTime, Field, Result, Value, ValueRef, ViewId, diffs};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Result, Value, ValueRef, ViewId, diffs};
 use deltaflow_scalar::text;
 use deltaflow_sql::{Statement, bind_stored_text};
 
@@ -32,11 +32,17 @@ impl Gateway {
         let tables = Vec::from_iter(head.catalog.stored_tables_under(&view.relation).iter().map(|table| table.id));
         let statistics = self.replicas.statistics(tables.clone(), CommitTime::default()).await;
         let held_rows: u64 = tables.iter().filter_map(|table| statistics.get(table)).map(|table| table.rows).sum();
-        let replay = self.writer.replay(tables).await?;
+        let replay = self.writer.replay(tables.clone()).await?;
         let at_least = self.writer.head().await?.time;
         let held =
             self.replicas.while_live(async { self.replicas.view(id, head.time).await?.read(at_least).await }).await?;
         let time = held.time;
+        // A view may outlast a purge, whose rows the replay would leave in.
+        let later = self.writer.head().await?.catalog;
+        if later.purges_since(&head.catalog).any(|purge| tables.contains(&purge.table.id)) {
+            let message = "one of the view's tables was purged while it was being verified";
+            return Err(Error::new(Code::Unavailable, message).with_hint("Send it again."));
+        }
         let report = |loaded_rows: u64| {
             session.report_progress(format!(
                 "recomputing: loaded {loaded_rows} of about {} rows",
@@ -102,7 +108,7 @@ fn examples(view: &View, ChangeSet { rows, errors }: &ChangeSet) -> String {
 #[cfg(test)]
 mod tests {
     use deltaflow_catalog::{Edit, Item};
-    use deltaflow_model::{Code, Error, Layout};
+    use deltaflow_model::Layout;
 
     use super::*;
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::Catalog;
+use deltaflow_catalog::{Catalog, Purge};
 use deltaflow_model::{CommitTime, Result, TableId};
 
 use crate::tasks::offload;
@@ -37,7 +37,7 @@ impl Replay {
     pub async fn next(&mut self, until: CommitTime, latest: &Arc<Catalog>) -> Result<Option<Vec<Write>>> {
         let Some((earlier, batches)) = self.next_as_written(until).await? else { return Ok(None) };
         let latest = latest.clone();
-        Ok(Some(offload(move || latest.without_purged_rows(&earlier, batches)).await))
+        Ok(Some(offload(move || Purge::leave_out(latest.purges_since(&earlier), batches)).await))
     }
 
     /// The next batches, and the catalog that they were written under.

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BinderVersion, Chunk, Code, Column, Error, Field, Layout, Result, TimeLimits, Type, ValueRef, round_time};
+use crate::{
+    BinderVersion, Chunk, Code, Column, CommitTime, Error, Field, Layout, Result, TimeLimits, Type, ValueRef,
+    round_time,
+};
 
 /// The permanent id of a table. A table that is dropped and created again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,8 +41,13 @@ pub struct Table {
     pub retention: Option<Duration>,
     /// The values that those three options had before each alteration, oldest first.
     pub former_limits: Vec<TimeLimits>,
-    /// How many times the event time column or the retention has been altered. Workers store each revision anew.
+    /// How many times the event time column or the retention has been altered, or a purge has copied the table. Workers
+    /// store each revision anew.
     pub revision: u32,
+    /// The digest of the last purge that made a revision, or zero. It tells apart the copies that two purges prepare.
+    pub purge_digest: u128,
+    /// The time of that purge, or zero. It is [`CommitTime::END`] until the purge has been committed.
+    pub purged_at: CommitTime,
     /// Whether the table's node passes its rows on without storing them. This is set only for an engine that has all its
     /// views before its first row, and whose time is too early for any row to expire.
     #[serde(skip)]
@@ -103,6 +111,8 @@ impl Table {
             retention: None,
             former_limits: Vec::new(),
             revision: 0,
+            purge_digest: 0,
+            purged_at: CommitTime::default(),
             is_streamed: false,
             partition_by: Vec::new(),
             replicated: false,
@@ -126,6 +136,7 @@ impl Table {
             lateness,
             earliness,
             former_limits: Vec::new(),
+            purged_at: CommitTime::default(),
             defaults: BTreeMap::new(),
             checks: BTreeMap::new(),
             key: self.key.clone(),
@@ -196,7 +207,8 @@ impl Table {
         (self.revision, self.fields.len())
     }
 
-    /// Fails if this table is a later revision of `read`. A query of that one would go by the former retention.
+    /// Fails if this table is a later revision of `read`. A query of that one would go by the former retention, or
+    /// find rows that have been purged.
     pub fn check_not_revised_since(&self, read: &Self) -> Result<()> {
         if self.revision <= read.revision {
             return Ok(());

@@ -57,6 +57,11 @@ impl Table {
         other.map_or(CommitTime::default(), |limits| limits.until)
     }
 
+    /// When the table last lost rows by becoming another revision, or zero if it never did.
+    pub fn revised_at(&self) -> CommitTime {
+        self.retention_since().max(self.purged_at)
+    }
+
     /// The oldest event time that is accepted from a batch that is judged at `time`, if there is such a limit.
     pub fn oldest_accepted(&self, time: CommitTime) -> Option<EventTime> {
         self.lateness_cutoff(time, time)

@@ -128,7 +128,7 @@ impl Syntax {
             | Syntax::SuspendView(_)
             | Syntax::ResumeView(_)
             | Syntax::ReplanView(_) => None,
-            Syntax::Purge { table, condition } => binder.purge(table, condition).map(|_| None)?,
+            Syntax::Purge { table, condition, .. } => binder.purge(table, condition).map(|_| None)?,
             Syntax::ListConnectors(kind) => Some(show::connector_fields(*kind)),
             Syntax::Operate(command) => command.fields(),
             Syntax::ListBackfills => Some(show::backfill_fields()),
@@ -219,7 +219,9 @@ impl Syntax {
                 Item::View(view) if view.materialized => Ok(Statement::Verify(view.id)),
                 other => Err(names::wrong_kind(other, "materialized view")),
             },
-            Syntax::Purge { table, condition } => binder.purge(table, condition).map(define::purge),
+            Syntax::Purge { rebuilds, table, condition } => {
+                binder.purge(table, condition).map(|purge| define::purge(catalog, purge, *rebuilds))
+            }
             &Syntax::CancelQuery(id) => define::cancel_query(catalog, id),
             Syntax::SuspendView(name) => define::suspend_view(catalog, name),
             Syntax::ResumeView(name) => define::resume_view(catalog, name),

@@ -19,6 +19,7 @@ mod operations;
 mod other_customers;
 mod planning;
 mod postgres;
+mod purges;
 mod readiness;
 mod releases;
 mod restart;

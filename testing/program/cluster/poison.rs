@@ -75,7 +75,7 @@ async fn a_connected_subscriber_waits_for_its_view_however_long_no_replica_is_re
     assert_eq!(subscriber.read_through(before).await, ["[6]"]);
 
     api.sql("INSERT INTO routes VALUES (200000, 'poison')").await;
-    api.sql("PURGE FROM routes WHERE id = 2").await;
+    api.sql("PURGE REBUILD FROM routes WHERE id = 2").await;
     // Once another view answers, the gateway knows that this one has been replaced.
     assert_eq!(api.rows("TABLE counted").await, json!([[200]]));
     cluster.kill(&["worker-0", "worker-1"]).await;

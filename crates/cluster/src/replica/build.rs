@@ -4,7 +4,7 @@
 //! since the views began, and those are soon released. So it starts a new *build*: every replica of its pool ends, and
 //! starts again from one snapshot of the log's tables. That snapshot is at least a minute old, and from before the views
 //! stopped, so they come back with their history, and subscribers see only a pause.
-//! A purge also starts a new build, even where there is only one replica. A new pool of
+//! A purge may also start a new build, even where there is only one replica. A new pool of
 //! workers begins in the same way, and disturbs no other pool.
 //!
 //! Invariant: replicas of different builds exchange nothing, and no checkpoint is used outside its build and its pool.

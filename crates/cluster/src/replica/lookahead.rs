@@ -3,7 +3,7 @@
 //! Replicas compute the same thing, so a view, a query or a row that crashes one crashes the other, and would do so
 //! again at every replay. So a replica first reads the catalog at the head of the log. While it replays up to there, it
 //! leaves out the tables, views and ad-hoc queries that have been dropped, withdrawn or suspended by then, and the rows
-//! that have been purged. It also leaves out a view that a bug keeps it from planning, until the log has suspended that.
+//! that a purge with a rebuild has removed. It also leaves out a view that a bug keeps it from planning, until the log has suspended that.
 //!
 //! Invariant: for every view that it does compute, the replica publishes and sends to other shards exactly what it
 //! would have if it had left out nothing. See `journal/leaving-a-poisoned-log.md`.
@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit, SuspensionCause};
+use deltaflow_catalog::{Catalog, Edit, Purge, SuspensionCause};
 use deltaflow_dataflow::HeldNodes;
 use deltaflow_ir::{Graph, NodeId, Sharding, ViewPlan};
 use deltaflow_log::{Position, Write};
@@ -68,12 +68,9 @@ impl Lookahead {
         (migration, self.held(held, planner, &position.catalog))
     }
 
-    /// Leaves the rows that are later purged out of `batches`, which were written under `catalog`.
-    pub(super) async fn without_purged_rows(&self, catalog: &Arc<Catalog>, batches: Vec<Write>) -> Vec<Write> {
-        let is_heavy = !batches.is_empty() && self.awaits_purge(catalog);
-        let later = self.head.catalog.clone();
-        let earlier = catalog.clone();
-        blocking_if(is_heavy, move || later.without_purged_rows(&earlier, batches)).await
+    /// Leaves out of `batches`, which were written under `catalog`, the rows that a later purge with a rebuild removes.
+    pub(super) async fn without_purged_rows(&self, catalog: &Catalog, batches: Vec<Write>) -> Vec<Write> {
+        leave_out(self.head.catalog.rebuilding_purges_since(catalog).cloned().collect(), batches).await
     }
 
     /// Has `planner` follow `catalog`. If that panics, it follows the catalog without the views that cause it to.
@@ -105,10 +102,6 @@ impl Lookahead {
         });
         *planner = next;
         migration
-    }
-
-    fn awaits_purge(&self, catalog: &Catalog) -> bool {
-        self.head.catalog.purges_since(catalog).next().is_some()
     }
 
     /// Adds to `held` the operators that must run although the only views that read them are left out.
@@ -145,6 +138,11 @@ impl Lookahead {
         }
         held
     }
+}
+
+/// Leaves the rows that `purges` remove out of `batches`.
+pub(super) async fn leave_out(purges: Vec<Arc<Purge>>, batches: Vec<Write>) -> Vec<Write> {
+    blocking_if(!batches.is_empty() && !purges.is_empty(), move || Purge::leave_out(&purges, batches)).await
 }
 
 /// Divides the migration's new views among the shards, as the engine will, so that a panic in doing so comes here first.

@@ -154,6 +154,7 @@ pub(super) async fn open(
         }
     }
     process.send(Command::Tick { time: opened.position.time, batches: Vec::new() });
+    opened.position.catalog.prepared_purges().iter().for_each(|purge| process.send(Command::Purge(purge.clone())));
     let install = Install { held: Some(held), opening, ..Install::default() };
     publisher.migrate(migration, install).into_iter().for_each(|command| process.send(command));
     publisher.feed.pulse();

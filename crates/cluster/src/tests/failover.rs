@@ -1,6 +1,7 @@
 //! Tests workers that talk over real sockets, each on its own runtime so that it can be killed or frozen alone.
 
 mod illness;
+mod purges;
 mod shortcut;
 
 use std::collections::BTreeSet;
@@ -372,8 +373,9 @@ async fn a_subscription_outlasts_a_shard_that_is_down_for_over_a_minute_and_retu
         node.worker.exchange().inspect(|exchange| exchange.release(1 - owner, stamp));
     }
 
-    let stopped = world.head().await.time;
-    while world.log.base().await.map_or(true, |base| base.position.time <= stopped) {
+    let stopped = world.head().await;
+    while world.log.base().await.map_or(true, |base| base.position.time <= stopped.time) {
+        assert!(world.writer.latest().running - stopped.running < Duration::from_mins(9), "the log is compacted");
         auditor.read_during(tokio::time::sleep(Duration::from_millis(100))).await;
     }
     lost.into_iter().for_each(|worker| cluster.revive_without_checkpoints(&world, worker));

@@ -565,7 +565,7 @@ async fn a_name_has_no_past_at_the_times_at_which_its_two_plans_were_not_compare
 async fn a_table_has_no_index_for_lookups_while_a_replay_leaves_out_its_purged_rows() {
     let world = TestWorld::new().await;
     let before = world.writer.latest().catalog;
-    world.define("PURGE FROM parcels WHERE id = 1").await;
+    world.define("PURGE REBUILD FROM parcels WHERE id = 1").await;
     let head = world.writer.latest().catalog;
 
     let mut planner = deltaflow_plan::Planner::default();

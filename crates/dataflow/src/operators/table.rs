@@ -176,15 +176,18 @@ fn in_runs(
     }))
 }
 
-/// Turns a table's changes into the input for a version of the same table with fewer columns.
+/// Turns a table's changes into the input for another version of the same table, which may have fewer columns.
 pub(crate) struct Narrow {
     pub(crate) width: usize,
+    /// Whether a row may come and go within one time. The two changes must then cancel, since they lose their order.
+    pub(crate) takes_deletes: bool,
 }
 
 impl PhysicalOperator for Narrow {
     /// Deletes go first, since the last change to a key wins. Expired rows come too, and the table ignores them.
     fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let rows = first_input(&changes).project(0..self.width);
+        let rows = if self.takes_deletes { rows.consolidate() } else { rows };
         one(Chunk::concat(&[true, false].map(|deletes| rows.filter(|row| (rows.diffs()[row] < 0) == deletes))))
     }
 

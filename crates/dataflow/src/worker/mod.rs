@@ -11,6 +11,7 @@ mod indexes;
 mod install;
 mod mailbox;
 mod node;
+mod purges;
 mod rescaling;
 mod restored;
 mod running;
@@ -143,6 +144,7 @@ impl<'a> Worker<'a> {
             WorkerCommand::Tick { time, rows } => self.tick(time, rows),
             WorkerCommand::Install(installation) => self.install(*installation),
             WorkerCommand::Backfill(slices) => slices.into_iter().for_each(|slice| self.apply_slice(slice)),
+            WorkerCommand::Purge(purge) => self.tables.purges.note(purge),
             WorkerCommand::Drop { tables, views } => self.remove(&tables, views),
             WorkerCommand::Checkpoint { views, fallback } => self.checkpoint(&views, fallback),
             WorkerCommand::PartialCheckpoint { views } => {
@@ -165,6 +167,7 @@ impl<'a> Worker<'a> {
         self.backfills.advance_to(time);
         self.tables.release_former_sources();
         self.indexes.tick(time);
+        let rows = self.tables.retract_purged_rows(&mut self.running, time, rows);
         self.clock.tick(&mut self.running, &self.tables, time, rows);
     }
 
@@ -194,8 +197,9 @@ impl<'a> Worker<'a> {
         let needed = Vec::from_iter(selected.chain(self.held.iter().chain(indexed).copied()));
         self.backfills.finish(&mut self.running, &graph.reachable(needed.iter().copied()));
         // Tables come first, since their older versions are fed from them.
-        let nodes = graph.reachable(resumed.into_iter().chain(needed).chain(tables));
+        let nodes = graph.reachable(resumed.into_iter().chain(needed).chain(tables.iter().copied()));
         self.installer(restored, opening).start(&graph, nodes);
+        tables.into_iter().for_each(|table| self.tables.promote(&mut self.running, self.context, table));
 
         let running = &mut self.running;
         indexes.into_iter().for_each(|indexes| self.indexes.set(indexes, &running.graph, &running.nodes, running.now));

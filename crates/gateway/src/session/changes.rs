@@ -207,7 +207,7 @@ pub(super) fn gather_within_limits(rows: &RowSet, width: usize, room: &mut Trans
 fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>> {
     let old = table.storage();
     let is_same = |later: &&Arc<Table>| {
-        let new = later.storage();
+        let new = Table { purge_digest: old.purge_digest, ..later.storage() };
         let has_labels = table.fields.iter().zip(&later.fields).all(|(old, new)| has_labels(old, new));
         // Another table may have taken the name, and rows would go into its columns by position.
         let has_names = table.fields.iter().zip(&later.fields).all(|(old, new)| old.name == new.name);

@@ -20,7 +20,7 @@ use futures::FutureExt;
 use super::call::StatementCall;
 use super::changes::takes_same_rows;
 use super::digest::OutcomeDigest;
-use super::shadow_view::{ShadowViews, shadow_views_for};
+use super::shadow_view::{ShadowPlan, ShadowViews};
 use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
 use crate::access::RateUnit;
@@ -99,32 +99,35 @@ impl SqlSession {
         Err(conflict().with_detail(detail))
     }
 
-    /// If the transaction replaces a materialized view, creates the shadow views and waits until they have caught up.
-    /// Returns the new outcome of the last step, if that had to run again meanwhile.
+    /// If the transaction replaces a materialized view or revises a table, creates the shadow views and waits until they
+    /// have caught up. Returns the new outcome of the last step, if that had to run again meanwhile.
     async fn backfill_shadow_views(&mut self) -> Result<Option<StatementOutcome>> {
         let mut last = None;
-        while self.transaction.edits().iter().any(|edit| matches!(edit, Edit::Replace(view) if view.materialized)) {
+        let is_revision = matches!(self.transaction.edits(), [Edit::Revise(_), ..]);
+        let is_replacement = |edit: &Edit| matches!(edit, Edit::Replace(view) if view.materialized);
+        while is_revision || self.transaction.edits().iter().any(is_replacement) {
             if !self.transaction.refresh().await? {
                 last = self.run_again().await?;
             }
             let draft = self.transaction.catalog().clone();
             let edits = self.transaction.edits();
-            let Some(views) = shadow_views_for(edits, &draft) else { break };
+            let plan = match is_revision {
+                true => self.gateway.shadows_of_revision(edits, self.transaction.head(), &draft).boxed().await,
+                false => ShadowPlan::of_replacements(edits, &draft),
+            };
+            let Some(ShadowPlan { views, edits, awaited }) = plan else { break };
             let version = draft.version();
             let ids = Vec::from_iter(views.iter().map(|view| view.id));
-            // The draft lacks a view that the transaction has replaced again or dropped, which nobody will read.
-            let will_run = |&id: &_| draft.view(id).is_some() && draft.suspension(id).is_none();
-            let running = Vec::from_iter(ids.iter().copied().filter(will_run));
-            // A shadow view has the id of its view, so the same edit suspends it.
-            let suspensions = Vec::from_iter(edits.iter().filter(|edit| matches!(edit, Edit::Suspend { .. })).cloned());
             let sliceable = draft.unplanned_views().map(|view| view.id).collect();
             let plans = self.transaction.choose_plans(draft, sliceable).await?;
             let creations = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view))));
-            let edits = creations.chain(suspensions).chain(plans).collect();
+            let edits = creations.chain(edits).chain(plans).collect();
             if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
                 let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };
-                match self.interruptible(shadow_views.catch_up(&running, &self.activity)).await {
+                match self.interruptible(shadow_views.catch_up(&awaited, &self.activity)).await {
                     Err(error) if self.were_shadow_views_overtaken(&error).await => continue,
+                    // There may be no room for two of each view, which is no reason to keep the rows.
+                    Err(error) if is_revision && error.code == Code::ViewSuspended => {}
                     outcome => outcome?,
                 }
                 self.transaction.shadow_views = Some(shadow_views);

@@ -138,6 +138,11 @@ impl SqlSession {
                     return Err(Error::new(Code::NotSupported, "PURGE cannot run inside a transaction")
                         .with_hint("Send it by itself."));
                 }
+                if let Some((purge, _)) = &purge {
+                    let method = self.interruptible(self.gateway.least_purge_method(purge)).await?;
+                    self.transaction.least_purge_method = method;
+                }
+                let edits = self.transaction.with_purge_method(edits);
                 let notices = cost_notices(&edits).await;
                 self.transaction.define(call.clone(), edits)?;
                 self.transaction.note(Step::Define(call.clone()))?;

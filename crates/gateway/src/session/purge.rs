@@ -1,19 +1,48 @@
-//! Tells the author of a purge about rows that it has kept because its condition was too costly for them.
+//! Chooses how the workers are to follow a purge, and tells its author about rows that it has kept because its condition
+//! was too costly for them.
 //!
-//! Invariant: the check comes after the commit and needs no worker, so it never holds up the purge itself.
+//! Invariant: neither needs a worker, and the choice affects no view's rows.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, Purge};
+use deltaflow_catalog::{Catalog, Purge, PurgeMethod, View};
 use deltaflow_model::{Op, Result};
 use tokio::time::timeout;
 
 use super::{SqlNotice, SqlSession};
+use crate::Gateway;
 use crate::offload::offload_untrusted;
 
 /// The longest that the answer waits for the check. That is well within the timeouts of the usual clients.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_EVERY: Duration = Duration::from_millis(20);
+
+impl Gateway {
+    /// The cheapest method for `purge` that would help even if its rows are what holds up a view or the workers.
+    pub(super) async fn least_purge_method(&self, purge: &Purge) -> Result<PurgeMethod> {
+        let mut method = purge.method();
+        if method == PurgeMethod::Rebuild {
+            return Ok(method);
+        }
+        let head = self.writer.head().await?;
+        let is_reader = |view: &&Arc<View>| {
+            let tables = head.catalog.tables_read_by(view);
+            head.catalog.is_running(view.id) && tables.iter().any(|table| table.id == purge.table.id)
+        };
+        let readers = head.catalog.materialized_views().filter(is_reader).map(|view| view.id).collect();
+        let checks = async {
+            if !self.lagging_views(readers, head.time).await.is_empty() {
+                method = PurgeMethod::Revise;
+            }
+            while !self.replicas.is_ready() {
+                tokio::time::sleep(POLL_EVERY).await;
+            }
+            Ok(method)
+        };
+        Ok(self.replicas.while_live(checks).await.unwrap_or(PurgeMethod::Rebuild))
+    }
+}
 
 impl SqlSession {
     /// The warning that a committed `purge` deserves, if any. `before` is the catalog that it was bound by.

@@ -4,14 +4,23 @@
 //! catalog change that makes the replacement also drops the shadow view. Equal plans share their operators, so the new
 //! view takes over the shadow view's state.
 //!
+//! A purge or a shorter retention that revises a table replaces all the views that read it. Their shadow views read the
+//! upcoming revision, which the workers therefore copy beforehand too.
+//!
 //! Invariant: nothing here affects any answer. See `journal/replacing-a-view.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, View};
 use deltaflow_cluster::no_replica;
-use deltaflow_model::{Result, ViewId};
+use deltaflow_ir::{Operator, Relation};
+use deltaflow_log::Position;
+use deltaflow_model::{BinderVersion, CommitTime, Field, Result, Table, Type, ViewId};
+use deltaflow_plan::{MIN_SLICED_ROWS, tables_to_backfill_from};
+use deltaflow_scalar::Expr;
+use futures::future::join_all;
 
 use crate::Gateway;
 use crate::backfills::BackfillReport;
@@ -22,6 +31,18 @@ const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(200);
 /// How many times we wait for the views to reach the head of the log. A view that is still slow then is used as it is.
 const MAX_CATCH_UP_ATTEMPTS: usize = 20;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// A view that takes longer than this to reach the head of the log may be stuck on a row. A read waits as long for a replica.
+const LAGGING_AFTER: Duration = Duration::from_secs(5);
+
+/// What to commit in order to start a transaction's shadow views.
+pub(super) struct ShadowPlan {
+    /// The shadow views, each listed after the views that it reads.
+    pub(super) views: Vec<View>,
+    /// The edits that follow their creation.
+    pub(super) edits: Vec<Edit>,
+    /// Those of them that the transaction waits for.
+    pub(super) awaited: Vec<ViewId>,
+}
 
 /// The shadow views of one transaction. Dropping this drops any that the transaction has not taken over.
 pub(super) struct ShadowViews {
@@ -90,9 +111,97 @@ impl Drop for ShadowViews {
     }
 }
 
+impl ShadowPlan {
+    /// The shadow views of the views that `edits` create or replace, which lead to `draft`.
+    pub(super) fn of_replacements(edits: &[Edit], draft: &Catalog) -> Option<Self> {
+        let views = shadow_views_for(edits, draft)?;
+        // The draft lacks a view that the transaction has replaced again or dropped, which nobody will read.
+        let awaited = views.iter().map(|view| view.id).filter(|&id| draft.is_running(id)).collect();
+        // A shadow view has the id of its view, so the same edit suspends it.
+        let edits = edits.iter().filter(|edit| matches!(edit, Edit::Suspend { .. })).cloned().collect();
+        Some(Self { views, edits, awaited })
+    }
+}
+
+impl Gateway {
+    /// The shadow views of the views that `edits` renew by revising a table. There are none if all that is copied or
+    /// read is small, or if the revision keeps rows for longer, since it would bring back those that expire meanwhile.
+    pub(super) async fn shadows_of_revision(
+        &self,
+        edits: &[Edit],
+        head: &Position,
+        draft: &Catalog,
+    ) -> Option<ShadowPlan> {
+        let ([Edit::Revise(table)] | [Edit::Revise(table), Edit::Purge(_)]) = edits else { return None };
+        let lifetime = |table: &Table| table.retention.unwrap_or(Duration::MAX);
+        if lifetime(table) > lifetime(head.catalog.table(table.id)?) {
+            return None;
+        }
+        let renewed = draft.items().filter_map(Item::as_view).filter(|view| head.catalog.view(view.id).is_none());
+        let renewed = Vec::from_iter(renewed.cloned());
+        let read = renewed.iter().flat_map(|view| tables_to_backfill_from(draft, view)).chain([table.id]);
+        let read = Vec::from_iter(BTreeSet::from_iter(read));
+        let measured = self.replicas.statistics(read.clone(), CommitTime::default()).await;
+        let is_small = |id| measured.get(id).map_or(!self.replicas.is_ready(), |it| it.rows < MIN_SLICED_ROWS);
+        if read.iter().all(is_small) {
+            return None;
+        }
+
+        let suspensions = renewed.iter().filter_map(|view| draft.carry_suspension(view.id, view.id, |_| true));
+        let replacements = Vec::from_iter(renewed.iter().cloned().map(Edit::Replace).chain(suspensions));
+        let mut plan = ShadowPlan::of_replacements(&replacements, draft)?;
+        if let Some(Edit::Purge(purge)) = edits.last() {
+            plan.edits.push(Edit::PreparePurge(purge.clone()));
+        }
+
+        // A view that does not keep up now might never do so, and nobody has timely answers from it to lose.
+        let original = |id: ViewId| {
+            let view = draft.view(id).filter(|view| view.materialized)?;
+            Some(head.catalog.get(&view.name)?.as_view()?.id)
+        };
+        let originals = plan.awaited.iter().copied().filter_map(original).collect();
+        let lagging = self.lagging_views(originals, head.time).await;
+        plan.awaited.retain(|&id| original(id).is_some_and(|original| !lagging.contains(&original)));
+        if plan.awaited.is_empty() {
+            plan.awaited.push(ViewId(draft.next_id()));
+            plan.views.push(witness_of_copy(table, ViewId(draft.next_id())));
+        }
+        Some(plan)
+    }
+
+    /// Those of `views` that do not soon reach `time`, at which they exist.
+    pub(super) async fn lagging_views(&self, views: Vec<ViewId>, time: CommitTime) -> BTreeSet<ViewId> {
+        let if_lagging = |id| async move {
+            let reach = async { self.replicas.view(id, time).await?.reach(time).await };
+            tokio::time::timeout(LAGGING_AFTER, reach).await.is_err().then_some(id)
+        };
+        join_all(views.into_iter().map(if_lagging)).await.into_iter().flatten().collect()
+    }
+}
+
+/// A shadow view of at most one row, which has caught up once this revision of a `table` has.
+fn witness_of_copy(table: &Arc<Table>, id: ViewId) -> View {
+    let view = View {
+        id,
+        name: table.name.clone(),
+        materialized: true,
+        sql: String::new(),
+        relation: Relation::from(Operator::Table(table.clone())).project(vec![Expr::null(Type::Bool)]).distinct(),
+        fields: vec![Field { name: "copied".into(), ty: Type::Bool, nullable: true }],
+        order: Vec::new(),
+        dependencies: [table.name.clone()].into(),
+        table_widths: [(table.id, table.fields.len())].into(),
+        resolution: Default::default(),
+        emits_final: false,
+        bound_by: BinderVersion::CURRENT,
+        doubt: None,
+    };
+    View { name: view.shadow_name(), ..view }
+}
+
 /// Returns a shadow view, with the same id, for each view that `edits` create or replace. Returns `None` if the views
 /// may depend on something that is not committed yet.
-pub(super) fn shadow_views_for(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
+fn shadow_views_for(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
     let mut views = Vec::new();
     let mut names = BTreeMap::new();
     for edit in edits {
@@ -118,9 +227,6 @@ fn drop_edits(views: &[ViewId], catalog: &Catalog) -> Vec<Edit> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use deltaflow_model::CommitTime;
     use deltaflow_plan::{Planner, choose_plans};
     use deltaflow_sql::Statement;
 

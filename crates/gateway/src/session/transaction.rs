@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege, full_name, split_name};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege, PurgeMethod, full_name, split_name};
 use deltaflow_ir::Statistics;
 use deltaflow_log::{NotApplied, Position, TableLease, Write};
 use deltaflow_model::containment::contain;
@@ -65,6 +65,8 @@ pub(super) struct Transaction {
     /// The figures from which new views are planned. They are measured once, so that a view and its shadow view get the
     /// same plan.
     pub statistics: Option<Statistics>,
+    /// The cheapest method of a purge that the workers are fit for.
+    pub least_purge_method: PurgeMethod,
     /// What the last attempt to commit has sent to the log.
     pub effect: CommittedWork,
 }
@@ -115,6 +117,7 @@ impl Transaction {
             snapshot: None,
             shadow_views: None,
             statistics: None,
+            least_purge_method: PurgeMethod::Retract,
             effect: CommittedWork::default(),
         }
     }
@@ -159,8 +162,18 @@ impl Transaction {
     /// Binds a statement that is known to be a definition, and returns its edits.
     pub(super) async fn bind_definition(&self, call: &StatementCall) -> Result<Vec<Edit>> {
         match self.bind(call, true).await?.statement {
-            Statement::Define { edits, .. } => Ok(edits),
+            Statement::Define { edits, .. } => Ok(self.with_purge_method(edits)),
             _ => unreachable!("a definition means a definition in any catalog"),
+        }
+    }
+
+    /// The `edits` of a definition that has just been bound. If it is a purge, it gets at least the least method.
+    pub(super) fn with_purge_method(&self, edits: Vec<Edit>) -> Vec<Edit> {
+        match edits.last() {
+            Some(Edit::Purge(purge)) if purge.method() < self.least_purge_method => {
+                self.catalog.purge_edits(purge.table.id, purge.condition.clone(), self.least_purge_method)
+            }
+            _ => edits,
         }
     }
 
@@ -412,6 +425,7 @@ impl Transaction {
         self.snapshot = earlier.snapshot;
         self.shadow_views = earlier.shadow_views;
         self.statistics = earlier.statistics;
+        self.least_purge_method = earlier.least_purge_method;
     }
 
     /// Moves `now()` to the latest commit time, if a row has become late since the transaction began, and the client has

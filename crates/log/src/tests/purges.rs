@@ -10,7 +10,7 @@ use crate::Reading;
 /// Purges the rows whose id is `from` or more.
 pub(super) fn purge_ids(table: Table, from: i64) -> Edit {
     let condition = Expr::bigint(from).compare(Comparison::Le, Expr::Column(0, Type::Int8));
-    Edit::Purge(Arc::new(Purge { table: Arc::new(table), condition }))
+    Edit::Purge(Arc::new(Purge { table: Arc::new(table), condition, method: None }))
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,7 +78,7 @@ fn a_purge_keeps_the_rows_that_are_too_costly_to_judge_however_they_are_batched(
         let row = |at| if at == 100 { costly } else { (1000, "short") };
         let row = |at| ([Value::Word(row(at).0), Value::from(row(at).1)], 1);
         let rows = Chunk::from_rows(&table.layouts(), (0..300).map(row));
-        let purge = Purge { table: table.clone(), condition };
+        let purge = Purge { table: table.clone(), condition, method: None };
         for piece_rows in [300, 7, 1] {
             let pieces = (0..300).step_by(piece_rows).map(|start| rows.slice(start..300.min(start + piece_rows)));
             let kept = Chunk::concat(&Vec::from_iter(pieces.map(|piece| purge.remove_from(&piece))));

@@ -46,7 +46,7 @@ pub(super) fn choose_probe(
         // A plain view may know the table from before it gained columns, whereas its indexes have them all.
         Operator::Table(known) => {
             let table = catalog.table(known.id)?;
-            let retention_since = table.retention_since();
+            let retention_since = table.revised_at();
             let source = LookupSource::Table { id: table.id, is_replicated: table.replicated, retention_since };
             let fields = &table.fields;
             let types = fields.iter().map(|field| field.ty).collect();

@@ -1,15 +1,14 @@
 //! `PURGE` and `CANCEL QUERY`, with which an administrator removes rows or a query that the workers cannot process.
 
-use std::sync::Arc;
-
-use deltaflow_catalog::{Catalog, Edit, Purge, SuspensionCause};
+use deltaflow_catalog::{Catalog, Edit, Purge, PurgeMethod, SuspensionCause};
 use deltaflow_model::{Code, Error, Result, ViewId};
 
 use crate::{OperatorCommand, SESSION_IDS, Statement};
 
 /// Puts a purge in the log. The statement reads no rows, so it cannot report how many it removes.
-pub(crate) fn purge(purge: Purge) -> Statement {
-    Statement::Define { tag: "PURGE", edits: vec![Edit::Purge(Arc::new(purge))] }
+pub(crate) fn purge(catalog: &Catalog, purge: Purge, rebuilds: bool) -> Statement {
+    let least = if rebuilds { PurgeMethod::Rebuild } else { PurgeMethod::Retract };
+    Statement::Define { tag: "PURGE", edits: catalog.purge_edits(purge.table.id, purge.condition, least) }
 }
 
 /// Withdraws an ad-hoc query from the log, stops a live query, or cancels the statement of the session with this id.

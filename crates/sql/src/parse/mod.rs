@@ -90,8 +90,9 @@ pub(crate) enum Syntax {
     Operate(OperatorCommand),
     Copy(CopySyntax),
     Verify(ast::ObjectName),
-    /// `PURGE FROM table WHERE condition`.
+    /// `PURGE [REBUILD] FROM table WHERE condition`.
     Purge {
+        rebuilds: bool,
         table: ast::ObjectName,
         condition: Box<ast::Expr>,
     },
@@ -372,10 +373,11 @@ fn own_statement(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError>
     } else if take_words(parser, &["verify"]) {
         parser.parse_object_name(false).map(Syntax::Verify)
     } else if take_words(parser, &["purge"]) {
+        let rebuilds = take_words(parser, &["rebuild"]);
         parser.expect_keyword_is(Keyword::FROM)?;
         let table = parser.parse_object_name(false)?;
         parser.expect_keyword_is(Keyword::WHERE)?;
-        Ok(Syntax::Purge { table, condition: Box::new(parser.parse_expr()?) })
+        Ok(Syntax::Purge { rebuilds, table, condition: Box::new(parser.parse_expr()?) })
     } else if take_words(parser, &["cancel", "query"]) {
         parser.parse_literal_uint().map(|id| Syntax::CancelQuery(ViewId(id)))
     } else if take_words(parser, &["alter", "materialized", "view"]) {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit, Item, View};
+use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit, Item, Purge, PurgeMethod, View};
 use deltaflow_dataflow::{Changes, Engine, EngineReport, HeldNodes, WorkerStats};
 use deltaflow_ir::{Node, Place, Sharding, Slice, Statistics, TableStatistics};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
@@ -47,6 +47,7 @@ pub struct Rig {
     /// A log changes the catalog once a tick at most. Shards rely on that, so these wait for the next tick.
     due_drops: Vec<Migration>,
     due_checkpoints: Vec<usize>,
+    due_purge: Option<Arc<Purge>>,
     /// The leases to write at the next tick, each as its table and its parameter values.
     due_leases: Vec<(Arc<Table>, Vec<Value>)>,
     /// How many queries it takes for per-query placement to be used, in place of the usual hundreds.
@@ -83,6 +84,7 @@ enum Entry {
     Tick(CommitTime, Vec<(TableId, Op, Chunk)>),
     Migration(Box<Migration>, Option<HeldNodes>),
     Slices(Vec<Slice>),
+    Purge(Arc<Purge>),
 }
 
 impl Rig {
@@ -119,6 +121,7 @@ impl Rig {
             history,
             due_drops,
             due_checkpoints,
+            due_purge: None,
             due_leases: Vec::new(),
             per_query_threshold,
             statistics_seed: None,
@@ -150,6 +153,22 @@ impl Rig {
             change.edits.extend(edits);
         }
         self.commit(change, draft)
+    }
+
+    /// Makes `edits` as one change of the catalog, with only the sliced backfills that they ask for. A purge that retracts
+    /// its rows does so as the next tick begins.
+    pub fn edit(&mut self, edits: Vec<Edit>) -> Result<()> {
+        let mut draft = self.catalog().clone();
+        for edit in &edits {
+            draft.edit(edit)?;
+            match edit {
+                Edit::Purge(purge) if purge.method() == PurgeMethod::Retract => self.due_purge = Some(purge.clone()),
+                Edit::Purge(purge) | Edit::PreparePurge(purge) => self.append(Entry::Purge(purge.clone())),
+                _ => {}
+            }
+        }
+        let plans = choose_plans(&mut draft, &self.statistics());
+        self.change_catalog(&CatalogChange { version: draft.version(), edits: [edits, plans].concat() })
     }
 
     /// Gives a live query a lease at the next tick, for the `values` of these SQL expressions. The query is created if
@@ -225,6 +244,7 @@ impl Rig {
         for replica in std::mem::take(&mut self.due_checkpoints).into_iter().unique() {
             self.begin_checkpoint(replica);
         }
+        self.due_purge.take().into_iter().for_each(|purge| self.append(Entry::Purge(purge)));
         self.append(Entry::Tick(time, batches));
         self.position.time = time;
         self.backfill();

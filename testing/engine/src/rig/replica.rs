@@ -117,6 +117,7 @@ impl Replica {
         let mut replica = Self { place, size, engines, applied, sent_before, taking: None, taken: from.clone() };
         if let Some(Checkpoint { position, opened, .. }) = from {
             replica.send(Command::Tick { time: position.time, batches: Vec::new() });
+            position.catalog.prepared_purges().iter().for_each(|purge| replica.send(Command::Purge(purge.clone())));
             let install = Install { held: Some(position.held(place)), opening: Opening::Changes, ..Install::default() };
             replica.migrate(position.planner.everything(), install, &opened);
         }
@@ -128,6 +129,7 @@ impl Replica {
             Entry::Tick(time, batches) => self.send(Command::Tick { time, batches }),
             Entry::Migration(migration, held) => self.migrate(*migration, Install { held, ..Install::default() }, &[]),
             Entry::Slices(slices) => self.send(Command::Backfill(slices)),
+            Entry::Purge(purge) => self.send(Command::Purge(purge)),
         }
     }
 

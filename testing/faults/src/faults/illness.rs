@@ -94,7 +94,7 @@ fn purge(nemesis: &mut Nemesis) -> Result<()> {
     execute(nemesis, &script)?;
     execute(nemesis, &format!("INSERT INTO {view}_of VALUES (1), (2)"))?;
     nemesis.note(format!("{view}_of is purged"));
-    execute(nemesis, &format!("PURGE FROM {view}_of WHERE n = 1"))?;
+    execute(nemesis, &format!("PURGE REBUILD FROM {view}_of WHERE n = 1"))?;
     let answer = get(nemesis, &format!("/v1/views/{view}"))?;
     let what = format!("a view of a purged table answered {:.300}", answer.body.to_string());
     ensure!(answer.status == Some(200), Violation { promise: Promise::Progress, what });

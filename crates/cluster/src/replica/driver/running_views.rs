@@ -15,7 +15,7 @@ use deltaflow_plan::{Migration, Planner};
 use crate::Host;
 use crate::feed::ViewDelta;
 use crate::replica::footprint::Footprint;
-use crate::replica::lookahead::Lookahead;
+use crate::replica::lookahead::{Lookahead, leave_out};
 use crate::replica::opening::Opened;
 use crate::replica::partial_checkpoints::DeferredViews;
 use crate::replica::process::Process;
@@ -87,6 +87,13 @@ impl RunningViews {
     ) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
         let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
+        // A purge comes after the batches of its tick, whereas a table is searched for its rows before them.
+        let batches = leave_out(change.iter().flat_map(|change| change.purges()).cloned().collect(), batches).await;
+        for edit in change.iter().flat_map(|change| &change.edits) {
+            if let Edit::Purge(purge) | Edit::PreparePurge(purge) = edit {
+                self.process.send(Command::Purge(purge.clone()));
+            }
+        }
         note(position.time, position.next, &batches);
         let bytes = batches.iter().map(|(.., rows)| rows.value_bytes()).sum();
         if self.host.memory.is_large_input(bytes) {
