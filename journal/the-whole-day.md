@@ -41,6 +41,11 @@ the sequencer spaced ticks 127 ms apart in the last minute. The busiest machines
 With four gateways, a shorter load ran at 3.3 million. Until expiry began, a row cost the workers 18 µs for both replicas, and their machines were 70% busy on average and 83% at most. So a deeper
 [backlog window](backlogs-are-paced-by-the-replicas.md) could gain a fifth at best, and we left it. Compaction kept up on 1.6 cores and 4.9 GB.
 
+## An eighth of the day, with long journeys
+
+**The question.** Do key tables and slabs hold 1.44 billion scans at the full rate when each of 120 million parcels is scanned throughout the hour, and on how many cores? One machine cannot
+tell us: the state and the log need about 100 GB of disk, and ours has 80. The disks of the machines that we can borrow have 23 GB free, so six shards are the fewest that fit.
+
 ## Compaction never finished
 
 **Problem.** In a first load of 240 million scans, the stores' disks went on growing by 200 MB a second after the load had ended. Three minutes in, no snapshot had been published, and
