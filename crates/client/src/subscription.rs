@@ -94,15 +94,16 @@ impl ViewSubscription {
     /// Waits, through any outage, until a later time is complete. Cancelling the call loses no changes.
     pub async fn next(&mut self) -> Result<CompletedTime> {
         loop {
-            let Some(connection) = &mut self.connection else {
-                self.connection = self.connect().await?;
+            let Some(connection) = self.connection.as_mut().filter(|connection| !connection.is_silent) else {
+                self.resume().await?;
                 continue;
             };
             let gateways = &self.client.gateways;
             // Resuming takes time, so a connection is left early only once it has got going.
             let hedging = self.hedges.as_mut().zip(connection.completed_at);
             let patience = hedging.as_ref().and_then(|(hedges, _)| gateways.patience(hedges));
-            if let Some(progress) = connection.progress(self.complete, patience.unwrap_or(self.timeout)).await? {
+            let timeout = patience.unwrap_or(self.timeout);
+            if let Some(progress) = connection.progress(self.complete, timeout).await? {
                 let now = *connection.completed_at.insert(std::time::Instant::now());
                 if let Some((hedges, began)) = hedging {
                     hedges.note_answer(began, now);
@@ -110,15 +111,30 @@ impl ViewSubscription {
                 (self.complete, self.timeout) = (Some(progress.complete), gateways.timeout());
                 return Ok(progress);
             }
-            if let Some((hedges, _)) = hedging
-                && patience.is_some_and(|patience| connection.last_progress.elapsed() >= patience)
-            {
+            connection.is_silent = connection.last_progress.elapsed() >= timeout;
+            if let Some((hedges, _)) = hedging.filter(|_| connection.is_silent && patience.is_some()) {
                 hedges.spend();
             }
             gateways.avoid(&connection.address);
-            self.connection = None;
+            self.connection.take_if(|connection| !connection.is_silent || self.timeout == MAX_SILENCE);
             self.timeout = MAX_SILENCE.min(2 * self.timeout);
         }
+    }
+
+    /// Tries to open a new connection. A silent one is kept until then, since its view may only be being rebuilt. Such a
+    /// view cannot be resumed, but carries on for those who stay connected.
+    async fn resume(&mut self) -> Result<()> {
+        match self.connect().await {
+            Ok(Some(connection)) => self.connection = Some(connection),
+            Ok(None) => {}
+            Err(refusal) => {
+                let silent = self.connection.as_mut().ok_or(refusal)?;
+                silent.is_silent = false;
+                silent.completed_at = None;
+                self.timeout = MAX_SILENCE;
+            }
+        }
+        Ok(())
     }
 
     async fn connect(&self) -> Result<Option<SubscriptionConnection>> {
@@ -223,4 +239,37 @@ impl SubscriptionConnection {
 fn is_worth_resuming(line: &[u8]) -> bool {
     let line: serde_json::Value = serde_json::from_slice(line).unwrap_or_default();
     matches!(line["error"]["code"].as_str(), Some("unavailable" | "overloaded"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    async fn answer(listener: &TcpListener, response: &str) -> TcpStream {
+        let mut stream = listener.accept().await.unwrap().0;
+        let mut request = BufReader::new(&mut stream).lines();
+        while request.next_line().await.is_ok_and(|line| line.is_some_and(|line| !line.is_empty())) {}
+        stream.write_all(response.as_bytes()).await.ok();
+        stream
+    }
+
+    #[tokio::test]
+    async fn a_view_that_is_silent_while_it_is_rebuilt_is_followed_on_the_old_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = ApiClient::new(vec![listener.local_addr().unwrap().to_string(); 2], None).unwrap();
+        tokio::spawn(async move {
+            let mut first = answer(&listener, "HTTP/1.1 200 OK\r\n\r\n{\"complete\":1}\n").await;
+            loop {
+                answer(&listener, "HTTP/1.1 410 Gone\r\nContent-Length: 0\r\n\r\n").await;
+                first.write_all(b"{\"complete\":2}\n").await.ok();
+            }
+        });
+        let mut subscription = ViewSubscription::new(client, "v");
+        for time in [1, 2] {
+            assert_eq!(subscription.next().await.unwrap().complete, time);
+        }
+    }
 }
