@@ -60,6 +60,8 @@ struct SubscriptionConnection {
     last_progress: Instant,
     /// When this connection last completed a time.
     completed_at: Option<std::time::Instant>,
+    /// Whether the connection has timed out, and is kept only until another has opened.
+    is_silent: bool,
 }
 
 #[derive(Deserialize)]
@@ -196,7 +198,16 @@ impl SubscriptionConnection {
         let address = address.into();
         let unread = BytesMut::new();
         let last_progress = Instant::now();
-        Self { address, response, unread, searched: 0, undeclared: Vec::new(), last_progress, completed_at: None }
+        Self {
+            address,
+            response,
+            unread,
+            searched: 0,
+            undeclared: Vec::new(),
+            last_progress,
+            completed_at: None,
+            is_silent: false,
+        }
     }
 
     /// Reads until a time later than `known` is declared complete. Returns `None` if the connection breaks or times
