@@ -1,38 +1,45 @@
 //! Turns the batches sent to a table with a primary key into changes to its rows, and takes rows out when they expire.
 
+#[cfg(test)]
+mod tests;
+
+use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_model::{self as model, Chunk, CommitTime, RowOrder};
 use deltaflow_state::{Arrangement, HeldRows, KeyRevision};
 use parking_lot::Mutex;
 
+use super::keyed_expiry::KeyedExpiry;
 use super::keyed_revision::{KeyedChanges, revise_in_batches};
 use super::table::RUN_WEIGHT;
-use super::table::admission::{Expiries, TableAdmission};
+use super::table::admission::TableAdmission;
 use super::{ByRole, Intake, PhysicalOperator, Pieces, StateRole, first_input};
 use crate::table_sketch::{SharedSketch, TableSketch};
 
+#[derive(Clone)]
 pub(super) struct KeyedTableOperator {
-    table: model::Table,
+    table: Rc<model::Table>,
     rows: Arrangement,
-    expiries: Option<Expiries>,
+    expiry: Option<KeyedExpiry>,
     sketch: SharedSketch,
 }
 
 impl PhysicalOperator for KeyedTableOperator {
     fn step(&mut self, now: CommitTime, sent: Vec<Vec<Chunk>>) -> Pieces {
-        let due = self.expiries.as_ref().map(|expiries| expiries.release(now)).into_iter().flatten();
-        let sent = first_input(&sent);
-        let admission = TableAdmission::new(&self.table, now, &self.expiries, &self.sketch);
+        self.sketch.lock().advance_to(now);
         let sketch = Arc::clone(&self.sketch);
-        sketch.lock().advance_to(now);
+        let expired = self.expiry.as_ref().map(|expiry| expiry.expire(now)).into_iter().flatten();
+        let expired = expired.inspect(move |expired| _ = (!expired.is_empty()).then(|| sketch.lock().record(expired)));
         // The rows that expire go first, so an upsert finds only rows that its changes may retract.
-        let rows = self.rows.clone();
-        let expired = due.filter(|due| !due.is_empty()).map(move |due| rows.apply(now, &due));
-        let expired = expired.inspect(move |expired| sketch.lock().record(expired));
-        let sent = admission.expired_as_deletes(&sent);
-        let changes = revise_in_batches(&self.rows, now, sent, RUN_WEIGHT, last_changes);
-        Box::new(expired.chain(changes.inspect(move |changes| admission.record(changes))))
+        let Self { table, rows, expiry, sketch } = self.clone();
+        let revise = move || {
+            let admission = TableAdmission::new(&table, now, &expiry.and_then(|expiry| expiry.schedule()), &sketch);
+            let sent = admission.expired_as_deletes(&first_input(&sent));
+            revise_in_batches(&rows, now, sent, RUN_WEIGHT, last_changes)
+                .inspect(move |changes| admission.record(changes))
+        };
+        Box::new(expired.chain(std::iter::once_with(revise).flatten()))
     }
 
     fn intake(&self) -> Intake {
@@ -47,11 +54,11 @@ impl PhysicalOperator for KeyedTableOperator {
 impl KeyedTableOperator {
     pub(super) fn new(table: &model::Table, arrangements: &ByRole<Arrangement>, now: CommitTime) -> Self {
         let rows = arrangements[&StateRole::Output].clone();
-        let expiries = Expiries::of(table, arrangements, now);
+        let expiry = KeyedExpiry::of(table, arrangements, now);
         let size = rows.size();
         let restored = super::table::content(table, &rows.latest(), now);
         let sketch = TableSketch::new(table, now, size.rows.saturating_sub(size.undone_rows()), restored);
-        Self { table: table.clone(), rows, expiries, sketch: Arc::new(Mutex::new(sketch)) }
+        Self { table: Rc::new(table.clone()), rows, expiry, sketch: Arc::new(Mutex::new(sketch)) }
     }
 }
 

@@ -14,6 +14,7 @@ mod departures;
 mod derive;
 mod distinct;
 mod join;
+mod keyed_expiry;
 mod keyed_revision;
 mod keyed_table;
 mod list;

@@ -121,10 +121,11 @@ impl WorkerClock {
         let rows = (running.scheduler.pool().limit_bytes() / QUEUE_BYTES_PER_ROW).clamp(1, MAX_STEP_ROWS);
         while Self::has_room_for_step(running, leap) {
             let arrangements = running.nodes.values().flat_map(|node| node.arrangements.values());
+            let in_key_tables = arrangements.clone().filter_map(|table| table.expiry_after(&leap.remaining, rows));
             let schedules =
                 arrangements.filter(|arrangement| arrangement.format().is_schedule() || arrangement.format().is_stream);
             let ends = schedules.filter_map(|schedule| step_end(&schedule.latest(), &leap.remaining, rows));
-            let Some(time) = ends.min() else { return true };
+            let Some(time) = ends.chain(in_key_tables).min() else { return true };
 
             let pool = running.scheduler.pool();
             self.ticks.send(time, &pool.hold(Chunk::empty(&[])));

@@ -5,6 +5,7 @@
 //! Readers cannot tell which, and each can be restored from the other's image. A key table that outgrows its share of
 //! the memory turns into runs.
 
+mod ageing;
 pub(crate) mod cache;
 mod deferred;
 mod in_place;

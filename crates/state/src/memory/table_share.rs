@@ -9,10 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::memory::{Charge, MemoryBudget};
 
-/// The tables may take this many fifths of the budget. Once half of it cannot spill, a burst can have rows refused.
-const SHARE_FIFTHS: usize = 2;
-/// Their share is less by this much, since the program and a burst of wide rows need nearly all of a small budget.
-const WITHHELD_BYTES: usize = 96 << 20;
+/// The tables may take so many twentieths of the budget, less so many bytes, by whichever pair gives them more. The first
+/// leaves a small budget to the program and a burst of wide rows. In a large one, all other state can go cold.
+const SHARES: [(usize, usize); 2] = [(8, 96 << 20), (14, 320 << 20)];
+/// A table gives way when the room that is left is less than this fraction of it.
+const ROOM_FRACTION: usize = 2;
 /// However small the budget is, they may take this fraction of it.
 const LEAST_SHARE_FRACTION: usize = 32;
 /// A table that has less than this fraction of an even share never has to give way, since that would free little.
@@ -91,10 +92,24 @@ impl TableCharge {
     }
 }
 
-/// Whether a table of `bytes` should give way, while all take `total_bytes`. It should once it is larger than the room that is
-/// left, so the largest go first.
+/// Whether a table of `bytes` should give way, while all take `total_bytes`. A larger one needs more room, so the largest go first.
 fn is_excessive(memory: &MemoryBudget, bytes: usize, total_bytes: usize) -> bool {
     let budget = memory.budget_bytes();
-    let share = (budget / 5 * SHARE_FIFTHS).saturating_sub(WITHHELD_BYTES).max(budget / LEAST_SHARE_FRACTION);
-    total_bytes + bytes > share && bytes > share / SMALL_FRACTION / memory.key_tables.tables.load(Relaxed)
+    let shares = SHARES.map(|(twentieths, withheld_bytes)| (budget / 20 * twentieths).saturating_sub(withheld_bytes));
+    let share = shares.into_iter().fold(budget / LEAST_SHARE_FRACTION, usize::max);
+    total_bytes + bytes / ROOM_FRACTION > share
+        && bytes > share / SMALL_FRACTION / memory.key_tables.tables.load(Relaxed)
+}
+
+#[test]
+fn a_large_budget_is_mostly_for_tables_and_a_small_one_is_not() {
+    for (budget_mib, tables_mib) in [(256, 6..9), (1 << 10, 360..400), (32 << 10, 20 << 10..23 << 10)] {
+        let memory = MemoryBudget::new(budget_mib << 20, std::path::PathBuf::new());
+        let shares = Vec::from_iter(std::iter::from_fn(|| TableShare::reserve(&memory, budget_mib << 12)));
+        assert!(
+            tables_mib.contains(&(memory.key_tables.bytes() >> 20)),
+            "{} tables fit in {budget_mib} MiB",
+            shares.len()
+        );
+    }
 }

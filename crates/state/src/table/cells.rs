@@ -26,7 +26,7 @@ pub(super) struct RowCodec {
     pub(super) key: Vec<usize>,
     layouts: Vec<Layout>,
     /// The position of each column's first word.
-    words: Vec<usize>,
+    pub(super) words: Vec<usize>,
     /// The key's columns that hold strings. A key's strings belong to its id, and all versions of its row share them.
     key_texts: Vec<usize>,
     /// The other columns that hold strings. Each version of a row owns these.
@@ -60,6 +60,12 @@ impl RowShape {
     #[inline(always)]
     pub(super) fn is_vacant(self, row: StoredRow<'_>) -> bool {
         row.word(self.first_flags) & 1 == 1
+    }
+
+    /// Whether any word of `row` is that of a null.
+    #[inline]
+    pub(super) fn has_nulls(self, row: &[i64]) -> bool {
+        row[self.first_flags] >> 1 != 0 || row[self.first_flags + 1..].iter().any(|&flags| flags != 0)
     }
 
     /// Whether the word at this position of `row` is that of a null.

@@ -43,6 +43,12 @@ impl IdAllocator {
         size_of_val(&*self.free) + size_of_val(&*self.blocks)
     }
 
+    /// No id from this one on has ever been in use.
+    #[inline]
+    pub(super) fn end(&self) -> usize {
+        self.end
+    }
+
     #[inline]
     pub(super) fn is_free(&self, id: KeyId) -> bool {
         self.free[id as usize / 64] >> (id % 64) & 1 == 1

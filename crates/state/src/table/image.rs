@@ -75,7 +75,7 @@ impl TableSnapshot {
     }
 
     /// Copies about `max_rows` rows from the start of `ranks`, with this `diff`. Also returns the first rank that remains.
-    fn copy(&self, ranks: RangeInclusive<KeyRank>, max_rows: usize, diff: Diff) -> (Run, Option<KeyRank>) {
+    pub(super) fn copy(&self, ranks: RangeInclusive<KeyRank>, max_rows: usize, diff: Diff) -> (Run, Option<KeyRank>) {
         let mut run = Run::unindexed(&self.table.memory, Vec::new());
         let mut rest = Some(ranks);
         while let Some(ranks) = rest.take_if(|_| run.len() < max_rows) {

@@ -51,6 +51,7 @@ struct IndexBucket {
 }
 
 /// Where in an index each of some keys belongs.
+#[derive(Default)]
 pub(super) struct KeyAddresses {
     pub(super) ranks: Vec<KeyRank>,
     pub(super) hashes: Vec<u64>,

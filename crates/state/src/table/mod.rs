@@ -14,10 +14,12 @@
 //! Invariant: what a snapshot of a time reads depends only on the changes before that time. Nothing here leaves memory,
 //! so a table that has [outgrown](KeyTable::is_outgrown) its share must give way to runs.
 
+mod ages;
 mod cells;
 mod fences;
 mod ids;
 mod image;
+mod image_reader;
 mod index;
 mod pins;
 mod read;
@@ -33,16 +35,20 @@ mod text;
 mod undo;
 mod upkeep;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
+use deltaflow_ir::Expiry;
 use deltaflow_model::work::{self, Work};
 use deltaflow_model::{Chunk, CommitTime};
 use parking_lot::{Mutex, RwLock};
 
+use self::ids::NO_ID;
 pub(crate) use self::image::TableImage;
 use self::image::{ChangedKeys, LastImage};
+use self::image_reader::ImageReader;
+use self::index::KeyAddresses;
 use self::pins::PinnedTimes;
 pub(crate) use self::pins::TableReader;
 use self::read::LocatedKeys;
@@ -53,7 +59,6 @@ use crate::format::{Sorted, StateFormat};
 use crate::memory::MemoryBudget;
 use crate::memory::table_share::{TableCharge, TableShare};
 use crate::run::Run;
-use crate::run::cursor::MergeCursor;
 use crate::snapshot::Found;
 
 /// How many rows ahead of the one that it reads a loop prefetches.
@@ -77,6 +82,8 @@ struct SharedTable {
     changed: Mutex<ChangedKeys>,
     charge: Mutex<TableCharge>,
     is_outgrown: AtomicBool,
+    /// When rows expire, if the table finds them by itself.
+    expiry: OnceLock<Expiry>,
     format: Arc<StateFormat>,
     /// The position of every column.
     columns: Vec<usize>,
@@ -115,6 +122,7 @@ impl KeyTable {
             changed: Mutex::default(),
             charge: Mutex::new(TableCharge::new(memory)),
             is_outgrown: AtomicBool::new(false),
+            expiry: OnceLock::new(),
             format: Arc::clone(format),
             columns: (0..format.layouts.len()).collect(),
             memory: Arc::clone(memory),
@@ -135,13 +143,12 @@ impl KeyTable {
             return None;
         }
         let table = Self::new(format, memory, sizes);
-        // The table will be about as large as the runs. Reserving that keeps several from filling the share only to give up.
-        let expected_bytes: usize = runs.iter().map(|run| run.bytes()).sum();
+        // Reserving the table's size keeps several from filling the share only to give up.
+        let expected_bytes = ImageReader::expected_bytes(format, runs, time);
         let mut reserved = TableShare::reserve(memory, expected_bytes)?;
-        for rows in MergeCursor::new(format, runs, |run| 0..run.len()).without_expired(time.next()) {
-            reserved.set(expected_bytes.saturating_sub(table.bytes() + rows.heap_bytes()));
-            table.insert(time, &format.sort(&rows));
-            *table.0.changed.lock() = ChangedKeys::default();
+        for rows in ImageReader::new(format, runs, time, sizes) {
+            reserved.set(expected_bytes.saturating_sub(table.bytes() + rows.rows.heap_bytes()));
+            table.load(time, rows);
             if table.is_outgrown() {
                 return None;
             }
@@ -218,8 +225,7 @@ impl KeyTable {
         let keys = entries.keys.gather_columns(&Vec::from_iter(writes.iter().map(|write| write.key)));
         self.0.changed.lock().note(time, keys, gains, sizes.journal_weight.max(store.len / 2));
         self.upkeep(store, sizes.upkeep_steps + 2 * writes.len());
-        let is_unsuited = store.len > sizes.max_rows || store.codec.text.longest_key_bytes > MAX_KEY_BYTES;
-        self.0.is_outgrown.fetch_or(is_unsuited || self.0.charge.lock().is_excessive(), Relaxed);
+        self.review_size(store);
     }
 
     /// Applies `changes` at `time`. A key gets the row that is added under it, or loses its row if there are only
@@ -242,6 +248,26 @@ impl KeyTable {
     /// Frees some of what readers have passed. Writes do so too, so this matters once they have stopped.
     pub(crate) fn tidy(&self) {
         self.upkeep(&mut self.0.store.write(), TIDY_FACTOR * self.0.sizes.upkeep_steps);
+    }
+
+    /// Adds rows whose keys the table lacks, as if they had been there since before any reader or image.
+    fn load(&self, time: CommitTime, Sorted { ranks, rows }: Sorted) {
+        if rows.is_empty() {
+            return;
+        }
+        work::count(Work::RowsWritten, rows.len());
+        let addresses = KeyAddresses { ranks, hashes: rows.seeded_hashes(self.0.format.key.iter().copied()) };
+        let writes = Vec::from_iter(rows.positions().map(|row| KeyWrite { key: row, row, is_put: true }));
+        let store = &mut *self.0.store.write();
+        store.changed_at = Some(time);
+        store.write(&LocatedKeys { addresses, ids: vec![NO_ID; rows.len()] }, &writes, &rows, None);
+        self.upkeep(store, 0);
+        self.review_size(store);
+    }
+
+    fn review_size(&self, store: &TableStore) {
+        let is_unsuited = store.len > self.0.sizes.max_rows || store.codec.text.longest_key_bytes > MAX_KEY_BYTES;
+        self.0.is_outgrown.fetch_or(is_unsuited || self.0.charge.lock().is_excessive(), Relaxed);
     }
 
     fn entries_with(&self, keys: Chunk, columns: &[usize], max_weight: usize) -> Option<TableEntries> {

@@ -25,6 +25,8 @@ pub struct TableSizes {
     pub(super) small_run_weight: usize,
     /// How many entries and ids one call frees, besides two for each row that it writes.
     pub(super) upkeep_steps: usize,
+    /// About how many expired rows are deleted at once.
+    pub(super) expired_rows: usize,
 }
 
 impl TableSizes {
@@ -40,6 +42,7 @@ impl TableSizes {
         journal_weight: 16 << 10,
         small_run_weight: 64 << 10,
         upkeep_steps: 1024,
+        expired_rows: 8 << 10,
     };
 
     /// Sizes for tests, with which a few rows take every path.
@@ -54,6 +57,7 @@ impl TableSizes {
         journal_weight: 1024,
         small_run_weight: 8,
         upkeep_steps: 1,
+        expired_rows: 2,
     };
 
     /// For tests: the same sizes, with which a table turns into runs once it has more than `max_rows`.

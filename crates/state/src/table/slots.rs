@@ -198,21 +198,31 @@ impl SlotBlock {
     /// The same rows, all packed.
     #[cold]
     fn repack(&self, shape: RowShape, slots: usize, loose_fields: &[RowField]) -> Self {
-        let mut cells = vec![0; slots * shape.width];
-        let unpack = |(slot, words)| {
-            let (row, link) = self.get(slot * self.slot_bytes as usize, loose_fields);
-            row.unpack(words);
+        let row = &mut vec![0; shape.width][..];
+        let unpack = |slot: usize, words: &mut [i64]| {
+            let (stored, link) = self.get(slot * self.slot_bytes as usize, loose_fields);
+            match self.is_packed {
+                true => stored.unpack(words),
+                false => load_unpacked(&stored.data[WORD_BYTES..], words),
+            }
             link
         };
-        let links = Vec::from_iter(cells.chunks_exact_mut(shape.width).enumerate().map(unpack));
+        let mut spans = vec![WordSpan::EMPTY; shape.width];
+        for slot in 0..slots {
+            unpack(slot, row);
+            if shape.has_nulls(row) {
+                (0..shape.width).filter(|&word| !shape.is_null(row, word)).for_each(|word| spans[word].add(row[word]));
+            } else {
+                spans.iter_mut().zip(&*row).for_each(|(span, &word)| span.add(word));
+            }
+        }
 
         let mut bit = 8 * LINK_BYTES as u32 + 1;
         let field = |word: usize| {
-            let values = cells.chunks_exact(shape.width).filter(|row| !shape.is_null(row, word)).map(|row| row[word]);
             let (base, mask) = match word == shape.first_flags {
                 // With no base, the flag of a vacant row is one bit of the slot.
-                true => (0, u64::MAX >> values.fold(1, |all, flags| all | flags).leading_zeros()),
-                false => fit(self.is_packed.then(|| &self.fields[word]), &Vec::from_iter(values)),
+                true => (0, u64::MAX >> (spans[word].any_bits | 1).leading_zeros()),
+                false => spans[word].fit(self.is_packed.then(|| &self.fields[word])),
             };
             // A field must lie within one word that begins at a byte.
             if bit % 8 + mask.count_ones() > u64::BITS {
@@ -228,12 +238,18 @@ impl SlotBlock {
 
         let data = vec![0; slots * slot_bytes as usize + WORD_BYTES];
         let mut packed = Self { data, fields, loose: Vec::new(), slot_bytes, is_packed: true };
-        for (slot, (row, link)) in cells.chunks_exact(shape.width).zip(links).enumerate() {
+        for slot in 0..slots {
+            let link = unpack(slot, row);
             let fits = packed.set_in_place(shape, slot, row, link);
             assert!(fits, "a block's fields fit its rows");
         }
         packed
     }
+}
+
+#[inline]
+fn load_unpacked(bytes: &[u8], row: &mut [i64]) {
+    row.iter_mut().zip(bytes.as_chunks().0).for_each(|(word, bytes)| *word = i64::from_le_bytes(*bytes));
 }
 
 #[inline]
@@ -247,19 +263,50 @@ fn loose_position(head: u64) -> Option<usize> {
     (head >> u32::BITS & 1 == 1).then_some(usize::from((head >> u32::BITS) as u16 >> 1))
 }
 
-/// The base and the mask of a field for these `words`. Low bits in which they all agree, as the ends of equally long strings
-/// do, are left out. A field that has been outgrown gets room to grow by half, on the side where it grew, so that a
-/// drifting value outgrows it ever more seldom.
-fn fit(old: Option<&RowField>, words: &[i64]) -> (i64, u64) {
-    let Some(&first) = words.first() else { return (0, 0) };
-    if let Some(old) = old.filter(|old| words.iter().all(|&word| old.fits(word))) {
-        return (old.base, old.mask);
+/// What a field must hold.
+#[derive(Clone, Copy)]
+struct WordSpan {
+    least: i64,
+    most: i64,
+    any_bits: i64,
+    all_bits: i64,
+}
+
+impl WordSpan {
+    const EMPTY: Self = Self { least: i64::MAX, most: i64::MIN, any_bits: 0, all_bits: -1 };
+
+    #[inline(always)]
+    fn add(&mut self, word: i64) {
+        self.least = self.least.min(word);
+        self.most = self.most.max(word);
+        self.any_bits |= word;
+        self.all_bits &= word;
     }
-    let (least, most) = words.iter().fold((first, first), |(least, most), &it| (least.min(it), most.max(it)));
-    let agreed_bits = words.iter().fold(0, |differing, word| differing | (word ^ first)).trailing_zeros() % u64::BITS;
-    let steps = most.abs_diff(least) >> agreed_bits;
-    let wanted_steps = if old.is_some() { steps.saturating_add(steps / 2) } else { steps };
-    let max_steps = u64::MAX.unbounded_shr(wanted_steps.leading_zeros().max(agreed_bits));
-    let steps_below = if old.is_some_and(|old| least < old.base) { (max_steps - steps) / 2 } else { 0 };
-    (least.wrapping_sub_unsigned(steps_below << agreed_bits), max_steps << agreed_bits)
+
+    /// The base and the mask of a field for these words. Low bits in which they all agree, as the ends of equally long strings
+    /// do, are left out. A field that has been outgrown gets room to grow by half, on the side where it grew, so that a
+    /// drifting value outgrows it ever more seldom.
+    fn fit(self, old: Option<&RowField>) -> (i64, u64) {
+        let Self { least, most, any_bits, all_bits } = self;
+        if least > most {
+            return (0, 0);
+        }
+        let agreed_bits = (any_bits ^ all_bits).trailing_zeros();
+        let has_all = |old: &&RowField| {
+            let distance = |word: i64| word.wrapping_sub(old.base) as u64;
+            old.fits(least)
+                && old.fits(most)
+                && distance(least) <= distance(most)
+                && agreed_bits >= old.mask.trailing_zeros()
+        };
+        if let Some(old) = old.filter(has_all) {
+            return (old.base, old.mask);
+        }
+        let agreed_bits = agreed_bits % u64::BITS;
+        let steps = most.abs_diff(least) >> agreed_bits;
+        let wanted_steps = if old.is_some() { steps.saturating_add(steps / 2) } else { steps };
+        let max_steps = u64::MAX.unbounded_shr(wanted_steps.leading_zeros().max(agreed_bits));
+        let steps_below = if old.is_some_and(|old| least < old.base) { (max_steps - steps) / 2 } else { 0 };
+        (least.wrapping_sub_unsigned(steps_below << agreed_bits), max_steps << agreed_bits)
+    }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use deltaflow_model::{Chunk, CommitTime, Diff};
 use parking_lot::Mutex;
 
+use super::ages::AgeBounds;
 use super::cells::RowCodec;
 use super::ids::{IdAllocator, KeyId, NO_ID};
 use super::index::{KeyAddresses, KeyIndex};
@@ -23,6 +24,8 @@ pub(super) struct TableStore {
     pub(super) codec: RowCodec,
     pub(super) slots: SlotArray,
     pub(super) log: UndoLog,
+    /// This is `None` unless the table finds its own expired rows.
+    pub(super) ages: Option<AgeBounds>,
     /// The rescued rows of old snapshots, by their time.
     pub(super) rescues: BTreeMap<CommitTime, RescuedRows>,
     /// Rescued rows that no one will read again, and that are being freed.
@@ -57,6 +60,7 @@ impl TableStore {
             slots: SlotArray::new(codec.shape, sizes.block_bits),
             log: UndoLog::new(codec.shape.width, sizes.log_chunk_bits),
             codec,
+            ages: None,
             rescues: BTreeMap::new(),
             retired: Vec::new(),
             deletions: VecDeque::new(),
@@ -70,7 +74,8 @@ impl TableStore {
     pub(super) fn bytes(&self) -> usize {
         let rescued: usize = self.rescues.values().chain(&self.retired).map(RescuedRows::bytes).sum();
         let earlier = self.log.bytes() + rescued + self.deletions.capacity() * size_of::<KeyDeletion>();
-        self.index.bytes() + self.ids.bytes() + self.slots.bytes() + self.codec.text.bytes() + earlier
+        let ages = self.ages.as_ref().map_or(0, AgeBounds::bytes);
+        self.index.bytes() + self.ids.bytes() + self.slots.bytes() + self.codec.text.bytes() + ages + earlier
     }
 
     /// Makes some `writes` of `rows` to distinct `keys`. The old rows go to the log if `logged_from` says where the entries of
@@ -105,6 +110,9 @@ impl TableStore {
                         let id = self.ids.take();
                         self.codec.store_key(rows, row as usize, new_row);
                         self.slots.set(id, new_row, logged_from.map_or(0, |_| self.log.append(id, 0, None, 0)));
+                        if let Some(ages) = &mut self.ages {
+                            ages.lower(id, new_row[ages.word]);
+                        }
                         added.push(keys.addresses.entry(key as usize, id));
                         1
                     }
@@ -145,6 +153,9 @@ impl TableStore {
             self.deletions.push_back(KeyDeletion { position: self.log.head, id });
             return -1;
         };
+        if let Some(ages) = self.ages.as_mut().filter(|ages| !had_row || new_row[ages.word] < old.word(ages.word)) {
+            ages.lower(id, new_row[ages.word]);
+        }
         self.codec.share_key(old, new_row);
         self.slots.set(id, new_row, link);
         Diff::from(!had_row)

@@ -228,6 +228,50 @@ fn keys_of_one_rank_are_told_apart() {
 }
 
 #[test]
+fn a_table_tells_keys_of_one_rank_apart() {
+    // A rank has 36 bits of the hash of a text, so among so many there are some pairs.
+    let format = Arc::new(StateFormat::unique(&[Layout::Bytes, Layout::Word], &[0], &[]));
+    let rows = (0..1_000_000).map(|key| ([Value::Bytes(format!("{key}").into()), Value::Word(key)], 1));
+    let all = format.sort(&Chunk::from_rows(&format.layouts, rows));
+    let ties =
+        Vec::from_iter((1..all.ranks.len() as u32).filter(|&at| all.ranks[at as usize - 1] == all.ranks[at as usize]));
+    assert!(!ties.is_empty());
+    let [firsts, seconds] = [1, 0].map(|back| all.gather(&Vec::from_iter(ties.iter().map(|at| at - back))));
+    let both = format.sort(&Chunk::concat(&[firsts.rows.clone(), seconds.rows.clone()]));
+
+    let table = KeyTable::new(&format, &MemoryBudget::unbounded(), TableSizes::TINY);
+    let reader = table.reader(CommitTime(1));
+    table.insert(CommitTime(1), &firsts);
+    table.insert(CommitTime(2), &seconds);
+    table.insert(CommitTime(3), &format.sort(&firsts.rows.negate()));
+    for (before, expected) in [(2, &firsts), (3, &both), (4, &seconds)] {
+        let snapshot = reader.before(CommitTime(before));
+        assert_eq!(snapshot.find(&both.rows.project([0]), &[0, 1], usize::MAX).unwrap().rows, expected.rows);
+        assert_eq!(values(&snapshot), expected.rows.column(1).words());
+        let restored =
+            KeyTable::restore(&format, &table.0.memory, TableSizes::TINY, CommitTime(3), &snapshot.image().runs());
+        assert_eq!(values(&restored.unwrap().latest()), expected.rows.column(1).words());
+    }
+}
+
+#[test]
+fn a_restore_reserves_for_the_rows_that_are_left_and_keeps_few_pages() {
+    let table = words(TableSizes::USUAL);
+    let mut random = Rng::with_seed(1);
+    let rows = (0..100_000).map(|key| ([key, random.i64(..)].map(Value::Word), 1));
+    table.insert(CommitTime(1), &table.0.format.sort(&Chunk::from_rows(&[Layout::Word; 2], rows)));
+    let mut runs = image(&table, 2).runs();
+    let bytes = runs[0].bytes();
+    runs.extend([(); 2].map(|()| Arc::new(table.latest().copy(KeyRank::MIN..=KeyRank::MAX, usize::MAX, 0).0)));
+    assert!((bytes / 2..bytes * 3 / 2).contains(&ImageReader::expected_bytes(&table.0.format, &runs, CommitTime(1))));
+
+    let _files = Vec::from_iter(runs.iter().map(|run| save(run)));
+    let pieces = ImageReader::new(&table.0.format, &runs, CommitTime(1), TableSizes::USUAL);
+    assert_eq!(pieces.map(|piece| piece.rows.len()).sum::<usize>(), 100_000);
+    assert!(runs.iter().all(|run| run.pages().iter().filter(|page| page.is_in_memory()).count() <= 1));
+}
+
+#[test]
 fn keys_that_several_joins_ask_for_are_searched_once_for_each_version() {
     let table = words(TableSizes::TINY);
     let reader = table.reader(CommitTime(1));

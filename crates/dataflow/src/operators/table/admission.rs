@@ -42,7 +42,8 @@ impl Expiries {
         self.schedule.borrow_mut().release(now)
     }
 
-    fn add(&self, now: CommitTime, changes: &Chunk) {
+    /// Schedules the opposites of `changes`, to rows that expire after `now`.
+    pub(crate) fn add(&self, now: CommitTime, changes: &Chunk) {
         let due = self.expiry.of_each(changes).map(|time| time.0 as i64).collect();
         self.schedule.borrow_mut().add(now, &changes.negate(), due);
     }
