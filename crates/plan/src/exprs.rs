@@ -152,6 +152,14 @@ pub(crate) fn is_never_true(term: &Expr) -> bool {
     matches!(term, Expr::Literal(Value::Null | Value::Word(0), _))
 }
 
+/// Whether `filter` has a term that cannot fail, and also its negation. `NOT IN` looks for nulls in its subquery, which
+/// often has `IS NOT NULL` for that very reason.
+pub(crate) fn is_contradictory(filter: &[Expr]) -> bool {
+    let terms = BTreeSet::from_iter(filter);
+    let is_denied = |term: &Expr| matches!(term, Expr::Call(Function::Not, negated, _) if terms.contains(&negated[0]));
+    filter.iter().any(|term| is_denied(term) && !term.can_fail())
+}
+
 /// The position of `item` in `list`. The item is appended if the list lacks it.
 pub(crate) fn intern<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|known| *known == item).unwrap_or_else(|| {

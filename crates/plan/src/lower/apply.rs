@@ -6,7 +6,7 @@ use deltaflow_scalar::{Expr, Map};
 use super::context::Lowering;
 use super::stream::Stream;
 use crate::estimate::Estimate;
-use crate::exprs::{as_column, conjuncts, inline, is_never_true, simplify};
+use crate::exprs::{as_column, conjuncts, inline, is_contradictory, is_never_true, simplify};
 use crate::facts::Facts;
 
 impl Lowering<'_> {
@@ -96,7 +96,7 @@ impl Lowering<'_> {
             |expr: &Expr| if expr.can_fail() { simplify(expr.clone(), &nullable, &computed) } else { expr.clone() };
         let project = computed.iter().map(again).collect();
         let fused = Stream { node: stream.node, map: Map { filter, project } };
-        if self.is_empty(&fused) || fused.map.filter.iter().any(is_never_true) {
+        if self.is_empty(&fused) || fused.map.filter.iter().any(is_never_true) || is_contradictory(&fused.map.filter) {
             return self.constant(&fused.types(), Vec::new());
         }
         fused

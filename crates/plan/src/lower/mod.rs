@@ -22,6 +22,7 @@ mod dimensions;
 mod frames;
 mod join;
 mod magnitudes;
+mod partitioned;
 mod partners;
 mod placement;
 mod recursion;

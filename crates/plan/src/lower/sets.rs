@@ -45,14 +45,18 @@ impl Lowering<'_> {
         if self.is_unique_on(&rows, &rows.columns()) {
             return rows;
         }
+        self.group_where_partitioned(&rows, &Vec::from_iter(0..rows.width()), Self::remove_duplicates)
+    }
+
+    fn remove_duplicates(&mut self, rows: &Stream) -> Stream {
         let (stored, map) = rows.each_column_once();
         if let Some(node) = self.derive(&stored, KeyFunction::Distinct) {
             return Stream { node, map };
         }
-        if self.is_worth_keeping_latest_copies(&rows) {
+        if self.is_worth_keeping_latest_copies(rows) {
             // The top-k breaks ties by the time at which rows expire, with the latest first.
             let window = Window { group: (0..rows.width()).collect(), order: Vec::new(), ranking: Ranking::RowNumber };
-            let latest = self.top(&rows, &window, 1);
+            let latest = self.top(rows, &window, 1);
             // The time is dropped at once, or a reader that shares the whole node would take each new copy for a change.
             return self.settle(&latest);
         }

@@ -122,7 +122,10 @@ impl Lowering<'_> {
         if self.is_unique_on(rows, &window.group.iter().map(|&column| rows.column(column)).collect::<Vec<_>>()) {
             return rows.clone();
         }
+        self.group_where_partitioned(rows, &window.group, |this, rows| this.rank_groups(rows, window, limit))
+    }
 
+    fn rank_groups(&mut self, rows: &Stream, window: &Window, limit: u64) -> Stream {
         // Keep the column by which rows expire, since it may allow the node to forget losers.
         let width = rows.width();
         let rows = self.with_window_time(rows);

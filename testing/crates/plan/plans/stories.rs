@@ -31,6 +31,11 @@ fn derived() {
 }
 
 #[test]
+fn beside_joins() {
+    tell("beside_joins");
+}
+
+#[test]
 fn time() {
     tell("time");
 }

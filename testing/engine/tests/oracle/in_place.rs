@@ -43,6 +43,23 @@ const WITH_DIMENSION: [&str; 8] = [
     "SELECT a.id, a.v FROM a JOIN b USING (id) JOIN d ON d.id = a.g WHERE b.g = 1 ORDER BY 2, 1 LIMIT 4",
 ];
 
+/// The first two partition `e` by a column with nulls. The others group it by that column, or look such groups up.
+const BESIDE_JOINS: [&str; 13] = [
+    "SELECT e.id, e.g, e.v, e.at < a.at AS x, a.g AS w FROM e JOIN a ON a.id = e.v",
+    "SELECT e.id, e.g, e.v, e.at < b.at AS x, b.g AS w FROM e JOIN b ON b.id = e.v",
+    "SELECT v, count(*), min(id), max(g), count(DISTINCT g) AS kinds FROM e GROUP BY v",
+    "SELECT DISTINCT g, v FROM e WHERE id > 9",
+    "SELECT v, sum(6 / (id - 7)) FROM e WHERE g = 1 GROUP BY v",
+    "SELECT id, (SELECT count(*) FROM e WHERE e.v = a.v AND e.g > 0) FROM a",
+    "SELECT id FROM a WHERE (SELECT max(e.id) FROM e WHERE e.v = a.v) > 30",
+    "SELECT id, (SELECT sum(b.g) FROM b WHERE b.v = a.v) FROM a",
+    "SELECT id, n FROM a FULL JOIN (SELECT v, count(*) AS n FROM b GROUP BY v) r USING (v)",
+    "SELECT id, n FROM a JOIN (SELECT v, count(*) AS n FROM b GROUP BY v) r ON r.v IS NOT DISTINCT FROM a.v",
+    "SELECT id FROM a WHERE v NOT IN (SELECT v FROM e WHERE id = 3)",
+    "SELECT g, count(*) FROM e WHERE v NOT IN (SELECT v FROM a WHERE id < 4 AND v IS NOT NULL) GROUP BY g",
+    "SELECT id FROM a WHERE v NOT IN (SELECT id FROM e WHERE v = 3)",
+];
+
 /// Only a row that the join and the clock let through may fail.
 const FALLIBLE: [&str; 3] = [
     "SELECT id, 6 / (v - 7) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.id = a.id AND b.v > 5)",

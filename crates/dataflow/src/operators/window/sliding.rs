@@ -69,6 +69,8 @@ struct SlidingBatch {
     /// The positions in the piece of the rows that were taken.
     taken: Range<usize>,
     output: Chunk,
+    /// Whether the output is known to have each row at most once.
+    is_net: bool,
     /// The first row whose frames might have a later change.
     unsettled_from: Chunk,
 }
@@ -154,7 +156,7 @@ impl SlidingPass {
     }
 
     /// Applies the changes that a `batch` took, and returns the output that is settled.
-    fn apply(&mut self, SlidingBatch { taken, output, unsettled_from }: SlidingBatch) -> Chunk {
+    fn apply(&mut self, SlidingBatch { taken, output, is_net, unsettled_from }: SlidingBatch) -> Chunk {
         let (piece, first) = self.piece.as_mut().expect("a batch is part of a piece");
         *first = taken.end;
         if let PassPurpose::Change(state, time) = &self.purpose {
@@ -166,7 +168,10 @@ impl SlidingPass {
         if let PassPurpose::Scan(_) = self.purpose {
             return output;
         }
-        let output = Chunk::concat(&Vec::from_iter(self.held_back.take().into_iter().chain([output]))).consolidate();
+        let output = match self.held_back.take().filter(|rows| !rows.is_empty()) {
+            None if is_net => output,
+            held_back => Chunk::concat(&Vec::from_iter(held_back.into_iter().chain([output]))).consolidate(),
+        };
         if !has_more {
             return output;
         }
@@ -224,9 +229,16 @@ impl SlidingFrames {
                 listing.push(self.reach, range.clone().map(|row| (row, changed(row), 1)));
             }
         }
+        let is_single = |(&copies, &change): (&Diff, &Diff)| matches!((copies, change), (0, 0 | 1) | (1, 0 | -1));
+        let is_net = !is_scan && stored.iter().zip(&near.changes).all(is_single);
+        let pairs = is_net.then(|| listing.pairs(near.rows.len()));
         let output = self.evaluate(&near.rows, listing, allowance)?;
-        let output = if is_scan { output.filter(|row| output.diffs()[row] != 0) } else { output };
-        Ok(SlidingBatch { output, unsettled_from: self.unsettled_from(&near), taken: near.taken })
+        let output = match pairs {
+            Some(pairs) => without_unchanged(&output, near.rows.width(), &pairs),
+            None if is_scan => output.filter(|row| output.diffs()[row] != 0),
+            None => output,
+        };
+        Ok(SlidingBatch { output, is_net, unsettled_from: self.unsettled_from(&near), taken: near.taken })
     }
 
     /// The listed `rows`, each followed by the values of the functions.
@@ -268,6 +280,17 @@ impl SlidingFrames {
     }
 }
 
+/// Removes from `output` those `pairs` of places that agree in the columns from `first_value` on.
+fn without_unchanged(output: &Chunk, first_value: usize, pairs: &[[usize; 2]]) -> Chunk {
+    let values = RowOrder::by_columns(output, output, first_value..output.width());
+    let mut is_kept = vec![true; output.len()];
+    for &[before, after] in pairs.iter().filter(|&&[before, after]| values.equal(before, after)) {
+        is_kept[before] = false;
+        is_kept[after] = false;
+    }
+    output.filter(|place| is_kept[place])
+}
+
 /// Lists of rows, in which each copy of a row has a place of its own as far as a frame could tell.
 #[derive(Default)]
 struct ListedCopies {
@@ -279,6 +302,13 @@ struct ListedCopies {
 }
 
 impl ListedCopies {
+    /// The two places of each of so many `rows` that is listed twice.
+    fn pairs(&self, rows: usize) -> Vec<[usize; 2]> {
+        let mut earlier = vec![None; rows];
+        let pair = |(place, &row): (usize, &u32)| Some([earlier[row as usize].replace(place)?, place]);
+        self.picks.iter().enumerate().filter_map(pair).collect()
+    }
+
     /// Adds a list of `rows`, each given by its position, its number of copies, and the sign of its output.
     ///
     /// Of a row with many copies, all but the first and the last few have only each other in their frames. One place

@@ -5,7 +5,7 @@
 //!
 //! This rule is for joins of two large inputs. `dimensions` has already dealt with the joins to small ones.
 
-use deltaflow_ir::{JoinType, Operator, Relation};
+use deltaflow_ir::{JoinType, Node, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 
 use super::measures::Measure;
@@ -89,6 +89,16 @@ impl Lowering<'_> {
         // Grouping may cost as much as the join, so prefer a shared copy of the left side if there is one.
         let right = &block.parts[step.right].rows;
         if self.shares_left_side(&part.rows, right, &step.keys) {
+            return false;
+        }
+
+        // With per-query placement the groups must be stored a second time for the join. Two kinds do not repay that.
+        // The join's arrangement counts equal rows by itself. And each row of a
+        // table that expires is an entity with few matches, so there would be nearly as many groups as rows.
+        let only_counts = arguments.iter().all(|argument| argument.columns().is_empty());
+        let right_key = Vec::from_iter(step.keys.iter().map(|key| key.right.clone()));
+        let expires = matches!(self.graph.node(right.node), Node::Table(table) if table.retention.is_some());
+        if self.context.places_per_query && (only_counts || expires && self.is_unique_on(right, &right_key)) {
             return false;
         }
 

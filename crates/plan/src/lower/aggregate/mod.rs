@@ -193,6 +193,10 @@ impl Lowering<'_> {
     /// Groups by the first `keys` columns, and sums each other column. A sum of the constant 1 uses the node's row
     /// count.
     fn sum(&mut self, rows: &Stream, keys: usize) -> Stream {
+        self.group_where_partitioned(rows, &Vec::from_iter(0..keys), |this, rows| this.add_sum(rows, keys))
+    }
+
+    fn add_sum(&mut self, rows: &Stream, keys: usize) -> Stream {
         let mut stored = Vec::new();
         let mut summed = rows.map.project[keys..].to_vec();
         let mut project: Vec<Expr> = rows.map.project[..keys]

@@ -2,6 +2,7 @@
 
 mod band;
 mod block;
+mod grouped;
 mod in_place;
 mod key;
 mod order;

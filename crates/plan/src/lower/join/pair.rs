@@ -57,6 +57,7 @@ impl Lowering<'_> {
         // Normalize the keys, so that equivalent joins become the same node.
         let surplus = if kind == JoinKind::Inner { self.take_surplus(&left, &right, &mut keys) } else { Vec::new() };
         self.order_keys(&left, &right, &mut keys);
+        let right = self.grouped_for_lookup(&left, &right, &keys).unwrap_or(right);
         let (right, has_nulls_removed) = self.without_null_keys(&left, right, &keys);
 
         // Arrange both sides by the key, and join the arrangements.

@@ -6,13 +6,13 @@
 
 use std::ops::Range;
 
-use deltaflow_ir::{JoinKind, JoinType, Operator, Relation};
-use deltaflow_scalar::{Expr, Map};
+use deltaflow_ir::{JoinKind, JoinType, Node, Operator, Relation};
+use deltaflow_scalar::{Expr, Function, Map};
 
 use super::band::ConditionalJoin;
 use super::block::{JoinBlock, JoinStep, guards_of_side};
 use super::key::{Key, take_left_terms, take_right_terms};
-use crate::exprs::{as_equality, columns_of, conjuncts, is_never_true, same, simplify};
+use crate::exprs::{as_column, as_equality, columns_of, conjuncts, is_never_true, same, simplify};
 use crate::lower::context::Lowering;
 use crate::lower::request::Needed;
 use crate::lower::stream::Stream;
@@ -169,6 +169,17 @@ impl Lowering<'_> {
             return choices.iter().fold(left, unmatched);
         }
         let right = self.filter(right, take_right_terms(&mut terms, left.width()));
+
+        // `NOT IN` removes the left rows that are null if the right side has any row. The others need not be stored for that.
+        if let ([is_null @ Expr::Call(Function::IsNull, tested, _)], JoinKind::Anti) = (&terms[..], kind)
+            && as_column(&tested[0]).is_some()
+            && !left.map.can_fail()
+            && !matches!(self.graph.node(left.node), Node::Union(_))
+        {
+            let [nulls, others] = [is_null.clone(), !is_null.clone()].map(|test| self.filter(left.clone(), vec![test]));
+            let nulls = self.matching(nulls, right, Vec::new(), kind);
+            return self.union(vec![others, nulls]);
+        }
         let mut residue = terms.clone();
         let mut keys = Key::take_all(&mut residue, left.width());
 
