@@ -72,6 +72,15 @@ fn joins_that_read_their_sides_in_place_stay_right() {
     hold_queries_to_postgres(&queries(), 0);
 }
 
+#[test]
+fn groupings_beside_joins_stay_right() {
+    let named = |(number, sql): (usize, &str)| {
+        let comparison = if sql.contains('/') { Comparison::MayFail } else { Comparison::Rows };
+        OracleQuery { comparison, ..query(format!("q{number}"), sql) }
+    };
+    hold_queries_to_postgres(&BESIDE_JOINS.into_iter().enumerate().map(named).collect_vec(), 0);
+}
+
 /// Checks views of these `queries` over the tables `a`, `b`, `d` and `e`. So many percent of the rows have one of two ids.
 pub(crate) fn hold_queries_to_postgres(queries: &[OracleQuery], hot_percent: usize) {
     hush_timely();
