@@ -9,16 +9,10 @@
 
 use std::cmp::Ordering;
 
-use deltaflow_model::{Chunk, Layout, RowOrder, SortKey, bounds};
+use deltaflow_model::{Chunk, Layout, RowOrder, SortKey, bounds, sort_prefixes};
 
 use crate::format::rank::KeyRank;
 
-/// Input that consists of up to about this many sorted stretches is sorted by merging them. Other input is sorted
-/// afresh.
-const MAX_STRETCHES: usize = 16;
-/// From this many rows on, they are sorted by buckets, unless they are in no more stretches than the next limit allows.
-const MIN_ROWS_FOR_BUCKETS: usize = 128;
-const MAX_LONG_STRETCHES: usize = 4;
 /// With fewer spare bits than this, one more column would break too few ties to be worth adding.
 const MIN_BITS: u32 = 8;
 /// With fewer rows than this, comparing columns directly is cheaper than adding them to the numbers.
@@ -50,7 +44,7 @@ pub(crate) fn sort(rows: &Chunk, ranks: &[KeyRank], mut terms: &[SortKey], expec
     {
         terms = rest;
     }
-    let mut order = prefixes.sort();
+    let mut order = prefixes.sort(expects_ties);
     if !(has_ranks && terms.is_empty()) && order.is_last.contains(&false) {
         order.break_ties((!has_ranks).then_some(ranks), &RowOrder::new(rows, rows, terms));
     }
@@ -95,60 +89,15 @@ impl Prefixes {
         dropped == 0
     }
 
-    fn sort(self) -> SortedPositions {
-        let Self { mut numbers, position_bits, .. } = self;
-        let stretches = 1 + numbers.windows(2).filter(|pair| pair[0] > pair[1]).take(MAX_STRETCHES).count();
-        if stretches > MAX_LONG_STRETCHES && numbers.len() >= MIN_ROWS_FOR_BUCKETS {
-            numbers = sort_by_buckets(&numbers);
-        } else if stretches > MAX_STRETCHES {
-            numbers.sort_unstable();
-        } else if stretches > 1 {
-            numbers.sort();
-        }
+    fn sort(self, expects_ties: bool) -> SortedPositions {
+        let Self { mut numbers, position_bits, spare_bits } = self;
+        sort_prefixes(&mut numbers, u64::BITS - position_bits - spare_bits, expects_ties);
         let mut is_last = vec![true; numbers.len()];
         for (is_last, pair) in is_last.iter_mut().zip(numbers.windows(2)) {
             *is_last = (pair[0] ^ pair[1]) >> position_bits != 0;
         }
         SortedPositions { rows: numbers.iter().map(|number| (number % (1 << position_bits)) as u32).collect(), is_last }
     }
-}
-
-/// Sorts `numbers` in linear time if their leading bits are spread evenly, and otherwise no slower than by comparisons.
-fn sort_by_buckets(numbers: &[u64]) -> Vec<u64> {
-    /// A bucket with more numbers than this is sorted by itself.
-    const MAX_INSERTED: u32 = 12;
-    // There are one or two buckets for each number, as long as their counts stay in the cache.
-    let bits = (numbers.len().ilog2() + 1).min(14);
-    let bucket = |number: u64| (number >> (u64::BITS - bits)) as usize;
-    let mut ends = vec![0_u32; 1 << bits];
-    numbers.iter().for_each(|&number| ends[bucket(number)] += 1);
-    let mut crowded = Vec::new();
-    let mut start = 0;
-    for end in &mut ends {
-        let size = std::mem::replace(end, start);
-        if size > MAX_INSERTED {
-            crowded.push(start as usize..(start + size) as usize);
-        }
-        start += size;
-    }
-    let mut sorted = vec![0; numbers.len()];
-    for &number in numbers {
-        let end = &mut ends[bucket(number)];
-        sorted[*end as usize] = number;
-        *end += 1;
-    }
-    crowded.into_iter().for_each(|bucket| sorted[bucket].sort_unstable());
-    // Every number is now within a few places of its own.
-    for next in 1..sorted.len() {
-        let number = sorted[next];
-        let mut at = next;
-        while at > 0 && sorted[at - 1] > number {
-            sorted[at] = sorted[at - 1];
-            at -= 1;
-        }
-        sorted[at] = number;
-    }
-    sorted
 }
 
 impl SortedPositions {
@@ -192,14 +141,16 @@ fn sort_tie(rows: &mut [u32], is_last: &mut [bool], order: &RowOrder<'_>) {
 }
 
 #[test]
-fn buckets_sort_numbers_however_unevenly_they_are_spread() {
+fn prefixes_are_sorted_however_unevenly_they_are_spread() {
     let mut random = fastrand::Rng::with_seed(1);
     for len in [1, 2, 128, 1000, 40_000] {
-        for max_shift in [0, 10, 63] {
-            let mut numbers = Vec::from_iter((0..len).map(|_| random.u64(..) >> random.u32(..=max_shift)));
-            let sorted = sort_by_buckets(&numbers);
-            numbers.sort_unstable();
-            assert_eq!(sorted, numbers);
+        for shifts in [0..=0, 0..=10, 0..=63, 30..=33, 45..=63, 63..=63] {
+            let words = Vec::from_iter((0..len).map(|_| random.i64(..) >> random.u32(shifts.clone())));
+            let mut prefixes = Prefixes::new(len);
+            prefixes.append(&words, random.bool());
+            let mut expected = Vec::from_iter(0..len);
+            expected.sort_by_key(|&row| prefixes.numbers[row as usize]);
+            assert_eq!(prefixes.sort(random.bool()).rows, expected);
         }
     }
 }
