@@ -3,6 +3,7 @@
 mod band;
 mod block;
 mod cases;
+mod grouped;
 mod in_place;
 mod key;
 mod order;
