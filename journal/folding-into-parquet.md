@@ -20,6 +20,7 @@ a busy machine, one run each.
 
 Sorting would save a fifth of the disk for 0.13 of a core at full load. We are well within 16 bytes and short of cores, so
 rows are only grouped by a period of event time, which is all that expiry needs. Marrow's own scans come to 8.9 bytes.
+Files are now [sorted where that pays](packing-table-files.md).
 
 **Upserts.** Files of tombstones and new versions would be cheapest to write, but then no other tool could read a table
 without knowing our rules. So the file that a change hits is rewritten, and a span of keys on each file spares the rest.

@@ -262,8 +262,11 @@ impl Batcher {
     fn draft(&mut self, lane: Lane, now: Instant) {
         while self.gather_until[lane as usize] <= now && self.can_draft(lane) {
             let tickets = self.gather(lane, now);
-            // After a full segment, lingering would only limit the rate.
-            if lane != Lane::Solo && self.queues[lane as usize].is_empty() {
+            // While ticks admit several full segments of backlog each, lingering would only limit the rate.
+            let is_fast_load = lane == Lane::Backlog
+                && self.admitted_backlog_weight > 2 * self.segment_weight(lane)
+                && !self.queues[lane as usize].is_empty();
+            if lane != Lane::Solo && !is_fast_load {
                 self.gather_until[lane as usize] = now + self.linger.duration();
             }
             if !tickets.is_empty() {
