@@ -25,6 +25,7 @@ all admitted offers half as much again, and does not linger. Below 200,000 rows 
 
 **So Marrow gains nothing that we could measure.** A third pair of its runs was lost to a port that was still in use.
 In these runs a gateway never lingered after a full segment. Wide rows under `--memory 256MiB` then peaked 3 to 12 MB higher, so it now skips the linger only in a fast load.
+Their peak is then as it was, and the count loads at 4.5 to 5.3 million a second, on a less crowded machine.
 
 ## What did not work
 
