@@ -165,8 +165,6 @@ impl NearSchedule {
             self.horizon = time.next();
             self.now = time;
             self.begin(now);
-        } else if time.0 / 1000 < now.0 / 1000 {
-            self.schedule.changes().tidy();
         }
     }
 
