@@ -38,7 +38,7 @@ The whole small benchmark in 2 GiB ran twice, on four cores that also made the l
 | about 25 | 490 | 56.3 | 18.5 | 106 | 828 | 64 |
 
 A scan took more than at half the size. The count of keys probed suggests that a fifth of the loaded rows were never coded. A fast load seals runs that span several slabs, and a part of
-less than a quarter of a slab keeps its keys. We did not confirm this, so count the uncoded rows before anything else.
+less than a quarter of a slab keeps its keys. We did not confirm this, and it [proved a small part](slabs-in-little-memory.md).
 
 The next table is from `operators`, with the two builds run alternately. CPU is that of the whole run, with its load.
 

@@ -31,7 +31,9 @@ Only a table with a primary key is swept, since a restart reads all of such a ta
 
 ## What it costs
 
-- Windows of several lengths on one deadline each keep a near schedule, where they shared a whole one.
+- Windows of several lengths on one deadline each keep a near schedule, where they shared a whole one. `depot_dashboards.py` has six.
+  In one run of `operators` for each build, side by side, its temporal filters took 0.092 cores before and 0.073 after, and all its state went from 268 to 256 MB.
+  The second build had other changes too. The checksums agreed.
 - Each such filter sweeps at its first tick after a restart. If the table has turned into runs, that reads it from disk.
 
 ## What is left
