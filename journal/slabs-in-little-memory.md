@@ -23,6 +23,8 @@ The scans took about 20 bytes each, where [we had expected 11.7](slabs.md#wrong-
 2. **The later parts of a slab are coded** from a sixteenth of it, and its coded runs are merged. A run of keys gives out ids until its own slab expires.
 3. **Extracts.** The benchmark holds less than an hour, so its `DISTINCT` by hour looks in every slab at every tick. It needs 6 bits of a row, and a cold page now leaves those in memory.
 4. A tally that is still being taken is given up after 10 s without a change, since its scan kept old runs alive.
+5. A new run is cut before the runs of an old slab join it. Its slab is judged by a random row, which was sometimes a late one, and a whole old slab was then written again for a few rows.
+   The test that old pages stay as they are failed 3 times in 200 for that reason.
 
 Each figure is one run. Bytes and counts are firm. The machine was shared, at a load of 25 to 100 on 32 cores, so times are rough.
 

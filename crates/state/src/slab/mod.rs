@@ -130,7 +130,7 @@ impl Slabs {
         let mut is_coding = false;
         for ((slab, is_coded), own) in &by_slab.chunk_by(place) {
             let own = Vec::from_iter(own);
-            let chosen = runs_to_merge(cut, own.clone(), size);
+            let chosen = runs_to_merge(cut, own.clone(), size, now);
             // A load of many slabs at once leaves runs that need no merge, but that are worth coding.
             let longest = chosen.iter().map(|run| run.len()).max().unwrap_or(own[own.len() - 1].len());
             let to_code = Vec::from_iter(own.iter().filter(|run| run.len() <= longest).cloned());
@@ -185,7 +185,7 @@ impl Slabs {
 }
 
 /// Chooses among the runs of one `slab`, smallest first, in state that has this `size` in all.
-fn runs_to_merge(cut: SlabCut, slab: Vec<Arc<Run>>, size: StateSize) -> Vec<Arc<Run>> {
+fn runs_to_merge(cut: SlabCut, slab: Vec<Arc<Run>>, size: StateSize, now: CommitTime) -> Vec<Arc<Run>> {
     let own: StateSize = slab.iter().map(|run| run.size()).sum();
     if slab.len() > 1 && own.undone_rows() * MAX_REWRITES_PER_DROPPED_ROW >= own.rows {
         return slab;
@@ -193,6 +193,10 @@ fn runs_to_merge(cut: SlabCut, slab: Vec<Arc<Run>>, size: StateSize) -> Vec<Arc<
     // A run that has rows of other slabs must be rewritten. The others join it from the smallest up.
     let (mut chosen, others): (Vec<_>, Vec<_>) = slab.into_iter().partition(|run| cut.divides(run));
     let is_needed = !chosen.is_empty();
+    // Its slab is known only from a sample, which may have been its one late row. So it is cut before an old slab joins it.
+    if is_needed && cut.home_of(&chosen[0]).0 < now.0.saturating_add(SLABS as u64 / 2 * cut.width_ms()) {
+        return chosen;
+    }
     let mut merged: StateSize = chosen.iter().map(|run| run.size()).sum();
     let tiny_weight = PAGE_ROWS.min(size.rows / (SLABS * SLABS));
     let mut joining = 0;
