@@ -33,7 +33,7 @@ const LARGE_OFFSET: CostNotice = CostNotice {
 };
 const EVERY_TICK: CostNotice = CostNotice {
     problem: "every row is computed again at every tick, because its value depends on now()",
-    hint: "Aggregate first and subtract from now() afterwards, or round the clock with date_trunc.",
+    hint: "Aggregate or sort by the time and subtract from now() afterwards, or round the clock with date_trunc, or count whole minutes with floor(extract(epoch FROM now() - t) / 60).",
 };
 const EVERY_PAIR: CostNotice = CostNotice {
     problem: "a change to one side of a join, or to a total, meets every row of the other side",

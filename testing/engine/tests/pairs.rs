@@ -27,7 +27,7 @@ fn an_exists_needs_one_witness() {
         "b.at BETWEEN a.at - interval '1 day' AND a.at",
         "b.t > a.t AND b.t < a.t + 100000",
         "b.at <= a.at AND a.at - b.at < interval '1 day'",
-        "b.t <= a.t AND b.until + 100000 > a.t",
+        "b.t <= a.t AND b.until::bigint + 100000 > a.t",
     ];
     check(conditions.iter().flat_map(|condition| {
         let exists = format!("EXISTS (SELECT FROM b WHERE b.k = a.k AND {condition})");
@@ -47,8 +47,10 @@ fn a_join_on_periods_uses_both_bounds() {
         "a.t BETWEEN b.t AND coalesce(b.until, a.t)",
         "a.t < b.until AND b.t < a.until",
         "(a.t < b.until OR b.until IS NULL) AND (b.t < a.until OR a.until IS NULL)",
+        "a.t < b.t + 25 AND b.t < a.t + 25",
         "greatest(a.t, b.t) < least(a.until, b.until)",
         "(a.at, interval '15 s') OVERLAPS (b.at, interval '15 s')",
+        "a.t::text LIKE b.until::text || '%'",
         "abs(a.t - b.t) < 30",
         "abs(a.t::float8 - b.t) < 30",
         "a.t - b.t BETWEEN 0 AND 30",
@@ -123,6 +125,28 @@ fn a_top_k_is_seen_behind_an_expression_and_behind_the_clock() {
     let ages = ["now() - at", "extract(epoch FROM now() - at) / 60"]
         .map(|age| format!("SELECT id, {age} AS age FROM a ORDER BY age DESC, id LIMIT 5"));
     check(ranks.into_iter().chain(ages));
+}
+
+#[test]
+fn a_moving_mean_and_the_clock_revise_only_the_rows_that_they_pass() {
+    let value = "v::text::float8";
+    check([
+        format!(
+            "SELECT count(*) FROM (SELECT {value} AS v, avg({value}) OVER (PARTITION BY k) AS m FROM a) r WHERE v > 1.9 * m"
+        ),
+        format!("SELECT count(*) FROM a WHERE {value} > (SELECT 1.9 * avg({value}) FROM a b WHERE b.k = a.k)"),
+        "SELECT id, floor(extract(epoch FROM now() - at) / 60) FROM a WHERE at < now() - interval '20 minutes'".into(),
+        "SELECT floor(extract(epoch FROM now() - at) / 3600)::int, count(*) FROM a GROUP BY 1".into(),
+    ]);
+}
+
+#[test]
+fn a_row_is_not_copied_for_each_of_its_hopping_windows() {
+    for call in ["count(*)", "avg(v), max(v)", "count(DISTINCT v)"] {
+        let view = format!("SELECT window_start, k, {call} FROM HOP(a, at, '2 hours', '100 hours') GROUP BY 1, 2");
+        let [each_row, _] = costs(&view, SIZES[1]);
+        assert!(each_row < 10, "{view} takes {each_row} updates for a row");
+    }
 }
 
 fn check(views: impl IntoIterator<Item = String>) {

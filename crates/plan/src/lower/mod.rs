@@ -49,7 +49,7 @@ use self::request::everything;
 use self::stream::Stream;
 use crate::exprs::{conjuncts, inline_map, instance_filter, is_never_true};
 use crate::facts::Facts;
-use crate::failures;
+use crate::{failures, rewrite};
 
 /// The result of lowering one query.
 pub(crate) struct Lowered {
@@ -71,7 +71,8 @@ pub(crate) struct Lowered {
 
 /// Plans a relation that has been [prepared](crate::prepare).
 pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
-    let relation = &partners::drop_failing_strays(&join::regroup_joins(&crate::rewrite::avoid_pairs(relation)));
+    let relation = join::regroup_joins(&rewrite::forgive_compared_values(relation));
+    let relation = &rewrite::avoid_pairs(&partners::drop_failing_strays(&relation));
     let [barriers, barriers_for_now] = barriers::find(relation);
     let mut lowering = Lowering {
         context,

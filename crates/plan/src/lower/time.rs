@@ -20,6 +20,7 @@ use crate::clock::{
     solve_within_range, turning_points,
 };
 use crate::exprs::{call, case, conjuncts, inline, intern, opaque_columns};
+use crate::rewrite::ElapsedUnits;
 
 /// Rows in doubt take a clock rather than more turning points than this, since a plan grows with their square. It is enough
 /// for one comparison with a quotient. A clock costs nothing without rows, but keeps a view from sharing a plan.
@@ -147,6 +148,7 @@ impl Lowering<'_> {
         match exprs().map(turning_points).collect() {
             Some::<Vec<_>>(points) => self.apply_by_stretches(rows, request, points.concat()),
             None if exprs().any(is_solvable_in_stages) => self.apply_in_stages(&rows, request),
+            None if let Some(age) = ElapsedUnits::only_one_in(exprs()) => self.apply_by_phases(rows, request, &age),
             None => {
                 // Only the rows in odd zones need a clock that moves every minute.
                 let is_odd = is_in_odd_zone(exprs());
@@ -207,7 +209,7 @@ impl Lowering<'_> {
 
     /// Applies `request` by appending a clock column, which stands for `now()`. `read` puts that column into the request's
     /// expressions, and returns the grain in milliseconds.
-    fn apply_by_clock(
+    pub(super) fn apply_by_clock(
         &mut self,
         rows: Stream,
         request: &Map,

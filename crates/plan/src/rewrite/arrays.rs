@@ -10,8 +10,8 @@ use deltaflow_model::Type;
 use deltaflow_scalar::ArrayFunction::{ArrayContains, ArrayOverlaps, ArrayPosition, MakeArray, Subscript};
 use deltaflow_scalar::{Coercion, Comparison, Expr, Function, TextFunction};
 
-use super::sides::{JoinedSides, SideSplit, fails_only_by_overflow, has_only_overflows};
-use crate::exprs::{call, conjuncts, is_never_true, same};
+use super::sides::{JoinedSides, SideSplit};
+use crate::exprs::{call, can_fail, conjuncts, is_never_true, same};
 
 /// A test of an `array` of one side against an operand of the other. Each reads its own side's columns.
 struct ArraySearch {
@@ -55,7 +55,7 @@ fn searches(expr: &Expr) -> bool {
 }
 
 fn by_elements(mut join: JoinedSides) -> Option<Relation> {
-    if !(join.has_many_pairs() && has_only_overflows(&join.left) && has_only_overflows(&join.right)) {
+    if !join.has_many_pairs() || can_fail(&join.left) || can_fail(&join.right) {
         return None;
     }
     let split = join.split();
@@ -198,7 +198,7 @@ fn position(array: &Expr, value: &Expr) -> Expr {
     Expr::Call(Function::Array(ArrayPosition), vec![array.clone(), value.clone()], Type::Int4)
 }
 
-/// Whether `expr` can fail only by overflow, or by making an array that is too large.
+/// Whether `expr` can fail only by making an array that is too large.
 fn fails_only_by_size(expr: &Expr) -> bool {
     let mut rest = expr.clone();
     let mut are_operands_safe = true;
@@ -211,9 +211,9 @@ fn fails_only_by_size(expr: &Expr) -> bool {
             _ => false,
         };
         if makes_array {
-            are_operands_safe &= part.children().all(fails_only_by_overflow);
+            are_operands_safe &= !part.children().any(Expr::can_fail);
             *part = Expr::null(part.ty());
         }
     });
-    are_operands_safe && fails_only_by_overflow(&rest)
+    are_operands_safe && !rest.can_fail()
 }

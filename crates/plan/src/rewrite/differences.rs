@@ -61,11 +61,12 @@ fn between(end: &Expr, start: &Expr, is_below: bool, limit: Expr, is_absolute: b
             [call("+", [start.clone(), limit.clone()]), call("-", [end.clone(), limit])]
         }
         // A rounded distance is at least half the true one. With a NaN or an infinity it is below no finite limit.
+        // A modest limit is lost in the rounding of the greatest floats, so the bounds cannot overflow.
         (Type::Float8, Type::Float8) => {
             let is_modest = call("<", [call("abs", [limit.clone()]), Expr::bigint(i64::MAX)]).fold();
             (is_absolute && is_modest == Expr::boolean(true)).then_some(())?;
             let twice = call("+", [limit.clone(), limit]).fold();
-            [call("+", [start.clone(), twice.clone()]), call("-", [end.clone(), twice])]
+            [call("+", [start.clone(), twice.clone()]), call("-", [end.clone(), twice])].map(Expr::or_null)
         }
         (ty, other) if are_alike(ty, other) && (is_integer(ty) || is_instant(ty)) => {
             let limit = if limit.ty() == Type::Interval { as_span(limit) } else { limit };

@@ -2,15 +2,19 @@
 //!
 //! Each module has one rule, and states the conditions under which it is exact. See `journal/quadratic-plans.md`.
 //!
-//! Invariant: a rule changes neither the rows of a query nor how its ties are broken. It may compute arithmetic that can
-//! only overflow for rows that have no match, as a band join does, but nothing else that can fail.
+//! Invariant: a rule changes neither the rows of a query nor how its ties are broken. Nor does it make a row without a match fail,
+//! other than where a time plus an interval of the row leaves the calendar.
 
 mod ages;
 mod arrays;
 mod differences;
+mod elapsed;
 mod extremes;
+mod means;
 mod nearest;
+mod panes;
 mod periods;
+mod prefixes;
 mod ranks;
 mod sides;
 mod sweep;
@@ -19,32 +23,49 @@ mod witnesses;
 use deltaflow_ir::{JoinType, Operator, Relation};
 
 pub(crate) use self::ages::order_without_clock;
-pub(crate) use self::periods::{PeriodCase, implied_bounds, period_cases};
+pub(crate) use self::elapsed::ElapsedUnits;
+pub(crate) use self::panes::HopPanes;
+pub(crate) use self::periods::{PeriodCase, implied_bounds, period_cases, without_overflow};
 pub(crate) use self::ranks::cap_behind_expression;
 pub(crate) use self::sides::fails_only_by_overflow;
 
-/// Applies the rules for joins to a prepared relation.
+/// Applies the rules for joins and for hopping windows to a prepared relation.
 ///
 /// It runs after literals have become parameters, since a parameter cannot be lifted through the union of a sweep.
+/// It also runs after failing rows have been matched with their partners, which a sweep would hide.
 pub(crate) fn avoid_pairs(relation: &Relation) -> Relation {
-    if !relation.parts().iter().any(|part| matches!(part.operator(), Operator::Join { .. })) {
+    if !relation.parts().iter().any(|part| matches!(part.operator(), Operator::Join { .. } | Operator::Union { .. })) {
         return relation.clone();
     }
+    rewrite_parts(relation, |part| match part.operator() {
+        Operator::Join { kind: JoinType::Semi | JoinType::Anti, .. } => {
+            arrays::join_on_elements(part).or_else(|| witnesses::of_exists(part))
+        }
+        Operator::Join { .. } | Operator::Filter { .. } => arrays::join_on_elements(part),
+        Operator::Distinct { input } => witnesses::of_distinct(input),
+        Operator::Aggregate { input, keys, aggregates } => {
+            extremes::of_groups(input, keys, aggregates).or_else(|| panes::count_first_panes(input, keys, aggregates))
+        }
+        Operator::Top { input, window, offset, limit: Some(limit) } => {
+            nearest::candidates(input, window, offset.saturating_add(*limit))
+                .map(|fewer| part.operator().map_inputs(|_| fewer.clone()).into())
+        }
+        _ => None,
+    })
+}
+
+/// Applies the rule of `means.rs`, which has to see the query before its failing rows are set apart.
+pub(crate) fn forgive_compared_values(relation: &Relation) -> Relation {
+    rewrite_parts(relation, |part| match part.operator() {
+        Operator::Filter { input, predicate } => means::forgive_compared_value(input, predicate),
+        _ => None,
+    })
+}
+
+/// Replaces each part of `relation` for which `rule` gives another, from the leaves up.
+fn rewrite_parts(relation: &Relation, rule: impl Fn(&Relation) -> Option<Relation>) -> Relation {
     relation.rewrite(|original, operator| {
         let part = if original.operator().inputs() == operator.inputs() { original.clone() } else { operator.into() };
-        let rewritten = match part.operator() {
-            Operator::Join { kind: JoinType::Semi | JoinType::Anti, .. } => {
-                arrays::join_on_elements(&part).or_else(|| witnesses::of_exists(&part))
-            }
-            Operator::Join { .. } | Operator::Filter { .. } => arrays::join_on_elements(&part),
-            Operator::Distinct { input } => witnesses::of_distinct(input),
-            Operator::Aggregate { input, keys, aggregates } => extremes::of_groups(input, keys, aggregates),
-            Operator::Top { input, window, offset, limit: Some(limit) } => {
-                nearest::candidates(input, window, offset.saturating_add(*limit))
-                    .map(|fewer| part.operator().map_inputs(|_| fewer.clone()).into())
-            }
-            _ => None,
-        };
-        rewritten.unwrap_or(part)
+        rule(&part).unwrap_or(part)
     })
 }

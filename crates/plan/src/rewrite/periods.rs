@@ -5,12 +5,15 @@
 //!
 //! Invariant: a pair that passes the condition passes each implied bound, and belongs to exactly one case.
 
-use deltaflow_scalar::{Comparison, Expr, Function};
+use deltaflow_model::Type;
+use deltaflow_scalar::{Comparison, Expr, Function, TimeFunction};
 use itertools::Itertools;
 
 use super::differences::bounds_of_difference;
-use super::sides::{SideSplit, are_alike, is_less};
-use crate::exprs::{as_column, conjuncts, simplify};
+use super::prefixes::bounds_of_prefix;
+use super::sides::{SideSplit, are_alike, is_integer, is_less};
+use crate::clock::is_instant;
+use crate::exprs::{as_column, call, conjuncts, simplify};
 use crate::ties::{MAX_TERMS, terms as size};
 
 /// Some of the pairs of a join.
@@ -28,6 +31,28 @@ pub(crate) fn implied_bounds(terms: &[Expr], split: usize, nullable: &[bool]) ->
         if bounds.is_empty() || null_that_may_pass(term, terms, nullable).is_none() { bounds } else { Vec::new() }
     };
     terms.iter().flat_map(of_term).collect()
+}
+
+/// Restates the bounds among `terms` so that a row without a match cannot make them overflow, or else leaves them out.
+/// Integers saturate, which changes a bound only where the original term fails. Times are left as they are.
+pub(crate) fn without_overflow(terms: Vec<Expr>, split: usize) -> Vec<Expr> {
+    let saturate = |part: &mut Expr| {
+        let Expr::Call(function @ (Function::Add | Function::Subtract), operands, ty) = &*part else { return };
+        if is_integer(*ty) && part.can_fail() && operands.iter().all(|operand| is_integer(operand.ty())) {
+            let by = operands[1].clone();
+            let by = if *function == Function::Add { by } else { call("~", [by]).shift_count(1).fold() };
+            *part = Expr::Call(Function::Time(TimeFunction::Shift), vec![operands[0].clone(), by], Type::Int8);
+        }
+    };
+    let restated = |mut term: Expr| {
+        if SideSplit(split).ordered(&term).is_none() {
+            return Some(term);
+        }
+        term.children_mut().for_each(saturate);
+        let is_safe = term.children().all(|operand| !operand.can_fail() || is_instant(operand.ty()));
+        is_safe.then_some(term)
+    };
+    terms.into_iter().filter_map(restated).collect()
 }
 
 /// Divides the pairs in two, so that each part has more bounds than the whole.
@@ -74,7 +99,7 @@ fn bounds_without_nulls(term: &Expr, split: SideSplit) -> Vec<Expr> {
     }
     let mut bounds = Vec::new();
     for term in conjuncts([simplify(term.clone(), &|_| false, &[])]) {
-        bounds.extend(bounds_of_overlaps(&term).into_iter().flatten());
+        bounds.extend(bounds_of_overlaps(&term).or_else(|| bounds_of_prefix(&term)).into_iter().flatten());
         let Expr::Call(Function::Compare(how), operands, _) = &term else { continue };
         if matches!(how, Comparison::Eq | Comparison::Ne) {
             continue;

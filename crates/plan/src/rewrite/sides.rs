@@ -9,7 +9,7 @@ use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::is_instant;
-use crate::exprs::{as_column, as_equality, conjuncts, fails_itself, inline, same};
+use crate::exprs::{as_column, as_equality, can_fail, conjuncts, inline, same};
 use crate::lower::is_unique_on;
 use crate::ties::{MAX_TERMS, terms};
 
@@ -71,7 +71,8 @@ impl SideSplit {
     pub(super) fn compared(self, term: &Expr) -> Option<(&Expr, Comparison, &Expr)> {
         let Expr::Call(Function::Compare(how), operands, _) = term else { return None };
         let [left, right] = self.one_of_each(&operands[0], &operands[1])?;
-        let is_usable = operands.iter().all(|it| it.ty().is_stored_in_order()) && is_harmless(term);
+        let is_usable =
+            operands.iter().all(|it| it.ty().is_stored_in_order() && fails_only_by_overflow(it) && !it.mentions_now());
         is_usable.then(|| (left, if self.is_right(&operands[1]) { *how } else { how.flipped() }, right))
     }
 
@@ -213,10 +214,38 @@ impl JoinedSides {
 
     /// Whether the sides and the terms may be computed for rows that have no match, and that is likely to pay.
     pub(super) fn can_summarize(&self) -> bool {
-        let is_safe = |side: &Relation| !is_small(side) && has_only_overflows(side);
-        let is_usable =
-            |term| if self.split().is_mixed(term) { is_harmless(term) } else { fails_only_by_overflow(term) };
+        let split = self.split();
+        let is_usable = |term: &Expr| match term {
+            _ if !split.is_mixed(term) => !term.can_fail(),
+            _ if term.mentions_now() => false,
+            _ if split.key(term).is_some() => term.children().all(fails_only_by_overflow),
+            // A difference is still computed only for pairs.
+            Expr::Call(Function::Compare(_), operands, _) if split.compared(term).is_none() => operands
+                .iter()
+                .all(|it| split.difference(it).map_or(!it.can_fail(), |(a, b, _)| !a.can_fail() && !b.can_fail())),
+            _ => !term.can_fail() || self.is_band_join(),
+        };
+        let is_safe = |side: &Relation| !is_small(side) && !can_fail(side);
         self.has_many_pairs() && self.terms.iter().all(is_usable) && is_safe(&self.left) && is_safe(&self.right)
+    }
+
+    /// Whether the join as it is written is a band join, which computes all its comparisons' operands for every row.
+    fn is_band_join(&self) -> bool {
+        fn is_scattered(side: &Relation) -> bool {
+            match down_to_source(side).last().map(Relation::operator) {
+                Some(Operator::Distinct { input }) => is_scattered(input),
+                source => matches!(source, Some(Operator::Table(table)) if table.partition_by.is_empty()),
+            }
+        }
+        let bounds = Vec::from_iter(self.comparisons().into_iter().map(|term| self.split().ordered(term)));
+        let is_one_band = match bounds[..] {
+            [Some(_)] => true,
+            [Some(this), Some(that)] => is_less(this.1) != is_less(that.1) && (this.0 == that.0 || this.2 == that.2),
+            _ => false,
+        };
+        let drops_left_rows = matches!(self.kind, JoinType::Inner | JoinType::Semi);
+        let has_same_rows = drops_left_rows || self.left_condition() == Expr::boolean(true);
+        is_one_band && has_same_rows && is_scattered(&self.left) && is_scattered(&self.right)
     }
 
     pub(super) fn rebuilt(self) -> Relation {
@@ -241,7 +270,7 @@ fn may_compare_sides(condition: &Expr) -> bool {
 }
 
 /// Restates `relation` as some columns over rows that have no projection among their topmost filters.
-fn without_projections(relation: &Relation) -> Option<(Relation, Vec<Expr>)> {
+pub(super) fn without_projections(relation: &Relation) -> Option<(Relation, Vec<Expr>)> {
     match relation.operator() {
         Operator::Project { input, exprs } if !exprs.iter().any(Expr::mentions_now) => {
             let (rows, columns) = without_projections(input)?;
@@ -279,25 +308,20 @@ fn is_small(relation: &Relation) -> bool {
     })
 }
 
-/// Whether every expression in `relation` [`fails_only_by_overflow`].
-pub(super) fn has_only_overflows(relation: &Relation) -> bool {
-    relation.parts().into_iter().flat_map(|part| part.operator().exprs()).all(fails_only_by_overflow)
-}
-
 /// Whether `expr` can fail only where arithmetic overflows. A bound is computed for every row of its side, as a key is,
 /// so it must not be something that the rest of the condition may be there to guard, such as a division.
 pub(crate) fn fails_only_by_overflow(expr: &Expr) -> bool {
     match expr {
-        Expr::Call(Function::Add | Function::Subtract | Function::Multiply, operands, _) => {
+        Expr::Call(Function::Add | Function::Subtract | Function::Multiply | Function::Canonical, operands, _) => {
             operands.iter().all(fails_only_by_overflow)
         }
-        _ => !expr.can_fail() || !fails_itself(expr) && expr.children().all(fails_only_by_overflow),
+        _ => !expr.can_fail(),
     }
 }
 
 /// Whether `expr` may be computed once and for all for any row.
 pub(super) fn is_harmless(expr: &Expr) -> bool {
-    fails_only_by_overflow(expr) && !expr.mentions_now()
+    !expr.can_fail() && !expr.mentions_now()
 }
 
 /// The value of which `expr` is the [canonical](Expr::canonical) form.

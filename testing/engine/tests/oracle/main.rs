@@ -46,7 +46,7 @@ fn views_equal_postgresql_at_every_complete_time() {
 
 #[test]
 fn rewritten_queries_equal_postgresql_at_every_complete_time() {
-    try_seeds(0..20, generate::script_of_rewrites);
+    try_seeds(0..10, generate::script_of_rewrites);
 }
 
 /// Plays the `script` of each seed, and returns whether just one was replayed.

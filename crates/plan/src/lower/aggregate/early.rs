@@ -11,10 +11,11 @@ use deltaflow_scalar::{Expr, Map};
 use super::measures::Measure;
 use crate::exprs::{conjuncts, inline_map, intern};
 use crate::lower::context::Lowering;
-use crate::lower::dimensions::has_high_cardinality;
+use crate::lower::dimensions::{Reader, has_high_cardinality};
 use crate::lower::join::{JoinBlock, JoinPart, JoinStep, tighten};
 use crate::lower::request::Needed;
 use crate::lower::stream::Stream;
+use crate::rewrite::HopPanes;
 
 impl Lowering<'_> {
     /// Lowers `input` for the request `wanted`, whose last columns are the arguments of `measures`. The result may be
@@ -28,6 +29,12 @@ impl Lowering<'_> {
         let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.needs_every_row();
         if self.barriers.contains(input) || measures.iter().any(needs_every_row) {
             return self.lower(input, wanted);
+        }
+        if let Some(panes) = HopPanes::of(input, &wanted, measures.len()) {
+            let groups = self.lower_for_reader(&panes.rows, panes.before.clone(), Reader::Groups(measures));
+            let windows = panes.for_each_window(&groups.columns(), measures.len());
+            let copies = windows.into_iter().map(|window| self.apply(groups.clone(), window)).collect();
+            return self.union(copies);
         }
         if let Some(tighter) = tighten(input, &wanted.filter) {
             return self.lower_for_grouping(&tighter, wanted, measures);

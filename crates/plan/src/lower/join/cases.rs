@@ -11,7 +11,7 @@ use super::key::{Key, take_left_terms, take_right_terms};
 use crate::exprs::columns_of;
 use crate::lower::context::Lowering;
 use crate::lower::stream::Stream;
-use crate::rewrite::{PeriodCase, fails_only_by_overflow, implied_bounds, period_cases};
+use crate::rewrite::{PeriodCase, implied_bounds, period_cases, without_overflow};
 
 /// The most cases of one join. Each stores a part of both sides. Periods that overlap and may both be open take five.
 const MAX_CASES: usize = 6;
@@ -21,7 +21,7 @@ impl Lowering<'_> {
     pub(super) fn with_implied_bounds(&self, sides: [&Stream; 2], keys: &[Key], terms: &[Expr]) -> Vec<Expr> {
         let implied = self.nullable_columns(sides, terms).map(|it| implied_bounds(terms, sides[0].width(), &it));
         let implied = implied.filter(|it| !it.is_empty() && self.choose_bounds(sides, keys, terms).len() < 2);
-        terms.iter().cloned().chain(implied.into_iter().flatten()).collect()
+        implied.map_or_else(|| terms.to_vec(), |it| without_overflow([terms, &it].concat(), sides[0].width()))
     }
 
     /// Joins the two `sides` case by case, or returns `None` if their condition has just one.
@@ -38,7 +38,7 @@ impl Lowering<'_> {
         let mut cases = Vec::new();
         let mut has_band = false;
         while let Some((tests, terms)) = waiting.pop() {
-            let terms = self.with_implied_bounds(sides, keys, &terms);
+            let terms = without_overflow(self.with_implied_bounds(sides, keys, &terms), split);
             let is_band = self.choose_bounds(sides, keys, &terms).len() == 2;
             let may_divide = !is_band && cases.len() + waiting.len() + 2 <= MAX_CASES;
             let part = |PeriodCase { test, terms }| ([&tests[..], &[test]].concat(), terms);
@@ -67,10 +67,9 @@ impl Lowering<'_> {
     /// Whether each column of a pair may be null. Returns `None` if there are no `terms` to find bounds in, or if a
     /// side has an expression that must wait until the join has removed the rows on which it fails.
     fn nullable_columns(&self, sides: [&Stream; 2], terms: &[Expr]) -> Option<Vec<bool>> {
-        let mut deferred = sides.iter().flat_map(|side| side.map.filter.iter().chain(&side.map.project));
         let columns = sides.iter().flat_map(|side| side.columns().into_iter().map(|it| self.is_nullable(side, &it)));
         let is_mixed = |term: &Expr| !term.columns().iter().map(|&column| column < sides[0].width()).all_equal();
-        (!self.has_constant(sides) && terms.iter().any(is_mixed) && deferred.all(fails_only_by_overflow))
+        (!self.has_constant(sides) && terms.iter().any(is_mixed) && !sides.iter().any(|side| side.map.can_fail()))
             .then(|| columns.collect())
     }
 }

@@ -8,6 +8,7 @@ mod key;
 mod order;
 mod pair;
 mod partial;
+mod phases;
 mod regroup;
 mod window;
 

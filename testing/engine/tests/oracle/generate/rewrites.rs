@@ -1,6 +1,7 @@
 //! Random queries in the shapes that the planner rewrites, and in shapes that just miss a rule's conditions.
 //!
-//! A template lists its choices as `{this|that}`, which may be nested. Tables `a` and `b` have the integers `c0`, `c1`
+//! A template lists its choices as `{this|that}`, which may be nested. `#` is a literal, and `‖` is `||`.
+//! Tables `a` and `b` have the integers `c0`, `c1`
 //! and `c2`, two columns `c3` and `c4` of one kind, and a time `c5`.
 
 use deltaflow_tests::dice::Dice;
@@ -17,7 +18,8 @@ const PARTS: [(&str, &str); 12] = [
         "{a.c3 @lt b.c4 AND b.c3 @lt a.c4|a.c3 @gt b.c3 AND @open|a.c3 @gt b.c3 AND @open\
          |(b.c3 IS NULL OR a.c3 @gt b.c3) AND @open|@open AND (a.c4 IS NULL OR b.c3 @lt a.c4)\
          |NOT (a.c4 @lt b.c3 OR b.c4 @lt a.c3)|greatest(a.c3, b.c3) @lt least(a.c4, b.c4)\
-         |(a.c3, a.c4) OVERLAPS (b.c3, b.c4)|@gap|@gap|@gap AND @bound|@gap AND @gap}",
+         |(a.c3, a.c4) OVERLAPS (b.c3, b.c4)|@gap|@gap|@gap AND @bound|@gap AND @gap|a.c2 @lt b.c2 + b.c1 AND b.c2 @lt a.c2 - a.c0\
+         |a.c3::text LIKE b.c4::text ‖ '%' {||ESCAPE '1'}|starts_with(a.c3::text, b.c3::text)}",
     ),
     (
         "@open",
@@ -45,6 +47,13 @@ const PARTS: [(&str, &str); 12] = [
     ("@lt", "{<|<=}"),
     ("@gt", "{>|>=}"),
 ];
+
+const HOPS: &str = "SELECT {window_start|window_end|date_trunc('minute', window_start)} AS c0, \
+    {c1|c1|0 + 0|(c5 > window_start + '1 s')::int} AS c1, \
+    {count(*)|sum(c2)|max(c2)|count(c3)|count(DISTINCT c3)|count(DISTINCT c2)} {||FILTER (WHERE c0 > 0)|FILTER (WHERE c5 > window_start)} AS c2 \
+    FROM ⟦HOP(t0 , c5, '2 s', '8 s')¦(SELECT t0.*, window_start, window_start + '8 s' AS window_end \
+    FROM t0, generate_series(0, 3) n, date_bin('2 s', c5 - n * interval '2 s', 'epoch') window_start WHERE c5 NOTNULL)⟧ w \
+    {||WHERE c2 = @int|WHERE window_end @cmp now()|WHERE c5 < window_end - interval '3 s'} GROUP BY 1, 2";
 
 impl Writer<'_> {
     pub(super) fn rewritable(&self) -> Query {
@@ -88,6 +97,18 @@ impl Writer<'_> {
             ),
             ("SELECT c0, now() - c5 AS c1, c5 FROM @a ORDER BY @age, c0, c5 LIMIT 4", vec![Int, Span, Time]),
             ("SELECT c0, rank() OVER (PARTITION BY c1 ORDER BY @age) AS c1 FROM @a", vec![Int, Int]),
+            (
+                "SELECT c0, floor(extract(epoch FROM now() - {c5|nullif(c5, '2027-01-01')|(c5 - interval '57 s')\
+                 |CASE WHEN c1 > 0 THEN c5 ELSE '12027-01-01' END}) / {60|60.0|3600|86400|2})::bigint AS c1 \
+                 FROM @a {|WHERE c5 < now() - interval '1 s'|WHERE c5 < now() OR c1 = @int}",
+                vec![Int, Int],
+            ),
+            (
+                "SELECT c0 FROM (SELECT c0, c2::text::int AS v, {avg|min}(c2::text::int) OVER ({|PARTITION BY c1}) AS m FROM @a) r WHERE v @cmp 2 * m",
+                vec![Int],
+            ),
+            (HOPS, vec![Time, Int, Int]),
+            (HOPS, vec![Time, Int, Int]),
         ]);
         let is_number = matches!(kind, Int | Kind::Money | Kind::Number | Kind::Float | Kind::Date);
         let own = [
@@ -102,12 +123,16 @@ impl Writer<'_> {
             ),
             ("@direction", "{|DESC|DESC|NULLS FIRST|DESC NULLS LAST}"),
             ("@number", if is_number { "c3" } else { "c2" }),
-            ("@int", "\0"),
+            ("@int", "#"),
             ("@a", &format!("{} a", a.name)),
             ("@b", &format!("{} b", b.name)),
         ];
         let template = PARTS.iter().chain(&own).fold(sql.to_owned(), |sql, (name, part)| sql.replace(name, part));
-        Query { sql: choose(self.dice, template).replace('\0', &self.literal(Int)), kinds, size: a.size * b.size }
+        Query {
+            sql: choose(self.dice, template).replace('‖', "||").replace('#', &self.literal(Int)),
+            kinds,
+            size: a.size * b.size,
+        }
     }
 }
 
