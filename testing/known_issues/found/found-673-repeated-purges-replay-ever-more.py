@@ -23,7 +23,7 @@ def load():
 background(load)
 for k in itertools.takewhile(lambda _: now_ms() < began + 160_000, itertools.count()):
     time.sleep(3)
-    stamp = must(cluster.addr, f"PURGE FROM t WHERE k = {k}")["time"]
+    stamp = must(cluster.addr, f"PURGE REBUILD FROM t WHERE k = {k}")["time"]
     assert until(lambda: view(cluster.addr, "v")[0] == 200, 60)
     # Nothing is logged while the replay begins at the very start of the log.
     bases = re.findall(r"tables as of (\d+)", open(cluster.dir + "/worker-0.log").read())
