@@ -8,10 +8,10 @@ stopped every view for 292 s with 40 million scans held. A new retention stopped
 | option | verdict |
 | --- | --- |
 | Find the rows with a query, and log them as deletes. | A transaction holds only so many rows, and must keep other writers out of the table. Not built. |
-| Have the table retract the rows at the purge's tick. | **Chosen** for tables that take deletes or have a key. No plan changes, and no view is replaced. |
+| Have the table retract the rows at the purge's tick. | **Kept** as `PURGE IN PLACE`, for tables that take deletes or have a key. No view is replaced. It was the default at first, but it leaves the rows in the workers' files without bound. |
 | The same for a table that only grows, with operators that refill from its slabs. | It alone would cost only the rows. But a top-k has forgotten its losers, and its input may be any join or filter of the table. Not built. |
 | Plan those views again so that they take deletes, retract, and plan them back. | Two backfills, and the first keeps every loser. Not built. |
-| Copy the table without the rows, and build its views on the copy as shadow views. | **Chosen** for the other tables, and for a shorter retention. It needs to know nothing about plans, but costs the table and its views a second time. |
+| Copy the table without the rows, and build its views on the copy as shadow views. | **Chosen**, also for a shorter retention. It needs to know nothing about plans, but costs the table and its views a second time. |
 | Start every replica again. | **Kept** as `PURGE REBUILD`, and taken by itself if no replica is caught up. |
 
 ## Retracting
@@ -35,7 +35,7 @@ started it, the commit does, so nothing that happens to the shadow views can cha
 **A wrong guess.** The relay that fed a revision was at first dropped together with its node. In a fast replay of two purges, the second dropped the first's relay before that had finished, and the
 table hung. The seeded test in `testing/engine/tests/purges.rs` found it with its first seed.
 
-**Found on the way.** A relay puts deletes before upserts. If a wide tick added a row in one part and deleted it in another, an older version of the table could keep the row. The relay now lets such changes cancel first.
+**Found on the way.** A relay puts deletes before upserts. If a wide tick added a row in one part and deleted it in another, an older version of the table could keep the row. The relay now [lets such changes cancel first](bugs/bug-found-951-a-relay-reordered-a-wide-tick.md).
 
 ## Figures
 
@@ -48,6 +48,14 @@ table hung. The seeded test in `testing/engine/tests/purges.rs` found it with it
 | purge the newest 1,000 scans, by copying | 17.4 → 2.0 | 10.6 → 0.30 | 10.3 → 0.19 | 0.2 → 21 |
 | expire a tenth of the scans | 8.5 → 1.4 | 0.24 → 0.24 | 0.26 → 0.23 | 0.3 → 13 |
 | lengthen the retention | 10.1 → 9.1 | 0.31 → 0.26 | 0.25 → 0.25 | 0.4 → 0.5 |
+
+Repeated, the slowest view paused for 0.8 to 1.2 s when manifests were retracted, and for 0.6 and 0.8 s when scans were copied. On two shards of one thread, with 3 million scans and a worker killed
+during the copy, it paused for 3.1 s and input for 0.3 s, and `VERIFY` of two views found no difference. So the target of 1 s holds for input and for other tables' views, and not reliably for the table's own.
+
+With 20 million scans, retracting manifests paused views for 6.0 s and input for 3.8 s. The profile is led by the condition, and not by the scan: the meter charges each literal of an `IN` list for every row,
+so a list of 1,000 is built again for every few hundred rows. That is not fixed.
+
+In one trial, a value that was in two checkpoint files was in none 17 s after a purge by copying. No test checks that, and a disk block that is shared with other state is not erased.
 
 ## What is left
 

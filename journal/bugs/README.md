@@ -35,6 +35,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-12](bug-cluster-12-lookup-before-a-purge.md): A lookup lacked a row at a time before its purge
 - [cluster-13](bug-cluster-13-resize-ends-the-serving-replicas.md): A resize ended both old replicas while the new one was still computing a view
 - [cluster-14](bug-cluster-14-long-rebuild-loses-history.md): A subscription to two views ended if one took long to be built again
+- [found-951](bug-found-951-a-relay-reordered-a-wide-tick.md): A view could keep a row that came and went within one wide tick
 - [found-950](bug-found-950-long-outage-of-a-shard-ends-subscriptions.md): A shard that was down for over a minute, and lost its checkpoints, ended every subscription
 - [cluster-15](bug-cluster-15-idle-worker-never-leads.md): A worker that could not call its peers kept replicas from forming
 - [cluster-16](bug-cluster-16-full-worker-stops-live-query.md): One worker's full disk stopped a live query

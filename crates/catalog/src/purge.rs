@@ -38,7 +38,10 @@ pub struct Purge {
 /// How the workers follow a purge, from the cheapest way to the one that always works. Views have the same rows by each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PurgeMethod {
-    /// The table retracts the rows at the purge's tick, as it would for deletes.
+    /// The table retracts the rows at the purge's tick, as it would for deletes. That copies nothing and replaces no view.
+    ///
+    /// It is not the default, since the rows then stay in the workers' files until those happen to be merged. `IN PLACE`
+    /// asks for it, where they need not be erased. See `journal/purging-without-a-pause.md`.
     Retract,
     /// The table's next revision is a copy without the rows, and the views that read the table get new ids.
     Revise,

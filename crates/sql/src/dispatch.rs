@@ -219,8 +219,8 @@ impl Syntax {
                 Item::View(view) if view.materialized => Ok(Statement::Verify(view.id)),
                 other => Err(names::wrong_kind(other, "materialized view")),
             },
-            Syntax::Purge { rebuilds, table, condition } => {
-                binder.purge(table, condition).map(|purge| define::purge(catalog, purge, *rebuilds))
+            Syntax::Purge { least, table, condition } => {
+                binder.purge(table, condition).map(|purge| define::purge(catalog, purge, *least))
             }
             &Syntax::CancelQuery(id) => define::cancel_query(catalog, id),
             Syntax::SuspendView(name) => define::suspend_view(catalog, name),

@@ -77,6 +77,22 @@ id integer, qty integer, cents integer, till integer
 (2, 3, 10, null)
 (7, 1, 1, 9)
 
+# A table that takes deletes can be purged without being copied.
+CREATE TABLE tills (id int PRIMARY KEY, clerk text);
+CREATE MATERIALIZED VIEW last_till AS SELECT max(id) FROM tills
+---
+09:00 last_till +1 (null)
+
+INSERT INTO tills VALUES (1, 'Ada'), (2, 'Bob')
+---
+09:00 last_till -1 (null)
+09:00 last_till +1 (2)
+
+PURGE IN PLACE FROM tills WHERE clerk = 'Bob'
+---
+09:00 last_till -1 (2)
+09:00 last_till +1 (1)
+
 PURGE FROM sales
 ---
 ERROR:  syntax error: Expected: WHERE, found: EOF [syntax_error]

@@ -33,7 +33,7 @@ fn views_are_right_before_during_and_after_each_kind_of_purge_and_a_shorter_rete
         for _ in 0..6 {
             model.run(2);
             let residue = model.dice.roll(4) as i64;
-            let purge = format!("PURGE FROM t WHERE v % 4 = {residue}");
+            let purge = format!("PURGE IN PLACE FROM t WHERE v % 4 = {residue}");
             let shorter = format!("ALTER TABLE t SET (retention = '{} seconds')", model.retention_seconds - 1);
             let is_purge = model.dice.percent(70);
             let mut edits = model.bind(if is_purge { &purge } else { &shorter });

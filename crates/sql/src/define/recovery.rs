@@ -6,8 +6,7 @@ use deltaflow_model::{Code, Error, Result, ViewId};
 use crate::{OperatorCommand, SESSION_IDS, Statement};
 
 /// Puts a purge in the log. The statement reads no rows, so it cannot report how many it removes.
-pub(crate) fn purge(catalog: &Catalog, purge: Purge, rebuilds: bool) -> Statement {
-    let least = if rebuilds { PurgeMethod::Rebuild } else { PurgeMethod::Retract };
+pub(crate) fn purge(catalog: &Catalog, purge: Purge, least: PurgeMethod) -> Statement {
     Statement::Define { tag: "PURGE", edits: catalog.purge_edits(purge.table.id, purge.condition, least) }
 }
 

@@ -20,7 +20,7 @@ mod unsupported;
 
 use std::sync::Arc;
 
-use deltaflow_catalog::ConnectorKind;
+use deltaflow_catalog::{ConnectorKind, PurgeMethod};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
@@ -90,9 +90,9 @@ pub(crate) enum Syntax {
     Operate(OperatorCommand),
     Copy(CopySyntax),
     Verify(ast::ObjectName),
-    /// `PURGE [REBUILD] FROM table WHERE condition`.
+    /// `PURGE [REBUILD | IN PLACE] FROM table WHERE condition`.
     Purge {
-        rebuilds: bool,
+        least: PurgeMethod,
         table: ast::ObjectName,
         condition: Box<ast::Expr>,
     },
@@ -373,11 +373,17 @@ fn own_statement(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError>
     } else if take_words(parser, &["verify"]) {
         parser.parse_object_name(false).map(Syntax::Verify)
     } else if take_words(parser, &["purge"]) {
-        let rebuilds = take_words(parser, &["rebuild"]);
+        let least = if take_words(parser, &["rebuild"]) {
+            PurgeMethod::Rebuild
+        } else if take_words(parser, &["in", "place"]) {
+            PurgeMethod::Retract
+        } else {
+            PurgeMethod::Revise
+        };
         parser.expect_keyword_is(Keyword::FROM)?;
         let table = parser.parse_object_name(false)?;
         parser.expect_keyword_is(Keyword::WHERE)?;
-        Ok(Syntax::Purge { rebuilds, table, condition: Box::new(parser.parse_expr()?) })
+        Ok(Syntax::Purge { least, table, condition: Box::new(parser.parse_expr()?) })
     } else if take_words(parser, &["cancel", "query"]) {
         parser.parse_literal_uint().map(|id| Syntax::CancelQuery(ViewId(id)))
     } else if take_words(parser, &["alter", "materialized", "view"]) {

@@ -84,7 +84,7 @@ fn restart_workers(nemesis: &mut Nemesis, ill: usize) -> Result<()> {
     Ok(nemesis.load.await_progress(&format!("after a restart of the workers during {}", nemesis.kind))?)
 }
 
-/// Purges a table of its own, which has every view computed again.
+/// Purges a table of its own, in each way. The last has every view computed again.
 fn purge(nemesis: &mut Nemesis) -> Result<()> {
     let view = format!("purged_{}", clock());
     let script = format!(
@@ -92,13 +92,21 @@ fn purge(nemesis: &mut Nemesis) -> Result<()> {
          CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS SELECT n FROM {view}_of"
     );
     execute(nemesis, &script)?;
-    execute(nemesis, &format!("INSERT INTO {view}_of VALUES (1), (2)"))?;
+    execute(nemesis, &format!("INSERT INTO {view}_of VALUES (1), (2), (3), (4)"))?;
     nemesis.note(format!("{view}_of is purged"));
+    execute(nemesis, &format!("PURGE FROM {view}_of WHERE n = 3"))?;
+    execute(nemesis, &format!("PURGE IN PLACE FROM {view}_of WHERE n = 4"))?;
+    check_purged(nemesis, &view, &json!([[1], [2]]))?;
     execute(nemesis, &format!("PURGE REBUILD FROM {view}_of WHERE n = 1"))?;
+    check_purged(nemesis, &view, &json!([[2]]))?;
+    nemesis.load.await_progress(&format!("after a purge during {}", nemesis.kind))?;
+    execute(nemesis, &format!("DROP TABLE IF EXISTS {view}_of CASCADE")).map(drop)
+}
+
+fn check_purged(nemesis: &mut Nemesis, view: &str, rows: &serde_json::Value) -> Result<()> {
     let answer = get(nemesis, &format!("/v1/views/{view}"))?;
     let what = format!("a view of a purged table answered {:.300}", answer.body.to_string());
     ensure!(answer.status == Some(200), Violation { promise: Promise::Progress, what });
-    ensure!(answer.body["rows"] == json!([[2]]), Violation { promise: Promise::RightAnswer, what });
-    nemesis.load.await_progress(&format!("after a purge during {}", nemesis.kind))?;
-    execute(nemesis, &format!("DROP TABLE IF EXISTS {view}_of CASCADE")).map(drop)
+    ensure!(answer.body["rows"] == *rows, Violation { promise: Promise::RightAnswer, what });
+    Ok(())
 }

@@ -7,7 +7,7 @@ use super::*;
 /// The edits that purge the parcels at this `hub`.
 async fn purge_edits(world: &TestWorld, hub: i64, method: PurgeMethod) -> Vec<Edit> {
     let Position { catalog, time, .. } = world.head().await;
-    let parsed = deltaflow_sql::parse(&format!("PURGE FROM parcels WHERE hub = {hub}")).unwrap();
+    let parsed = deltaflow_sql::parse(&format!("PURGE IN PLACE FROM parcels WHERE hub = {hub}")).unwrap();
     let Statement::Define { edits, .. } = parsed[0].bind(&catalog, &[], time).unwrap() else { panic!() };
     let [Edit::Purge(purge)] = &edits[..] else { panic!("a table with a key can retract rows") };
     catalog.purge_edits(purge.table.id, purge.condition.clone(), method)
