@@ -63,11 +63,11 @@ class Client:
         return str(self.retry("/v1/signed-tokens", body.encode(), {}, give_up_after_s=30)["token"])
 
     def retry(
-        self, path: str, body: bytes | None, headers: Mapping[str, str], give_up_after_s: float, patience_s: float | None = None
+        self, path: str, body: bytes | None, headers: Mapping[str, str], give_up_after_s: float, hedge_after_s: float | None = None
     ) -> Any:
         """Sends a request that is safe to repeat, until a gateway gives a definite answer or the time is up.
 
-        The first gateway is left after a silence of `patience_s`, if that is given.
+        The first gateway is left after a silence of `hedge_after_s`, if that is given.
         """
         began = time.monotonic()
         failures = 0
@@ -79,8 +79,8 @@ class Client:
             try:
                 # The timeout grows, since a gateway that is only slow gets slower if requests are repeated.
                 timeout_s = FIRST_TIMEOUT_S * 2 ** min(failures, 4)
-                if failures == 0 and patience_s is not None:
-                    timeout_s = min(timeout_s, patience_s)
+                if failures == 0 and hedge_after_s is not None:
+                    timeout_s = min(timeout_s, hedge_after_s)
                 return self._exchange(self._kept.connection, url, path, body, headers, timeout_s)
             except Failure as failure:
                 if not failure.is_retryable or time.monotonic() - began > give_up_after_s:

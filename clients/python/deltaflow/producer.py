@@ -90,16 +90,16 @@ class Producer:
         headers = {"Content-Type": content_type, "Deltaflow-Producer": self.name, "Deltaflow-Sequence": str(sequence)}
         path = f"/v1/tables/{quote(table, safe='')}/rows?{urlencode(self._options | options)}".removesuffix("?")
         began = time.monotonic()
-        patience_s = self._hedges.patience_s() if len(self._client.urls) > 1 else None
+        hedge_after_s = self._hedges.hedge_after_s() if len(self._client.urls) > 1 else None
         try:
-            answer = self._client.retry(path, body, headers, GIVE_UP_AFTER_S, patience_s)
+            answer = self._client.retry(path, body, headers, GIVE_UP_AFTER_S, hedge_after_s)
         except Failure as failure:
             if failure.code != "already_applied":
                 raise
             head = self._client.retry("/v1/head", None, {}, GIVE_UP_AFTER_S)
             return Receipt(head["time"], accepted=0, refused=[], duplicate=True, is_forgotten=True)
         finally:
-            self._hedges.note_answer(began, patience_s)
+            self._hedges.note_answer(began, hedge_after_s)
         return Receipt(answer["time"], answer["accepted"], answer["refused"], answer["duplicate"])
 
 

@@ -107,16 +107,16 @@ export class Client {
 
   /**
    * Sends a request that is safe to repeat, until a gateway gives a definite answer or `giveUpAfterMs` have passed.
-   * The first gateway is left after `patienceMs` at the latest.
+   * The first gateway is left after `hedgeAfterMs` at the latest.
    */
-  async retry<T>(path: string, init: RequestInit, giveUpAfterMs: number, patienceMs = Infinity): Promise<T> {
+  async retry<T>(path: string, init: RequestInit, giveUpAfterMs: number, hedgeAfterMs = Infinity): Promise<T> {
     const began = performance.now();
     for (let failures = 0; ; failures++) {
       const origin = this.origin;
       try {
         // The timeout grows, since a gateway that is only slow gets slower if requests are repeated.
         const timeoutMs = 5000 * 2 ** Math.min(failures, 4);
-        const signal = AbortSignal.timeout(failures === 0 ? Math.min(timeoutMs, patienceMs) : timeoutMs);
+        const signal = AbortSignal.timeout(failures === 0 ? Math.min(timeoutMs, hedgeAfterMs) : timeoutMs);
         return await (await this.request(path, { ...init, signal })).json();
       } catch (error) {
         const failure = asFailure(error);

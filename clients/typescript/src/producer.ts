@@ -52,15 +52,15 @@ export class Producer {
     };
     const path = `/v1/tables/${encodeURIComponent(table)}/rows${options}`;
     const began = performance.now();
-    const patienceMs = this.client.origins.length > 1 ? this.hedges.patienceMs : undefined;
+    const hedgeAfterMs = this.client.origins.length > 1 ? this.hedges.hedgeAfterMs : undefined;
     try {
-      return await this.client.retry<Receipt>(path, { method: "POST", headers, body }, GIVE_UP_AFTER_MS, patienceMs);
+      return await this.client.retry<Receipt>(path, { method: "POST", headers, body }, GIVE_UP_AFTER_MS, hedgeAfterMs);
     } catch (error) {
       if (!(error instanceof Failure) || error.problem.code !== "already_applied") throw error;
       const { time } = await this.client.retry<{ time: number }>("/v1/head", {}, GIVE_UP_AFTER_MS);
       return { time, order: 0, accepted: 0, refused: [], duplicate: true, isForgotten: true };
     } finally {
-      this.hedges.noteAnswer(began, patienceMs);
+      this.hedges.noteAnswer(began, hedgeAfterMs);
     }
   }
 }

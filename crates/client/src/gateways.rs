@@ -81,8 +81,8 @@ impl Gateways {
     }
 
     /// Returns how long to wait before hedging, if `budget` allows that and it would come before the timeout.
-    pub(super) fn patience(&self, budget: &HedgeBudget) -> Option<Duration> {
-        budget.patience().filter(|&patience| self.all.len() > 1 && patience < self.timeout())
+    pub(super) fn hedge_after(&self, budget: &HedgeBudget) -> Option<Duration> {
+        budget.hedge_after().filter(|&hedge_after| self.all.len() > 1 && hedge_after < self.timeout())
     }
 
     /// Returns how long to wait for a gateway that does not answer.
@@ -109,9 +109,9 @@ mod tests {
         let mut budget = HedgeBudget::default();
         let began = Instant::now();
         budget.note_answer(began, began + Duration::from_millis(150));
-        assert_eq!(Gateways::new(vec!["a".into()]).pinned().patience(&budget), None);
+        assert_eq!(Gateways::new(vec!["a".into()]).pinned().hedge_after(&budget), None);
         let gateways = Gateways::new(vec!["a".into(), "b".into()]).pinned();
-        assert_eq!(gateways.patience(&budget), Some(Duration::from_millis(300)));
+        assert_eq!(gateways.hedge_after(&budget), Some(Duration::from_millis(300)));
         for (silent, other) in [("a", "b"), ("b", "a")] {
             gateways.leave(silent);
             gateways.all.iter().for_each(|gateway| gateway.avoided_until_ms.store(0, Relaxed));

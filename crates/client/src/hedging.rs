@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 /// Four ticks. A gateway that is well is seldom silent for longer.
-const MIN_PATIENCE: Duration = Duration::from_millis(200);
+const MIN_HEDGE_AFTER: Duration = Duration::from_millis(200);
 const MAX_SAVED_HEDGES: f64 = 3.0;
 /// The share of a hedge that an answer earns, if it is the first for a second.
 const EARNED_BY_ANSWER: f64 = 0.1;
@@ -21,9 +21,9 @@ pub(crate) struct HedgeBudget {
 
 impl HedgeBudget {
     /// How long to wait before leaving a gateway, unless no wait is known yet or the budget is spent.
-    pub(crate) fn patience(&self) -> Option<Duration> {
+    pub(crate) fn hedge_after(&self) -> Option<Duration> {
         let (usual, _) = self.usual.filter(|_| self.spent + 1.0 <= MAX_SAVED_HEDGES)?;
-        Some(MIN_PATIENCE.max(2 * usual))
+        Some(MIN_HEDGE_AFTER.max(2 * usual))
     }
 
     pub(crate) fn spend(&mut self) {
@@ -47,7 +47,7 @@ mod tests {
         let mut budget = HedgeBudget::default();
         let mut now = Instant::now();
         let is_hedged = |wait: &Duration| {
-            let is_hedged = budget.patience().is_some_and(|patience| *wait > patience);
+            let is_hedged = budget.hedge_after().is_some_and(|hedge_after| *wait > hedge_after);
             if is_hedged {
                 budget.spend();
             }

@@ -102,9 +102,9 @@ impl BatchProducer {
     /// Sends the last batch to one gateway, and returns its answer if that is definite and comes about as soon as usual.
     async fn offer_briefly(&mut self, upload: &BatchUpload) -> Option<(StatusCode, Bytes)> {
         let gateways = &self.client.gateways;
-        let patience = gateways.patience(&self.hedges)?;
+        let hedge_after = gateways.hedge_after(&self.hedges)?;
         let address = gateways.pick();
-        match exchange(self.request(address, upload).timeout(patience)).await {
+        match exchange(self.request(address, upload).timeout(hedge_after)).await {
             Ok((status, body)) if !is_transient(status) => return Some((status, body)),
             Err(error) if error.is_timeout() => {
                 self.hedges.spend();

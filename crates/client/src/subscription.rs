@@ -103,8 +103,8 @@ impl ViewSubscription {
             let gateways = &self.client.gateways;
             // Resuming takes time, so a connection is left early only once it has got going.
             let hedging = self.hedges.as_mut().zip(connection.completed_at);
-            let patience = hedging.as_ref().and_then(|(hedges, _)| gateways.patience(hedges));
-            let timeout = patience.unwrap_or(self.timeout);
+            let hedge_after = hedging.as_ref().and_then(|(hedges, _)| gateways.hedge_after(hedges));
+            let timeout = hedge_after.unwrap_or(self.timeout);
             if let Some(progress) = connection.progress(self.complete, timeout).await? {
                 let now = *connection.completed_at.insert(std::time::Instant::now());
                 if let Some((hedges, began)) = hedging {
@@ -114,7 +114,7 @@ impl ViewSubscription {
                 return Ok(progress);
             }
             connection.is_silent = connection.last_progress.elapsed() >= timeout;
-            if let Some((hedges, _)) = hedging.filter(|_| connection.is_silent && patience.is_some()) {
+            if let Some((hedges, _)) = hedging.filter(|_| connection.is_silent && hedge_after.is_some()) {
                 hedges.spend();
             }
             gateways.avoid(&connection.address);

@@ -54,8 +54,8 @@ impl Bucket {
 impl BlobStore for Bucket {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
         let key = key(name);
-        let patience = RESEND_AFTER + Duration::from_secs_f64(bytes.len() as f64 / SLOW_BYTES_PER_S);
-        first_answer(patience, || self.0.put(&key, bytes.clone().into())).await.map(drop).map_err(failed)
+        let hedge_after = RESEND_AFTER + Duration::from_secs_f64(bytes.len() as f64 / SLOW_BYTES_PER_S);
+        first_answer(hedge_after, || self.0.put(&key, bytes.clone().into())).await.map(drop).map_err(failed)
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
@@ -82,9 +82,9 @@ impl BlobStore for Bucket {
     }
 }
 
-/// Makes a `request`, and again whenever none has been answered for as long as `patience`.
-async fn first_answer<F: Future>(patience: Duration, request: impl FnMut() -> F) -> F::Output {
-    let answers = hedged(iter::repeat_with(request).take(MAX_ATTEMPTS_AT_ONCE), patience);
+/// Makes a `request`, and again whenever none has been answered for as long as `hedge_after`.
+async fn first_answer<F: Future>(hedge_after: Duration, request: impl FnMut() -> F) -> F::Output {
+    let answers = hedged(iter::repeat_with(request).take(MAX_ATTEMPTS_AT_ONCE), hedge_after);
     pin!(answers).next().await.expect("a request was made")
 }
 
