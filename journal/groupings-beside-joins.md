@@ -34,6 +34,7 @@ Dropping early aggregation altogether looks best here. We kept it, because 20 s 
 For the same reason rules 3 and 4 were afterwards limited to per-query placement, which only `unlike_views.py` has.
 
 **`lag` no longer sorts its output.** The operator computes each neighbourhood as it was and as it will be, and sorted both to cancel the rows that agree. Where no row has copies, it now compares each row's two places.
+Three simultaneous pairs on `truck_pings.py` took 6.75, 6.48 and 6.73 s against 6.81, 6.58 and 7.06. That is within the noise, and the new build had other changes too.
 
 **Wrong guesses.**
 
