@@ -25,6 +25,23 @@ The rules for joins run after literals have become parameters. Before that, a sw
 
 ## Measurements
 
+The six cases now take from 0.1 to 0.7 s of CPU. The table has the carrier's views over 2 million scans and 1 million pings, each alone on two workers, so each row is one rule's own gain.
+An update is 200 scans and 200 pings, and takes about 10 ms with a trivial view. The ranges are of three runs of each build on a crowded machine. The three ran side by side, and the builds did not alternate.
+
+| view | backfill before, s of CPU | after | update before, ms of CPU | after |
+| --- | --- | --- | --- | --- |
+| `count(*)` of 60 hopping windows | 15.1-15.2 | 1.1-1.3 | 15-17 | **18-20** |
+| `count(DISTINCT)` of 12 hopping windows | 30.9-31.0 | 7.5-7.7 | 34-35 | 12 |
+| the previous ping, by `max` | 27.7-29.8 | 5.5-6.1 | 71-75 | 16-31 |
+| `EXISTS` of a scan in the five minutes before | 9.6-10.3 | 5.8-7.4 | 56-66 | 12-14 |
+| heavier than the depot's mean | 15.1-15.5 | 13.2-14.1 | 889-902 | 16-18 |
+| an age in whole minutes | 1.9-2.8 | 2.4-2.6 | 233-467 | 18-20 |
+| zones by a prefix | unfinished at 25 s | 0.3-0.4 | | |
+| the oldest 50 by `now() - ts` | unfinished at 25 s, in one run | 1.6-1.8 | | 11-14 |
+| the oldest 50 by `ts`, for comparison | 1.7-2.0 | 1.3-1.6 | 11-15 | 10-11 |
+
+Panes cost a little where nearly every row of a tick has a group of its own, since a changed group is two updates.
+
 `testing/engine/tests/pairs.rs` counts the updates of over a hundred spellings at 400 rows and at 3,200. The oracle has a generator for these shapes, and for shapes that just miss a rule's conditions.
 
 ## Wrong guesses
