@@ -200,6 +200,17 @@ fn main() {
             images.runs.iter().map(|run| run.bytes()).sum::<usize>() as f64 / table.size().rows as f64,
         );
     }
+    if !images.runs.is_empty() {
+        let mut cpu = Duration::ZERO;
+        let restore =
+            || Arrangement::key_table(format.alike(), &memory, time(0), images.runs.into(), TableSizes::USUAL);
+        let size = timed(&mut cpu, restore).size();
+        println!(
+            "a restore: {:.0} ns and {:.1} bytes a key",
+            each(cpu, size.rows),
+            size.bytes as f64 / size.rows as f64
+        );
+    }
     if let Some(snapshot) = backfill {
         let mut cpu = Duration::ZERO;
         let mut pieces = snapshot.scan_ranks(i64::MIN..=i64::MAX);

@@ -48,7 +48,7 @@ impl KeyedExpiry {
     /// Deletes the rows that have expired by `now`, and yields their retractions.
     pub(super) fn expire(&self, now: CommitTime) -> Pieces {
         let rows = self.rows.clone();
-        let in_place = std::iter::from_fn(move || rows.expire_piece(now));
+        let in_place = std::iter::from_fn(move || rows.expire_piece(now, now));
         let this = self.clone();
         let due =
             self.schedule.release(now).chain(std::iter::once_with(move || this.schedule_if_needed(now)).flatten());

@@ -1,5 +1,7 @@
 //! A top 1 that [forgets its losers](Losers::Forgotten), such as each parcel's latest scan. A change to a group takes one
 //! probe, and one comparison with its winner.
+//!
+//! Most rows that expire are losers. A key table finds the winners among them by itself, so those retractions take no probe.
 
 #[cfg(test)]
 mod tests;
@@ -14,6 +16,7 @@ use deltaflow_state::{Arrangement, HeldRows, KeyRevision, StateFormat};
 use super::keyed_revision::{KeyedChanges, revise_in_batches};
 use super::{PhysicalOperator, Pieces, Preparation, Workspace, first_input};
 
+#[derive(Clone)]
 pub(super) struct TopOneOperator {
     winners: Arrangement,
     /// Whether each batch is [pruned](prune) before it is routed.
@@ -31,6 +34,7 @@ impl TopOneOperator {
     pub(super) fn new(winners: &Arrangement, route: &Route, workspace: &Workspace) -> Self {
         // What is sent to another shard must be the same from every replica, so it is not pruned.
         let prunes = matches!(route, Route::Hash(_) | Route::Assigned { .. });
+        winners.format().expiry.inspect(|&expiry| winners.follow_expiry(expiry));
         Self { winners: winners.clone(), prunes, batch_weight: 4 * workspace.piece_weight() }
     }
 }
@@ -39,13 +43,46 @@ impl PhysicalOperator for TopOneOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let format = Arc::clone(self.winners.format());
         let choose = move |changes: &KeyedChanges, held: &HeldRows| choose(&format, changes, held);
-        revise_in_batches(&self.winners, time, first_input(&changes), self.batch_weight, choose)
+        let Self { winners, batch_weight, .. } = self.clone();
+        let Some((expired_by, others)) = without_expired(&winners, time, &changes[0]) else {
+            return revise_in_batches(&winners, time, first_input(&changes), batch_weight, choose);
+        };
+        let table = winners.clone();
+        let revise = move || {
+            // A table that has turned into runs meanwhile may have expired rows left.
+            let changes = if winners.is_key_table() { others } else { first_input(&changes) };
+            revise_in_batches(&winners, time, changes, batch_weight, choose)
+        };
+        let expired = std::iter::from_fn(move || table.expire_piece(time, expired_by));
+        Box::new(expired.chain(std::iter::once_with(revise).flatten()))
     }
 
     fn preparation(&self) -> Preparation {
         let format = Arc::clone(self.winners.format());
         if self.prunes { Box::new(move |rows| prune(&format, rows)) } else { Box::new(|rows| rows) }
     }
+}
+
+/// If some `changes` retract rows that have expired by `time`, the last of those rows' expiries, and the other changes.
+///
+/// Returns `None` if the `winners` are in runs, or if an expired row is added too, which its retraction must then cancel.
+fn without_expired(winners: &Arrangement, time: CommitTime, changes: &[Chunk]) -> Option<(CommitTime, Chunk)> {
+    let expiry = winners.format().expiry.filter(|_| winners.is_key_table())?;
+    let last_expired = expiry.last_expired_micros(time);
+    let parts = changes.iter().filter(|rows| !rows.is_empty()).map(|rows| (rows, rows.column(expiry.column).words()));
+    let mut latest = i64::MIN;
+    let mut adds_expired = false;
+    for (rows, times) in parts.clone() {
+        for (&micros, &diff) in times.iter().zip(rows.diffs()) {
+            latest = latest.max(if micros <= last_expired { micros } else { i64::MIN });
+            adds_expired |= (micros <= last_expired) & (diff > 0);
+        }
+    }
+    if adds_expired || latest == i64::MIN {
+        return None;
+    }
+    let others = Vec::from_iter(parts.map(|(rows, times)| rows.filter(|row| times[row] > last_expired)));
+    Some((expiry.of(latest), Chunk::concat(&others)))
 }
 
 /// Drops each addition that another of the batch beats. A retraction may be that of a winner, so all of those are kept.

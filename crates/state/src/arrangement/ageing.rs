@@ -19,11 +19,11 @@ impl Arrangement {
         self.table().inspect(|table| table.follow_expiry(expiry));
     }
 
-    /// Deletes a piece of the rows that have [expired](Self::follow_expiry) by `time`, and returns their retractions, of which
-    /// there may be none. Returns `None` if no such row is left, or if this is not a key table.
-    pub fn expire_piece(&self, time: CommitTime) -> Option<Chunk> {
+    /// Deletes at `time` a piece of the rows that [expire](Self::follow_expiry) `by` a time, and returns their retractions, of
+    /// which there may be none. Returns `None` if no such row is left, or if this is not a key table.
+    pub fn expire_piece(&self, time: CommitTime, by: CommitTime) -> Option<Chunk> {
         let table = self.table()?;
-        if self.help_to_merge() { Some(Chunk::empty(&self.format.layouts)) } else { table.expire_piece(time) }
+        if self.help_to_merge() { Some(Chunk::empty(&self.format.layouts)) } else { table.expire_piece(time, by) }
     }
 
     /// One of `times` by which about this many `rows` of a key table [expire](Self::follow_expiry) among them, if so many do.

@@ -56,10 +56,10 @@ impl KeyTable {
         store.ages = Some(AgeBounds::new(store.codec.words[expiry.column], store.ids.end()));
     }
 
-    /// Deletes a piece of the rows that have expired by `time`, and returns their retractions, or `None` if no such row is left.
-    pub(crate) fn expire_piece(&self, time: CommitTime) -> Option<Chunk> {
+    /// Deletes at `time` a piece of the rows that expire `by` a time, and returns their retractions, or `None` if none is left.
+    pub(crate) fn expire_piece(&self, time: CommitTime, by: CommitTime) -> Option<Chunk> {
         // The greatest time is the bound of slots that have no row.
-        let latest = self.0.expiry.get()?.last_expired_micros(time).min(i64::MAX - 1);
+        let latest = self.0.expiry.get()?.last_expired_micros(by).min(i64::MAX - 1);
         let mut store = self.0.store.write();
         let mut ids = store.find_aged(latest, self.0.sizes.expired_rows)?;
         let mut rows = store.slots.get_all(&ids);

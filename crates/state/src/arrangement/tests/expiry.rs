@@ -114,12 +114,12 @@ fn a_step_between_ticks_hides_no_row_that_another_worker_has_yet_to_retract() {
 fn old_runs_are_dropped_whole_and_no_stray_row_keeps_them_alive() {
     const KEPT_TICKS: u64 = 400;
     const ROWS_A_TICK: u64 = 500;
-    for ticks_ahead in [0, 10 * KEPT_TICKS] {
+    for (ticks_ahead, has_late_rows) in [(0, false), (0, true), (10 * KEPT_TICKS, false), (10 * KEPT_TICKS, true)] {
         let folder = tempfile::tempdir().unwrap();
         let arrangement = expiring(false, &MemoryBudget::new(2 << 20, folder.path().into()));
         let step = |tick: u64, rows: u64| {
             let expiry = |row: u64| match row % 100 {
-                0 => tick + 3,
+                0 if has_late_rows => tick + 3,
                 1 => tick + KEPT_TICKS + ticks_ahead,
                 _ => tick + KEPT_TICKS,
             };
@@ -142,7 +142,8 @@ fn old_runs_are_dropped_whole_and_no_stray_row_keeps_them_alive() {
         let is_new = |page: &&Arc<Page>| !earlier.iter().any(|it| Arc::ptr_eq(it, page));
         let late_keys = Vec::from_iter((0..(3 * KEPT_TICKS + 100) * ROWS_A_TICK).step_by(100).map(scattered));
         let mut written = later.iter().filter(is_old).filter(is_new).flat_map(|page| page.index().distinct_ranks());
-        assert!(written.all(|key| late_keys.contains(&key)));
+        let old_keys = Vec::from_iter(earlier.iter().filter(is_old).flat_map(|page| page.index().distinct_ranks()));
+        assert!(written.all(|key| has_late_rows && late_keys.contains(&key) && !old_keys.contains(&key)));
 
         step(20 * KEPT_TICKS, 0);
         assert_eq!(arrangement.size().rows, 0);
