@@ -12,6 +12,7 @@ use reqwest::{Method, Response, Url};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
+use super::hedging::HedgeBudget;
 use super::{ApiClient, RETRY_PAUSE, is_transient, percent_encoded, refusal};
 
 /// The longest wait for a line. It is long because a view's initial snapshot can take a while to arrive.
@@ -27,6 +28,8 @@ pub struct ViewSubscription {
     /// How long a gateway may send no progress. The timeout doubles while resuming fails, since resuming takes time
     /// too.
     timeout: Duration,
+    /// Only a subscription to views hedges. One to a query is rightly silent for a second whenever its rows are.
+    hedges: Option<HedgeBudget>,
 }
 
 /// A newly completed time, and the changes since the previous one.
@@ -55,6 +58,10 @@ struct SubscriptionConnection {
     /// The changes that no `complete` line covers yet.
     undeclared: Vec<ViewChanges>,
     last_progress: Instant,
+    /// When this connection last completed a time.
+    completed_at: Option<std::time::Instant>,
+    /// Whether the connection has timed out, and is kept only until another has opened.
+    is_silent: bool,
 }
 
 #[derive(Deserialize)]
@@ -69,31 +76,67 @@ impl ViewSubscription {
     /// of [`Self::next`].
     pub fn new(client: ApiClient, views: &str) -> Self {
         let target = format!("views={}", percent_encoded(views));
-        Self { client, target, connection: None, complete: None, timeout: MAX_SILENCE }
+        Self {
+            client,
+            target,
+            connection: None,
+            complete: None,
+            timeout: MAX_SILENCE,
+            hedges: Some(HedgeBudget::default()),
+        }
     }
 
     /// Creates a subscription to a `query`, with values for its `parameters`. Its changes are those of the view `query`.
     pub fn to_query(client: ApiClient, query: &str, parameters: &[serde_json::Value]) -> Self {
         let options = [("query", query.to_owned()), ("parameters", serde_json::Value::from(parameters).to_string())];
         let encoded = Url::parse_with_params("http://any", options).expect("the address is well formed");
-        Self { target: encoded.query().unwrap_or_default().into(), ..Self::new(client, "") }
+        Self { target: encoded.query().unwrap_or_default().into(), hedges: None, ..Self::new(client, "") }
     }
 
     /// Waits, through any outage, until a later time is complete. Cancelling the call loses no changes.
     pub async fn next(&mut self) -> Result<CompletedTime> {
         loop {
-            let Some(connection) = &mut self.connection else {
-                self.connection = self.connect().await?;
+            let Some(connection) = self.connection.as_mut().filter(|connection| !connection.is_silent) else {
+                self.resume().await?;
                 continue;
             };
-            if let Some(progress) = connection.progress(self.complete, self.timeout).await? {
-                (self.complete, self.timeout) = (Some(progress.complete), self.client.gateways.timeout());
+            let gateways = &self.client.gateways;
+            // Resuming takes time, so a connection is left early only once it has got going.
+            let hedging = self.hedges.as_mut().zip(connection.completed_at);
+            let patience = hedging.as_ref().and_then(|(hedges, _)| gateways.patience(hedges));
+            let timeout = patience.unwrap_or(self.timeout);
+            if let Some(progress) = connection.progress(self.complete, timeout).await? {
+                let now = *connection.completed_at.insert(std::time::Instant::now());
+                if let Some((hedges, began)) = hedging {
+                    hedges.note_answer(began, now);
+                }
+                (self.complete, self.timeout) = (Some(progress.complete), gateways.timeout());
                 return Ok(progress);
             }
-            self.client.gateways.avoid(&connection.address);
-            self.connection = None;
+            connection.is_silent = connection.last_progress.elapsed() >= timeout;
+            if let Some((hedges, _)) = hedging.filter(|_| connection.is_silent && patience.is_some()) {
+                hedges.spend();
+            }
+            gateways.avoid(&connection.address);
+            self.connection.take_if(|connection| !connection.is_silent || self.timeout == MAX_SILENCE);
             self.timeout = MAX_SILENCE.min(2 * self.timeout);
         }
+    }
+
+    /// Tries to open a new connection. A silent one is kept until then, since its view may only be being rebuilt. Such a
+    /// view cannot be resumed, but carries on for those who stay connected.
+    async fn resume(&mut self) -> Result<()> {
+        match self.connect().await {
+            Ok(Some(connection)) => self.connection = Some(connection),
+            Ok(None) => {}
+            Err(refusal) => {
+                let silent = self.connection.as_mut().ok_or(refusal)?;
+                silent.is_silent = false;
+                silent.completed_at = None;
+                self.timeout = MAX_SILENCE;
+            }
+        }
+        Ok(())
     }
 
     async fn connect(&self) -> Result<Option<SubscriptionConnection>> {
@@ -155,7 +198,16 @@ impl SubscriptionConnection {
         let address = address.into();
         let unread = BytesMut::new();
         let last_progress = Instant::now();
-        Self { address, response, unread, searched: 0, undeclared: Vec::new(), last_progress }
+        Self {
+            address,
+            response,
+            unread,
+            searched: 0,
+            undeclared: Vec::new(),
+            last_progress,
+            completed_at: None,
+            is_silent: false,
+        }
     }
 
     /// Reads until a time later than `known` is declared complete. Returns `None` if the connection breaks or times
@@ -198,4 +250,37 @@ impl SubscriptionConnection {
 fn is_worth_resuming(line: &[u8]) -> bool {
     let line: serde_json::Value = serde_json::from_slice(line).unwrap_or_default();
     matches!(line["error"]["code"].as_str(), Some("unavailable" | "overloaded"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    async fn answer(listener: &TcpListener, response: &str) -> TcpStream {
+        let mut stream = listener.accept().await.unwrap().0;
+        let mut request = BufReader::new(&mut stream).lines();
+        while request.next_line().await.is_ok_and(|line| line.is_some_and(|line| !line.is_empty())) {}
+        stream.write_all(response.as_bytes()).await.ok();
+        stream
+    }
+
+    #[tokio::test]
+    async fn a_view_that_is_silent_while_it_is_rebuilt_is_followed_on_the_old_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = ApiClient::new(vec![listener.local_addr().unwrap().to_string(); 2], None).unwrap();
+        tokio::spawn(async move {
+            let mut first = answer(&listener, "HTTP/1.1 200 OK\r\n\r\n{\"complete\":1}\n").await;
+            loop {
+                answer(&listener, "HTTP/1.1 410 Gone\r\nContent-Length: 0\r\n\r\n").await;
+                first.write_all(b"{\"complete\":2}\n").await.ok();
+            }
+        });
+        let mut subscription = ViewSubscription::new(client, "v");
+        for time in [1, 2] {
+            assert_eq!(subscription.next().await.unwrap().complete, time);
+        }
+    }
 }

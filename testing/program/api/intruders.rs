@@ -26,7 +26,7 @@ use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
-use crate::client::{Client, Engine};
+use crate::client::{Client, Engine, send};
 use crate::live;
 use crate::restart::{launch, launch_with, launch_with_postgres};
 use crate::roles::{Depot, scan};
@@ -211,6 +211,22 @@ impl TwoGateways {
         while near.get("/readyz").await.status != 200 {}
         Self { near, far, cut, _sequencer: sequencer, _data: data }
     }
+}
+
+#[tokio::test]
+async fn an_event_source_that_is_refused_for_a_while_is_not_closed_for_good() {
+    let engine = Engine::with_token(Some("sesame")).await;
+    let schema = "CREATE TABLE t (k int); CREATE MATERIALIZED VIEW v AS TABLE t;
+        CREATE ROLE page CONNECTION LIMIT 1; GRANT SELECT ON v TO page; CREATE TOKEN page FOR ROLE page";
+    let issued = engine.bearing("sesame").rows(schema).await;
+    let page = || engine.bearing(issued[0][1].as_str().unwrap());
+    let _only_connection = page().subscribe("views=v").await;
+    let request =
+        || page().request(reqwest::Method::GET, "/v1/subscribe?views=v").header("Accept", "text/event-stream");
+    send(request()).await.expect(429);
+    let again = send(request().header("Last-Event-ID", "1")).await;
+    assert_eq!((again.status, again.text.as_str()), (200, ": try again\n\n"));
+    assert_eq!(again.headers["content-type"], "text/event-stream");
 }
 
 #[tokio::test]

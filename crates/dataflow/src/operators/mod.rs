@@ -78,6 +78,10 @@ pub(crate) trait PhysicalOperator {
         self.step(time, changes)
     }
 
+    /// Precedes each [staged](Self::stage) part of a time that is taken [by input](Intake::ByInput). `later` gives all the
+    /// changes to the second input that follow that part, unless they are many.
+    fn foresee(&mut self, _later: &dyn Fn() -> Option<Vec<Chunk>>) {}
+
     /// Promises that no more steps will come at times before `frontier`. Once that has passed the last step, the next
     /// call may wait for up to a second, or until just before the next step.
     fn advance_to(&mut self, _frontier: CommitTime) {}
@@ -127,6 +131,8 @@ pub(crate) enum Intake {
     /// Times in order, beginning before they are complete. Retractions come after the additions that they undo. The
     /// operator is told which part is the last only if its output at that time is read.
     InParts,
+    /// Times in order, beginning before they are complete. A retraction may come before the addition that it undoes.
+    Unordered,
     /// Like [`InParts`](Self::InParts), but only once a time is complete, and the operator is always told which part is the
     /// last. This is for operators that would redo much of their work for each part.
     WholeTimes,
@@ -143,7 +149,10 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> ByRole<StateFormat> {
     let layouts = graph.layouts(id);
     match graph.node(id) {
         Node::Table(table) => table::formats(table),
-        Node::Temporal { .. } => [(StateRole::Schedule, StateFormat::schedule(layouts))].into(),
+        Node::SharedTemporal { .. } if graph.swept_table(id).is_none() => ByRole::new(),
+        Node::Temporal { .. } | Node::SharedTemporal { .. } => {
+            [(StateRole::Schedule, StateFormat::schedule(layouts))].into()
+        }
         Node::Clock { input, .. } => {
             let layouts = graph.layouts(*input);
             output(StateFormat::multiset(layouts, &(0..layouts.len()).collect::<Vec<_>>()).seldom_read())
@@ -162,7 +171,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> ByRole<StateFormat> {
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
         Node::Derive { source, derivation } => derive::formats(graph, *source, derivation),
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => ByRole::new(),
-        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } | Node::SharedTemporal { .. } => ByRole::new(),
+        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } => ByRole::new(),
         Node::BandJoin { .. } => ByRole::new(),
         Node::Broadcast { .. } | Node::OnWorker { .. } => ByRole::new(),
     }
@@ -188,7 +197,11 @@ pub(crate) fn build<'a>(
 ) -> Box<dyn PhysicalOperator> {
     let own = arrangements(id);
     let output = || &own[&StateRole::Output];
-    let net = |operator| Box::new(NetOutput::new(operator, output().format(), &workspace));
+    let net = |operator| Box::new(NetOutput::new(operator, own, &workspace));
+    if let Some(table) = graph.swept_table(id).map(|table| &arrangements(table)[&StateRole::Output]) {
+        let account = &own[&StateRole::Schedule];
+        return Box::new(temporal::SweptTemporalOperator::new(graph, id, table, account, now, workspace));
+    }
     match graph.node(id) {
         Node::Table(table) if !table.key.is_empty() => Box::new(keyed_table::KeyedTableOperator::new(table, own, now)),
         Node::Table(table) => Box::new(table::TableOperator::new(table, own, now)),
@@ -246,7 +259,9 @@ pub(crate) fn build<'a>(
 /// The nodes whose arrangements [`content`] reads for the node `id`.
 pub(crate) fn content_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
     let node = graph.node(id);
-    if matches!(node, Node::Temporal { .. } | Node::Derive { .. }) || formats(graph, id).is_empty() {
+    if matches!(node, Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Derive { .. })
+        || formats(graph, id).is_empty()
+    {
         node.inputs().into_iter().flat_map(|input| content_sources(graph, input)).collect()
     } else {
         vec![id]
