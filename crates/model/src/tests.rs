@@ -166,3 +166,37 @@ fn strings_that_share_prefixes_sort_stably_as_their_bytes_do() {
         assert_eq!(ties, Vec::from_iter(expected.into_values()));
     }
 }
+
+#[test]
+fn many_words_sort_stably_whatever_their_range() {
+    let mut random = fastrand::Rng::with_seed(3);
+    for _ in 0..300 {
+        let shifts = [(); 2].map(|()| random.u32(..64));
+        let word = |_| random.i64(..) >> shifts[usize::from(random.u8(..4) == 0)];
+        let words = Vec::from_iter((0..[60, 200, 3000][shifts[0] as usize % 3]).map(word));
+        let chunk = Chunk::new(vec![words.clone().into()], vec![1; words.len()]);
+        let key = SortKey { descending: random.bool(), ..SortKey::ascending(0) };
+        let mut ties = Vec::new();
+        RowOrder::new(&chunk, &chunk, &[key])
+            .sort(&mut Vec::from_iter(chunk.positions()), &mut |tie| ties.push(tie.to_vec()));
+
+        let mut expected = std::collections::BTreeMap::<_, Vec<u32>>::new();
+        let flip = -i64::from(key.descending);
+        words.iter().zip(0..).for_each(|(word, row)| expected.entry(word ^ flip).or_default().push(row));
+        assert_eq!(ties, Vec::from_iter(expected.into_values()));
+    }
+}
+
+#[test]
+fn a_key_is_found_behind_another_that_has_its_hash() {
+    let keys = |firsts: &[i64], seconds: &[i64]| {
+        Chunk::new(vec![firsts.to_vec().into(), seconds.to_vec().into()], vec![1; firsts.len()])
+    };
+    // The second column is XORed into the hash of the first, so it can cancel a difference between two hashes.
+    let of_first = keys(&[1, 2, 3], &[0; 3]).seeded_hashes([0]);
+    let colliding = keys(&[1, 2, 3], &Vec::from_iter(of_first.iter().map(|hash| (hash ^ of_first[0]) as i64)));
+    let mut records = crate::KeyedRecords::new(&[Layout::Word; 2], 2);
+    records.ids(&colliding.slice(0..2));
+    records.set_mark(1, 1);
+    assert_eq!(records.find_marked(&colliding), (vec![1], vec![1]));
+}
