@@ -23,7 +23,7 @@ use crate::peer::PeerStream;
 use crate::table_input::TableInput;
 use crate::wiring::LocalWorkers;
 use crate::worker::{self, ProcessEvents, WorkerLinks};
-use crate::worker_commands::{Installation, WorkerCommand, WorkerCommands};
+use crate::worker_commands::{CommandPart, Installation, WorkerCommand, WorkerCommands};
 use crate::{
     Command, CrashRecord, EngineReport, HeldNodes, Inbox, Install, MemoryBudget, RescalingState, SavedBackfills,
     TableSizes, TableSketches, TableSnapshots, WorkerState, WorkerStats, collector,
@@ -163,20 +163,21 @@ impl Engine {
 
     /// Queues `command` and returns at once. Only the replica's first process may call this.
     pub fn send(&mut self, command: Command) {
-        let commands = match command {
+        let parts = match command {
             Command::Tick { time, batches } => self.route_batches(time, batches),
-            Command::Install(install) => vec![WorkerCommand::Install(Box::new(self.prepare(*install))); self.workers],
-            Command::Backfill(slices) => vec![WorkerCommand::Backfill(slices); self.workers],
-            Command::Purge(purge) => vec![WorkerCommand::Purge(purge); self.workers],
+            Command::Install(install) => vec![CommandPart::Install(Box::new(self.prepare(*install))); self.workers],
+            Command::Backfill(slices) => vec![CommandPart::Backfill(slices); self.workers],
+            Command::Purge(purge) => vec![CommandPart::Purge(purge); self.workers],
             Command::Drop { tables, views } => {
                 self.tables.retain(|table, _| !tables.contains(table));
-                vec![WorkerCommand::Drop { tables, views }; self.workers]
+                vec![CommandPart::Drop { tables, views }; self.workers]
             }
             Command::Checkpoint { views, fallback } => {
-                vec![WorkerCommand::Checkpoint { views, fallback }; self.workers]
+                vec![CommandPart::Checkpoint { views, fallback }; self.workers]
             }
-            Command::PartialCheckpoint { views } => vec![WorkerCommand::PartialCheckpoint { views }; self.workers],
+            Command::PartialCheckpoint { views } => vec![CommandPart::PartialCheckpoint { views }; self.workers],
         };
+        let commands = parts.into_iter().map(WorkerCommand::Part).collect();
         self.commands.as_ref().expect("this is the replica's first process").send(commands);
     }
 
@@ -245,7 +246,7 @@ impl Engine {
 
     /// Gives each worker its rows of each table, in the order in which they were sent. Rows of other shards are left
     /// out.
-    fn route_batches(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<WorkerCommand> {
+    fn route_batches(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<CommandPart> {
         let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
         let mut shares = vec![Vec::new(); self.workers];
         for (id, batches) in batches.into_iter().map(signed).into_group_map() {
@@ -253,7 +254,7 @@ impl Engine {
             let inputs = TableInput::divide(table, &batches, self.shared.place, self.workers);
             shares.iter_mut().zip(inputs).for_each(|(share, input)| share.push((id, input)));
         }
-        shares.into_iter().map(|rows| WorkerCommand::Tick { time, rows }).collect()
+        shares.into_iter().map(|batches| CommandPart::Tick { time, batches }).collect()
     }
 
     /// Sets up timely's channels among this process's workers, and to the replica's other processes.

@@ -17,17 +17,20 @@ use crate::{ExchangeMessage, RowSet};
 
 /// An instruction to the engine. Commands take effect in order. The first must be a tick, and every other kind takes
 /// effect as of the last tick before it.
-pub enum Command {
+///
+/// Each worker gets the same command, but with its own form of the `Batches` and of the `Installed`.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Command<Batches = Vec<(TableId, Op, Chunk)>, Installed = Install> {
     /// Applies the batches in order, all at `time`, which is later than any before. Rows expire and `now()` advances
     /// too. Batches for tables that aren't installed are ignored.
     Tick {
         /// The commit time of the tick.
         time: CommitTime,
         /// Each batch with its table and its operation.
-        batches: Vec<(TableId, Op, Chunk)>,
+        batches: Batches,
     },
     /// Starts tables, indexes and views.
-    Install(Box<Install>),
+    Install(Box<Installed>),
     /// Feeds these slices to the nodes of the views that are [backfilling](HeldNodes::backfilling).
     ///
     /// Neither this nor an install that needs such a node may follow a checkpoint before the next tick.

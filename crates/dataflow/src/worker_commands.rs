@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
-use deltaflow_catalog::Purge;
-use deltaflow_ir::{Graph, NodeId, Route, Slice, TableIndex, ViewPlan};
-use deltaflow_model::{CommitTime, TableId, ViewId};
+use deltaflow_ir::{Graph, NodeId, Route, TableIndex, ViewPlan};
+use deltaflow_model::{TableId, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -13,29 +12,15 @@ use crate::collector::SinkLane;
 use crate::shard_exchange::Arrival;
 use crate::table_input::TableInput;
 use crate::wiring::LocalWorkers;
-use crate::{Opening, SavedBackfills};
+use crate::{Command, Opening, SavedBackfills};
 
-/// One worker's part of a [`Command`](crate::Command).
+/// One worker's part of a [`Command`].
+pub(crate) type CommandPart = Command<Vec<(TableId, TableInput)>, Installation>;
+
+/// What a worker is told by the engine or by the collector.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum WorkerCommand {
-    Tick {
-        time: CommitTime,
-        rows: Vec<(TableId, TableInput)>,
-    },
-    Install(Box<Installation>),
-    Backfill(Vec<Slice>),
-    Purge(Arc<Purge>),
-    Drop {
-        tables: Vec<TableId>,
-        views: Vec<ViewId>,
-    },
-    Checkpoint {
-        views: Vec<ViewId>,
-        fallback: CommitTime,
-    },
-    PartialCheckpoint {
-        views: Vec<ViewId>,
-    },
+    Part(CommandPart),
     /// Rows from other shards, which the collector has routed to this worker.
     Arrived(Vec<Arrival>),
     /// The collector's echo of this worker's [marker](crate::collector::CollectorEvent::Marker), if it has one.
@@ -84,7 +69,7 @@ pub(crate) struct WorkerCommands {
 impl WorkerCommand {
     /// Whether every worker gets a part of the command. The first worker announces no other.
     pub(crate) fn is_for_all(&self) -> bool {
-        !matches!(self, Self::Arrived(_) | Self::Echo(_))
+        matches!(self, Self::Part(_))
     }
 
     fn is_empty(&self) -> bool {

@@ -52,7 +52,7 @@ use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::context::{EngineContext, lock};
 use crate::table_input::TableInput;
 use crate::wiring::Network;
-use crate::worker_commands::{Installation, WorkerCommand};
+use crate::worker_commands::{CommandPart, Installation, WorkerCommand};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
 const MAINTENANCE_EVERY: Duration = Duration::from_millis(800);
@@ -141,22 +141,28 @@ impl<'a> Worker<'a> {
 
     fn execute(&mut self, command: WorkerCommand) {
         match command {
-            WorkerCommand::Tick { time, rows } => self.tick(time, rows),
-            WorkerCommand::Install(installation) => self.install(*installation),
-            WorkerCommand::Backfill(slices) => slices.into_iter().for_each(|slice| self.apply_slice(slice)),
-            WorkerCommand::Purge(purge) => self.tables.purges.note(purge),
-            WorkerCommand::Drop { tables, views } => self.remove(&tables, views),
-            WorkerCommand::Checkpoint { views, fallback } => self.checkpoint(&views, fallback),
-            WorkerCommand::PartialCheckpoint { views } => {
-                let nodes = self.running.graph.reachable(self.stored_nodes().chain(self.views.nodes_of(&views)));
-                let nodes = nodes.into_iter().map(|id| (id, &self.running.nodes[&id]));
-                self.running.snapshots.partial_checkpoint(self.running.now, nodes);
-            }
+            WorkerCommand::Part(part) => self.execute_part(part),
             WorkerCommand::Arrived(arrivals) => {
                 arrivals.into_iter().for_each(|arrival| self.imports.arrive(&self.running, arrival))
             }
             WorkerCommand::Echo(marker) => {
                 marker.into_iter().for_each(|(lane, marker)| self.running.events.borrow_mut().restore(lane, marker))
+            }
+        }
+    }
+
+    fn execute_part(&mut self, part: CommandPart) {
+        match part {
+            CommandPart::Tick { time, batches } => self.tick(time, batches),
+            CommandPart::Install(installation) => self.install(*installation),
+            CommandPart::Backfill(slices) => slices.into_iter().for_each(|slice| self.apply_slice(slice)),
+            CommandPart::Purge(purge) => self.tables.purges.note(purge),
+            CommandPart::Drop { tables, views } => self.remove(&tables, views),
+            CommandPart::Checkpoint { views, fallback } => self.checkpoint(&views, fallback),
+            CommandPart::PartialCheckpoint { views } => {
+                let nodes = self.running.graph.reachable(self.stored_nodes().chain(self.views.nodes_of(&views)));
+                let nodes = nodes.into_iter().map(|id| (id, &self.running.nodes[&id]));
+                self.running.snapshots.partial_checkpoint(self.running.now, nodes);
             }
         }
     }
