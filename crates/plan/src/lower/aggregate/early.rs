@@ -5,16 +5,17 @@
 //!
 //! This rule is for joins of two large inputs. `dimensions` has already dealt with the joins to small ones.
 
-use deltaflow_ir::{JoinType, Operator, Relation};
+use deltaflow_ir::{JoinType, Node, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 
 use super::measures::Measure;
 use crate::exprs::{conjuncts, inline_map, intern};
 use crate::lower::context::Lowering;
-use crate::lower::dimensions::has_high_cardinality;
+use crate::lower::dimensions::{Reader, has_high_cardinality};
 use crate::lower::join::{JoinBlock, JoinPart, JoinStep, tighten};
 use crate::lower::request::Needed;
 use crate::lower::stream::Stream;
+use crate::rewrite::HopPanes;
 
 impl Lowering<'_> {
     /// Lowers `input` for the request `wanted`, whose last columns are the arguments of `measures`. The result may be
@@ -28,6 +29,12 @@ impl Lowering<'_> {
         let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.needs_every_row();
         if self.barriers.contains(input) || measures.iter().any(needs_every_row) {
             return self.lower(input, wanted);
+        }
+        if let Some(panes) = HopPanes::of(input, &wanted, measures.len()) {
+            let groups = self.lower_for_reader(&panes.rows, panes.before.clone(), Reader::Groups(measures));
+            let windows = panes.for_each_window(&groups.columns(), measures.len());
+            let copies = windows.into_iter().map(|window| self.apply(groups.clone(), window)).collect();
+            return self.union(copies);
         }
         if let Some(tighter) = tighten(input, &wanted.filter) {
             return self.lower_for_grouping(&tighter, wanted, measures);
@@ -89,6 +96,16 @@ impl Lowering<'_> {
         // Grouping may cost as much as the join, so prefer a shared copy of the left side if there is one.
         let right = &block.parts[step.right].rows;
         if self.shares_left_side(&part.rows, right, &step.keys) {
+            return false;
+        }
+
+        // With per-query placement the groups must be stored a second time for the join. Two kinds do not repay that.
+        // The join's arrangement counts equal rows by itself. And each row of a
+        // table that expires is an entity with few matches, so there would be nearly as many groups as rows.
+        let only_counts = arguments.iter().all(|argument| argument.columns().is_empty());
+        let right_key = Vec::from_iter(step.keys.iter().map(|key| key.right.clone()));
+        let expires = matches!(self.graph.node(right.node), Node::Table(table) if table.retention.is_some());
+        if self.context.places_per_query && (only_counts || expires && self.is_unique_on(right, &right_key)) {
             return false;
         }
 

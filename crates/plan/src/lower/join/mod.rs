@@ -3,11 +3,13 @@
 mod band;
 mod block;
 mod cases;
+mod grouped;
 mod in_place;
 mod key;
 mod order;
 mod pair;
 mod partial;
+mod phases;
 mod regroup;
 mod window;
 
