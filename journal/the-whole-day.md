@@ -46,6 +46,28 @@ With four gateways, a shorter load ran at 3.3 million. Until expiry began, a row
 **The question.** Do key tables and slabs hold 1.44 billion scans at the full rate when each of 120 million parcels is scanned throughout the hour, and on how many cores? One machine cannot
 tell us: the state and the log need about 100 GB of disk, and ours has 80. The disks of the machines that we can borrow have 23 GB free, so six shards are the fewest that fit.
 
+```sh
+whole_day.py day --hosts HOSTS --index I --name NAME --data DIR --results DIR --scans 1440000000 --seconds 360 --stores 6 --gateways 4 \
+    --load-seconds 720 --cluster-flags '--memory 18GiB --threads 5' --bench-flags '--live-parcels 120000000'
+```
+
+**The run failed in its load, so the question is still open.** Twelve workers had 6 cores each, and six machines of 4 cores ran the other roles. The build was 3af40910 with a0eb5b75, in the `quick` profile.
+It loaded 771 million rows at 2.5 million a second, into 29 GB of state for each replica, all in memory. Then every batch got status 429 for two minutes, and the benchmark gave up. No answer was checked.
+
+Input stopped 306 s into the load, with the workers idle. That fits [the limit on how far compaction may trail](compacting-in-key-ranges.md), which is 300 s, if only the snapshot of the load's first 6 s had been published.
+The sequencer that compacted took 1 to 1.5 cores until 760 s, and the stores' disks then fell from 14 GB to 5. We inferred this from usage and the code, since nothing logs a snapshot or the limit.
+
+**Wrong guess.** The limit was meant to stop input briefly, since each snapshot makes room for more. Its model publishes one for every 10 s of the log. But the compactor offers a snapshot only after it has read
+the tick that published the last, so the further it trails, the rarer they get. Release 0.2.0 had no limit, and would have let the log grow.
+
+| cure | state |
+| --- | --- |
+| Have the compactor learn from the head that its snapshot was published | Not built. The sweep and the manifest's chain rely on reading that tick. |
+| Count the compactor's progress between snapshots | Not built. It must then travel in the ticks. |
+| Give the sequencers machines of their own | Not tried. It would only move the limit. |
+
+The machines were held for 56 core-hours, two thirds of them after the load had failed.
+
 ## Compaction never finished
 
 **Problem.** In a first load of 240 million scans, the stores' disks went on growing by 200 MB a second after the load had ended. Three minutes in, no snapshot had been published, and
