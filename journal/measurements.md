@@ -488,3 +488,21 @@ Of the main job's cores, the workers take about 4.5, merging 0.85, the runtime 0
 **Compiler flags gained too little to adopt.** On 22b5ea65, at 250,000 scans a second, six runs took 4.17 to 4.64 cores. Thin LTO with four codegen units took 4.10 to 4.53, and 4.12 to 4.50 with `x86-64-v3` as well. Those are gains of 2 and 3%.
 
 **One thing got slower.** In development builds, adding 60 columns to a million keyed rows takes 7.3 to 8.8 s, and took 3.5 to 4.1. The cause has not been sought.
+
+## With sweeps, mirrors and expiry in key tables
+
+The main job ran for 25 s on a quiet machine, three times in turn with d54c0a1c. Every answer was right.
+
+| figure | d54c0a1c | dbeb04fd |
+| --- | --- | --- |
+| cores | 7.44, 7.80, 8.03 | 5.78, 5.96, 6.20 |
+| p99, ms | 125, 131, 133 | 122, 125, 125 |
+| worst, ms | 158, 166, 152 | 133, 144, 153 |
+| bytes of state for a scan | 179, 178, 179 | 124, 127, 136 |
+| bytes written for a scan | 429, 420, 432 | 278, 280, 282 |
+| bytes of table files for a scan | 14.6 | 12.1 |
+| peak memory, MB | 2,941, 2,947, 2,988 | **3,173, 3,235, 3,251** |
+
+The process takes 9% more memory although its state is smaller. We have not looked for the cause.
+
+The commits between d54c0a1c and 09e5c3b9 that entries name were squashed into 09e5c3b9, so their ids no longer resolve.
