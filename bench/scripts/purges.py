@@ -25,7 +25,8 @@ def statement(client: Client, step: str) -> str:
         newest = client.sql("SELECT parcel_id, scanned_at FROM scans ORDER BY scanned_at DESC LIMIT 1000")["rows"]
         since = f" AND scanned_at >= '{newest[-1][1]}'" if step == "scans" else ""
         return f"PURGE FROM {step} WHERE parcel_id IN ({','.join(str(row[0]) for row in newest)}){since}"
-    [[held_seconds]] = client.sql("SELECT extract(epoch FROM max(scanned_at) - min(scanned_at))::int FROM scans")["rows"]
+    held = "SELECT extract(epoch FROM max(scanned_at) - min(scanned_at))::int FROM scans"
+    [[held_seconds]] = client.sql(held)["rows"]
     seconds = held_seconds * 9 // 10 if step == "shorter" else 2 * held_seconds
     return f"ALTER TABLE scans SET (lateness = '{held_seconds // 2} seconds', retention = '{seconds} seconds')"
 
