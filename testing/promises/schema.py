@@ -134,6 +134,12 @@ NEW_VIEWS = [
     "SELECT count(*) AS n, sum(grams)::bigint AS grams, max(consignee) AS latest FROM legs JOIN manifests USING (waybill) WHERE hub_id = {n}",
     f"SELECT customer, count(*) AS n, max(moment) AS latest FROM {_LAST_LEGS} JOIN manifests USING (waybill) WHERE hub_id <> {{n}} GROUP BY customer",
     "SELECT waybill, grams, consignee FROM manifests WHERE customer = {n} AND grams < 20",
+    # The planner rewrites these, so that they list no pairs.
+    "SELECT route_id, count(*) AS n FROM trucks a WHERE fuel <> {n} AND EXISTS (SELECT 1 FROM trucks b WHERE b.route_id = a.route_id AND b.fuel <> a.fuel AND b.ts < a.ts) GROUP BY route_id",
+    "SELECT id, (SELECT max(b.ts) FROM bills b WHERE b.hub_id = p.hub_id AND b.ts < p.ts) AS before FROM pings p WHERE id % 40 = {n}",
+    "SELECT DISTINCT ON (p.id) p.id, t.truck_id FROM pings p JOIN trucks t ON t.route_id = p.hub_id AND t.ts <= p.ts WHERE p.id % 40 = {n} ORDER BY p.id, t.ts DESC, t.truck_id",
+    "SELECT t.route_id, count(*) AS n FROM tags g JOIN trucks t ON t.route_id = g.k AND g.v >= t.truck_id % 3 AND (g.v + {n} < t.fuel OR t.fuel IS NULL) GROUP BY 1",
+    "SELECT window_start, count(DISTINCT id % 300) AS n FROM HOP(pings, ts, '2 seconds', '6 seconds') h WHERE hub_id <> {n} GROUP BY window_start, window_end",
 ]
 
 # Each with the range of its parameter.
