@@ -592,3 +592,32 @@ These come from reading, and none was reproduced. None loses data.
 | --- | --- |
 | [The shortcut to the other replica](a-shortcut-to-the-other-replica.md) | The transfer runs at 50 MiB/s, and is as large as this replica's own state. One that is still computing its views underestimates it. The other replica must also last until the transfer ends, or the shard restarts from an older checkpoint. |
 | Three copies in three zones | A store catches up only once every other store has answered it. So one that loses its disk while a zone is down cannot catch up before that zone is back or its stores are retired. |
+
+### The runs on 0b61bc8d and ea5d40d5
+
+These builds purge without a pause, rewrite quadratic queries, sweep tables for deadlines and mirror dimensions. The checker now sends all three forms of `PURGE`, also to its two largest tables, and creates five rewritten queries.
+**No run found a lost row, a wrong answer or a crash.** The runs were short, and DuckDB ran 3,800 to 7,200 queries in each. All but the first had `--ddl purge,retention,add-column,replace,change-rows --ddl-every 3`.
+Seeds 3201 and 3202 were stopped with no verdict, since they sent `PURGE IN PLACE` to a build that lacked it.
+
+| build | options | faults | answers compared just after a purge; after a new retention |
+| --- | --- | --- | --- |
+| 0b61bc8d | `--shape zones --seed 3203 --seconds 90 --rate 3000` | 17 | 0; 703 |
+| 0b61bc8d | `--shape grid --seed 3204 --seconds 80 --rate 3000` | 11 | 1; 875 |
+| ea5d40d5 | `--shape cluster --seed 3301 --seconds 55 --rate 4000` | 15 | 223; 941 |
+| ea5d40d5 | `--shape serve --seed 3302 --seconds 55 --rate 6000 --faults rescale,kill --memory 256MiB`, in which key tables turned into runs | 3 | 133; 763 |
+| ea5d40d5 | `--shape wide --seed 3303 --seconds 45 --rate 3000` | 14 | 1,034; 555 |
+| ea5d40d5 | `--shape root-shards --seed 3304 --seconds 45 --rate 3000` | 13 | 14; 85 |
+| ea5d40d5 | `--shape set-zones --seed 3305 --seconds 60 --rate 3000` | 8 | 58; 866 |
+| ea5d40d5 | `--shape shards --seed 3306 --seconds 45 --rate 3000 --faults default,reshard` | 11 | 121; 1,738 |
+
+The oracle passed 200 new seeds on 09e5c3b9, 100 on ea5d40d5 and 50 on 7f01f100. The last two runs also played the scripts of rewrites, and PostgreSQL was too slow for a few scripts.
+Fuzzers of views, types, transactions and migrations found no wrong answer. Nor did about 400 purges, two at a time amid other definitions, or 74,000 comparisons of rewritten queries with PostgreSQL, both mostly on earlier builds of those changes.
+
+Reading for assumptions found two faults. Each was reproduced and fixed, and the reproduction then passed.
+
+| what was assumed | what broke it |
+| --- | --- |
+| [A rewrite](quadratic-plans.md) may compute for every row whatever can only overflow. | `max(w * 1000)` over a join failed for a row that had no match, where it used to answer. So did four other forms. |
+| [A subscription that leaves a silent gateway](hedging.md) can resume at another. | A view that is being rebuilt is silent too, and only a connected subscriber is handed over. `deltaflow watch` with two addresses ended with status 410. It did so before hedging too, after 400 ms. |
+
+Of the old reproductions in `lost`, `views` and `crashes`, 123 of 124 behaved rightly on 0b61bc8d. **`memory-20` failed**: one start after an outage passed its budget of 256 MiB by over a tenth.

@@ -185,3 +185,14 @@ Someone who wrote neither read the edits that came with [found-950](bugs/bug-fou
 | --- | --- |
 | The auditor reads its subscription during each wait, and checks those steps afterwards. | Yes. The old one was wrong to leave it unread for longer than history is promised. Every step is still compared, any error fails the test, and the timeout is the same. `FeedSubscription::next` changes nothing before its one wait, so a cancelled read loses no step. |
 | The simulation says that its thread is simulated, and other tests' syncs leave their runtime. | Yes. The simulation's work runs in place, as before. `holding_runtime` needs a lookup's planning to be its first blocking job, and it still is, since the head and the ticks are read from memory. |
+
+## The tests of `PURGE`, and others up to ea5d40d5
+
+A plain `PURGE` [no longer starts every worker again](purging-without-a-pause.md). Someone who wrote none of these edits read them.
+
+| edit | is it as strict? |
+| --- | --- |
+| The fault suite's purge beside an ill node is a `PURGE REBUILD`, and comes after one of each other kind. | Yes. The old case has the same checks, and the view is now also read before it. |
+| One test in `poison.rs`, one of lookups during a replay, and the script of found-673 send `PURGE REBUILD`. | Yes. That is the mechanism that each tests, and their assertions are the same. |
+| The test of an interrupted `cluster up` sets `HTTPS_PROXY` to a dead address. | Yes. It only adds a way to fail. |
+| The oracle has a second kind of script, and the model of flow control takes a replica's speed. | Yes. The old tests have the same seeds, speed and limits. |
