@@ -621,3 +621,7 @@ Reading for assumptions found two faults. Each was reproduced and fixed, and the
 | [A subscription that leaves a silent gateway](hedging.md) can resume at another. | A view that is being rebuilt is silent too, and only a connected subscriber is handed over. `deltaflow watch` with two addresses ended with status 410. It did so before hedging too, after 400 ms. |
 
 Of the old reproductions in `lost`, `views` and `crashes`, 123 of 124 behaved rightly on 0b61bc8d. **`memory-20` failed**: one start after an outage passed its budget of 256 MiB by over a tenth.
+To compare builds, it then ran three times on each of 09e5c3b9 and ea5d40d5. All six passed, which does not undo that failure. After the outage they peaked at 246 to 255 MiB, and at 244 to 276 MiB, where 281 is allowed.
+**A plain restart rose from 118 to 124 MiB to 152 to 157 MiB.** The cause was not found. In three of the six, on both builds, a read of one view then got status 409, which the script allows.
+
+**One `PURGE` took 154 s** in a fuzzer's run on ea5d40d5, on a table of about 200,000 rows under 25 random views. No answer was wrong. It probably waited for a costly shadow view, but that is not proved.
