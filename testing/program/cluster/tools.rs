@@ -86,6 +86,13 @@ async fn dbt_builds_marrow_and_replaces_its_views_with_no_gap() {
     output(dbt).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dbt_seed_spares_other_tables_and_a_microbatch_model_has_all_its_rows() {
+    let cluster = Cluster::up("--nodes 12", &[("DELTAFLOW_TOKEN", TOKEN.into())]).await;
+    let folder = TempDir::new().unwrap();
+    output(command("rows_in_dbt.py", &cluster.listing().pg[0], folder.path())).await;
+}
+
 /// A cluster and a PostgreSQL that both hold `schema.sql`.
 struct Shop {
     ours: String,

@@ -4,6 +4,7 @@ import time
 
 from dbt.adapters.base import ConstraintSupport, available
 from dbt.adapters.deltaflow.connections import DeltaFlowConnectionManager
+from dbt.adapters.deltaflow.relation import DeltaFlowRelation
 from dbt.adapters.postgres import PostgresAdapter
 from dbt_common.contracts.constraints import ConstraintType
 from dbt_common.exceptions import DbtRuntimeError
@@ -16,6 +17,7 @@ POLL_SECONDS = 0.25
 
 class DeltaFlowAdapter(PostgresAdapter):
     ConnectionManager = DeltaFlowConnectionManager
+    Relation = DeltaFlowRelation
 
     # A view has no constraints. A contract's names and types are still checked.
     CONSTRAINT_SUPPORT = dict.fromkeys(ConstraintType, ConstraintSupport.NOT_SUPPORTED)

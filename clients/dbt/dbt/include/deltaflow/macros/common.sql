@@ -66,37 +66,6 @@
   {% endfor %}
 {% endmacro %}
 
-{# A seed is loaded again by deleting its rows, so the views that read it get only the difference. TRUNCATE would rebuild them. #}
-{% macro deltaflow__truncate_relation(relation) %}
-  {% call statement('truncate_relation') %}delete from {{ relation }}{% endcall %}
-{% endmacro %}
-
-{# Even --full-refresh drops a seed only if its columns have changed, because the views that read it go with it. #}
-{% macro deltaflow__reset_csv_table(model, full_refresh, old_relation, agate_table) %}
-  {% if full_refresh %}
-    {% set trial = make_intermediate_relation(old_relation) %}
-    {% set creation %}
-      create table {{ trial }} (
-        {% for name in agate_table.column_names %}
-          {{ adapter.quote_seed_column(name | string, model.config.get('quote_columns')) }}
-          {{ model.config.get('column_types', {}).get(name, adapter.convert_type(agate_table, loop.index0)) }}{{ ',' if not loop.last }}
-        {% endfor %}
-      )
-    {% endset %}
-    {% set columns = 'select name, type from (%s) as described order by attnum' %}
-    {% if adapter.rows_after(creation, columns % deltaflow_describe(trial)) != adapter.rows_after(none, columns % deltaflow_describe(old_relation)) %}
-      {% do deltaflow_drop_sparing_sinks(old_relation) %}
-      {{ return(create_csv_table(model, agate_table)) }}
-    {% endif %}
-  {% endif %}
-  {{ return(default__reset_csv_table(model, false, old_relation, agate_table)) }}
-{% endmacro %}
-
-{# A seed that --full-refresh has kept has its indexes already. #}
-{% macro deltaflow__create_indexes(relation) %}
-  {% do deltaflow_keep_indexes(relation) %}
-{% endmacro %}
-
 {# There are no temporary tables. Ordinary ones serve, and are dropped once they have been used. #}
 {% macro deltaflow__make_temp_relation(base_relation, suffix) %}
   {{ return(postgres__make_relation_with_suffix(base_relation, suffix, dstring=true)) }}

@@ -18,6 +18,9 @@
 {% endmaterialization %}
 
 {% materialization incremental, adapter='deltaflow' %}
+  {% if model.batch and 'model.batch' in model.raw_code %}
+    {% do exceptions.raise_compiler_error(this ~ " names the bounds of a microbatch, and a view would keep them. Leave them out.") %}
+  {% endif %}
   {{ return(deltaflow_build_view('materialized_view')) }}
 {% endmaterialization %}
 

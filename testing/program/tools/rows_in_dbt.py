@@ -1,0 +1,50 @@
+"""dbt-deltaflow: no run takes rows out of a table that it did not fill, or leaves them out of a view."""
+
+import os
+import subprocess
+import sys
+from datetime import date, timedelta
+from pathlib import Path
+
+import psycopg2
+
+os.environ.update(PYTHONPATH=str(Path(__file__).parents[3] / "clients/dbt"), DO_NOT_TRACK="1")
+connection = psycopg2.connect()
+connection.autocommit = True
+cursor = connection.cursor()
+
+
+def rows(query):
+    cursor.execute(query)
+    return cursor.fetchall()
+
+
+def dbt(*arguments):
+    return subprocess.run([Path(sys.executable).with_name("dbt"), *arguments], capture_output=True, text=True)
+
+
+target = f"type: deltaflow, host: 127.0.0.1, port: {os.environ['PGPORT']}, password: {os.environ['PGPASSWORD']}"
+batches = f"incremental_strategy='microbatch', event_time='at', batch_size='day', begin='{date.today() - timedelta(3)}'"
+for path, text in {
+    "dbt_project.yml": "name: yard\nprofile: yard",
+    "profiles.yml": "yard: { target: prod, outputs: { prod: { schema: public, " + target + " } } }",
+    "seeds/yards.csv": "id\n9",
+    "seeds/fresh.csv": "id\n5",
+    "models/sources.yml": "sources: [{ name: public, tables: [{ name: scans, config: { event_time: at } }] }]",
+    "models/batched.sql": "{{ config(materialized='incremental', " + batches + ") }}\n"
+    "select at from {{ source('public', 'scans') }}",
+}.items():
+    Path(path).parent.mkdir(exist_ok=True)
+    Path(path).write_text(text)
+cursor.execute("CREATE TABLE yards (id int); INSERT INTO yards VALUES (1)")
+cursor.execute("CREATE TABLE scans AS SELECT now() - n * interval '1 day' AS at FROM generate_series(0, 2) AS n")
+
+first = dbt("build", "--full-refresh")
+assert "whose rows may exist nowhere else" in first.stdout, first.stdout
+assert rows("TABLE yards") == [(1,)]
+assert rows("SELECT count(*) FROM batched") == [(3,)], first.stdout
+
+cursor.execute("ALTER TABLE yards ADD CONSTRAINT dbt_seed CHECK (true)")
+second = dbt("seed")
+assert second.returncode == 0, second.stdout
+assert rows("SELECT * FROM yards, fresh") == [(9, 5)]
