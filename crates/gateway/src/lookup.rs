@@ -8,7 +8,7 @@ use deltaflow_catalog::Catalog;
 use deltaflow_cluster::Content;
 use deltaflow_ir::Relation;
 use deltaflow_model::containment::contain;
-use deltaflow_model::{CommitTime, Result, Value};
+use deltaflow_model::{Chunk, CommitTime, Result, TableId, Value};
 use deltaflow_plan::{LookupInput, LookupPlan, LookupSource};
 use deltaflow_scalar::{meter, work};
 
@@ -53,6 +53,16 @@ impl Gateway {
         parameters: &[Value],
         freshness: Freshness,
     ) -> Result<Option<Content>> {
+        Ok(self.lookup_with_inputs(plan, parameters, freshness).await?.map(|(content, _)| content))
+    }
+
+    /// Like [`Self::lookup`], but also returns all the rows that it read from tables.
+    pub(crate) async fn lookup_with_inputs(
+        &self,
+        plan: &Arc<LookupPlan>,
+        parameters: &[Value],
+        freshness: Freshness,
+    ) -> Result<Option<(Content, Vec<(TableId, Chunk)>)>> {
         let found = self.replicas.while_live(async {
             // Building the index of a view may take long although the view is fresh, which is no reason to refuse.
             if freshness.may_be_stale {
@@ -63,14 +73,14 @@ impl Gateway {
                     self.replicas.build_index(view, probe).await;
                 }
             }
-            freshness.bound(self.replicas.lookup(plan, parameters, freshness.at_least)).await
+            freshness.bound(self.replicas.lookup_with_inputs(plan, parameters, freshness.at_least)).await
         });
-        let Some(found) = found.await? else { return Ok(None) };
+        let Some((found, probed)) = found.await? else { return Ok(None) };
         if may_have_expired_rows(plan, &*self.catalog_at(freshness, found.time).await?, found.time) {
             return Ok(None);
         }
         self.counters.lookups.fetch_add(1, Ordering::Relaxed);
-        Ok(Some(found))
+        Ok(Some((found, probed)))
     }
 }
 

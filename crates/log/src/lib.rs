@@ -63,7 +63,7 @@ pub use tasks::{offload, simulate_on_this_thread};
 pub use tick_store::{Appended, TickIndex, TickStore};
 pub use view_names::ViewNames;
 pub use watermark::Watermark;
-pub use writer::{Batch, Divert, NotApplied, Reading, Receipt, Refusal, TableLease, Writer};
+pub use writer::{Batch, Divert, NotApplied, Reading, ReadingExpiry, Receipt, Refusal, TableLease, Writer};
 
 #[cfg(test)]
 mod tests;

@@ -86,6 +86,8 @@ pub(crate) struct Guard {
     pub definitions: Option<Vec<u64>>,
     /// The time at which a row that the transaction relies on expires. Its stamp must be earlier.
     pub expires: Option<CommitTime>,
+    /// The time as of which the transaction has read, if that was yet to come. The segment waits for this stamp.
+    pub not_before: Option<CommitTime>,
 }
 
 /// A request for a lease that keeps other writers' rows out of these tables, for at most `length` from the tick that
@@ -219,6 +221,12 @@ impl Header {
     /// Whether the segment has both a change to the catalog and rows.
     pub(crate) fn is_mixed(&self) -> bool {
         matches!(self.payload, SegmentPayload::Mixed { .. })
+    }
+
+    /// The time of the first tick that may take the segment, if it waits for a stamp. A change to the catalog comes a
+    /// millisecond before its rows.
+    pub(crate) fn awaited_tick(&self) -> Option<CommitTime> {
+        Some(self.guard()?.not_before?.saturating_sub(Duration::from_millis(self.is_mixed().into())))
     }
 
     pub(crate) fn is_backlog(&self) -> bool {

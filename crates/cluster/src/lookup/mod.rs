@@ -14,7 +14,7 @@ use std::sync::Arc;
 use deltaflow_catalog::Catalog;
 use deltaflow_dataflow::{IndexSnapshot, LookupBudget, LookupRun, LookupStep, ProbeFailure, ReadTime};
 use deltaflow_ir::{Probe, TableIndex};
-use deltaflow_model::{Chunk, CommitTime, Error, Result, Value};
+use deltaflow_model::{Chunk, CommitTime, Error, Result, TableId, Value};
 use deltaflow_plan::{LookupInput, LookupPlan, LookupSource, ProbePlan, declared_view_indexes};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -60,9 +60,20 @@ impl Replicas {
         parameters: &[Value],
         at_least: CommitTime,
     ) -> Result<Option<Content>> {
+        Ok(self.lookup_with_inputs(plan, parameters, at_least).await?.map(|(content, _)| content))
+    }
+
+    /// Like [`Self::lookup`], but also returns all the rows that it read from tables.
+    pub async fn lookup_with_inputs(
+        &self,
+        plan: &Arc<LookupPlan>,
+        parameters: &[Value],
+        at_least: CommitTime,
+    ) -> Result<Option<(Content, Vec<(TableId, Chunk)>)>> {
         for attempt in 0..MAX_ATTEMPTS {
-            match self.attempt_lookup(plan, parameters, at_least, attempt == 0).await {
-                Ok((time, rows)) => return Ok(Some(Content { time, rows: rows.into(), errors: Vec::new() })),
+            let mut inputs = Vec::new();
+            match self.attempt_lookup(plan, parameters, at_least, attempt == 0, &mut inputs).await {
+                Ok((time, rows)) => return Ok(Some((Content { time, rows: rows.into(), errors: Vec::new() }, inputs))),
                 Err(ProbeMiss::Failed(error)) => return Err(error),
                 Err(ProbeMiss::TooLarge | ProbeMiss::NoIndex) => break,
                 Err(ProbeMiss::Expired) => {}
@@ -95,6 +106,7 @@ impl Replicas {
         parameters: &[Value],
         at_least: CommitTime,
         is_first_attempt: bool,
+        inputs: &mut Vec<(TableId, Chunk)>,
     ) -> Result<(CommitTime, Chunk), ProbeMiss> {
         // The first probe chooses the time, unless the probes themselves may depend on it. In that case, and when the
         // sources have proved to be far apart, it is the latest tick that this process has heard of.
@@ -117,6 +129,9 @@ impl Replicas {
             let (time, parts) = self.probe(probed, probe, when, at_least, max_weight).await?;
             when = ReadTime::Exactly(time);
             run.supply(probed, &parts);
+            if let LookupSource::Table { id, .. } = probed.source {
+                inputs.extend(parts.into_iter().map(|rows| (id, rows)));
+            }
         }
     }
 

@@ -7,19 +7,21 @@
 //! Invariant: a commit is tried again only when the log has said that it was not applied.
 //! See `journal/changing-rows-that-were-read.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
-use deltaflow_log::{Position, TableLease};
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_log::{Position, TICK, TableLease};
+use deltaflow_model::{Code, Error, Result, Table, TableId};
 use deltaflow_sql::Invocation;
 use futures::FutureExt;
 
 use super::call::StatementCall;
 use super::changes::takes_same_rows;
 use super::digest::OutcomeDigest;
+use super::rerun::Rerun;
 use super::shadow_view::{ShadowPlan, ShadowViews};
 use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
@@ -27,9 +29,13 @@ use crate::access::RateUnit;
 use crate::operations::ClientProtocol;
 
 /// The length of the table lease for each attempt to run a transaction again. A lease ends with its commit, so the
-/// length matters only to slow statements, and if this node fails. The longest is shorter than the time for which a
-/// segment may wait to be admitted.
+/// length matters only to slow statements, and if this node fails.
 const TABLE_LEASE_MS: [u64; 4] = [500, 1_000, 2_000, 3_000];
+/// The longest lease, which is shorter than the time for which a segment may wait to be admitted.
+const MAX_TABLE_LEASE: Duration = Duration::from_secs(3);
+/// How far ahead each attempt [chooses its stamp](super::rerun), as a multiple of the time that the attempt before it took
+/// and a margin in milliseconds. The lease lasts until the stamp, so the first is tight, and the last outlasts a stall.
+const STAMP_LEADS: [(f64, u64); 4] = [(1.25, 10), (1.5, 100), (2.0, 500), (3.0, 2_000)];
 /// How often statements run again with a later `now()`, because their rows turned late on their way to the log.
 pub(crate) const MAX_RETIMINGS: usize = 3;
 
@@ -76,23 +82,29 @@ impl SqlSession {
     }
 
     async fn commit_or_run_again(&mut self) -> Result<Option<StatementOutcome>> {
-        // Try without a lease first, which succeeds unless another writer has changed a table in the read set.
+        // Try without a lease first, which succeeds unless another writer or the passing of time has changed what was read.
+        let began = Instant::now();
         if self.transaction.commit(None).await? {
             return Ok(None);
         }
+        let mut took = self.transaction.running_time + began.elapsed();
         // Otherwise keep other writers out of those tables, for longer at each attempt, and run the statements again.
-        for length in TABLE_LEASE_MS.map(Duration::from_millis) {
+        for (lease_ms, (factor, margin_ms)) in TABLE_LEASE_MS.into_iter().zip(STAMP_LEADS) {
+            let lead = took.mul_f64(factor) + Duration::from_millis(margin_ms);
+            let lead = Some(lead).filter(|&lead| self.transaction.read_set.lasts_less_than(lead));
+            let length = Duration::from_millis(lease_ms).max(2 * lead.unwrap_or_default()).min(MAX_TABLE_LEASE);
             let table_lease = self.lease_tables(length).await?;
-            let last = self.run_again().await?;
-            if self.transaction.commit(Some(table_lease)).await? {
+            // Without the tick that grants a lease, the head of the log may be an idle tick behind the clock.
+            let lead = lead.map(|lead| if table_lease.is_some() { lead } else { lead + 2 * TICK });
+            let began = Instant::now();
+            let last = self.rerun(self.transaction.checked_tables(), lead).await?;
+            if self.transaction.commit(table_lease).await? {
                 return Ok(last);
             }
+            took = began.elapsed();
         }
-        let expires = self.transaction.read_set.reading().and_then(|reading| reading.expires);
-        if expires.is_some_and(|expires| expires <= self.gateway.writer.latest().time.next()) {
-            return Err(conflict()
-                .with_detail("Rows that it relies on keep expiring before it can commit.")
-                .with_hint("Leave out the rows that are about to expire, by a condition on their event time."));
+        if self.transaction.has_outlived_reads() {
+            return Err(conflict().with_detail("What it read keeps changing or expiring before it can commit."));
         }
         let detail =
             "Others keep writing to the tables that it read, and it takes too long for them to be made to wait.";
@@ -146,19 +158,23 @@ impl SqlSession {
             && (self.gateway.writer.head().await.is_ok_and(has_purge) || self.gateway.was_overtaken(head, error).await)
     }
 
-    /// Takes a lease of `length` on the tables in the read set.
-    async fn lease_tables(&self, length: Duration) -> Result<TableLease> {
+    /// Takes a lease of `length` on the tables in the read set. A role that may not does without one, if the conflict
+    /// may have been with the passing of time alone.
+    async fn lease_tables(&self, length: Duration) -> Result<Option<TableLease>> {
         let reading = self.transaction.read_set.reading();
         let tables = reading.map(|reading| reading.tables).unwrap_or_default();
         // Without this check, anyone who may read a view could hold up the input of all the tables behind it.
         let rights = self.gateway.rights(&self.caller)?;
         let catalog = &self.transaction.head().catalog;
         if !tables.iter().filter_map(|&id| catalog.table(id)).all(|table| rights.may_hold(&table.name)) {
+            if self.transaction.has_outlived_reads() {
+                return Ok(None);
+            }
             return Err(
                 conflict().with_detail("Others have written to a table that this role may not make them wait for.")
             );
         }
-        self.interruptible(self.gateway.writer.lease_tables(tables, length)).await
+        self.interruptible(self.gateway.writer.lease_tables(tables, length)).await.map(Some)
     }
 
     /// Moves the transaction to the head of the log, and runs its steps again if others have redefined what they rely on.
@@ -172,11 +188,22 @@ impl SqlSession {
     /// Runs the transaction's steps again at the head of the log, and returns the new outcome of the last step, if it has
     /// one. Fails if a result that the client has already seen would differ.
     pub(super) async fn run_again(&mut self) -> Result<Option<StatementOutcome>> {
+        self.rerun(BTreeMap::new(), None).await
+    }
+
+    /// Like [`Self::run_again`], after the log has checked these `tables`. With a `lead`, they are read as of a stamp that
+    /// is so far ahead.
+    async fn rerun(
+        &mut self,
+        tables: BTreeMap<TableId, Arc<Table>>,
+        lead: Option<Duration>,
+    ) -> Result<Option<StatementOutcome>> {
+        tracing::debug!(?lead, "a transaction runs again");
         let steps = std::mem::take(&mut self.transaction.steps);
         // A query may change settings, which later statements may have changed again.
         let settings = (self.settings.clone(), self.settings_on_commit.clone());
         let outcome = loop {
-            match self.replay(&steps).await {
+            match self.replay(&steps, tables.clone(), lead).await {
                 Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {}
                 outcome => break outcome,
             }
@@ -186,9 +213,15 @@ impl SqlSession {
         outcome.inspect_err(|_| self.savepoints.clear())
     }
 
-    async fn replay(&mut self, steps: &[Step]) -> Result<Option<StatementOutcome>> {
+    async fn replay(
+        &mut self,
+        steps: &[Step],
+        tables: BTreeMap<TableId, Arc<Table>>,
+        lead: Option<Duration>,
+    ) -> Result<Option<StatementOutcome>> {
         self.transaction.restart();
         self.transaction.refresh().await?;
+        self.transaction.read_set.rerun = Rerun { tables, stamp: lead.map(|lead| self.time().saturating_add(lead)) };
         let mut last = None;
         for step in steps.iter().cloned() {
             last = match step {

@@ -1,252 +1,174 @@
-//! Works out by when a transaction must commit, so that the rows which it relies on have not expired.
+//! Works out for how long a transaction's reads hold if nobody writes.
 //!
-//! A retention removes rows without a write, so the log's check for writes does not notice. The transaction therefore
-//! tells the log the first such time, and runs again if its stamp would not be earlier.
+//! A retention removes rows without a write, and `now()` changes a materialized view without one, so the log's check for
+//! writes notices neither. The transaction therefore tells the log the first time at which that may happen to anything
+//! that it has read. A stamp from then on is a conflict, after which the statements run again, if need be
+//! [as of a chosen stamp](super::rerun).
 //!
-//! A statement relies on every row that it finds in a table of the read set, unless those expire in a steady stream, which
-//! leaves no gap to commit in. They then count as expiring just after the transaction, which leaves the same table.
-//!
-//! Invariant: a row that is given a later event time is relied on even then, so no expired row is brought back.
-//! See `journal/bugs/bug-transaction-outlives-its-rows.md`.
+//! Invariant: before that time, every operator of every query gets the input that it got, so it does not matter what the
+//! queries do with it. See `journal/transactions-beside-expiry.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_cluster::Content;
-use deltaflow_ir::{JoinType, Operator, Relation, Window};
-use deltaflow_model::{Chunk, CommitTime, EventTime, Result, Table};
-use deltaflow_scalar::{Comparison, Expr, Function};
-use deltaflow_sql::{SelectSource, Verb, WriteStatement};
-use foldhash::HashMap;
-use itertools::Itertools;
+use deltaflow_ir::{Operator, Relation, Window};
+use deltaflow_model::{Chunk, CommitTime, EventTime, Result, Table, TableId, Type};
+use deltaflow_scalar::{Comparison, Expr};
 
-use super::state::SqlSession;
+use super::state::{Block, SqlSession};
 
-/// Rows expire in a steady stream if they do so at more than this many times within [`STREAM_SPAN`]. Fewer leave gaps of
-/// some seconds, which is enough for a transaction that is run again.
-const MAX_SPARSE_EXPIRIES: usize = 10;
-const STREAM_SPAN: Duration = Duration::from_mins(1);
-/// A search returns only this many of the oldest rows, which take some milliseconds to gather.
-const MAX_FOUND_ROWS: usize = 10_000;
+/// The search for a table's oldest row passes over the rows that stay for longer than this, which few transactions do.
+const SEARCHED_SPAN: Duration = Duration::from_mins(30);
 
-/// Rows that a statement has found in a table that has a retention.
-pub(super) struct FoundRows {
-    table: Arc<Table>,
-    /// The rows' [`time_and_key`].
-    rows: Chunk,
-    read_at: CommitTime,
+/// When the passing of time may change what a transaction has read. The commit decides which tables matter.
+#[derive(Default)]
+pub(super) struct ReadDeadlines {
+    /// When each table loses the first of the rows that were read from it.
+    expiries: BTreeMap<TableId, CommitTime>,
+    /// The tables for which `expiries` covers every row.
+    searched: BTreeSet<TableId>,
+    /// The tables from which rows were read whose expiry is not known.
+    unsearched: BTreeSet<TableId>,
+    /// The tables that were read through something that may change at every tick, or `None` for such a thing that matters
+    /// whichever tables do.
+    clocked: BTreeSet<Option<TableId>>,
 }
 
-/// A part of a query whose rows come from `table`, with the positions that its [`time_and_key`] have there.
-#[derive(Clone)]
-struct TracedTable {
-    table: Arc<Table>,
-    relation: Relation,
-    columns: Vec<usize>,
+impl ReadDeadlines {
+    /// The first time at which the reads of these `tables`, which were made from `began` on, may no longer hold.
+    pub(super) fn first(&self, tables: &[TableId], began: CommitTime) -> Option<CommitTime> {
+        let is_unknown = tables.iter().any(|table| self.unsearched.contains(table));
+        if is_unknown { Some(began) } else { self.first_known(tables, began) }
+    }
+
+    /// Like [`Self::first`], but leaves out what a search might show to be harmless.
+    pub(super) fn first_known(&self, tables: &[TableId], began: CommitTime) -> Option<CommitTime> {
+        let is_clocked = self.clocked.iter().any(|table| table.is_none_or(|table| tables.contains(&table)));
+        if is_clocked { Some(began) } else { self.first_expiry(tables) }
+    }
+
+    /// When the first row expires that is known to have been read from these `tables`.
+    pub(super) fn first_expiry(&self, tables: &[TableId]) -> Option<CommitTime> {
+        tables.iter().filter_map(|table| self.expiries.get(table)).min().copied()
+    }
+
+    /// Notes a read of these `rows` of `table`.
+    pub(super) fn note_rows(&mut self, table: &Table, rows: &Chunk) {
+        if let Some(column) = table.event_time.filter(|_| table.retention.is_some())
+            && let Some(&oldest) = rows.column(column).words().iter().min()
+        {
+            self.note_expiry(table.id, table.expires_at(EventTime(oldest)));
+        }
+    }
+
+    fn note_expiry(&mut self, table: TableId, time: CommitTime) {
+        self.expiries.entry(table).and_modify(|first| *first = time.min(*first)).or_insert(time);
+    }
 }
 
 impl SqlSession {
-    /// Relies on the rows that a query is about to find. Under `REPEATABLE READ`, only one that `locks` does.
-    pub(super) async fn rely_on_found_rows(&mut self, source: &SelectSource, locks: bool) -> Result<()> {
-        if locks || !self.settings.reads_from_snapshot() {
-            let found = self.find_rows(source).await?;
-            self.rely_on_sparse_rows(&found);
+    /// Notes that a query is about to read these tables, whose retention the transaction may have altered. Which rows they
+    /// then have depends on when the alteration commits.
+    pub(super) fn rely_on_own_retentions(&mut self, names: &BTreeSet<String>) {
+        let mut tables = names.iter().filter_map(|name| self.transaction.catalog().get(name)?.as_table());
+        if self.transaction.read_set.rerun.stamp.is_none() && tables.any(|it| it.retention_since() == CommitTime::END) {
+            self.transaction.read_set.deadlines.clocked.insert(None);
+        }
+    }
+
+    /// Notes that `query`, which mentions only what is committed, is about to read the clock and its materialized views.
+    pub(super) async fn rely_on_views(&mut self, query: &Relation) -> Result<()> {
+        let catalog = self.transaction.head().catalog.clone();
+        let views = catalog.views_under(query);
+        for clocked in views.values().copied().chain([query]).filter(|query| reads_clock(query)) {
+            let tables = ids_under(&catalog, clocked);
+            let unconditional = tables.is_empty().then_some(None);
+            self.transaction.read_set.deadlines.clocked.extend(tables.into_iter().map(Some).chain(unconditional));
+        }
+        // A view may be far smaller than its tables, so they are not searched for a read that may never be checked.
+        let is_tentative = self.settings.reads_from_snapshot() || self.block == Block::Outside;
+        let may_search = !is_tentative || self.transaction.read_set.has_targets();
+        for view in views.into_values() {
+            self.rely_on_whole_tables(view, may_search).await?;
         }
         Ok(())
     }
 
-    /// The rows that `write` is about to find, unless its own answer will list them all.
-    pub(super) async fn find_rows_for(&self, write: &WriteStatement) -> Result<Vec<FoundRows>> {
-        let is_join = |part: &Relation| matches!(part.operator(), Operator::Join { .. });
-        match (&write.source, write.verb) {
-            (SelectSource::Query { relation, .. }, Verb::Update { .. } | Verb::Delete)
-                if !relation.parts().into_iter().any(is_join) =>
-            {
-                Ok(Vec::new())
-            }
-            (source, _) => self.find_rows(source).await,
-        }
-    }
-
-    /// Relies on the rows that were `found` for `write`, and on those that its `answer` of the time `read_at` replaces.
-    pub(super) fn rely_on_rows_of(
-        &mut self,
-        write: &WriteStatement,
-        mut found: Vec<FoundRows>,
-        answer: &Chunk,
-        read_at: CommitTime,
-    ) {
-        let target = self.expiring_table(&write.table);
-        let read_set = &mut self.transaction.read_set;
-        if let Some((table, old)) = target.zip(write.old_rows(answer)) {
-            let new = answer.project(time_and_key(&table));
-            let old = FoundRows { rows: old.project(time_and_key(&table)), table, read_at };
-            read_set.note_expiry(old.table.id, old.expiries(|row, time| new.column(0).words()[row] > time).min());
-            found.push(old);
-        } else {
-            for found in found.iter().filter(|found| found.table.id == write.table.id) {
-                read_set.note_expiry(found.table.id, found.first_expiry_delayed_by(answer));
+    /// Notes that `query` is about to read every row of the tables that it names. This must come before the read, which
+    /// may otherwise have seen a row that is gone by now.
+    pub(super) async fn rely_on_whole_tables(&mut self, query: &Relation, may_search: bool) -> Result<()> {
+        for table in expiring_tables(&self.transaction.head().catalog, query) {
+            let read_set = &mut self.transaction.read_set;
+            if read_set.rerun.is_at_stamp(table.id) || read_set.deadlines.searched.contains(&table.id) {
+                continue;
+            } else if read_set.rerun.covers(table.id) || may_search && read_set.contains(&table) {
+                let expires = Box::pin(self.search_first_expiry(&table)).await?;
+                let deadlines = &mut self.transaction.read_set.deadlines;
+                deadlines.note_expiry(table.id, expires);
+                deadlines.searched.insert(table.id);
+            } else {
+                read_set.deadlines.unsearched.insert(table.id);
             }
         }
-        self.rely_on_sparse_rows(&found);
+        Ok(())
     }
 
-    /// Relies on all that one statement has `found`, except in the tables where it has found a steady stream.
-    fn rely_on_sparse_rows(&mut self, found: &[FoundRows]) {
-        let streams = BTreeSet::from_iter(found.iter().filter(|rows| rows.is_stream()).map(|rows| rows.table.id));
-        for rows in found.iter().filter(|rows| !streams.contains(&rows.table.id)) {
-            self.transaction.read_set.note_expiry(rows.table.id, rows.expiries(|_, _| true).min());
-        }
-    }
-
-    /// Searches for the rows that `source` finds. This must come before the read itself, which may otherwise have seen a
-    /// row that is gone by now.
-    async fn find_rows(&self, source: &SelectSource) -> Result<Vec<FoundRows>> {
-        let SelectSource::Query { relation, .. } = source else { return Ok(Vec::new()) };
-        let choose = |table: &Table| self.expiring_table(table);
-        let found = self.search(trace_tables(relation, true, choose)).await?;
-        // The few rows that a limit picks may be the head of a stream, which only the rows before the limit show.
-        let is_limit = |part: &Relation| matches!(part.operator(), Operator::Top { .. });
-        if found.iter().any(|rows| rows.expiries_soon().next().is_some()) && relation.parts().into_iter().any(is_limit)
-        {
-            return self.search(trace_tables(relation, false, choose)).await;
-        }
-        Ok(found)
-    }
-
-    /// Reads the oldest rows of each trace.
-    async fn search(&self, traces: Vec<TracedTable>) -> Result<Vec<FoundRows>> {
-        let mut found = Vec::new();
-        for TracedTable { table, relation, columns } in traces {
-            let has_row = !relation.column(columns[0]).test_null();
-            let input = relation.filter(has_row).select(columns);
-            let window = Window::extreme(Vec::new(), 0, false);
-            let search = Operator::Top { input, window, offset: 0, limit: Some(MAX_FOUND_ROWS as u64) }.into();
-            let Content { time, rows, .. } = Box::pin(self.query(&search)).await?;
-            found.push(FoundRows { table, rows: rows.to_chunk(), read_at: time });
-        }
-        Ok(found)
-    }
-
-    /// The committed definition of `table`, if it has a retention and is in the read set.
-    fn expiring_table(&self, table: &Table) -> Option<Arc<Table>> {
-        let committed = self.transaction.head().catalog.table(table.id)?;
-        (committed.retention.is_some() && self.transaction.read_set.contains(committed)).then(|| committed.clone())
+    /// A time before which none of the rows that `table` has now expires.
+    async fn search_first_expiry(&self, table: &Arc<Table>) -> Result<CommitTime> {
+        let horizon = self.time().saturating_add(SEARCHED_SPAN);
+        let (column, last) = table.event_time.zip(table.expired_through(horizon)).expect("the table has a retention");
+        let times = Relation::from(Operator::Table(table.clone())).select([column]);
+        let is_due = compare_event_time(times.column(0), Comparison::Le, last);
+        let window = Window::extreme(Vec::new(), 0, false);
+        let oldest = Operator::Top { input: times.filter(is_due), window, offset: 0, limit: Some(1) }.into();
+        let rights = self.gateway.rights(&self.caller)?;
+        let Content { rows, .. } = self.interruptible(self.gateway.query(oldest, self.freshness(), &rights)).await?;
+        let oldest = rows.to_chunk().column(0).words().first().copied();
+        Ok(oldest.map_or(horizon, |time| table.expires_at(EventTime(time))))
     }
 }
 
-impl FoundRows {
-    /// When the rows expire that are `wanted`, by their index and event time. One that had expired when it was read is the
-    /// transaction's own, and is left out.
-    fn expiries(&self, wanted: impl Fn(usize, i64) -> bool) -> impl Iterator<Item = CommitTime> {
-        let retention = self.table.retention.expect("only rows that expire are searched for");
-        let times = self.rows.column(0).words().iter().enumerate().filter(move |&(row, &time)| wanted(row, time));
-        let expiries = times.map(move |(_, &time)| EventTime(time).saturating_add(retention).reached_at());
-        expiries.filter(|&expires| expires > self.read_at)
-    }
-
-    /// The different times at which rows expire within [`STREAM_SPAN`].
-    fn expiries_soon(&self) -> impl Iterator<Item = CommitTime> {
-        self.expiries(|_, _| true).filter(|expires| expires.since(self.read_at) <= STREAM_SPAN).unique()
-    }
-
-    fn is_stream(&self) -> bool {
-        self.expiries_soon().nth(MAX_SPARSE_EXPIRIES).is_some()
-    }
-
-    /// When the first row expires that one of these `upserts` replaces by a later one, or an earlier time.
-    fn first_expiry_delayed_by(&self, upserts: &Chunk) -> Option<CommitTime> {
-        if self.table.key.is_empty() || upserts.is_empty() {
-            return None;
-        }
-        let both = Chunk::concat(&[self.rows.clone(), upserts.project(time_and_key(&self.table))]);
-        let (firsts, groups) = both.group(1..both.width());
-        let mut latest = vec![i64::MIN; firsts.len()];
-        for (&group, &time) in groups.iter().zip(both.column(0).words()) {
-            latest[group as usize] = time.max(latest[group as usize]);
-        }
-        // Any row that the search has left out may be replaced too.
-        let is_cut_short = self.rows.diffs().iter().sum::<i64>() == MAX_FOUND_ROWS as i64;
-        let unknown_from = self.expiries(|_, _| is_cut_short).max();
-        self.expiries(|row, time| latest[groups[row] as usize] > time).min().or(unknown_from)
-    }
+/// Keeps those of the `rows` of `table` that are left once the event times through `cutoff` have expired.
+pub(super) fn unexpired(rows: Relation, table: &Table, cutoff: Option<EventTime>) -> Relation {
+    let Some((column, cutoff)) = table.event_time.zip(cutoff) else { return rows };
+    let is_left = compare_event_time(rows.column(column), Comparison::Gt, cutoff);
+    rows.filter(is_left)
 }
 
-/// The column of a table's event time, followed by those of its key.
-fn time_and_key(table: &Table) -> Vec<usize> {
-    table.event_time.iter().chain(&table.key).copied().collect()
-}
-
-/// Follows the rows of each table that `choose` gives a definition for up through `query`, for as long as they stay rows
-/// of that table. For example, in `Aggregate(Filter(Join(a, b)))` both tables are traced to the filter. A trace
-/// ends before a `LIMIT`, unless it `passes_limits`.
-fn trace_tables(
-    query: &Relation,
-    passes_limits: bool,
-    choose: impl Fn(&Table) -> Option<Arc<Table>>,
-) -> Vec<TracedTable> {
-    let mut traced: HashMap<&Relation, Vec<TracedTable>> = HashMap::default();
-    let mut ended = Vec::new();
-    for part in query.parts() {
-        let mut here = Vec::new();
-        if let Operator::Table(table) = part.operator()
-            && let Some(table) = choose(table)
-        {
-            // A view may be older than the table's key or event time.
-            let relation = Operator::Table(table.clone()).into();
-            let trace = TracedTable { columns: time_and_key(&table), relation, table };
-            if trace.columns.iter().all(|&column| column < part.width()) { &mut here } else { &mut ended }.push(trace);
-        }
-        let is_passable = passes_limits || !matches!(part.operator(), Operator::Top { .. });
-        for (side, input) in part.operator().inputs().into_iter().enumerate() {
-            for trace in traced.get(input).into_iter().flatten() {
-                match trace.through(part, side).filter(|_| is_passable) {
-                    Some(next) if next.relation == *part => here.push(next),
-                    last => ended.push(last.unwrap_or_else(|| trace.clone())),
-                }
-            }
-        }
-        if !here.is_empty() {
-            traced.insert(part, here);
-        }
+/// Like [`Table::expired_through`], for the `stamp` of a transaction that may have altered the limits of `table`.
+pub(super) fn expired_at_stamp(table: &Table, stamp: CommitTime) -> Option<EventTime> {
+    let mut table = table.clone();
+    if let Some(limits) = table.former_limits.last_mut().filter(|limits| limits.until == CommitTime::END) {
+        limits.until = stamp.saturating_sub(Duration::from_millis(1));
     }
-    ended.extend(traced.remove(query).into_iter().flatten());
-    ended.into_iter().unique_by(|trace| (trace.relation.digest(), trace.columns.clone())).collect()
+    table.expired_through(stamp)
 }
 
-impl TracedTable {
-    /// The trace of the rows that `reader` picks from this, its input number `side`, if they can be told.
-    fn through(&self, reader: &Relation, side: usize) -> Option<Self> {
-        let mut next = Self { relation: reader.clone(), ..self.clone() };
-        match reader.operator() {
-            Operator::Project { exprs, .. } => {
-                for column in &mut next.columns {
-                    *column = exprs.iter().position(|expr| matches!(expr, Expr::Column(read, _) if read == column))?;
-                }
-            }
-            Operator::Join { left, right, kind, on } if side == 1 => {
-                next.columns.iter_mut().for_each(|column| *column += left.width());
-                if matches!(kind, JoinType::Semi | JoinType::Anti) {
-                    // Only a join by the key is sure to give no more rows than it reads.
-                    let equated = equated_columns(on);
-                    let key = &next.columns[1..];
-                    if key.is_empty() || !key.iter().all(|column| equated.contains(column)) {
-                        return None;
-                    }
-                    next.relation = left.clone().join(right.clone(), JoinType::Inner, on.clone());
-                }
-            }
-            Operator::Filter { .. } | Operator::Join { .. } | Operator::Top { .. } => {}
-            _ => return None,
-        }
-        Some(next)
-    }
+/// Whether `query` itself, and not only a view that it reads, uses `now()`.
+pub(super) fn reads_clock(query: &Relation) -> bool {
+    query.parts().into_iter().any(|part| part.operator().clone().exprs_mut().iter().any(|expr| expr.mentions_now()))
 }
 
-/// The columns that the equalities of a join's condition read.
-fn equated_columns(on: &Expr) -> BTreeSet<usize> {
-    let terms = on.clone().conjuncts();
-    let equalities = terms.iter().filter(|term| matches!(term, Expr::Call(Function::Compare(Comparison::Eq), ..)));
-    equalities.flat_map(Expr::columns).collect()
+/// The tables that `query` reads, directly or through views.
+pub(super) fn ids_under(catalog: &Catalog, query: &Relation) -> BTreeSet<TableId> {
+    catalog.views_under(query).into_values().chain([query]).flat_map(named_tables).collect()
+}
+
+fn named_tables(query: &Relation) -> impl Iterator<Item = TableId> {
+    let id = |part: &Relation| if let Operator::Table(table) = part.operator() { Some(table.id) } else { None };
+    query.parts().into_iter().filter_map(id)
+}
+
+/// The definitions in `catalog` of the tables that `query` names, and that have a retention.
+fn expiring_tables(catalog: &Catalog, query: &Relation) -> Vec<Arc<Table>> {
+    named_tables(query).filter_map(|id| catalog.table(id)).filter(|table| table.retention.is_some()).cloned().collect()
+}
+
+fn compare_event_time(column: Expr, comparison: Comparison, time: EventTime) -> Expr {
+    let ty = column.ty();
+    debug_assert!(matches!(ty, Type::Timestamp | Type::TimestampTz), "an event time is counted in microseconds");
+    column.compare(comparison, Expr::Literal(time.0.into(), ty))
 }

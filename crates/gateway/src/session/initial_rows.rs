@@ -53,7 +53,9 @@ impl SqlSession {
         let width = table.fields.len();
         let (time, rows) = self.rows_to_write(&source, width).await?;
         if is_copy {
-            self.transaction.head().check_archived(&table, time)?;
+            self.transaction
+                .head()
+                .check_archived(&table, time.max(self.transaction.read_set.rerun.stamp.unwrap_or(time)))?;
         }
         let rows = rows.project(0..width);
         if !is_copy {

@@ -19,6 +19,7 @@ mod prepared;
 mod purge;
 mod read_basis;
 mod read_set;
+mod rerun;
 mod rows;
 mod savepoints;
 mod shadow_view;

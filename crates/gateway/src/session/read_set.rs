@@ -8,10 +8,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, Item};
-use deltaflow_log::{Position, Reading};
+use deltaflow_log::{Position, Reading, ReadingExpiry};
 use deltaflow_model::{CommitTime, Table, TableId};
+
+use super::expiry::ReadDeadlines;
+use super::rerun::Rerun;
 
 /// What a transaction has read and written.
 #[derive(Default)]
@@ -29,8 +33,8 @@ pub(super) struct ReadSet {
     locked: Option<BTreeSet<TableId>>,
     /// What the committed catalog had under each name that the transaction relies on, when it first did so.
     definitions: BTreeMap<String, Option<Item>>,
-    /// When each table loses the first of the rows that the transaction [relies on](super::expiry).
-    expiries: BTreeMap<TableId, CommitTime>,
+    pub deadlines: ReadDeadlines,
+    pub rerun: Rerun,
 }
 
 impl ReadSet {
@@ -44,12 +48,6 @@ impl ReadSet {
         } else {
             self.consulted.extend(tables.into_iter().map(|table| (table.id, table)));
         }
-    }
-
-    /// Notes that the reads of `table` hold only before the time `expires`, if there is one.
-    pub(super) fn note_expiry(&mut self, table: TableId, expires: Option<CommitTime>) {
-        let earliest = expires.into_iter().chain(self.expiries.get(&table).copied()).min();
-        self.expiries.extend(earliest.map(|time| (table, time)));
     }
 
     /// Notes a statement that may change this table, whether or not it finds any rows.
@@ -93,10 +91,18 @@ impl ReadSet {
         self.is_read_and_changed(table) || self.locked.as_ref().is_some_and(|locked| locked.contains(&table.id))
     }
 
-    /// Whether the transaction has read more than once. A single read is consistent with some moment, whatever happens
-    /// afterwards.
+    /// Whether the transaction has read more than once, or as of a time to come. A single read of the present is
+    /// consistent with some moment, whatever happens afterwards.
     pub(super) fn spans_time(&self) -> bool {
-        self.reads > 1
+        self.reads > 1 || self.rerun.stamp.is_some()
+    }
+
+    /// Whether the reads are known to hold for less than `span`, so that another run would find no gap to commit in.
+    pub(super) fn lasts_less_than(&self, span: Duration) -> bool {
+        let is_short = |Reading { tables, time, .. }| {
+            self.deadlines.first_known(&tables, time).is_some_and(|deadline| deadline.since(time) < span)
+        };
+        self.rerun.stamp.is_some() || self.reading().is_some_and(is_short)
     }
 
     /// Whether `catalog` has the version of the first read, so that table names still mean what they did.
@@ -109,7 +115,13 @@ impl ReadSet {
         let changed = self.consulted.values().filter(|table| self.is_read_and_changed(table)).map(|table| table.id);
         let tables = BTreeSet::from_iter(changed.chain(self.locked.iter().flatten().copied()));
         let (time, _) = self.began.filter(|_| !tables.is_empty() || self.locked.is_some())?;
-        let expires = tables.iter().filter_map(|table| self.expiries.get(table)).min().copied();
-        Some(Reading { tables: tables.into_iter().collect(), time, expires })
+        let tables = Vec::from_iter(tables);
+        let expires = match (self.deadlines.first(&tables, time), self.rerun.stamp) {
+            (deadline, None) => deadline.map(ReadingExpiry::From),
+            // The statements have read a table that the rerun does not cover, and no stamp suits all the reads.
+            (Some(deadline), Some(stamp)) if deadline <= stamp => Some(ReadingExpiry::From(time)),
+            (_, Some(stamp)) => Some(ReadingExpiry::UnlessAt(stamp)),
+        };
+        Some(Reading { tables, time, expires })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use deltaflow_cluster::{Content, unreadable};
 use deltaflow_ir::{Operator, Relation};
@@ -13,10 +14,12 @@ use deltaflow_sql::{Invocation, SelectSource, Statement, WriteEffect, WriteState
 
 use super::call::{BoundCall, StatementCall};
 use super::changes::{RowOrigin, gather_within_limits};
+use super::commit::conflict;
 use super::overlay;
+use super::read_set::ReadSet;
 use super::state::{Block, SqlSession, StatementOutcome};
 use super::transaction::Step;
-use crate::access::privileges;
+use crate::access::{Rights, privileges};
 use crate::follow::ReaderRoom;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::operations::ClientProtocol;
@@ -61,12 +64,12 @@ impl SqlSession {
         is_told: bool,
     ) -> Result<StatementOutcome> {
         let target = if let Statement::Write(write) = &statement { Some(write.table.name.clone()) } else { None };
+        let began = Instant::now();
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks, assignments } => {
                 let matters = self.note_read(&source, &mentions, locks, false);
-                self.rely_on_found_rows(&source, locks).await?;
                 let reads_rows = !matches!(source, SelectSource::Rows(_));
-                let answer = self.read(fields, source).await?;
+                let answer = self.read(fields, source, matters).await?;
                 self.check_names_held(&mentions, answer.time).await?;
                 if reads_rows {
                     self.seen = self.seen.max(answer.time);
@@ -78,8 +81,7 @@ impl SqlSession {
             }
             Statement::CopyOut { fields, source, spelling } => {
                 let matters = self.note_read(&source, &mentions, false, false);
-                self.rely_on_found_rows(&source, false).await?;
-                let answer = self.read(fields, source).await?;
+                let answer = self.read(fields, source, matters).await?;
                 self.check_names_held(&mentions, answer.time).await?;
                 self.seen = self.seen.max(answer.time);
                 (StatementOutcome::CopyOut(answer, spelling), matters)
@@ -102,6 +104,7 @@ impl SqlSession {
         if matters {
             self.transaction.note_basis(mentions.into_iter().chain(target).collect(), &lookups);
             let told = if is_told { Some(outcome.digest().await?) } else { None };
+            self.transaction.running_time += began.elapsed();
             self.transaction.note(Step::Read { call: call.clone(), invocation, told })?;
         }
         Ok(outcome)
@@ -129,6 +132,7 @@ impl SqlSession {
             SelectSource::View(id) => catalog.tables_under(&self.view(*id).relation),
             SelectSource::Query { relation, .. } => catalog.tables_under(relation),
         };
+        self.rely_on_own_retentions(&names);
         let head = self.transaction.head().clone();
         let transaction = &mut self.transaction;
         transaction.has_read = true;
@@ -153,7 +157,7 @@ impl SqlSession {
             SelectSource::Query { relation, order } => (relation, order.clone()),
             SelectSource::View(_) => unreachable!("a write has its own columns"),
         };
-        let Content { time, rows, .. } = self.query(relation).await?;
+        let Content { time, rows, .. } = self.query(relation, true).await?;
         self.seen = self.seen.max(time);
         if self.settings.reads_from_snapshot() && self.block == Block::Open {
             let catalog = self.transaction.head().catalog.clone();
@@ -183,9 +187,7 @@ impl SqlSession {
         has_read: bool,
         unseen: Option<Box<(StatementCall, Invocation)>>,
     ) -> Result<StatementOutcome> {
-        let found = self.find_rows_for(&write).await?;
         let (time, rows) = self.rows_to_write(&write.source, write.table.fields.len()).await?;
-        self.rely_on_rows_of(&write, found, &rows, time);
         let WriteEffect { changes, returned } = write.effect(&rows)?;
         self.check_constraints(&write.table, &changes).await?;
         match has_read {
@@ -202,25 +204,31 @@ impl SqlSession {
         })
     }
 
-    async fn read(&self, fields: Vec<Field>, source: SelectSource) -> Result<Answer> {
-        let head = self.transaction.head();
+    async fn read(&mut self, fields: Vec<Field>, source: SelectSource, matters: bool) -> Result<Answer> {
         let (relation, order) = match source {
-            SelectSource::Rows(rows) => return Ok(Answer { time: head.time, fields, rows: rows.into() }),
+            SelectSource::Rows(rows) => return Ok(Answer { time: self.time(), fields, rows: rows.into() }),
             SelectSource::Query { relation, order } => (relation, order),
             SelectSource::View(id) => {
                 let view = self.view(id);
-                if self.transaction.is_empty() {
+                let relation = Operator::View { id, types: view.relation.types().to_vec() }.into();
+                if self.transaction.is_empty() && self.transaction.read_set.rerun.stamp.is_none() {
+                    if matters {
+                        self.rely_on_views(&relation).await?;
+                    }
+                    let head = self.transaction.head();
                     let answer = self.interruptible(self.gateway.read_view(head, &view, self.freshness(), None)).await;
                     return Ok(Answer { fields, ..self.unless_revoked(answer, |answer| answer.time).await? });
                 }
-                (Operator::View { id, types: view.relation.types().to_vec() }.into(), view.order.clone())
+                (relation, view.order.clone())
             }
         };
-        let content = self.unless_revoked(self.query(&relation).await, |content| content.time).await?;
+        let content = self.query(&relation, matters).await;
+        let content = self.unless_revoked(content, |content| content.time).await?;
         self.interruptible(self.gateway.sorted(content, fields, order)).await
     }
 
-    pub(super) async fn query(&self, relation: &Relation) -> Result<Content> {
+    /// Answers a query as the transaction sees it. If it `matters`, the commit may have to check that the answer still holds.
+    async fn query(&mut self, relation: &Relation, matters: bool) -> Result<Content> {
         let own_bytes = overlay::estimate_bytes(relation, &self.transaction);
         let room = (own_bytes > 0).then(|| self.gateway.charge_statement(&self.caller, own_bytes));
         let _room = room.transpose().map_err(|error| {
@@ -230,18 +238,44 @@ impl SqlSession {
         let relation = overlay::apply(relation, &self.transaction);
         let rights = self.gateway.rights(&self.caller)?;
         rights.check_query(&relation, self.transaction.catalog()).map_err(|_| behind_a_view())?;
+        let at_stamp = self.transaction.read_set.rerun.at_stamp(relation.clone(), &self.transaction.head().catalog);
         // The binder checked neither the queries that replaced views nor the views that are hidden from the role.
-        check_union_branches(self.transaction.catalog(), &relation)?;
-        if !self.transaction.is_empty() {
-            check_heights(&relation).map_err(|error| error.with_hint("COMMIT first, and then read the view."))?;
+        check_union_branches(self.transaction.catalog(), &at_stamp)?;
+        if !self.transaction.is_empty() || at_stamp != relation {
+            check_heights(&at_stamp).map_err(|error| error.with_hint("COMMIT first, and then read the view."))?;
         }
-        let head = self.transaction.head();
-        if let Some(plan) = self.gateway.plan_lookup(&self.caller, &head.catalog, &relation, Vec::new()).await?
-            && let Some(content) = self.interruptible(self.gateway.lookup(&plan, &[], self.freshness())).await?
+        match self.query_committed(&at_stamp, &rights, matters).await {
+            // An error in data may quote a row that a view hides from the role.
+            Err(error)
+                if error.code.sqlstate().starts_with("22")
+                    && rights.check_query(&at_stamp, self.transaction.catalog()).is_err() =>
+            {
+                Err(conflict().with_detail("One of its statements would fail at its stamp."))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Answers a query that mentions only what is committed, as a lookup if it can be one.
+    async fn query_committed(&mut self, relation: &Relation, rights: &Rights, matters: bool) -> Result<Content> {
+        if matters {
+            self.rely_on_views(relation).await?;
+        }
+        let catalog = self.transaction.head().catalog.clone();
+        if let Some(plan) = self.gateway.plan_lookup(&self.caller, &catalog, relation, Vec::new()).await?
+            && let Some((content, probed)) =
+                self.interruptible(self.gateway.lookup_with_inputs(&plan, &[], self.freshness())).await?
         {
+            let ReadSet { deadlines, rerun, .. } = &mut self.transaction.read_set;
+            for (id, rows) in probed.iter().filter(|(id, _)| matters && !rerun.is_at_stamp(*id)) {
+                catalog.table(*id).into_iter().for_each(|table| deadlines.note_rows(table, rows));
+            }
             return Ok(content);
         }
-        self.interruptible(self.gateway.query(head.catalog.guarded(relation), self.freshness(), &rights)).await
+        if matters {
+            self.rely_on_whole_tables(relation, true).await?;
+        }
+        self.interruptible(self.gateway.query(catalog.guarded(relation.clone()), self.freshness(), rights)).await
     }
 }
 

@@ -3,7 +3,7 @@
 //! Invariant: `catalog` is the catalog at `head` with `edits` made, and `edits` are what the definitions among `steps`
 //! mean there. A commit is one request to the log, which applies all the definitions and all the rows, or none of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege,
 use deltaflow_ir::Statistics;
 use deltaflow_log::{NotApplied, Position, TableLease, Write};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
 use deltaflow_sql::{Invocation, Settings, Statement};
 
@@ -54,6 +54,8 @@ pub(super) struct Transaction {
     pub steps: Vec<Step>,
     /// The number of steps that count towards [`MAX_CALLS`].
     calls: usize,
+    /// How long the steps took that would have to run again.
+    pub running_time: Duration,
     /// Whether any statement has asked the replicas for rows.
     pub has_read: bool,
     /// The value of `now()` in all the statements, which the first of them fixes.
@@ -112,6 +114,7 @@ impl Transaction {
             read_basis: ReadBasis::default(),
             steps: Vec::new(),
             calls: 0,
+            running_time: Duration::ZERO,
             has_read: false,
             now: None,
             snapshot: None,
@@ -378,6 +381,9 @@ impl Transaction {
                 CommittedWork::of(self.definitions.len(), arrivals.as_ref().unwrap_or(&writes), &self.catalog);
             let needs_check = !writes.is_empty() || !self.edits.is_empty() || self.read_set.spans_time();
             let reading = self.read_set.reading().filter(|_| needs_check);
+            if needs_check && self.has_outlived_reads() {
+                return Ok(false);
+            }
             if self.edits.is_empty() {
                 if writes.is_empty() && reading.is_none() {
                     return Ok(true);
@@ -411,6 +417,18 @@ impl Transaction {
             }
         }
         Err(Error::new(Code::Overloaded, "others keep changing the tables and views").with_hint("Send it again."))
+    }
+
+    /// Whether the log has passed every stamp at which the reads are known to hold.
+    pub(super) fn has_outlived_reads(&self) -> bool {
+        let expires = self.read_set.reading().and_then(|reading| reading.expires);
+        expires.is_some_and(|expires| expires.deadline() <= self.gateway.writer.latest().time.next())
+    }
+
+    /// The tables that the log must check at the commit, as the transaction leaves their definitions.
+    pub(super) fn checked_tables(&self) -> BTreeMap<TableId, Arc<Table>> {
+        let ids = self.read_set.reading().into_iter().flat_map(|reading| reading.tables);
+        ids.filter_map(|id| Some((id, self.catalog.table(id).or(self.head.catalog.table(id))?.clone()))).collect()
     }
 
     pub(super) fn discard(&mut self) {

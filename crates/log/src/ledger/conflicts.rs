@@ -35,9 +35,12 @@ impl ConflictTracker {
         Self { forgotten_through: time, last_redefinition: time, ..Self::default() }
     }
 
-    /// Whether a tick at `time` must leave the segment for a later tick, because another writer has leased one of its
-    /// tables.
+    /// Whether a tick at `time` must leave the segment for a later tick, because it waits for its stamp, or
+    /// another writer has leased one of its tables.
     pub(crate) fn holds_back(&self, header: &Header, time: CommitTime) -> bool {
+        if header.awaited_tick() > Some(time) {
+            return true;
+        }
         let wanted = if let SegmentPayload::Claim(claim) = &header.payload { &claim.tables } else { header.tables() };
         let mut of_others = self.claims_at(time).filter(|claim| Some(claim.id) != ended_by(header));
         of_others.any(|claim| claim.tables.iter().any(|table| wanted.contains(table)))

@@ -37,6 +37,9 @@ const OVERDUE_PER_RANK: Duration = Duration::from_millis(20);
 /// A standby also steps in when the leader has left a live segment waiting for a tick plus this long, since the leader
 /// may not be receiving that writer's notices.
 const OVERLOOKED: Duration = Duration::from_millis(350);
+/// A tick may have a time that is this far behind the clock, to give a transaction the stamp that it waits for. That
+/// allows for a slow append of the tick before.
+const MAX_BACKDATING: Duration = Duration::from_millis(250);
 /// How many notices may await admission. Further ones are dropped, and their writers repeat them.
 const MAX_WAITING: usize = 4096;
 
@@ -58,6 +61,8 @@ pub(crate) struct Proposer {
     leading: bool,
     /// When this sequencer last proposed a tick, or read one from another sequencer.
     quiet_since: Instant,
+    /// The latest time that the last proposal could have had, and when it was made.
+    last_clock: (CommitTime, Instant),
     /// How many ticks in a row have admitted nothing.
     empty_ticks: u32,
     /// Whether this sequencer has already proposed the next tick.
@@ -74,6 +79,7 @@ impl Proposer {
             rank,
             tick,
             budget_bytes: usize::MAX,
+            last_clock: (ledger.position.time, now),
             ledger,
             admission,
             waiting: Vec::new(),
@@ -144,8 +150,8 @@ impl Proposer {
         let is_overlooked = self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= self.tick + OVERLOOKED);
         let is_urgent = |Notice { header, .. }: &Notice| {
             let conflicts = &self.ledger.conflicts;
-            let is_change = header.change().is_some() && !conflicts.holds_back(header, position.time.next());
-            is_change || conflicts.is_awaited(header, position.time.next())
+            (header.change().is_some() || conflicts.is_awaited(header, position.time.next()))
+                && !conflicts.holds_back(header, position.time.next())
         };
         let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
         let wait = if !self.proposed && (is_overlooked || !self.leading && self.needs_tick_for_compaction()) {
@@ -161,7 +167,16 @@ impl Proposer {
         } else {
             self.tick
         };
-        self.quiet_since + wait + self.admission.tick_backoff()
+        let (clock, read_at) = self.last_clock;
+        let awaited = self.awaited_ticks().min().filter(|_| self.leading && !self.proposed);
+        let for_stamp = awaited.map(|time| (read_at + time.since(clock)).max(self.quiet_since + PROMPT));
+        for_stamp.into_iter().fold(self.quiet_since + wait, Ord::min) + self.admission.tick_backoff()
+    }
+
+    /// The times to come at which waiting segments need a tick.
+    fn awaited_ticks(&self) -> impl Iterator<Item = CommitTime> {
+        let last = self.ledger.position.time;
+        self.admissible(last.next()).filter_map(|notice| notice.header.awaited_tick()).filter(move |&time| time > last)
     }
 
     /// Proposes the next tick. Returns `None` if the `clock` has no time to give.
@@ -172,7 +187,9 @@ impl Proposer {
         if let Some(unfinished) = &self.ledger.unfinished {
             return Some(self.finish(unfinished));
         }
-        let time = clock?.max(position.time.next());
+        let latest = clock?.max(position.time.next());
+        self.last_clock = (latest, now);
+        let time = self.awaited_ticks().filter(|&time| latest.since(time) <= MAX_BACKDATING).fold(latest, Ord::min);
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
         let throttled = budget.live_weight == 0;

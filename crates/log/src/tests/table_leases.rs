@@ -5,7 +5,7 @@ use tokio::time::sleep;
 
 use super::*;
 use crate::tasks::{Task, spawn};
-use crate::{Reading, TICK, TableLease};
+use crate::{Reading, ReadingExpiry, TICK, TableLease};
 
 const LEASE_LENGTH: Duration = Duration::from_millis(500);
 
@@ -59,6 +59,19 @@ async fn under_a_stream_each_gets_in_by_a_table_lease_and_the_stream_between_any
     let updates = join_all((2..12).map(async |id| server.update(id, Some(server.lease().await)).await));
     assert_eq!(updates.await, [true; 10]);
     assert!(!stream.is_finished());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_gets_exactly_the_stamp_that_it_has_chosen_or_none() {
+    let server = &Server::with(scans()).await;
+    let time = server.writer.head().await.unwrap().time;
+    let commit_at = async |stamp| {
+        let reading = Reading { tables: vec![SCANS], time, expires: Some(ReadingExpiry::UnlessAt(stamp)) };
+        server.writer.transact_if(Vec::new(), Vec::new(), Some(reading), None).await.unwrap()
+    };
+    let stamps = [7, 8, 9, 133, 20_000].map(|ms| time.saturating_add(Duration::from_millis(ms)));
+    assert_eq!(join_all(stamps.map(&commit_at)).await, stamps.map(Some));
+    assert_eq!(commit_at(stamps[4]).await, None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Item};
-use deltaflow_model::{CommitTime, Result, TableId};
+use deltaflow_model::{ADMISSION_WINDOW, CommitTime, Result, TableId};
 
 use super::{Batch, Receipt, Writer, check_in_time};
 use crate::Position;
@@ -22,14 +22,39 @@ pub struct Reading {
     pub tables: Vec<TableId>,
     /// The time of the earliest read. A write with a later stamp is a conflict.
     pub time: CommitTime,
-    /// The time at which a row that was read leaves its table by the retention. A stamp from then on is a conflict.
-    pub expires: Option<CommitTime>,
+    /// The stamps that are a conflict even if nobody writes, because rows come and go as time passes.
+    pub expires: Option<ReadingExpiry>,
+}
+
+/// The stamps at which the passing of time may have made a [`Reading`] untrue.
+#[derive(Clone, Copy, Debug)]
+pub enum ReadingExpiry {
+    /// This one and all later ones.
+    From(CommitTime),
+    /// All but this one, which the sequencer gives the transaction if that arrives in time.
+    UnlessAt(CommitTime),
+}
+
+impl ReadingExpiry {
+    /// The first stamp that is too late.
+    pub fn deadline(self) -> CommitTime {
+        match self {
+            Self::From(time) => time,
+            Self::UnlessAt(stamp) => stamp.next(),
+        }
+    }
 }
 
 impl Reading {
     /// The guard of rows that depend on this reading, and with which the lease of the claim `ends` is given up.
     fn into_guard(self, ends: Option<u64>) -> Guard {
-        Guard { tables: self.tables, since: self.time, ends, definitions: None, expires: self.expires }
+        let expires = self.expires.map(ReadingExpiry::deadline);
+        Guard { not_before: self.stamp(), tables: self.tables, since: self.time, ends, definitions: None, expires }
+    }
+
+    /// The only stamp at which the reading holds, if there is just one.
+    fn stamp(&self) -> Option<CommitTime> {
+        if let Some(ReadingExpiry::UnlessAt(stamp)) = self.expires { Some(stamp) } else { None }
     }
 }
 
@@ -60,6 +85,7 @@ impl Writer {
         reading: Option<Reading>,
         mut lease: Option<TableLease>,
     ) -> Result<Option<CommitTime>> {
+        self.approach_stamp(reading.as_ref()).await;
         let ends = lease.as_ref().and_then(|lease| lease.claim);
         let guard = reading.map(|reading| reading.into_guard(ends));
         let guard = guard.or_else(|| ends.map(|_| Guard { ends, ..Guard::default() }));
@@ -93,6 +119,7 @@ impl Writer {
         reading: Option<Reading>,
         lease: &mut Option<TableLease>,
     ) -> Result<Result<Position, NotApplied>> {
+        self.approach_stamp(reading.as_ref()).await;
         let judged = arrivals.as_ref().unwrap_or(&writes).clone();
         let tables = judged.iter().map(|&(id, ..)| table(changed, id).cloned()).collect::<Result<Vec<_>>>()?;
         let ends = lease.as_ref().and_then(|lease| lease.claim);
@@ -114,6 +141,13 @@ impl Writer {
         let id = unique_id();
         self.ask(Request::Claim(Claim { id, tables, length })).await?;
         Ok(TableLease { writer: self.clone(), claim: Some(id) })
+    }
+
+    /// Waits until a segment could wait for the stamp that `reading` needs, without growing too old to be admitted.
+    async fn approach_stamp(&self, reading: Option<&Reading>) {
+        if let Some(stamp) = reading.and_then(Reading::stamp) {
+            tokio::time::sleep(stamp.since(self.latest().time).saturating_sub(ADMISSION_WINDOW * 4 / 5)).await;
+        }
     }
 }
 

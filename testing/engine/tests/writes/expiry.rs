@@ -1,7 +1,7 @@
 //! Transactions whose rows expire while they are open.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_log::ScriptedClock;
 use deltaflow_model::CommitTime;
@@ -16,24 +16,56 @@ const SPARSE: &str = "VALUES (1, 0, '2030-01-01 11:00:30'), (2, 0, '2030-01-01 1
 /// A row expires each second until 12:02.
 const STREAM: &str =
     "SELECT k, 0, timestamptz '2030-01-01 11:00:10' + k * interval '1 s' FROM generate_series(1, 110) AS k";
+const SERIALIZABLE: &str = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE";
 
-/// Runs `statements` at noon on a table with these `rows`, and commits at 12:01. Returns the sum of `n` afterwards, or
-/// `None` if the commit had a conflict.
+/// A server whose clock stands at noon, with a table `t` that keeps its rows for an hour.
+struct Depot {
+    client: postgres::Client,
+    other: postgres::Client,
+    clock: Arc<ScriptedClock>,
+    _server: TestServer,
+}
+
+impl Depot {
+    fn with(rows: &str) -> Self {
+        let clock = Arc::new(ScriptedClock::new(NOON));
+        let server = TestServer::start(2, clock.clone()).unwrap();
+        let mut depot =
+            Self { client: server.connect().unwrap(), other: server.connect().unwrap(), clock, _server: server };
+        depot.run(&format!(
+            "CREATE TABLE t (k int PRIMARY KEY, n int, at timestamptz) WITH (event_time = 'at', retention = '1 hour');
+            CREATE MATERIALIZED VIEW keys AS SELECT k FROM t; CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM keys;
+            CREATE TABLE u (k int); INSERT INTO t {rows}"
+        ));
+        depot
+    }
+
+    fn run(&mut self, statements: &str) -> Vec<String> {
+        ask(&mut self.client, statements).unwrap()
+    }
+
+    fn wait_a_minute(&mut self) {
+        self.clock.set(NOON.saturating_add(Duration::from_mins(1)));
+        let has_passed = |_| ask(&mut self.other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] == "t";
+        let began = Instant::now();
+        assert!((0..).take_while(|_| began.elapsed() < Duration::from_mins(1)).any(has_passed));
+    }
+
+    /// Runs `statements` at noon, and commits at 12:01. Returns the sum of `n` afterwards, or `None` if the commit had a
+    /// conflict.
+    fn commit_a_minute_later(&mut self, statements: &str) -> Option<i64> {
+        self.run(&format!("BEGIN; {statements}"));
+        self.wait_a_minute();
+        let outcome =
+            self.client.batch_execute("COMMIT").map_err(|error| assert_eq!(error.code().unwrap().code(), "40001"));
+        let sum = self.other.query_one("SELECT sum(n) FROM t WHERE at > '2030-01-01 11:01:50'", &[]).unwrap().get(0);
+        assert!(outcome.is_ok() || sum == 0, "{statements}");
+        outcome.ok().map(|()| sum)
+    }
+}
+
 fn commit_a_minute_later(rows: &str, statements: &str) -> Option<i64> {
-    let clock = Arc::new(ScriptedClock::new(NOON));
-    let server = TestServer::start(2, clock.clone()).unwrap();
-    let mut client = server.connect().unwrap();
-    let mut other = server.connect().unwrap();
-    let schema =
-        "CREATE TABLE t (k int PRIMARY KEY, n int, at timestamptz) WITH (event_time = 'at', retention = '1 hour')";
-    ask(&mut client, &format!("{schema}; CREATE TABLE u (k int); INSERT INTO t {rows}")).unwrap();
-    ask(&mut client, &format!("BEGIN; {statements}")).unwrap();
-    clock.set(NOON.saturating_add(Duration::from_mins(1)));
-    while ask(&mut other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] != "t" {}
-    let outcome = client.batch_execute("COMMIT").map_err(|error| assert_eq!(error.code().unwrap().code(), "40001"));
-    let sum = other.query_one("SELECT sum(n) FROM t WHERE at > '2030-01-01 11:01:50'", &[]).unwrap().get(0);
-    assert!(outcome.is_ok() || sum == 0, "{statements}");
-    outcome.ok().map(|()| sum)
+    Depot::with(rows).commit_a_minute_later(statements)
 }
 
 #[test]
@@ -67,7 +99,9 @@ fn a_result_that_an_expiry_has_made_untrue_is_not_committed() {
         "INSERT INTO t VALUES (1, 1, now()) ON CONFLICT DO NOTHING; INSERT INTO u VALUES (1)",
         "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM t; INSERT INTO u VALUES (2)",
     ] {
-        assert_eq!(commit_a_minute_later(SPARSE, statements), None, "{statements}");
+        for rows in [SPARSE, STREAM] {
+            assert_eq!(commit_a_minute_later(rows, statements), None, "{statements} of {rows}");
+        }
     }
 }
 
@@ -84,14 +118,70 @@ fn a_transaction_whose_results_still_hold_acts_on_the_rows_that_are_left() {
 }
 
 #[test]
-fn rows_that_expire_in_a_stream_can_be_changed() {
-    for (statements, sum) in [
-        ("UPDATE t SET n = 1", 10),
-        ("DELETE FROM t WHERE k < 100", 0),
-        ("DELETE FROM t WHERE k IN (SELECT k FROM t ORDER BY at LIMIT 2) RETURNING k", 0),
-        ("INSERT INTO t SELECT k, n + 1, at FROM t", 10),
-        ("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM t; INSERT INTO u VALUES (2)", 0),
+fn a_row_counts_whether_it_is_returned_hides_another_or_is_behind_views() {
+    for query in [
+        "TABLE keys",
+        "SELECT k FROM keys WHERE k = 1",
+        "TABLE total",
+        "SELECT v.k FROM (VALUES (1)) AS v (k) LEFT JOIN t USING (k) WHERE t.n IS NULL",
+        "SELECT k FROM t ORDER BY at OFFSET 1 LIMIT 1",
+        "SELECT k FROM (SELECT k FROM t ORDER BY at LIMIT 1) AS oldest WHERE k > 1",
     ] {
-        assert_eq!(commit_a_minute_later(STREAM, statements), Some(sum), "{statements}");
+        for rows in [SPARSE, STREAM] {
+            let statements = format!("{SERIALIZABLE}; {query}; INSERT INTO u VALUES (1)");
+            assert_eq!(commit_a_minute_later(rows, &statements), None, "{query} of {rows}");
+        }
     }
+}
+
+#[test]
+fn a_read_counts_once_a_later_statement_makes_it_matter() {
+    for statements in [
+        "INSERT INTO u SELECT k FROM t; DELETE FROM t WHERE k = 0",
+        "INSERT INTO u SELECT k FROM t WHERE k = 1; DELETE FROM t WHERE k = 0",
+        "INSERT INTO u TABLE keys; TRUNCATE t",
+        "CREATE TABLE v AS TABLE keys; DELETE FROM t WHERE k = 0",
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE total; INSERT INTO u VALUES (2)",
+    ] {
+        assert_eq!(commit_a_minute_later(SPARSE, statements), None, "{statements}");
+    }
+}
+
+#[test]
+fn a_view_of_the_clock_is_true_at_the_stamp() {
+    for (query, sum) in [("TABLE recent", None), ("TABLE stale", None), ("SELECT FROM recent WHERE k = 2", Some(0))] {
+        let mut depot = Depot::with(SPARSE);
+        depot.run(
+            "CREATE TABLE v AS TABLE t;
+            CREATE MATERIALIZED VIEW recent AS SELECT k FROM v WHERE at > now() - interval '1 hour';
+            CREATE MATERIALIZED VIEW stale AS SELECT k FROM v EXCEPT TABLE recent",
+        );
+        let statements = format!("{SERIALIZABLE}; {query}; INSERT INTO u VALUES (1)");
+        assert_eq!(depot.commit_a_minute_later(&statements), sum, "{query}");
+    }
+}
+
+#[test]
+fn statements_see_the_retention_that_their_transaction_has_set() {
+    let shorten = "ALTER TABLE t SET (retention = '30 minutes')";
+    for script in [
+        format!("{shorten}; UPDATE t SET at = now()"),
+        format!("UPDATE t SET n = 1; {shorten}; UPDATE t SET at = now()"),
+        format!("{shorten}; INSERT INTO t SELECT k, 0, now() FROM keys"),
+        format!("{shorten}; ALTER TABLE t ADD CHECK (k > 1)"),
+    ] {
+        let mut depot = Depot::with(SPARSE);
+        depot.run(&script);
+        assert_eq!(depot.run("TABLE keys")[0], "2", "{script}");
+    }
+}
+
+#[test]
+fn a_repeatable_read_is_repeated_or_refused_after_an_expiry() {
+    let mut depot = Depot::with(SPARSE);
+    depot.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t");
+    depot.wait_a_minute();
+    assert_eq!(depot.run("TABLE total")[0], "2");
+    let error = depot.client.batch_execute("SELECT count(*) FROM t").unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "40001");
 }
