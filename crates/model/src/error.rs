@@ -128,4 +128,5 @@ codes! {
     DuplicateSchema "duplicate_schema" "42P06",
     SessionEnded "session_ended" "57P01",
     Raised "raise_exception" "P0001",
+    IndeterminateType "indeterminate_datatype" "42P18",
 }

@@ -29,6 +29,8 @@ pub struct Table {
     pub fields: Vec<Field>,
     /// The primary key. Without one, the table is a multiset.
     pub key: Vec<usize>,
+    /// The name that the primary key was given, if any.
+    pub key_name: Option<String>,
     /// Whether deletes are refused. If the table has a key, a row can still replace an earlier one.
     pub append_only: bool,
     /// The event time column, a timestamp that is never null. `lateness`, `earliness` and `retention` refer to it.
@@ -104,6 +106,7 @@ impl Table {
             name,
             fields,
             key: Vec::new(),
+            key_name: None,
             append_only: false,
             event_time: None,
             lateness: None,
@@ -140,6 +143,7 @@ impl Table {
             defaults: BTreeMap::new(),
             checks: BTreeMap::new(),
             key: self.key.clone(),
+            key_name: None,
             partition_by: self.partition_by.clone(),
             precisions: self.precisions.clone(),
             ..*self

@@ -137,8 +137,7 @@ impl Syntax {
             Syntax::Access(access) => matches!(access, AccessSyntax::CreateTokens { .. }).then(Issue::fields),
             Syntax::Session(_) | Syntax::Copy(_) | Syntax::Subscribe { .. } | Syntax::View(_) => None,
         };
-        let QueryParameters::Open(types) = binder.parameters else { unreachable!("they were open to begin with") };
-        Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields })
+        Ok(Description { parameters: binder.parameter_types()?, fields })
     }
 
     fn bind(

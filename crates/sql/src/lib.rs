@@ -19,6 +19,7 @@ mod parse;
 mod settings;
 mod show;
 mod source;
+mod spans;
 mod statement;
 mod system;
 mod types;

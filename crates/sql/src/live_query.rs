@@ -53,8 +53,7 @@ pub fn bind_live_query(text: &str, declared: &[Option<Type>], role: &str, catalo
 pub(crate) fn describe(query: &ast::Query, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
     let mut binder = Binder::new(catalog, QueryParameters::Open(declared.to_vec()));
     let fields = binder.query(query)?.fields;
-    let QueryParameters::Open(types) = binder.parameters else { unreachable!("they were open to begin with") };
-    Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields: Some(fields) })
+    Ok(Description { parameters: binder.parameter_types()?, fields: Some(fields) })
 }
 
 fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog: &Catalog) -> Result<LiveQuery> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Item, full_name};
+use deltaflow_catalog::{Catalog, Item, full_name, split_name};
 use deltaflow_model::{Code, Error, Result, Table};
 use itertools::Itertools;
 use sqlparser::ast::{Ident, ObjectName};
@@ -22,8 +22,19 @@ pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// The SQL for a name that may have several parts.
+pub(crate) fn quoted_path(name: &ObjectName) -> String {
+    parts(name).iter().map(|part| quoted(part)).join(".")
+}
+
 pub(crate) fn parts(name: &ObjectName) -> Vec<String> {
     name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), folded)).collect()
+}
+
+/// The name of the primary key of `table` and of that key's index, if it has a key.
+pub(crate) fn of_key(table: &Table) -> Option<String> {
+    let usual = || format!("{}_pkey", split_name(&table.name).1);
+    (!table.key.is_empty()).then(|| table.key_name.clone().unwrap_or_else(usual))
 }
 
 /// The full name of the table or view that `name` means. If there is none, it is a name that nothing has.

@@ -9,13 +9,19 @@ use std::time::Duration;
 
 use deltaflow_catalog::{ADMIN, Role};
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Expr, Interval};
+use deltaflow_scalar::Expr;
+
+use crate::spans::timeout;
 
 /// The maximum number of changed settings. It is enough for any driver, and bounds the memory of one connection.
 const MAX_SETTINGS: usize = 256;
 /// The maximum total size of the changed names and values, which are copied for each `SET`.
 const MAX_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
+const LOCK_TIMEOUT: &str = "lock_timeout";
+const CHECK_FUNCTION_BODIES: &str = "check_function_bodies";
+const MESSAGE_LEVEL: &str = "client_min_messages";
+const MESSAGE_LEVELS: &str = "debug5 debug4 debug3 debug2 debug1 debug log info notice warning error";
 const SEARCH_PATH: &str = "search_path";
 const LIST_MATERIALIZED_VIEWS: &str = "list_materialized_views";
 const STALENESS: &str = "max_staleness";
@@ -54,9 +60,9 @@ struct Setting {
 const SETTINGS: &[Setting] = &[
     free("application_name", "").reported(),
     fixed("bytea_output", "hex", &[]),
-    free("check_function_bodies", "on"),
+    free(CHECK_FUNCTION_BODIES, "on"),
     fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]).reported(),
-    free("client_min_messages", "notice"),
+    free(MESSAGE_LEVEL, "notice"),
     fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy"]).reported(),
     fixed("default_table_access_method", "heap", &[]),
     fixed("default_tablespace", "", &[]),
@@ -71,7 +77,7 @@ const SETTINGS: &[Setting] = &[
     fixed("jit", "off", &[]),
     free(LIST_MATERIALIZED_VIEWS, "on"),
     // Nothing waits for a lock, so any limit is kept.
-    free("lock_timeout", "0"),
+    free(LOCK_TIMEOUT, "0"),
     fixed("max_identifier_length", "63", &[]),
     fixed("max_index_keys", "32", &[]),
     free(STALENESS, "0"),
@@ -151,13 +157,20 @@ impl Settings {
                 }
                 Arc::make_mut(&mut self.changed).insert(name.into(), level);
             }
-            (_, Some(value)) if [READ_ONLY, DEFAULT_READ_ONLY, LIST_MATERIALIZED_VIEWS].contains(&name) => {
+            (_, Some(value))
+                if [READ_ONLY, DEFAULT_READ_ONLY, LIST_MATERIALIZED_VIEWS, CHECK_FUNCTION_BODIES].contains(&name) =>
+            {
                 let is_on = Expr::parse(value, Type::Bool)? == Expr::boolean(true);
                 Arc::make_mut(&mut self.changed).insert(name.into(), if is_on { "on" } else { "off" }.into());
             }
-            (_, Some(value)) if name == STATEMENT_TIMEOUT && timeout(value).is_none() => {
-                let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
-                return Err(Error::new(Code::InvalidArgument, message).with_hint("Give milliseconds, or such as '5s'."));
+            (_, Some(value)) if [STATEMENT_TIMEOUT, LOCK_TIMEOUT].contains(&name) && timeout(value).is_none() => {
+                return Err(invalid_value(name, value).with_hint("Give milliseconds, or such as '5s'."));
+            }
+            (_, Some(value))
+                if name == MESSAGE_LEVEL
+                    && !MESSAGE_LEVELS.split(' ').any(|level| level.eq_ignore_ascii_case(value)) =>
+            {
+                return Err(invalid_value(name, value).with_hint("Give a level such as notice, warning or error."));
             }
             (_, Some(value))
                 if name == STALENESS
@@ -226,19 +239,17 @@ impl Settings {
 /// Reads a limit on staleness, in milliseconds or with a unit. Zero gives `None`.
 pub fn parse_staleness(text: &str) -> Result<Option<Duration>> {
     let limit = timeout(text).filter(|&limit| limit <= MAX_STALENESS).ok_or_else(|| {
-        Error::new(Code::InvalidArgument, format!("invalid value for parameter \"{STALENESS}\": \"{text}\""))
-            .with_hint("Give milliseconds, or such as '1s', up to one minute.")
+        invalid_value(STALENESS, text).with_hint("Give milliseconds, or such as '1s', up to one minute.")
     })?;
     Ok(Some(limit).filter(|limit| !limit.is_zero()))
 }
 
-pub(crate) fn timeout(text: &str) -> Option<Duration> {
-    let interval = || Some(Duration::from_micros(text.parse::<Interval>().ok()?.span().try_into().ok()?));
-    text.parse::<u32>().ok().map(|millis| Duration::from_millis(millis.into())).or_else(interval)
-}
-
 fn find(name: &str) -> Option<&'static Setting> {
     SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name))
+}
+
+fn invalid_value(name: &str, value: &str) -> Error {
+    Error::new(Code::InvalidArgument, format!("invalid value for parameter \"{name}\": \"{value}\""))
 }
 
 fn unrecognized(name: &str) -> Error {

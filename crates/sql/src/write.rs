@@ -111,7 +111,8 @@ impl WriteStatement {
         let is_given_up = |row: usize| (groups[old.len() + row] as usize) < old.len();
         let collision = (0..new.len()).find(|&row| was_taken[row] != 0 && !is_given_up(row));
         let Some(row) = collision.or_else(|| self.repeated_key(new)) else { return Ok(()) };
-        let Table { name, key, fields, .. } = &*self.table;
+        let Table { key, fields, .. } = &*self.table;
+        let name = crate::names::of_key(&self.table).unwrap_or_default();
         let value = |&column: &usize| {
             let mut text = Vec::new();
             deltaflow_scalar::text::print(new.column(column).get(row), fields[column].ty, &mut text);
@@ -119,7 +120,7 @@ impl WriteStatement {
         };
         let names = key.iter().map(|&at| &fields[at].name).join(", ");
         let values = key.iter().map(value).join(", ");
-        Err(Error::new(Code::DuplicateKey, format!("duplicate key value violates unique constraint \"{name}_pkey\""))
+        Err(Error::new(Code::DuplicateKey, format!("duplicate key value violates unique constraint \"{name}\""))
             .with_detail(format!("Key ({names})=({values}) already exists.")))
     }
 

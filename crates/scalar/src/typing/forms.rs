@@ -25,6 +25,12 @@ pub(super) struct Form {
     pub(super) meaning: Meaning,
 }
 
+impl AsRef<[Type]> for Form {
+    fn as_ref(&self) -> &[Type] {
+        &self.parameters
+    }
+}
+
 /// The expression that a call of an overload becomes.
 #[derive(Clone, Copy)]
 pub(super) enum Meaning {
@@ -394,6 +400,9 @@ fn bytea(forms: &mut Forms) {
 /// Builds a conversion between text and bytes, whose second argument must name the encoding UTF-8.
 fn in_utf8(function: BytesFunction, mut arguments: Vec<Expr>, ty: Type) -> Result<Expr> {
     let encoding = arguments.remove(1).fold();
+    if encoding == Expr::null(encoding.ty()) {
+        return Ok(Expr::null(ty));
+    }
     if !encoding.as_text().is_some_and(|name| name.replace('-', "").eq_ignore_ascii_case("utf8")) {
         return Err(Error::new(Code::NotSupported, "an encoding other than the constant 'UTF8' is not supported"));
     }

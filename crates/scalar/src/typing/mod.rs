@@ -10,6 +10,7 @@ mod numeric;
 mod overload;
 mod pattern;
 mod signature;
+mod special;
 mod time;
 
 pub use cast::{Coercion, common_type};

@@ -4,10 +4,13 @@ use deltaflow_model::Type;
 use itertools::Itertools;
 
 use super::cast::{Category, Coercion, base, required};
-use super::forms::Form;
 
 /// The overloads that suit the `arguments` best. The call is valid only if there is exactly one.
-pub(super) fn best<'a>(forms: &'a [Form], arguments: &[Option<Type>], is_operator: bool) -> Vec<&'a Form> {
+pub(super) fn best<'a, Form: AsRef<[Type]>>(
+    forms: &'a [Form],
+    arguments: &[Option<Type>],
+    is_operator: bool,
+) -> Vec<&'a Form> {
     let arguments: Vec<Option<Type>> = arguments.iter().map(|argument| argument.map(ordinary)).collect();
     let only_type = arguments.iter().flatten().copied().all_equal_value().ok();
     let mut candidates: Vec<&Form> = forms.iter().filter(|form| accepts(form, &arguments)).collect();
@@ -15,13 +18,13 @@ pub(super) fn best<'a>(forms: &'a [Form], arguments: &[Option<Type>], is_operato
     // An operator's untyped side is first tried as the type of its other side.
     if is_operator
         && let Some(ty) = only_type
-        && let Some(exact) = candidates.iter().find(|form| form.parameters == [ty, ty])
+        && let Some(exact) = candidates.iter().find(|form| form.as_ref() == [ty, ty])
     {
         return vec![exact];
     }
     // Prefer the candidates with the most exact matches, and then those that convert to the most preferred types.
     let count = |form: &Form, test: &dyn Fn(Type, Type) -> bool| {
-        let pairs = arguments.iter().zip(&form.parameters);
+        let pairs = arguments.iter().zip(form.as_ref());
         pairs.filter(|&(argument, &parameter)| argument.is_some_and(|argument| test(argument, parameter))).count()
     };
     candidates =
@@ -54,22 +57,22 @@ fn ordinary(ty: Type) -> Type {
     }
 }
 
-fn accepts(form: &Form, arguments: &[Option<Type>]) -> bool {
+fn accepts(form: &impl AsRef<[Type]>, arguments: &[Option<Type>]) -> bool {
     let suits = |(argument, &parameter): (&Option<Type>, &Type)| {
         argument.is_none_or(|argument| required(argument, parameter) == Some(Coercion::Implicit))
     };
-    form.parameters.len() == arguments.len() && arguments.iter().zip(&form.parameters).all(suits)
+    form.as_ref().len() == arguments.len() && arguments.iter().zip(form.as_ref()).all(suits)
 }
 
 /// Narrows the candidates for the untyped argument at `position`. Those that take a string there are preferred. If the
 /// remaining ones agree on a category, those that take its preferred type win.
-fn suit_untyped(candidates: Vec<&Form>, position: usize) -> Vec<&Form> {
-    let category = |form: &&Form| Category::of(form.parameters[position]);
+fn suit_untyped<Form: AsRef<[Type]>>(candidates: Vec<&Form>, position: usize) -> Vec<&Form> {
+    let category = |form: &&Form| Category::of(form.as_ref()[position]);
     let strings = candidates.into_iter().max_set_by_key(|form| category(form) == Category::String);
     if !strings.iter().map(category).all_equal() {
         return strings;
     }
-    strings.into_iter().max_set_by_key(|form| is_preferred(form.parameters[position]))
+    strings.into_iter().max_set_by_key(|form| is_preferred(form.as_ref()[position]))
 }
 
 fn is_preferred(ty: Type) -> bool {

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::cast::{Category, base, common_type};
 use super::constants::check_constants;
 use super::forms::{self, Builder, Form, Meaning};
-use super::{array, json, numeric, overload};
+use super::{array, json, numeric, overload, special};
 use crate::types::TypeFamily;
 use crate::{Coercion, Comparison, Expr, Function, JsonFunction, TextFunction};
 
@@ -108,6 +108,17 @@ impl Signature {
         Ok(Self { parameters, meaning: Meaning::Built(build) })
     }
 
+    /// Like [`Self::resolve`], for `generate_series` and `overlaps`, whose calls the caller builds. Returns the parameters.
+    pub fn of_special_form(name: &str, arguments: &[Option<Type>]) -> Result<Vec<Type>> {
+        match overload::best(&special::overloads(name), arguments, false)[..] {
+            [parameters] => Ok(parameters.clone()),
+            ref candidates => {
+                let message = format!("function {name}({}) {}", names(arguments).join(", "), problem(candidates));
+                Err(Error::new(Code::UndefinedFunction, message).with_hint("Give it values of other types, by casts."))
+            }
+        }
+    }
+
     /// Builds the call, casting the arguments as needed.
     pub fn call(&self, arguments: Vec<Expr>) -> Result<Expr> {
         let is_comparison = matches!(self.meaning, Meaning::Call(Function::Compare(_) | Function::Same, _));
@@ -141,9 +152,8 @@ impl Signature {
         if let [form] = candidates[..] {
             return Ok(Self { parameters: form.parameters.clone(), meaning: form.meaning });
         }
-        let problem = if candidates.is_empty() { "does not exist" } else { "is not unique" };
-        let types =
-            arguments.iter().map(|argument| argument.map_or("unknown".into(), |ty| base(ty).to_string())).collect_vec();
+        let problem = problem(&candidates);
+        let types = names(arguments);
         let message = match &types[..] {
             [left, right] if is_operator => {
                 format!(
@@ -180,6 +190,15 @@ impl Expr {
     pub fn call(name: &str, arguments: Vec<Self>) -> Result<Self> {
         Signature::resolve(name, &types_of(&arguments))?.call(arguments)
     }
+}
+
+/// What is wrong with a call that has none or several `candidates`.
+fn problem<T>(candidates: &[T]) -> &'static str {
+    if candidates.is_empty() { "does not exist" } else { "is not unique" }
+}
+
+fn names(types: &[Option<Type>]) -> Vec<String> {
+    types.iter().map(|ty| ty.map_or("unknown".into(), |ty| base(ty).to_string())).collect()
 }
 
 /// Casts an argument only as far as its parameter requires, so that a known scale or length is not lost.

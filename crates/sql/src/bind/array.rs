@@ -48,10 +48,11 @@ impl Binder<'_> {
         if let BoundOperand::Typed(list) = &mut list {
             list.adapt_vector_for("any");
         }
-        let ty = list.ty().map_or_else(|| array::type_of(value.ty().unwrap_or(Type::Text)), Ok)?;
+        let list = self.compared_array(&value, list)?;
+        let ty = list.ty();
         let not_one = || Error::new(Code::WrongObjectType, "op ANY/ALL (array) requires array on right side");
         let element = ty.element().ok_or_else(not_one)?;
-        let constants: Vec<BoundOperand> = match self.coerce(list, ty, Coercion::Implicit)?.fold() {
+        let constants: Vec<BoundOperand> = match list.fold() {
             Expr::Literal(Value::Bytes(list), _) => {
                 // Each constant is moved through several lists on its way into the plan.
                 let items = array::elements(&list, ty).inspect(|_| work::spend(4 * size_of::<BoundOperand>()));

@@ -132,18 +132,18 @@ impl Binder<'_> {
     /// Binds `(start, end) OVERLAPS (start, end)`. An end may be given as a length, and a period includes only its
     /// start.
     pub(super) fn overlaps(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
-        let mut ends = Vec::new();
+        let mut given = Vec::new();
         for period in [left, right] {
-            let Ok([start, end]) = <[BoundOperand; 2]>::try_from(self.row(period)?) else {
+            let Ok(pair) = <[BoundOperand; 2]>::try_from(self.row(period)?) else {
                 return Err(syntax("each side of OVERLAPS must have two values"));
             };
-            let end = match end.ty() {
-                Some(Type::Interval) => self.copy(&start).and_then(|start| self.apply("+", vec![start, end]))?.into(),
-                _ => end,
-            };
-            ends.extend([start, end]);
+            given.extend(pair);
         }
-        let ends = Vec::from_iter(self.unify("OVERLAPS", ends)?.into_iter().map(BoundOperand::Typed));
+        let mut ends = Vec::from_iter(self.suited("overlaps", given)?.into_iter().map(BoundOperand::Typed));
+        for pair in ends.chunks_mut(2).filter(|pair| pair[1].ty() == Some(Type::Interval)) {
+            let start_and_length = self.copy_row(pair)?;
+            pair[1] = self.apply("+", start_and_length)?.into();
+        }
         let mut periods = Vec::new();
         for pair in ends.chunks(2) {
             // If an end is null, the other is the start and the length is unknown.
@@ -227,7 +227,9 @@ impl Binder<'_> {
 
     fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         if columns_of(value)?.len() == 1 {
-            self.call("in", std::iter::once(value).chain(list))
+            let value = self.operand(value)?;
+            let items = self.operands(list)?;
+            self.among(value, items)
         } else {
             self.any_item(value, Comparison::Eq, list)
         }

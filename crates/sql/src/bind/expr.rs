@@ -171,11 +171,14 @@ impl Binder<'_> {
             Position { expr, r#in } => self.call("position", [&**r#in, expr]),
             Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
                 let start = Expr::Literal(1.into(), Type::Int4).into();
-                let arguments = vec![self.operand(expr)?, start, self.operand(count)?];
-                self.apply("substring", arguments)
+                let text = self.operand(expr)?;
+                let count = self.operand(count)?;
+                let count = self.coerce(count, Type::Int4, Coercion::Explicit)?;
+                self.apply("substring", vec![text, start, count.into()])
             }
-            Substring { expr, substring_from: start, substring_for: count, .. } => {
-                self.call("substring", [Some(&**expr), start.as_deref(), count.as_deref()].into_iter().flatten())
+            Substring { expr, substring_from: start, substring_for: count, shorthand, .. } => {
+                let name = if *shorthand { "substr" } else { "substring" };
+                self.call(name, [Some(&**expr), start.as_deref(), count.as_deref()].into_iter().flatten())
             }
             Overlay { expr, overlay_what, overlay_from, overlay_for } => {
                 self.call("overlay", [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))
@@ -201,11 +204,6 @@ impl Binder<'_> {
                 UnaryOperator::Minus,
                 ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
             ) => Expr::number(&format!("-{digits}")),
-            // The parser takes `-2 ^ 2` for `-(2 ^ 2)`, where PostgreSQL has `(-2) ^ 2`.
-            (UnaryOperator::Minus, ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right }) => {
-                let arguments = vec![self.deeper(|binder| binder.unary(operator, left))?.into(), self.operand(right)?];
-                self.apply("^", arguments)
-            }
             (UnaryOperator::PGCubeRoot, _) => self.call("cbrt", [argument]),
             (UnaryOperator::PGAbs, _) => self.call("abs", [argument]),
             (UnaryOperator::PGSquareRoot, _) => self.call("sqrt", [argument]),
@@ -216,19 +214,6 @@ impl Binder<'_> {
     fn binary(&mut self, left: &ast::Expr, operator: &BinaryOperator, right: &ast::Expr) -> Result<Expr> {
         if let Some(comparison) = comparison(operator) {
             return self.compare(left, comparison, right);
-        }
-        // The parser takes `~a + 1` for `(~a) + 1`, where PostgreSQL has `~(a + 1)`.
-        if let ast::Expr::UnaryOp { op: prefix, .. } = left
-            && !matches!(prefix, UnaryOperator::Plus | UnaryOperator::Minus)
-            && matches!(operator, BinaryOperator::Plus | BinaryOperator::Minus)
-        {
-            return Err(unsupported(format_args!("{prefix} before {operator}")).with_hint("Add parentheses."));
-        }
-        // The parser takes `a ^ -b ^ c` for `a ^ -(b ^ c)`, where PostgreSQL has `(a ^ -b) ^ c`.
-        if let (BinaryOperator::PGExp, ast::Expr::UnaryOp { expr, .. }) = (operator, right)
-            && matches!(**expr, ast::Expr::BinaryOp { op: BinaryOperator::PGExp, .. })
-        {
-            return Err(unsupported("a sign between two powers").with_hint("Add parentheses."));
         }
         // The parser takes the name `U&"a"` for `u & "a"`.
         if let (ast::Expr::Identifier(prefix), BinaryOperator::BitwiseAnd, ast::Expr::Identifier(name)) =

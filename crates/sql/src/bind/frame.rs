@@ -52,10 +52,16 @@ impl Binder<'_> {
             WindowFrameBound::CurrentRow => Some(0),
             WindowFrameBound::Preceding(None) | WindowFrameBound::Following(None) => None,
             WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) => {
+                // The parser takes whatever is in quotes here for an interval.
+                let offset = match &**offset {
+                    ast::Expr::Interval(ast::Interval { value, leading_field: None, .. }) => value,
+                    _ => offset,
+                };
                 if units == WindowFrameUnits::Range {
                     return self.range_bound(offset, side(bound), end, over);
                 }
-                Some(self.count(Some(offset), "a frame's offset")?.ok_or_else(bad_offset)?.cast_signed() * side(bound))
+                let count = self.count(Some(offset), "a frame's offset")?;
+                Some(self.or_stand_in(count, 1).ok_or_else(bad_offset)?.cast_signed() * side(bound))
             }
         };
         let edge = if units == WindowFrameUnits::Rows { Edge::Rows } else { Edge::Ties };
@@ -79,14 +85,10 @@ impl Binder<'_> {
             ty @ Type::Numeric(_) => (ty, ty),
             ty => return Err(unsupported(format_args!("RANGE with offset PRECEDING/FOLLOWING for column type {ty}"))),
         };
-        // The parser takes whatever is in quotes here for an interval.
-        let offset = if let ast::Expr::Interval(ast::Interval { value, leading_field: None, .. }) = offset {
-            value
-        } else {
-            offset
-        };
         let offset = self.in_new_level(Clause::Limit, |binder| binder.operand(offset))?;
-        let mut offset = self.coerce(offset, offset_type, Coercion::Implicit)?.fold();
+        let offset = Some(self.coerce(offset, offset_type, Coercion::Implicit)?.fold());
+        let offset = offset.filter(|offset| *offset != Expr::null(offset_type));
+        let mut offset = self.or_stand_in(offset, Expr::parse("1", offset_type)?).ok_or_else(bad_offset)?;
         // Adding days or months does not change a time of day.
         if let Some(interval) = offset.as_interval().filter(|_| unconstrained(value.ty()) == Type::Time) {
             offset = Expr::parse(&format!("{} microseconds", interval.micros), offset_type)?;

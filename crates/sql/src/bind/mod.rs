@@ -9,6 +9,7 @@ mod aggregate;
 mod array;
 mod attach;
 mod call;
+mod clauses;
 mod compare;
 mod exclusion;
 mod expr;

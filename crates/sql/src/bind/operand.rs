@@ -1,8 +1,13 @@
 //! Values whose type comes from where they are used: quoted literals, `NULL` and parameters.
+//!
+//! As in PostgreSQL, such a value takes the type of a parameter of the overload that suits a call, or the common type of
+//! a construct such as `CASE`. Nothing else may choose a type for it from a neighbour's.
+//!
+//! Invariant: it is read without a length or a scale, so only a cast or an assignment can round it or cut it.
 
 use deltaflow_model::{Code, EnumType, Error, Result, Type};
 use deltaflow_scalar::drift::has_dates;
-use deltaflow_scalar::{Coercion, Expr, Function, Signature, common_type, meter, work};
+use deltaflow_scalar::{Coercion, Expr, Function, Signature, array, common_type, meter, work};
 use sqlparser::ast;
 
 use super::system::Registry;
@@ -94,11 +99,75 @@ impl Binder<'_> {
         branches.into_iter().map(|branch| self.coerce(branch, ty, Coercion::Implicit)).collect()
     }
 
+    /// Casts the arguments of a function that the binder builds itself to the parameters of the overload that suits them.
+    pub(super) fn suited(&mut self, name: &str, arguments: Vec<BoundOperand>) -> Result<Vec<Expr>> {
+        let parameters = Signature::of_special_form(name, &Vec::from_iter(arguments.iter().map(BoundOperand::ty)))?;
+        let suit = |(argument, ty): (BoundOperand, Type)| {
+            let ty = argument.ty().filter(|&own| unconstrained(own) == ty).unwrap_or(ty);
+            self.coerce(argument, ty, Coercion::Implicit)
+        };
+        arguments.into_iter().zip(parameters).map(suit).collect()
+    }
+
+    /// Binds the array in `value = ANY (list)`. One that has no type has the elements that `=` takes beside the value.
+    pub(super) fn compared_array(&mut self, value: &BoundOperand, list: BoundOperand) -> Result<Expr> {
+        let inferred = || array::type_of(unconstrained(Signature::resolve("=", &[value.ty(), None])?.parameters[1]));
+        let ty = match list.ty() {
+            Some(ty) => ty,
+            None if value.ty() == Some(Type::Oid) => array::type_of(Type::Oid)?,
+            None => inferred()?,
+        };
+        self.coerce(list, ty, Coercion::Implicit)
+    }
+
+    /// Builds `value IN (items)`. The items that read no column share a type with the value, if there are several. Any
+    /// other item has a comparison of its own, and so lends its type to none.
+    pub(super) fn among(&mut self, value: BoundOperand, items: Vec<BoundOperand>) -> Result<Expr> {
+        let varies = |item: &BoundOperand| matches!(item, BoundOperand::Typed(item) if !item.columns().is_empty());
+        let is_typed = |item: &BoundOperand| item.ty().is_some();
+        if is_typed(&value) && items.iter().all(is_typed) || !items.iter().any(varies) {
+            return self.apply("in", [vec![value], items].concat());
+        }
+        let (varying, constant): (Vec<_>, Vec<_>) = items.into_iter().partition(varies);
+        let lists = [constant].into_iter().chain(varying.into_iter().map(|item| vec![item]));
+        let tests = lists.filter(|list| !list.is_empty()).map(|mut list| {
+            list.insert(0, self.copy(&value)?);
+            self.apply("in", list)
+        });
+        tests.collect::<Result<Vec<_>>>().map(Expr::or)
+    }
+
+    /// Whether the statement is only being described. Its parameters are then nulls, whatever values they will have.
+    pub(super) fn is_only_described(&self) -> bool {
+        matches!(self.parameters, QueryParameters::Open(_))
+    }
+
+    /// The `constant` that an argument has come to, for a place that refuses a null. While the statement is only described,
+    /// a null may be a parameter, so `stand_in` takes its place.
+    pub(super) fn or_stand_in<T>(&self, constant: Option<T>, stand_in: T) -> Option<T> {
+        constant.or(self.is_only_described().then_some(stand_in))
+    }
+
+    /// The types of the parameters of the statement that has been described. Fails if one has none, since it is not used.
+    pub(crate) fn parameter_types(&self) -> Result<Vec<Type>> {
+        let QueryParameters::Open(types) = &self.parameters else { unreachable!("given values have types") };
+        let unknown = |number| {
+            Error::new(Code::IndeterminateType, format!("could not determine data type of parameter ${number}"))
+                .with_hint("Check that the statement uses it. Within quotes, a placeholder is only text.")
+        };
+        (1_usize..).zip(types).map(|(number, ty)| ty.ok_or_else(|| unknown(number))).collect()
+    }
+
     /// Calls the overload of a function or operator that suits the arguments.
     pub(super) fn apply(&mut self, name: &str, mut arguments: Vec<BoundOperand>) -> Result<Expr> {
         for argument in &mut arguments {
-            if let BoundOperand::Typed(argument) = argument {
-                argument.adapt_vector_for(name);
+            match (&mut *argument, &self.parameters) {
+                (BoundOperand::Typed(argument), _) => argument.adapt_vector_for(name),
+                // A copy of the parameter, as `BETWEEN` makes one, may have been given a type meanwhile.
+                (&mut BoundOperand::Parameter(index), QueryParameters::Open(types)) if let Some(ty) = types[index] => {
+                    *argument = Expr::null(ty).into();
+                }
+                _ => {}
             }
         }
         // A parameter that is compared with an OID is one too, and some drivers refuse to send it as a `bigint`.

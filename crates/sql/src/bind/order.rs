@@ -4,8 +4,9 @@ use deltaflow_ir::{Operator, Ranking, Relation, Window};
 use deltaflow_model::{Code, Error, Result, SortKey, Type, Value};
 use deltaflow_scalar::{Coercion, Expr};
 use itertools::Itertools;
-use sqlparser::ast::{self, LimitClause, OrderBySort};
+use sqlparser::ast::{self, OrderBySort};
 
+use super::clauses::QueryClauses;
 use super::outputs::output_by_position;
 use super::scope::ScopeColumn;
 use super::{Binder, Clause, Query};
@@ -89,14 +90,10 @@ impl Binder<'_> {
         output.map_or_else(|| self.expr(item), |output| Ok(output.expr.clone()))
     }
 
-    pub(super) fn limited(&mut self, query: Query, clauses: &ast::Query) -> Result<Query> {
-        let (limit, offset) = match &clauses.limit_clause {
-            None => (None, None),
-            Some(LimitClause::LimitOffset { limit, offset, .. }) => (limit.as_ref(), offset.as_ref()),
-            Some(LimitClause::OffsetCommaLimit { .. }) => return Err(unsupported("LIMIT #,#")),
-        };
-        let offset = self.count(offset.map(|offset| &offset.value), "OFFSET")?.unwrap_or(0);
-        let (limit, with_ties) = match &clauses.fetch {
+    pub(super) fn limited(&mut self, query: Query, clauses: &QueryClauses<'_>) -> Result<Query> {
+        let &QueryClauses { limit, offset, fetch, .. } = clauses;
+        let offset = self.count(offset, "OFFSET")?.unwrap_or(0);
+        let (limit, with_ties) = match fetch {
             None => (self.count(limit, "LIMIT")?, false),
             Some(_) if limit.is_some() => return Err(syntax("multiple LIMIT clauses not allowed")),
             Some(ast::Fetch { with_ties, percent, quantity }) => {

@@ -6,10 +6,11 @@ use deltaflow_model::{Code, Error, Field, Result, SortKey, Type};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SetExpr};
 
+use super::clauses::QueryClauses;
 use super::from::renamed;
 use super::{Binder, Clause, QueryParameters};
 use crate::algebra::{Variable, check_size, project};
-use crate::errors::{refuse_any, unsupported};
+use crate::errors::unsupported;
 use crate::{budget, names, system};
 
 #[derive(Clone)]
@@ -49,16 +50,13 @@ impl Query {
 
 impl Binder<'_> {
     pub(crate) fn query(&mut self, query: &ast::Query) -> Result<Query> {
-        refuse_any(&[
-            (query.locks.iter().any(|lock| lock.nonblock.is_some()), "NOWAIT or SKIP LOCKED"),
-            (query.for_clause.is_some(), "FOR XML or FOR JSON"),
-        ])?;
-        self.locks |= !query.locks.is_empty();
+        let clauses = QueryClauses::of(query)?;
+        self.locks |= clauses.locks;
         self.deeper(|binder| {
             let enclosing = binder.named_queries.len();
-            query.with.iter().try_for_each(|with| binder.with(with))?;
-            let sorted = binder.body(&query.body, query.order_by.as_ref())?;
-            let limited = binder.limited(sorted, query)?;
+            clauses.with.iter().try_for_each(|with| binder.with(with))?;
+            let sorted = binder.body(clauses.body, clauses.order_by)?;
+            let limited = binder.limited(sorted, &clauses)?;
             binder.named_queries.truncate(enclosing);
             check_size(&limited.relation)?;
             Ok(limited)

@@ -1,7 +1,7 @@
 //! Set-returning functions, both in `FROM`, where they may read the items before them, and in the select list.
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, Error, Field, Result, Type};
+use deltaflow_model::{Field, Result, Type};
 use deltaflow_scalar::{Coercion, Comparison, Expr, array};
 use sqlparser::ast;
 
@@ -215,20 +215,14 @@ impl Binder<'_> {
         }
     }
 
-    fn generate_series(&mut self, mut arguments: Vec<BoundOperand>) -> Result<SeriesFunction> {
+    fn generate_series(&mut self, arguments: Vec<BoundOperand>) -> Result<SeriesFunction> {
         let call = |name, left: &Expr, right: &Expr| Expr::call(name, vec![left.clone(), right.clone()]);
-        let is_timed =
-            |argument: &BoundOperand| matches!(argument.ty(), Some(Type::Date | Type::Timestamp | Type::TimestampTz));
-        if !arguments.iter().any(is_timed) {
-            arguments.resize(3, Expr::number("1")?.into());
+        let mut arguments = self.suited("generate_series", arguments)?;
+        if !matches!(arguments[0].ty(), Type::Timestamp | Type::TimestampTz) {
+            arguments.resize(3, Expr::number("1")?);
+            let arguments = arguments.into_iter().map(BoundOperand::Typed).collect();
             let [first, last, step]: [Expr; 3] =
                 self.unify("generate_series", arguments)?.try_into().expect("three went in");
-            if !matches!(first.ty(), Type::Int4 | Type::Int8 | Type::Numeric(_)) {
-                return Err(Error::new(
-                    Code::UndefinedFunction,
-                    format!("function generate_series({}) does not exist", first.ty()),
-                ));
-            }
             // The distance between two values may not fit in their own type.
             let wider = if first.ty() == Type::Int4 { Type::Int8 } else { Type::Numeric(None) };
             let wide = match first.ty() {
@@ -251,22 +245,15 @@ impl Binder<'_> {
             };
             return Ok(SeriesFunction { count: steps(call("-", &last, &wide)?, step)?, columns: vec![(None, value)] });
         }
-        let step = arguments
-            .drain(2..)
-            .next()
-            .map(|step| self.coerce(step, Type::Interval, Coercion::Implicit))
-            .transpose()?;
-        let step = step.ok_or_else(|| Error::new(Code::UndefinedFunction, "a series of times needs a step"))?.fold();
-        let mut ends = self.unify("generate_series", arguments)?;
-        let ty = if ends[0].ty() == Type::Date { Type::TimestampTz } else { ends[0].ty() };
-        let [last, first] = [(); 2].map(|()| ends.pop().expect("two went in").cast(ty, Coercion::Implicit));
-        let first = first?;
+        let [first, last, step]: [Expr; 3] = arguments.try_into().expect("a series of times has a step");
+        let step = step.fold();
+        let ty = first.ty();
         // A month has no fixed length, so such a series is made by adding one step at a time.
         if step.as_interval().is_none_or(|step| step.months != 0) {
-            return self.series("unnest", vec![first.time_series(last?, step)?.into()]);
+            return self.series("unnest", vec![first.time_series(last, step)?.into()]);
         }
         let seconds = |span| Expr::call("extract", vec![Expr::parse("epoch", Type::Text)?, span]);
-        let count = steps(seconds(call("-", &last?, &first)?)?, seconds(step.clone())?)?;
+        let count = steps(seconds(call("-", &last, &first)?)?, seconds(step.clone())?)?;
         let micros = Expr::bigint(step.as_interval().and_then(|step| step.span().try_into().ok()).unwrap_or(0));
         Ok(SeriesFunction {
             count,

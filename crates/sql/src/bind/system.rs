@@ -137,8 +137,7 @@ impl<'a> Binder<'a> {
                 return Err(Error::new(Code::UndefinedFunction, "current_setting takes a name, and perhaps a boolean"));
             }
         };
-        let is_only_described = matches!(self.parameters, QueryParameters::Open(_));
-        let value = match (name.as_text(), is_only_described || name == Expr::null(Type::Text)) {
+        let value = match (name.as_text(), self.is_only_described() || name == Expr::null(Type::Text)) {
             (_, true) => Value::Null,
             (Some(name), _) => match self.session()?.get(&name.to_lowercase()) {
                 Err(_) if may_be_missing != Expr::boolean(false) => Value::Null,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use deltaflow_catalog::ArchivedWindows;
 use deltaflow_ir::Operator;
 use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, Result, Table, Type, Value};
-use deltaflow_scalar::{Coercion, Comparison, Expr};
+use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -82,6 +82,9 @@ impl Binder<'_> {
         };
         let slide = self.length(lengths[0])?;
         let size = self.length(lengths[1])?;
+        let stand_in = slide.or(size).unwrap_or(1);
+        let slide = self.or_stand_in(slide, stand_in).ok_or_else(bad_length)?;
+        let size = self.or_stand_in(size, stand_in).ok_or_else(bad_length)?;
         if size / slide > MAX_OVERLAPS {
             return Err(too_complex(format!("It puts each row in more than {MAX_OVERLAPS} windows.")));
         }
@@ -185,17 +188,20 @@ impl Binder<'_> {
         Ok(rows.filter(Expr::and(terms.into_iter().flatten().unique())))
     }
 
-    /// Binds the length of a window, in microseconds.
-    fn length(&mut self, interval: &ast::Expr) -> Result<i64> {
-        let operand = self.operand(interval)?;
-        let interval = self.coerce(operand, Type::Interval, Coercion::Implicit)?.fold().as_interval();
-        let micros =
-            interval.filter(|interval| interval.months == 0).and_then(|interval| interval.span().try_into().ok());
-        micros.filter(|micros| (1..MAX_WINDOW_MICROS).contains(micros)).ok_or_else(|| {
-            unsupported("a window whose length is not a positive constant")
-                .with_hint("For months, group by date_trunc.")
-        })
+    /// Binds the length of a window, in microseconds. It is `None` for a null.
+    fn length(&mut self, interval: &ast::Expr) -> Result<Option<i64>> {
+        let interval = self.folded(interval, Type::Interval)?;
+        if interval == Expr::null(Type::Interval) {
+            return Ok(None);
+        }
+        let fixed = interval.as_interval().filter(|interval| interval.months == 0);
+        let micros = fixed.and_then(|interval| interval.span().try_into().ok());
+        micros.filter(|micros| (1..MAX_WINDOW_MICROS).contains(micros)).map(Some).ok_or_else(bad_length)
     }
+}
+
+fn bad_length() -> Error {
+    unsupported("a window whose length is not a positive constant").with_hint("For months, group by date_trunc.")
 }
 
 impl TimeWindows {

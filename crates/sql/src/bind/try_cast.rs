@@ -27,7 +27,9 @@ impl Binder<'_> {
     /// Whether a text could be stored in a column of a type, which is named by a constant.
     pub(super) fn input_is_valid(&mut self, text: &ast::Expr, type_name: &ast::Expr) -> Result<Expr> {
         let name = self.folded(type_name, Type::Text)?;
-        let name = name.as_text().ok_or_else(|| unsupported("pg_input_is_valid with a type that is not a constant"))?;
+        let name = self
+            .or_stand_in(name.as_text(), "text")
+            .ok_or_else(|| unsupported("pg_input_is_valid with a type that is not a constant"))?;
         let invalid = || Error::new(Code::Syntax, format!("invalid type name \"{name}\""));
         let ty = self.convertible_type(&phrase(name, |parser| parser.parse_data_type()).ok_or_else(invalid)?)?;
         let text = self.operand(text)?;

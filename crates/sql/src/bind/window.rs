@@ -184,7 +184,8 @@ impl Binder<'_> {
 
     fn positive(&mut self, argument: &ast::Expr, name: &str) -> Result<i64> {
         let invalid = || Error::new(Code::InvalidArgument, format!("argument of {name} must be greater than zero"));
-        self.constant_integer(argument, name)?.filter(|&count| count > 0).ok_or_else(invalid)
+        let count = self.constant_integer(argument, name)?;
+        self.or_stand_in(count, 1).filter(|&count| count > 0).ok_or_else(invalid)
     }
 
     fn constant_integer(&mut self, argument: &ast::Expr, name: &str) -> Result<Option<i64>> {

@@ -1,13 +1,13 @@
 //! Binds the statements about roles, grants and tokens. The gateway checks whether the caller may run them.
 
 use deltaflow_catalog::{Access, AccessEdit, Catalog, Edit, Item, Limits, Privilege, Role};
-use deltaflow_model::{Code, CommitTime, Error, Field, Result, Type, ValueRef};
-use deltaflow_scalar::{Interval, text};
+use deltaflow_model::{Code, CommitTime, Error, Field, Result, Type, Value, ValueRef};
+use deltaflow_scalar::{Expr, text};
 use itertools::Itertools;
 
 use super::invalid;
 use crate::parse::{AccessSyntax, GrantSyntax, Limit, Targets, TokenValidity};
-use crate::{Issue, Statement, names};
+use crate::{Issue, Statement, names, spans};
 
 /// The maximum length of a token's name. Clients send it as the user name, so it has PostgreSQL's limit for those.
 const MAX_NAME_BYTES: usize = 63;
@@ -92,7 +92,15 @@ fn issue(
 fn expiry(validity: &TokenValidity, now: CommitTime) -> Result<CommitTime> {
     let micros = match validity {
         TokenValidity::For(span) => {
-            now.as_event_time().0.saturating_add(span.parse::<Interval>()?.span().try_into().unwrap_or(0))
+            spans::interval(span).ok_or_else(|| {
+                invalid(format!("VALID FOR takes an interval, not \"{span}\""))
+                    .with_hint("Give each number its unit, as in '90 days'.")
+            })?;
+            let start = Expr::Literal(now.as_event_time().0.into(), Type::TimestampTz);
+            match Expr::call("+", vec![start, Expr::parse(span, Type::Interval)?])?.evaluate_constant()? {
+                Value::Word(micros) => micros,
+                _ => unreachable!("a timestamp is a word"),
+            }
         }
         TokenValidity::Until(time) => match text::parse(time, Type::TimestampTz, &mut Vec::new())? {
             ValueRef::Word(micros) => micros,

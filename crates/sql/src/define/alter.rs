@@ -7,7 +7,7 @@ use deltaflow_model::{Code, Error, Result, Table, TableId};
 use sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, ColumnOption, TableConstraint};
 
 use super::invalid;
-use super::table::{MAX_COLUMNS, add_column, add_constraint, set_default};
+use super::table::{MAX_COLUMNS, add_column, add_constraint, drop_constraint, set_default};
 use super::time_limits::{check_may_refuse_rows, final_view_of};
 use crate::errors::{no_sequences, refuse_any, unsupported};
 use crate::{Statement, names};
@@ -94,8 +94,7 @@ fn apply(catalog: &Catalog, table: &mut Table, operation: &AlterTableOperation) 
         }
         AlterTableOperation::DropConstraint { if_exists, name, .. } => {
             let name = names::folded(name);
-            refuse_any(&[(!table.key.is_empty() && name.ends_with("_pkey"), "dropping a primary key")])?;
-            if table.checks.remove(&name).is_none() && !if_exists {
+            if !drop_constraint(table, &name)? && !if_exists {
                 let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
                 return Err(Error::new(Code::UndefinedObject, message));
             }

@@ -36,7 +36,7 @@ pub(crate) fn create_index(catalog: &Catalog, statement: &ast::CreateIndex) -> R
     let column_names = || columns.iter().map(|key| &item.fields()[key.column].name);
     names::check_distinct(column_names())?;
 
-    let is_taken = |name: &str| catalog.index(name).is_some() || catalog.get(name).is_some();
+    let is_taken = |name: &str| is_index(catalog, name) || catalog.get(name).is_some();
     let name = match &statement.name {
         // An index is in the schema of its table or view.
         Some(name) => full_name(split_name(item.name()).0, &names::unqualified(name)?),
@@ -62,15 +62,24 @@ pub(crate) fn create_index(catalog: &Catalog, statement: &ast::CreateIndex) -> R
 pub(crate) fn drop_index(catalog: &Catalog, targets: &[ObjectName], if_exists: bool) -> Result<Statement> {
     let mut edits = Vec::new();
     for target in targets {
-        let name = names::search(catalog, &names::parts(target), |name| catalog.index(name).is_some())?;
+        let name = names::search(catalog, &names::parts(target), |name| is_index(catalog, name))?;
         if catalog.index(&name).is_some() {
             edits.push(Edit::DropIndex(name));
+        } else if is_index(catalog, &name) {
+            let message = format!("cannot drop index \"{name}\" because a primary key requires it");
+            return Err(Error::new(Code::DependentObjects, message));
         } else if !if_exists {
             let error = Error::new(Code::UndefinedObject, format!("index \"{name}\" does not exist"));
             return Err(names::suggest(error, &name, catalog.indexes().map(|index| &*index.name)));
         }
     }
     Ok(Statement::Define { tag: "DROP INDEX", edits })
+}
+
+/// Whether a declared index or that of a primary key has this full name.
+fn is_index(catalog: &Catalog, name: &str) -> bool {
+    let mut keys = catalog.tables().filter_map(|it| Some(full_name(split_name(&it.name).0, &names::of_key(it)?)));
+    catalog.index(name).is_some() || keys.any(|key| key == name)
 }
 
 fn sort_key(item: &Item, ast::IndexColumn { column, operator_class }: &ast::IndexColumn) -> Result<SortKey> {

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use deltaflow_model::{Result, Table, Type, Value};
-use deltaflow_scalar::{Expr, Interval};
+use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast::{self, CreateTableOptions, SqlOption};
 
 use super::invalid;
-use crate::errors::unsupported;
-use crate::names;
+use crate::errors::{syntax, unsupported};
+use crate::{names, spans};
 
 const OPTIONS: [&str; 8] =
     ["append_only", "earliness", "event_time", "lateness", "max_row_size", "partition_by", "replicated", "retention"];
@@ -20,7 +20,7 @@ const STORAGE_PARAMETERS: &str = "fillfactor log_autovacuum_min_duration oids pa
 
 /// The maximum lateness, earliness or retention. It exceeds any real need, and can be added to any time without
 /// overflow.
-const MAX_SPAN: Duration = Duration::from_secs(1_000 * 365 * 24 * 60 * 60);
+const MAX_SPAN: Duration = Duration::from_hours(365_250 * 24);
 
 pub(super) fn apply(table: &mut Table, options: &CreateTableOptions) -> Result<()> {
     let options: Vec<(String, String)> = match options {
@@ -71,16 +71,30 @@ pub(super) fn set(table: &mut Table, options: &[(String, String)]) -> Result<()>
 pub(super) fn name_and_text(option: &SqlOption) -> Result<(String, String)> {
     Ok(match option {
         SqlOption::Ident(name) => (names::folded(name), "true".into()),
-        SqlOption::KeyValue { key, value } => (names::folded(key), text_of(value)),
+        SqlOption::KeyValue { key, value } => {
+            let name = names::folded(key);
+            let text = content(value).ok_or_else(|| {
+                syntax(format!("syntax error: option \"{name}\" takes a quoted text, a number or a word"))
+                    .with_hint("Write the value in the statement. It cannot be a parameter or an expression.")
+            })?;
+            (name, text)
+        }
         other => return Err(unsupported(format_args!("the option {other}"))),
     })
 }
 
-fn text_of(value: &ast::Expr) -> String {
+/// The content of `value`, if that is one literal or name.
+fn content(value: &ast::Expr) -> Option<String> {
     match value {
-        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) => text.clone(),
-        ast::Expr::Interval(ast::Interval { value, leading_field: None, .. }) => text_of(value),
-        other => other.to_string(),
+        ast::Expr::Value(literal) => match &literal.value {
+            ast::Value::Number(digits, false) => Some(digits.clone()),
+            ast::Value::Boolean(flag) => Some(flag.to_string()),
+            other => other.clone().into_string(),
+        },
+        ast::Expr::Identifier(name) if name.quote_style.is_some() => Some(names::quoted(&name.value)),
+        ast::Expr::Identifier(word) => Some(word.value.clone()),
+        ast::Expr::Interval(ast::Interval { value, leading_field: None, .. }) => content(value),
+        _ => None,
     }
 }
 
@@ -115,10 +129,15 @@ fn columns(table: &Table, text: &str) -> Result<Vec<usize>> {
 /// Parses a list of names such as `a, "B"`. Names without quotes are put in lower case.
 pub(crate) fn listed_names(text: &str) -> Vec<String> {
     let folded = |name: &str| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-        Some(quoted) => quoted.to_owned(),
+        Some(quoted) => quoted.replace("\"\"", "\""),
         None => name.to_ascii_lowercase(),
     };
-    text.split(',').map(str::trim).map(folded).collect()
+    let mut is_quoted = false;
+    let separates = |sign: char| {
+        is_quoted ^= sign == '"';
+        sign == ',' && !is_quoted
+    };
+    text.split(separates).map(str::trim).map(folded).collect()
 }
 
 fn set_event_time(table: &mut Table, text: &str) -> Result<()> {
@@ -133,9 +152,8 @@ fn set_event_time(table: &mut Table, text: &str) -> Result<()> {
 }
 
 fn span(name: &str, text: &str) -> Result<Duration> {
-    let micros = text.parse::<Interval>().ok().and_then(|interval| u64::try_from(interval.span()).ok());
-    micros.map(Duration::from_micros).filter(|span| *span <= MAX_SPAN).ok_or_else(|| {
+    spans::longest(text).filter(|span| *span <= MAX_SPAN).ok_or_else(|| {
         invalid(format!("option \"{name}\" must be an interval from zero to 1000 years, not \"{text}\""))
-            .with_hint(format!("For example: {name} = '6 hours'."))
+            .with_hint(format!("Give each number its unit, as in {name} = '6 hours'."))
     })
 }

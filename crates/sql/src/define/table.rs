@@ -49,7 +49,7 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
         for column in &syntax.columns {
             for ast::ColumnOptionDef { name, option } in &column.options {
                 match option {
-                    ColumnOption::PrimaryKey(_) => set_key(&mut table, &[names::folded(&column.name)])?,
+                    ColumnOption::PrimaryKey(_) => set_key(&mut table, name.as_ref(), &[names::folded(&column.name)])?,
                     ColumnOption::Check(check) => add_check(catalog, &mut table, name.as_ref(), check)?,
                     _ => {}
                 }
@@ -118,7 +118,9 @@ pub(super) fn add_constraint(catalog: &Catalog, table: &mut Table, constraint: &
         _ => Err(invalid("a primary key is made of columns, not expressions")),
     };
     match constraint {
-        TableConstraint::PrimaryKey(key) => set_key(table, &key.columns.iter().map(name).collect::<Result<Vec<_>>>()?),
+        TableConstraint::PrimaryKey(key) => {
+            set_key(table, key.name.as_ref(), &key.columns.iter().map(name).collect::<Result<Vec<_>>>()?)
+        }
         TableConstraint::Check(check) => add_check(catalog, table, check.name.as_ref(), check),
         other => Err(unenforced(other)),
     }
@@ -143,16 +145,34 @@ fn add_check(
     if table.checks.len() == MAX_CHECKS {
         return Err(invalid(format!("a table can have at most {MAX_CHECKS} CHECK constraints")));
     }
-    match table.checks.insert(name.clone(), condition.stored(check.expr.to_string())?) {
-        Some(_) => Err(Error::new(Code::DuplicateObject, format!("constraint \"{name}\" already exists"))),
-        None => Ok(()),
-    }
+    check_name_is_free(table, &name)?;
+    table.checks.insert(name, condition.stored(check.expr.to_string())?);
+    Ok(())
 }
 
-fn set_key(table: &mut Table, columns: &[String]) -> Result<()> {
+fn check_name_is_free(table: &Table, name: &str) -> Result<()> {
+    if table.checks.contains_key(name) || names::of_key(table).is_some_and(|key| key == name) {
+        return Err(Error::new(Code::DuplicateObject, format!("constraint \"{name}\" already exists")));
+    }
+    Ok(())
+}
+
+/// Removes the constraint called `name`, and returns whether there was one.
+pub(super) fn drop_constraint(table: &mut Table, name: &str) -> Result<bool> {
+    if table.checks.remove(name).is_some() {
+        return Ok(true);
+    }
+    // In PostgreSQL a key that was given no name keeps the one that it took from its table, whatever that is called now.
+    let may_be_key = table.key_name.as_ref().map_or(name.ends_with("_pkey"), |given| given == name);
+    refuse_any(&[(may_be_key && !table.key.is_empty(), "dropping a primary key")]).map(|()| false)
+}
+
+fn set_key(table: &mut Table, name: Option<&ast::Ident>, columns: &[String]) -> Result<()> {
     if !table.key.is_empty() {
         return Err(invalid(format!("multiple primary keys for table \"{}\" are not allowed", table.name)));
     }
+    table.key_name = name.map(names::folded);
+    table.key_name.iter().try_for_each(|name| check_name_is_free(table, name))?;
     table.key = names::columns_of(table, columns)?;
     for &column in &table.key {
         let Field { name, ty, nullable } = &mut table.fields[column];

@@ -8,8 +8,9 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
+use super::literal::{constant, string};
 use super::take_words;
-use crate::{names, settings};
+use crate::{names, spans};
 
 #[derive(Debug)]
 pub(crate) enum AccessSyntax {
@@ -160,12 +161,10 @@ fn timeout_value(parser: &mut Parser<'_>) -> Result<Option<Duration>, ParserErro
     if !parser.consume_token(&Token::Eq) {
         parser.expect_keyword_is(Keyword::TO)?;
     }
-    let written = parser.next_token();
-    match &written.token {
-        Token::SingleQuotedString(text) | Token::Number(text, _) if let Some(span) = settings::timeout(text) => {
-            Ok(Some(span).filter(|span| !span.is_zero()))
-        }
-        _ => parser.expected("milliseconds, or an interval such as '30s'", written),
+    let written = parser.peek_token();
+    match constant(parser).ok().as_deref().and_then(spans::timeout) {
+        Some(span) => Ok(Some(span).filter(|span| !span.is_zero())),
+        None => parser.expected("milliseconds, or an interval such as '30s'", written),
     }
 }
 
@@ -198,9 +197,9 @@ fn create_tokens(parser: &mut Parser<'_>, or_replace: bool) -> Result<AccessSynt
     expect(parser, "role")?;
     let role = name(parser)?;
     let validity = if take_words(parser, &["valid", "until"]) {
-        Some(TokenValidity::Until(parser.parse_literal_string()?))
+        Some(TokenValidity::Until(string(parser)?))
     } else if take_words(parser, &["valid", "for"]) {
-        Some(TokenValidity::For(parser.parse_literal_string()?))
+        Some(TokenValidity::For(string(parser)?))
     } else {
         None
     };

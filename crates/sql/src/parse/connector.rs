@@ -5,6 +5,7 @@ use sqlparser::ast::ObjectName;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
+use super::literal::take_string;
 use super::{Syntax, take_words};
 use crate::names;
 
@@ -123,8 +124,7 @@ fn setting(parser: &mut Parser<'_>) -> Result<ConnectorOptionValue, ParserError>
         word(parser).map(ConnectorOptionValue::Secret)
     } else if take_words(parser, &["default"]) {
         Ok(ConnectorOptionValue::Default)
-    } else if let Token::SingleQuotedString(text) = parser.peek_token().token {
-        parser.advance_token();
+    } else if let Some(text) = take_string(parser) {
         Ok(ConnectorOptionValue::Text(text))
     } else {
         word(parser).map(ConnectorOptionValue::Text)

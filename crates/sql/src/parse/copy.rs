@@ -5,6 +5,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{IsOptional, Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
+use super::literal::{constant, string};
 use super::take_words;
 use crate::names;
 
@@ -41,7 +42,7 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<CopySyntax, ParserError> 
     let is_with_client = take_words(parser, &[if matches!(subject, Subject::Into(..)) { "stdin" } else { "stdout" }]);
     if !is_with_client {
         take_words(parser, &["program"]);
-        parser.parse_literal_string()?;
+        string(parser)?;
     }
     take_words(parser, &["with"]);
     let mut options = Vec::new();
@@ -56,7 +57,9 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<CopySyntax, ParserError> 
 }
 
 fn select(name: &ast::ObjectName, columns: &[ast::Ident]) -> Result<Box<ast::Query>, ParserError> {
-    let list = if columns.is_empty() { "*".into() } else { itertools::join(columns, ", ") };
+    let quoted = columns.iter().map(|column| names::quoted(&names::folded(column)));
+    let list = if columns.is_empty() { "*".into() } else { itertools::join(quoted, ", ") };
+    let name = names::quoted_path(name);
     Parser::new(&sqlparser::dialect::PostgreSqlDialect {})
         .try_with_sql(&format!("SELECT {list} FROM {name}"))?
         .parse_query()
@@ -66,10 +69,11 @@ fn option(parser: &mut Parser<'_>) -> Result<(String, Option<String>), ParserErr
     let name = names::folded(&parser.parse_identifier()?);
     let value = match parser.peek_token().token {
         Token::Comma | Token::RParen => return Ok((name, None)),
-        Token::LParen => itertools::join(parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?, ", "),
-        Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) => parser.parse_literal_string()?,
-        Token::Word(_) => names::folded(&parser.parse_identifier()?),
-        _ => parser.next_token().to_string().to_lowercase(),
+        // Only options that are refused by their names take a list.
+        Token::LParen if name.starts_with("force_") => {
+            return parser.parse_parenthesized_column_list(IsOptional::Mandatory, false).map(|_| (name, None));
+        }
+        _ => constant(parser)?,
     };
     Ok((name, Some(value)))
 }
@@ -82,7 +86,7 @@ fn bare_option(parser: &mut Parser<'_>) -> Result<(String, Option<String>), Pars
         "header" | "freeze" => (name, None),
         _ => {
             take_words(parser, &["as"]);
-            (name, Some(parser.parse_literal_string()?))
+            (name, Some(string(parser)?))
         }
     })
 }

@@ -9,7 +9,7 @@ use std::any::TypeId;
 use std::cell::Cell;
 
 use deltaflow_scalar::work;
-use sqlparser::ast::{Expr, Query, Select, SetExpr, Statement, TableWithJoins};
+use sqlparser::ast::{Expr, Query, Select, SetExpr, Statement, TableWithJoins, UnaryOperator};
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -60,6 +60,28 @@ pub(super) fn text_bytes(token: &Token) -> usize {
     counter.0
 }
 
+/// Parses a prefix operator and its operand, if one comes next, by PostgreSQL's precedence. A sign binds more tightly than
+/// `^` and `AT TIME ZONE`, and any other such operator less tightly than a sum. `sqlparser` has neither so.
+fn prefix_operation(parser: &mut Parser<'_>) -> Option<Result<Expr, ParserError>> {
+    let (op, ends_at) = match parser.peek_token_ref().token {
+        Token::Plus => (UnaryOperator::Plus, Precedence::AtTz),
+        Token::Minus => (UnaryOperator::Minus, Precedence::AtTz),
+        Token::Tilde => (UnaryOperator::BitwiseNot, Precedence::PgOther),
+        Token::AtSign => (UnaryOperator::PGAbs, Precedence::PgOther),
+        Token::PGSquareRoot => (UnaryOperator::PGSquareRoot, Precedence::PgOther),
+        Token::PGCubeRoot => (UnaryOperator::PGCubeRoot, Precedence::PgOther),
+        _ => return None,
+    };
+    parser.advance_token();
+    // Without brackets, two operators in a row would be printed as one, and `- -x` as a comment.
+    let is_doubled = matches!(
+        parser.peek_token_ref().token,
+        Token::Plus | Token::Minus | Token::Tilde | Token::AtSign | Token::PGSquareRoot | Token::PGCubeRoot
+    );
+    let operand = parser.parse_subexpr(POSTGRES.prec_value(ends_at)).map(Box::new);
+    Some(operand.map(|expr| Expr::UnaryOp { op, expr: if is_doubled { Box::new(Expr::Nested(expr)) } else { expr } }))
+}
+
 /// Implements these methods by delegating to [`PostgreSqlDialect`].
 macro_rules! as_postgres {
     ($($name:ident($($argument:ident: $ty:ty),*) -> $answer:ty;)*) => {
@@ -76,7 +98,7 @@ impl Dialect for MeteredDialect {
         {
             parser.advance_token();
         }
-        None
+        prefix_operation(parser)
     }
 
     fn get_next_precedence(&self, parser: &Parser<'_>) -> Option<Result<u8, ParserError>> {

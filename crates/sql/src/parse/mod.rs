@@ -9,6 +9,7 @@ mod copy;
 mod cursor;
 mod dialect;
 mod excerpt;
+mod literal;
 mod memory;
 mod objects;
 mod operator_command;
@@ -192,7 +193,7 @@ impl Parsed {
                 Ok(Some(Self { syntax, cursor: None, excerpt: self.excerpt.clone(), ..*self }))
             }
             ast::Statement::AlterTable(alter) if alter.operations.iter().any(crate::define::checks_rows) => {
-                let name = Vec::from_iter(names::parts(&alter.name).iter().map(|part| names::quoted(part))).join(".");
+                let name = names::quoted_path(&alter.name);
                 Ok(parse(&format!("SELECT * FROM {name} FOR SHARE"))?.pop())
             }
             _ => Ok(None),

@@ -5,6 +5,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
+use super::literal::string;
 use super::{is_word, take_words};
 use crate::names;
 
@@ -189,16 +190,5 @@ pub(super) fn word(parser: &mut Parser<'_>) -> Result<String, ParserError> {
     match parser.parse_identifier()? {
         name if name.value.is_empty() => parser.expected("a name that is not empty", parser.peek_token()),
         name => Ok(names::folded(&name)),
-    }
-}
-
-fn string(parser: &mut Parser<'_>) -> Result<String, ParserError> {
-    let token = parser.next_token();
-    match token.token {
-        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => {
-            Ok(text)
-        }
-        Token::DollarQuotedString(quoted) => Ok(quoted.value),
-        _ => parser.expected("a quoted text", token),
     }
 }

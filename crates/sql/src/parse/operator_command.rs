@@ -2,6 +2,7 @@
 
 use sqlparser::parser::{Parser, ParserError};
 
+use super::literal::string;
 use super::take_words;
 use crate::{AuditKind, OperatorCommand};
 
@@ -15,8 +16,7 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<OperatorCommand>, 
         OperatorCommand::ListSessions
     } else if take_words(parser, &["show", "audit", "log"]) {
         let kind = take_words(parser, &["of"]).then(|| audit_kind(parser)).transpose()?;
-        let containing =
-            if take_words(parser, &["containing"]) { parser.parse_literal_string()? } else { String::new() };
+        let containing = if take_words(parser, &["containing"]) { string(parser)? } else { String::new() };
         let limit = if take_words(parser, &["limit"]) { parser.parse_literal_uint()? } else { USUAL_AUDIT_RECORDS };
         if limit > MAX_AUDIT_RECORDS {
             return Err(ParserError::ParserError(format!("the limit may be at most {MAX_AUDIT_RECORDS}")));

@@ -38,6 +38,7 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         mark_list_of_queries(&mut spelled, at);
         move_interval_precision(&mut spelled, at);
         name_trim_function(&mut spelled, at);
+        escape_misprinted_text(&mut spelled[at].token);
     }
     // This one changes earlier tokens, so it has a pass of its own.
     let mut at = 0;
@@ -202,12 +203,41 @@ fn move_frame_exclusion(tokens: &mut Vec<TokenWithSpan>, at: usize) {
     }
 }
 
-/// `sqlparser` wants characters before the `FROM` of `trim(BOTH FROM text)`. So that becomes `btrim(text)`.
+/// `sqlparser` wants characters before the `FROM` of `trim(LEADING FROM text)`, and forgets the side in
+/// `trim(LEADING text, characters)`. So both become calls of `ltrim`.
 fn name_trim_function(tokens: &mut Vec<TokenWithSpan>, at: usize) {
-    for (side, function) in [("both", "btrim"), ("leading", "ltrim"), ("trailing", "rtrim")] {
-        if has_words(tokens, at, &["trim", "(", side, "from"]) {
-            replace(tokens, at, 4, [Token::make_word(function, None), Token::LParen]);
-        }
+    if !has_words(tokens, at, &["trim", "("]) {
+        return;
+    }
+    let sides = [("both", "btrim"), ("leading", "ltrim"), ("trailing", "rtrim")];
+    let side = sides.into_iter().find(|(side, _)| has_words(tokens, at + 2, &[side]));
+    let start = at + 2 + usize::from(side.is_some());
+    let has_from = has_words(tokens, start, &["from"]);
+    if has_from || is_list(&tokens[start..]) {
+        let function = Token::make_word(side.map_or("btrim", |(_, function)| function), None);
+        replace(tokens, at, start + usize::from(has_from) - at, [function, Token::LParen]);
+    }
+}
+
+/// Whether `tokens`, which begin within brackets, have a comma directly within those.
+fn is_list(tokens: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    let ends_item = |TokenWithSpan { token, .. }: &&TokenWithSpan| {
+        work::spend(4);
+        depth += i32::from(matches!(token, Token::LParen | Token::LBracket));
+        depth -= i32::from(matches!(token, Token::RParen | Token::RBracket));
+        depth < 0 || depth == 0 && *token == Token::Comma
+    };
+    tokens.iter().find(ends_item).is_some_and(|end| end.token == Token::Comma)
+}
+
+/// `sqlparser` prints a quote undoubled after another or after a backslash, and the print of a default or a constraint is
+/// its definition. So a text that has such a quote becomes an `E'...'`, which is printed faithfully.
+fn escape_misprinted_text(token: &mut Token) {
+    if let Token::SingleQuotedString(text) = token
+        && (text.contains("''") || text.contains("\\'"))
+    {
+        *token = Token::EscapedStringLiteral(std::mem::take(text));
     }
 }
 
@@ -273,6 +303,9 @@ fn operator_and_signs(run: &str) -> Option<Vec<Token>> {
         ">" => Some(Token::Gt),
         ">=" => Some(Token::GtEq),
         "<>" => Some(Token::Neq),
+        "->" => Some(Token::Arrow),
+        "->>" => Some(Token::LongArrow),
+        "=>" => Some(Token::RArrow),
         "<<" => Some(Token::ShiftLeft),
         ">>" => Some(Token::ShiftRight),
         _ => return None,

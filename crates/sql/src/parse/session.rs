@@ -1,8 +1,10 @@
 //! Parses the statements that drivers send to set up a session and to control transactions.
 
+use deltaflow_scalar::postgres::quoted;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, Word};
+use sqlparser::tokenizer::Token;
 
+use super::literal::{constant, string};
 use super::take_words;
 use crate::{Control, names};
 
@@ -45,8 +47,8 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserEr
 
 fn set(parser: &mut Parser<'_>) -> Result<Control, ParserError> {
     let local = !take_words(parser, &["session"]) && take_words(parser, &["local"]);
-    let is_default = take_words(parser, &["characteristics", "as"]);
-    if take_words(parser, &["transaction"]) {
+    let is_default = take_words(parser, &["characteristics", "as", "transaction"]);
+    if is_default || take_words(parser, &["transaction"]) {
         let prefix = if is_default { "default_" } else { "" };
         let set = |(name, value)| Control::Set {
             name: format!("{prefix}{name}"),
@@ -55,16 +57,23 @@ fn set(parser: &mut Parser<'_>) -> Result<Control, ParserError> {
         };
         return Ok(Control::SetModes(modes(parser)?.into_iter().map(set).collect()));
     }
-    let name = setting(parser)?;
-    take_any(parser, &["to", "="]);
-    let value = if take_words(parser, &["default"]) || name == "timezone" && take_words(parser, &["local"]) {
-        None
-    } else if name == "timezone" && take_words(parser, &["interval"]) {
-        let offset = parser.parse_literal_string()?;
-        take_words(parser, &["hour", "to", "minute"]);
-        Some(offset)
-    } else {
-        Some(remaining_text(parser, name == "search_path"))
+    let phrase = phrase(parser);
+    let name = phrase.map_or_else(|| setting(parser), |name| Ok(name.into()))?;
+    if !take_any(parser, &["to", "="]) && phrase.is_none() {
+        return parser.expected("TO or =", parser.peek_token());
+    }
+    let value = match &*name {
+        _ if take_words(parser, &["default"]) => None,
+        "timezone" if take_words(parser, &["local"]) => None,
+        "timezone" if take_words(parser, &["interval"]) => {
+            let offset = string(parser)?;
+            take_words(parser, &["hour", "to", "minute"]);
+            Some(offset)
+        }
+        // Only these two settings are lists. A schema's name keeps its case by being quoted in the text.
+        "search_path" => Some(parser.parse_comma_separated(|parser| Ok(quoted(&constant(parser)?)))?.join(", ")),
+        "datestyle" => Some(parser.parse_comma_separated(constant)?.join(", ")),
+        _ => Some(constant(parser)?),
     };
     let local = local || name.starts_with("transaction_");
     Ok(Control::Set { name, value, local })
@@ -96,32 +105,20 @@ fn savepoint(parser: &mut Parser<'_>) -> Result<String, ParserError> {
 }
 
 fn setting(parser: &mut Parser<'_>) -> Result<String, ParserError> {
+    match phrase(parser) {
+        Some(name) => Ok(name.into()),
+        None => Ok(names::parts(&parser.parse_object_name(false)?).join(".").to_lowercase()),
+    }
+}
+
+/// Consumes the words that SQL has for a setting, if they come next, and returns the setting's name.
+fn phrase(parser: &mut Parser<'_>) -> Option<&'static str> {
     const PHRASES: [(&[&str], &str); 3] = [
         (&["time", "zone"], "timezone"),
         (&["names"], "client_encoding"),
         (&["transaction", "isolation", "level"], "transaction_isolation"),
     ];
-    match PHRASES.into_iter().find(|(words, _)| take_words(parser, words)) {
-        Some((_, name)) => Ok(name.into()),
-        None => Ok(parser.parse_object_name(false)?.to_string().replace('"', "").to_lowercase()),
-    }
-}
-
-/// The value of a setting. If it `is_of_names`, those that were quoted keep their case by being quoted in the text.
-fn remaining_text(parser: &mut Parser<'_>, is_of_names: bool) -> String {
-    let mut text = String::new();
-    loop {
-        match parser.next_token().token {
-            Token::EOF => return text.trim_end().into(),
-            Token::Comma => text.replace_range(text.trim_end().len().., ", "),
-            Token::Minus => text.push('-'),
-            Token::SingleQuotedString(value) | Token::Word(Word { value, quote_style: Some(_), .. }) if is_of_names => {
-                text += &deltaflow_scalar::postgres::quoted(&value);
-            }
-            Token::SingleQuotedString(value) | Token::Word(Word { value, .. }) => text += &(value + " "),
-            other => text += &format!("{other} "),
-        }
-    }
+    PHRASES.into_iter().find(|(words, _)| take_words(parser, words)).map(|(_, name)| name)
 }
 
 pub(super) fn take_any(parser: &mut Parser<'_>, words: &[&str]) -> bool {

@@ -8,6 +8,7 @@ use deltaflow_scalar::postgres::quoted;
 use itertools::Itertools;
 
 use super::rows::{OIDS_FOR_PARTS, oid, part_oid, schema_oid, spelled, text};
+use crate::names;
 use crate::show::spelled_direction;
 
 /// The OIDs of the access methods in `pg_am`.
@@ -25,9 +26,9 @@ pub(super) struct ListedIndex<'a> {
 
 impl<'a> ListedIndex<'a> {
     pub(super) fn all_on(catalog: &Catalog, on: &'a Item) -> Vec<Self> {
-        let key = on.as_table().filter(|table| !table.key.is_empty()).map(|table| Self {
+        let key = on.as_table().and_then(|table| Some((table, names::of_key(table)?))).map(|(table, name)| Self {
             oid: oid(on.id()) + 1,
-            name: format!("{}_pkey", split_name(on.name()).1),
+            name,
             on,
             columns: table.key.iter().copied().map(SortKey::ascending).collect(),
             is_key: true,

@@ -2,11 +2,14 @@
 //! that need a whole server, such as those whose rows have an order.
 
 mod columns;
+mod constraint_names;
 mod copy;
 mod definition_races;
 mod expiry;
+mod grammar;
 mod isolation;
 mod large_writes;
+mod options;
 mod pair;
 mod protocol;
 mod queries;
@@ -15,3 +18,4 @@ mod random;
 mod rewritten;
 mod schemas;
 mod transaction_time;
+mod untyped;

@@ -1,6 +1,5 @@
 //! Binds `INSERT` and its `ON CONFLICT` clause.
 
-use deltaflow_catalog::split_name;
 use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::{Chunk, Code, Error, Field, Result, SortKey, Table, ValueRef};
 use deltaflow_scalar::Expr;
@@ -97,9 +96,7 @@ fn action<'a>(table: &Table, on: Option<&'a ast::OnInsert>) -> Result<Option<&'a
     let names_the_key = match conflict_target {
         None if *action == OnConflictAction::DoNothing => return Ok((!table.key.is_empty()).then_some(action)),
         None => return Err(syntax("ON CONFLICT DO UPDATE requires inference specification or constraint name")),
-        Some(ConflictTarget::OnConstraint(name)) => {
-            names::unqualified(name)? == format!("{}_pkey", split_name(&table.name).1)
-        }
+        Some(ConflictTarget::OnConstraint(name)) => Some(names::unqualified(name)?) == names::of_key(table),
         Some(ConflictTarget::Columns(listed)) => {
             let columns = names::columns_of(table, &listed.iter().map(names::folded).unique().collect_vec())?;
             columns.iter().sorted().eq(table.key.iter().sorted())

@@ -1,0 +1,37 @@
+//! Reads the lengths of time that options and settings take.
+//!
+//! These are stricter than an `interval` in a query, which passes over stray signs and takes a bare number for seconds.
+//! A retention that is misread erases rows for good. See `journal/reading-limits-of-time.md`.
+
+use std::time::Duration;
+
+use deltaflow_scalar::Interval;
+
+/// The most days that each number of consecutive months, below twelve, can have.
+const MOST_DAYS: [u64; 12] = [0, 31, 62, 92, 123, 153, 184, 215, 245, 276, 306, 337];
+
+/// Parses an interval in which every number has its unit, and which has no other signs than an interval is printed with.
+pub(crate) fn interval(text: &str) -> Option<Interval> {
+    let is_plain = |sign: char| sign.is_ascii_alphanumeric() || sign.is_ascii_whitespace() || ".:+-,".contains(sign);
+    // Only the last number can lack a unit, unless it is a time such as `1:30`.
+    let last = text.trim_ascii_end().rsplit(|sign: char| sign.is_ascii_whitespace()).next()?;
+    let has_unit = last.ends_with(|sign: char| sign.is_ascii_alphabetic()) || last.contains(':');
+    text.parse().ok().filter(|_| has_unit && text.chars().all(is_plain))
+}
+
+/// Parses an [`interval`], and returns the longest that it can last. So a month is 31 days, and a year 366. It is `None`
+/// if that is negative, or if the months are.
+pub(crate) fn longest(text: &str) -> Option<Duration> {
+    let interval = interval(text)?;
+    let months = u64::try_from(interval.months).ok()?;
+    let years = months / 12;
+    let days = 365 * years + years.div_ceil(4) + MOST_DAYS[months as usize % 12];
+    let days = interval.days.checked_add(days.try_into().ok()?)?;
+    Interval { months: 0, days, ..interval }.span().try_into().ok().map(Duration::from_micros)
+}
+
+/// Parses a timeout. As in PostgreSQL's settings, a bare number is of milliseconds.
+pub(crate) fn timeout(text: &str) -> Option<Duration> {
+    let Ok(millis) = text.trim_ascii().parse::<f64>() else { return longest(text) };
+    (0.0..=u32::MAX.into()).contains(&millis).then(|| Duration::from_millis(millis.round_ties_even() as u64))
+}
