@@ -15,7 +15,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 
-use crate::compaction::{MANIFEST_EXTENSION, SNAPSHOTS};
+use crate::compaction::{MANIFEST_EXTENSION, RECORDS, SNAPSHOTS};
 use crate::compaction_lease::CompactionLease;
 use crate::entry::{CompactionState, TickEntry};
 use crate::segment::{self, Header};
@@ -53,11 +53,18 @@ impl Log {
         Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.time))
     }
 
-    /// Fails if the log has no tick, but its blob store holds the files of a log that has. This log would delete them as
-    /// garbage. A restore that was interrupted leaves neither a segment nor a manifest that was written under a lease.
+    /// Fails if the log has no tick, but its blob store holds backups, or the files of a log that has begun.
+    /// A restore that was interrupted leaves neither a segment nor a manifest that was written under a lease.
     pub(crate) async fn check_no_foreign_blobs(&self) -> Result<()> {
         if self.head().await? > 0 {
             return Ok(());
+        }
+        if let Some(record) = retry_while_unavailable(|| self.blobs.list(RECORDS)).await?.first() {
+            return Err(Error::new(Code::InvalidArgument, "cannot begin a new log in a place that holds backups")
+                .with_detail(format!("It holds {record}."))
+                .with_hint(
+                    "Give the engine another folder, or the cluster another name or prefix, and restore into that.",
+                ));
         }
         let segments = retry_while_unavailable(|| self.blobs.list(segment::FOLDER)).await?;
         let snapshots = retry_while_unavailable(|| self.blobs.list(SNAPSHOTS)).await?;

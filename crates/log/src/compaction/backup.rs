@@ -24,7 +24,7 @@ use crate::log::{retry_while_unavailable, unreadable};
 use crate::{BlobName, BlobStore, Clock, Log, Position, TickIndex};
 
 /// The folder of backup records. Each record is a manifest, named for its time.
-const RECORDS: &str = "backups";
+pub(crate) const RECORDS: &str = "backups";
 const BLOBS_AT_ONCE: usize = 4;
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 const POLL_EVERY: Duration = Duration::from_millis(250);
@@ -183,6 +183,16 @@ fn restarted(catalog: &Catalog) -> Result<Catalog> {
     let mut catalog = catalog.clone();
     catalog.restart_builds();
     edits.try_for_each(|edit| catalog.edit(&edit)).map(|()| catalog)
+}
+
+/// The blobs that the backups in a `place` consist of.
+pub(super) async fn contents(place: &dyn BlobStore) -> Result<BTreeSet<BlobName>> {
+    let mut blobs = BTreeSet::new();
+    for record in place.list(RECORDS).await? {
+        let saved = Manifest::decode(&fetch(place, &record).await?).map_err(unreadable(&record))?;
+        blobs.extend(saved.contents().cloned());
+    }
+    Ok(blobs)
 }
 
 async fn find_record(backups: &dyn BlobStore, time: Option<CommitTime>) -> Result<BlobName> {

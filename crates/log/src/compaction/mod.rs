@@ -41,6 +41,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 
 pub use self::backup::Inventory;
+pub(crate) use self::backup::RECORDS;
 pub use self::base::Base;
 pub(crate) use self::manifest::Manifest;
 pub use self::needed::NeededBlobs;

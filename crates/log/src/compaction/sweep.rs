@@ -10,12 +10,14 @@
 //! - Such a blob's second number is the epoch of the lease that it was written under. Once a tick has a higher epoch,
 //!   no later tick publishes a snapshot of that one. So if a manifest from that tick or later does not need it, none
 //!   ever will.
+//!
+//! A backup's files have the same names as a log's. So whatever a backup's record in the same place names is kept.
 
 use std::collections::BTreeSet;
 
 use deltaflow_model::Result;
 
-use super::{Manifest, SNAPSHOTS, TABLES};
+use super::{Manifest, SNAPSHOTS, TABLES, backup};
 use crate::{BlobName, Log, segment};
 
 /// Trims ticks and deletes garbage blobs. `published` must be no older than the last snapshot as of some tick whose
@@ -40,7 +42,17 @@ pub(crate) async fn sweep(log: &Log, published: &Manifest, epoch: u64) -> bool {
 }
 
 async fn delete(log: &Log, folder: &str, is_garbage: impl Fn(&BlobName, u64) -> bool) -> Result<()> {
-    let mut blobs = log.blobs.list(folder).await?;
+    let (mut blobs, backed_up) = futures::try_join!(log.blobs.list(folder), backup::contents(&*log.blobs))?;
+    blobs.retain(|blob| is_where_logs_write(blob) && !backed_up.contains(blob));
     blobs.retain(|blob| blob.number().is_some_and(|number| is_garbage(blob, number)));
     if blobs.is_empty() { Ok(()) } else { log.blobs.delete(&blobs).await }
+}
+
+/// Whether a log would give a blob this path. Anything deeper is of a backup or a log that has been put within this one.
+fn is_where_logs_write(blob: &BlobName) -> bool {
+    match Vec::from_iter(blob.as_str().split('/'))[..] {
+        [TABLES, table, _] => table.parse::<u64>().is_ok(),
+        [folder, _] => folder != TABLES,
+        _ => false,
+    }
 }

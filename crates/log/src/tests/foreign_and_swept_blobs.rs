@@ -55,3 +55,39 @@ async fn a_reader_learns_that_a_blob_was_swept_although_no_store_can_deny_having
     let outcome = timeout(UNTIL_SWEPT, stores.without_denials().fetch(&segment, 1)).await;
     assert_eq!(outcome.expect("the reader gives up").unwrap_err().code, Code::HistoryGone);
 }
+
+/// A place with one backup of a log that has a row.
+async fn backups() -> Memory {
+    let (_, server) = log_with_a_row().await;
+    let inventory = server.log.snapshot_through(server.writer.head().await.unwrap().time).await.unwrap();
+    let place = Memory::default();
+    inventory.save(&place, async |blob| server.log.fetch(blob, inventory.tick).await, |_, _| ()).await.unwrap();
+    place
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_log_begins_in_a_place_that_holds_backups() {
+    let place = backups().await;
+    let refusal = place.as_bucket().restore(&place, None, &*RuntimeClock::from(START)).await.unwrap_err();
+    assert!(refusal.message.contains("holds backups"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_spares_backups_wherever_they_are_put_in_the_logs_place() {
+    let place = backups().await;
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    let mut copies = Vec::new();
+    for prefix in ["", "tables/", "tables/7/", "snapshots/", "segments/"] {
+        for blob in ["backups", "snapshots", "tables"].into_iter().flat_map(|folder| place.names(folder)) {
+            let copy: crate::BlobName = format!("{prefix}{blob}").parse().unwrap();
+            server.log.put(copy.clone(), place.log().blobs.get(&blob).await.unwrap().unwrap()).await.unwrap();
+            copies.push(copy);
+        }
+    }
+    sleep(UNTIL_SWEPT).await;
+    for copy in copies {
+        assert!(server.log.blobs.get(&copy).await.unwrap().is_some(), "{copy} was deleted");
+    }
+}
