@@ -32,6 +32,10 @@ pub trait TickStore: Send + Sync + 'static {
     /// Allows the ticks before this index, which is less than the head, to be forgotten.
     async fn trim(&self, before: TickIndex) -> Result<()>;
 
+    /// Tells the store that it lacks a tick which it has shown. A store that outlasts its process then stops until an
+    /// operator has dealt with the loss.
+    async fn report_loss(&self) {}
+
     /// The [cluster version](deltaflow_wire::release) of the latest tick that this process has heard of. A log that only
     /// one process uses has that process's version.
     fn cluster_version(&self) -> u32 {

@@ -16,6 +16,7 @@ mod layout;
 mod load;
 mod long_sessions;
 mod lookups;
+mod lost_history;
 mod operations;
 mod packaging;
 mod poison;

@@ -11,6 +11,7 @@
 //! report success for data that is nowhere.
 
 mod folder;
+mod lost_history;
 mod outage_copies;
 mod tick_files;
 
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use deltaflow_model::{Code, DiskSpace, Error, Result};
 
 pub use self::folder::Folder;
+pub use self::lost_history::{check_history_not_lost, mark_history_lost};
 pub use self::outage_copies::CopyingClock;
 #[cfg(test)]
 pub(crate) use self::outage_copies::{copy_after_outage, expire_outage_copies};

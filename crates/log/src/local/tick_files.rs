@@ -25,7 +25,9 @@ use deltaflow_wire::Format;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Lock, create_folder, failed, must_sync, sync_folder, write_whole};
+use super::{
+    Lock, check_history_not_lost, create_folder, failed, mark_history_lost, must_sync, sync_folder, write_whole,
+};
 use crate::log::{damaged, unreadable};
 use crate::tasks::offload;
 use crate::{Appended, TickIndex, TickStore};
@@ -56,6 +58,10 @@ struct Disk {
     /// The last file, and the part of it that is free.
     tail: Option<(File, Range<usize>)>,
     count: File,
+    /// What was last written to `count`.
+    counted: TickIndex,
+    /// Why nothing more may be written.
+    failure: Option<Error>,
     held: watch::Sender<RetainedTicks>,
     _lock: Lock,
 }
@@ -65,6 +71,7 @@ impl TickFiles {
     /// evidence that a tick was written.
     pub(super) fn open(folder: &Path, has_history: bool, lock: Lock) -> Result<Self> {
         create_folder(folder).map_err(failed("create", folder))?;
+        check_history_not_lost(folder)?;
         let files = list(folder).map_err(failed("list", folder))?;
         let mut held = RetainedTicks { first: files.front().copied().unwrap_or(0), ticks: VecDeque::new() };
         let mut last = None;
@@ -83,8 +90,10 @@ impl TickFiles {
         let tail = last.map(|(path, used, content)| reopen(&path, content, used).map_err(failed("write", &path)));
         let tail = tail.transpose()?;
         let count = open_count(folder, held.head()).map_err(failed("write", folder))?;
+        let counted = held.head();
         let (publish, held) = watch::channel(held);
-        let disk = Disk { folder: folder.into(), files, tail, count, held: publish, _lock: lock };
+        let disk =
+            Disk { folder: folder.into(), files, tail, count, counted, failure: None, held: publish, _lock: lock };
         Ok(Self { disk: Arc::new(Mutex::new(disk)), held })
     }
 
@@ -95,6 +104,7 @@ impl TickFiles {
         let disk = self.disk.clone();
         let work = move || {
             let mut disk = disk.lock().expect("a failed sync stops everything");
+            disk.check_usable()?;
             work(&mut disk).map_err(failed("write to", &disk.folder))
         };
         offload(work).await
@@ -122,6 +132,14 @@ impl TickStore for TickFiles {
     async fn trim(&self, before: TickIndex) -> Result<()> {
         self.on_disk(move |disk| disk.trim(before)).await
     }
+
+    async fn report_loss(&self) {
+        let stop = |disk: &mut Disk| {
+            disk.failure = Some(mark_history_lost(&disk.folder));
+            Ok(())
+        };
+        self.on_disk(stop).await.ok();
+    }
 }
 
 impl RetainedTicks {
@@ -145,6 +163,18 @@ impl RetainedTicks {
 }
 
 impl Disk {
+    /// Fails if ticks have been lost, or if the folder is no longer the one that they were written to.
+    fn check_usable(&mut self) -> Result<()> {
+        let is_replaced = match fs::read(self.folder.join("count")) {
+            Ok(bytes) => COUNT_FORMAT.decode(&bytes).is_ok_and(|count| u64::from_le_bytes(count) < self.counted),
+            Err(error) => error.kind() == io::ErrorKind::NotFound && self.folder.try_exists().is_ok_and(|it| !it),
+        };
+        if is_replaced && self.failure.is_none() {
+            self.failure = Some(mark_history_lost(&self.folder));
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
     fn append(&mut self, index: TickIndex, tick: Bytes) -> io::Result<Appended> {
         if index != self.held.borrow().head() {
             return Ok(Appended::Lost);
@@ -160,7 +190,10 @@ impl Disk {
         free.start += record.len();
 
         match self.count.write_all_at(&encode_count(index + 1), 0) {
-            Ok(()) => must_sync(self.count.sync_data(), &self.folder),
+            Ok(()) => {
+                must_sync(self.count.sync_data(), &self.folder);
+                self.counted = index + 1;
+            }
             Err(error) => tracing::warn!("cannot count the ticks in {}: {error}", self.folder.display()),
         }
         self.held.send_modify(|held| held.ticks.push_back(tick));

@@ -161,3 +161,21 @@ fn zones_are_part_of_the_layout_only_if_there_are_any() {
         assert!(first_layout().check_successor(&zoned(1, too_few)).unwrap_err().message.contains("three `zones`"));
     }
 }
+
+#[tokio::test]
+async fn a_reader_goes_no_further_once_the_log_has_lost_a_tick_that_it_read() {
+    let ticks = InMemory::default();
+    let write = async |index, text: &'static str| node(&ticks, first_layout()).0.append(index, text.into()).await;
+    let (reader, _) = node(&ticks, first_layout());
+    write(0, "first").await.unwrap();
+    write(1, "lost").await.unwrap();
+    reader.read(0).await.unwrap();
+
+    ticks.0.lock().pop();
+    assert_eq!(reader.head().await.unwrap_err().code, Code::Damaged);
+    write(1, "rival").await.unwrap();
+    write(2, "after the rival").await.unwrap();
+    for from in [1, 2] {
+        assert_eq!(reader.read(from).await.unwrap_err().code, Code::Damaged);
+    }
+}

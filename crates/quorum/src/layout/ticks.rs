@@ -2,6 +2,8 @@
 //!
 //! Invariant: a tick states the same layout as the tick before it, or one step further. A sequencer takes a step only
 //! from a layout that it has read in a tick that stands.
+//!
+//! Invariant: a process never reads on from the latest tick that it has seen into another history.
 
 use std::sync::Arc;
 
@@ -104,6 +106,14 @@ impl ClusterLayout {
     }
 }
 
+impl<T: TickStore> TicksWithLayout<T> {
+    async fn lost(&self, index: TickIndex) -> Error {
+        self.ticks.report_loss().await;
+        Error::new(Code::Damaged, format!("the log has lost tick {index}, which this node has read"))
+            .with_hint("The witnesses stop, and their messages say what to do.")
+    }
+}
+
 #[async_trait]
 impl<T: TickStore> TickStore for TicksWithLayout<T> {
     async fn append(&self, index: TickIndex, mut tick: Bytes) -> Result<Appended> {
@@ -143,6 +153,15 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
             Ok(chain::split(&content).map_or(content, |(_, tick)| tick))
         };
         let stored = self.ticks.read(from).await?;
+        let seen = self.latest.lock().clone();
+        if let Some((index, seen)) = seen {
+            let is_other = |(at, tick): (TickIndex, &Bytes)| {
+                at == index && *tick != seen || at == index + 1 && !chain::may_follow(&seen, tick)
+            };
+            if (from..).zip(&stored).any(is_other) {
+                return Err(self.lost(index).await);
+            }
+        }
         let last = (from..).zip(&stored).last().map(|(index, tick)| (index, tick.clone()));
         let mut latest = self.latest.lock();
         *latest = latest.take().max(last);
@@ -150,11 +169,20 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
     }
 
     async fn head(&self) -> Result<TickIndex> {
-        self.ticks.head().await
+        let seen = self.latest.lock().as_ref().map(|&(index, _)| index);
+        let head = self.ticks.head().await?;
+        match seen {
+            Some(index) if head <= index => Err(self.lost(index).await),
+            _ => Ok(head),
+        }
     }
 
     async fn trim(&self, before: TickIndex) -> Result<()> {
         self.ticks.trim(before).await
+    }
+
+    async fn report_loss(&self) {
+        self.ticks.report_loss().await;
     }
 
     fn cluster_version(&self) -> u32 {

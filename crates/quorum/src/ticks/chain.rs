@@ -48,7 +48,7 @@ pub(crate) fn split(content: &[u8]) -> Option<(ChainLink, Bytes)> {
 }
 
 /// Whether `next` may directly follow `previous`.
-pub(super) fn may_follow(previous: &[u8], next: &[u8]) -> bool {
+pub(crate) fn may_follow(previous: &[u8], next: &[u8]) -> bool {
     match ChainLink::of(next) {
         Some(link) => link.previous == xxh3_64(previous),
         None => ChainLink::of(previous).is_none(),

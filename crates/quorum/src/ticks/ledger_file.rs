@@ -20,6 +20,7 @@ pub(super) struct LedgerFile {
     folder: PathBuf,
     file: File,
     entries: usize,
+    written_bytes: u64,
 }
 
 impl LedgerFile {
@@ -40,6 +41,18 @@ impl LedgerFile {
         self.entries as u64 > 2 * (ledger.head() - ledger.first()) + SLACK_ENTRIES
     }
 
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// Whether the folder surely lacks what has been written, as when its disk has been swapped or rolled back.
+    pub(super) fn is_replaced(&self) -> bool {
+        match fs::metadata(self.folder.join(FILE_NAME)) {
+            Ok(found) => found.len() != self.written_bytes,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
+
     /// Appends `entries` and syncs them. After an error the file must not be used again.
     pub(super) fn append(&mut self, entries: &[LedgerEntry]) -> io::Result<()> {
         let mut bytes = Vec::new();
@@ -48,6 +61,7 @@ impl LedgerFile {
             bytes.extend_from_slice(&sealed);
         }
         self.entries += entries.len();
+        self.written_bytes += bytes.len() as u64;
         self.file.write_all(&bytes)?;
         self.file.sync_data()
     }
@@ -60,7 +74,7 @@ impl LedgerFile {
 
     fn create(folder: &Path, entries: &[LedgerEntry]) -> io::Result<Self> {
         let draft = folder.join(FILE_NAME).with_extension("draft");
-        let mut created = Self { folder: folder.into(), file: File::create(&draft)?, entries: 0 };
+        let mut created = Self { folder: folder.into(), file: File::create(&draft)?, entries: 0, written_bytes: 0 };
         created.append(entries)?;
         fs::rename(draft, folder.join(FILE_NAME))?;
         File::open(folder)?.sync_all()?;

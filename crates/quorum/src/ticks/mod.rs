@@ -100,4 +100,8 @@ impl TickStore for Ticks {
         self.witnesses.trim(before).await?;
         self.etcd.trim(before).await
     }
+
+    async fn report_loss(&self) {
+        self.witnesses.report_loss().await;
+    }
 }

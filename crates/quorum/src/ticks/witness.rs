@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltaflow_log::local::{check_history_not_lost, mark_history_lost};
 use deltaflow_log::{Clock, TickIndex, offload};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_wire::{Accept, ClusterId, Replies};
@@ -56,8 +57,8 @@ pub struct Witness {
     audited: AtomicU64,
     /// The addresses of the peers that an operator has declared lost since the start.
     lost_peers: parking_lot::Mutex<BTreeSet<String>>,
-    /// Set once both peers are known to hold another history.
-    diverged: SetOnce<()>,
+    /// Why the witness has stopped.
+    failure: SetOnce<Error>,
 }
 
 /// How a peer's ticks compare with a witness's own.
@@ -90,7 +91,7 @@ impl Witness {
             has_caught_up,
             audited,
             lost_peers: Default::default(),
-            diverged: SetOnce::new(),
+            failure: SetOnce::new_with(check_history_not_lost(folder).err()),
         }))
     }
 
@@ -121,18 +122,13 @@ impl Witness {
     /// Whether the ledger has been compared with the peers' since the start, or the layout does not name this witness.
     /// Until then, this node's disk may hold the last copy of another history.
     pub fn is_in_step(&self) -> bool {
-        !self.diverged.initialized() && (self.number().is_none() || *self.has_caught_up.borrow())
+        !self.failure.initialized() && (self.number().is_none() || *self.has_caught_up.borrow())
     }
 
-    /// Resolves if both peers hold another history. The process should then exit, so that its disk stays as it is.
+    /// Resolves if both peers hold another history, the log has lost ticks, or this disk has been replaced. The process
+    /// should then exit, so that its disk stays as it is.
     pub async fn failed(&self) -> Error {
-        self.diverged.wait().await;
-        Error::new(Code::Damaged, "this witness holds another history of the log than the other two")
-            .with_detail("Its folder may have the only copy of acknowledged rows, so it has been left as it is.")
-            .with_hint(
-                "To keep this node's history, stop the cluster and empty the other witnesses' and etcd's folders. To \
-                 keep theirs, empty this node's folder.",
-            )
+        self.failure.wait().await.clone()
     }
 
     /// Serves requests and keeps up with the other witnesses, until the future is dropped or the witness has
@@ -158,8 +154,8 @@ impl Witness {
         };
         tokio::select! {
             biased;
-            _ = self.diverged.wait() => {}
-            _ = async { tokio::join!(serving, while_named) } => {}
+            _ = self.failure.wait() => {}
+            _ = async { tokio::join!(serving, while_named, self.keep_checking_disk()) } => {}
         }
     }
 
@@ -216,7 +212,7 @@ impl Witness {
         let asking = join_all(peers.iter().map(|peer| self.compare_with(peer)));
         let (answers, etcd_head) = tokio::join!(asking, self.etcd.head());
         if answers.len() == 2 && answers.iter().all(|answer| matches!(answer, Some(PeerHistory::Other))) {
-            self.diverged.set(()).ok();
+            self.failure.set(diverged()).ok();
         }
         let mut heads = Vec::new();
         for (peer, answer) in peers.into_iter().zip(answers) {
@@ -334,6 +330,10 @@ impl Witness {
             // The witness will trim as its peers have, once it knows that they hold the same history.
             WitnessRequest::Trim(_) => {}
             WitnessRequest::DeclareLost(address) => self.declare_lost(&address),
+            WitnessRequest::ReportLoss => {
+                let folder = self.file.lock().await.folder().to_owned();
+                self.failure.set(mark_history_lost(&folder)).ok();
+            }
         }
         let has_caught_up = *self.has_caught_up.borrow() && !is_behind;
         let ledger = self.ledger.borrow();
@@ -389,6 +389,18 @@ impl Witness {
         }
     }
 
+    /// Stops the witness once its disk is not the one that it wrote to. Only a start makes it catch up.
+    async fn keep_checking_disk(&self) {
+        loop {
+            sleep(AUDIT_EVERY).await;
+            let file = self.file.clone().lock_owned().await;
+            if offload(move || file.is_replaced()).await {
+                let error = Error::new(Code::Damaged, "this node's disk has been replaced or rolled back while it ran");
+                self.failure.set(error.with_hint("Start the node again, and it catches up from the others.")).ok();
+            }
+        }
+    }
+
     /// Corrects each held tick that differs from the one that stands. They differ only if etcd forgot a tick and chose
     /// again.
     async fn audit(&self) -> Result<()> {
@@ -398,7 +410,7 @@ impl Witness {
         {
             let standing = self.witnesses.read(from).await?;
             if self.ledger.borrow().contradicts(from, &standing) {
-                self.diverged.set(()).ok();
+                self.failure.set(diverged()).ok();
                 return Err(self.failed().await);
             }
             let until = head.min(from + standing.len() as TickIndex);
@@ -459,4 +471,13 @@ impl Witness {
         let number = self.number();
         (0..Witnesses::COUNT).filter(move |&peer| number.is_some_and(|number| peer != number))
     }
+}
+
+fn diverged() -> Error {
+    Error::new(Code::Damaged, "this witness holds another history of the log than the other two")
+        .with_detail("Its folder may have the only copy of acknowledged rows, so it has been left as it is.")
+        .with_hint(
+            "To keep this node's history, stop the cluster and empty the other witnesses' and etcd's folders. To \
+                 keep theirs, empty this node's folder.",
+        )
 }

@@ -135,6 +135,12 @@ impl Witnesses {
         self.first_two(&WitnessRequest::Trim(before), |_| true).await.map(drop)
     }
 
+    /// Tells every witness that the log has lost ticks. The log stops once two have heard.
+    pub(super) async fn report_loss(&self) {
+        let reports = (0..Self::COUNT).map(|witness| self.ask(witness, &WitnessRequest::ReportLoss));
+        timeout(CALL_TIMEOUT, join_all(reports)).await.ok();
+    }
+
     /// The current time by one witness's clock, if it answers.
     pub(crate) async fn clock_of(&self, witness: usize) -> Option<CommitTime> {
         self.ask(witness, &WitnessRequest::Status).await?.clock
