@@ -45,7 +45,7 @@ def insist(batch: Path, producer: str, gateways: list[str]) -> tuple[int, dict]:
         request = Request(f"{gateway}/v1/tables/scans/rows?on_error=skip", batch.read_bytes(), headers)
         try:
             status, answer = exchange(request)
-            if status not in (429, 503):
+            if status not in (429, 502, 503, 504):
                 return status, answer
         except (OSError, HTTPException, ValueError):
             pass  # The batch may or may not have been applied, and only resending it will tell.
@@ -59,6 +59,8 @@ def exchange(request: Request) -> tuple[int, dict]:
     except HTTPError as refusal:
         response = refusal
     with response:
+        if response.url != request.full_url:
+            sys.exit(f"the batch was not sent, because {request.host} redirects. Give a gateway's own address.")
         return response.status, json.load(response)
 
 

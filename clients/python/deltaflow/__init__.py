@@ -2,6 +2,6 @@
 
 from .client import Answer, Client, Failure
 from .live import LiveQuery
-from .producer import Producer, Receipt
+from .producer import PartlyApplied, Producer, Receipt
 
-__all__ = ["Answer", "Client", "Failure", "LiveQuery", "Producer", "Receipt"]
+__all__ = ["Answer", "Client", "Failure", "LiveQuery", "PartlyApplied", "Producer", "Receipt"]

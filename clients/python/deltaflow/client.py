@@ -3,6 +3,7 @@
 import datetime
 import enum
 import json
+import os
 import random
 import ssl
 import threading
@@ -26,6 +27,10 @@ class Failure(Exception):
         self.code: str = problem["code"]
         self.problem = problem
         self.status = status
+        #: Whether the request may have been applied, or may yet be. Otherwise it has been refused for good.
+        self.is_in_doubt = status in (0, 429) or status >= 500 or self.code == "already_applied"
+        #: Whether an earlier attempt at the request got no definite answer.
+        self.was_resent = False
 
     @property
     def is_retryable(self) -> bool:
@@ -73,8 +78,9 @@ class Client:
         failures = 0
         while True:
             url = self.url
-            if getattr(self._kept, "url", None) != url:
-                self._kept.url = url
+            # A forked process must not share its parent's connection, or each could read the other's answers.
+            if getattr(self._kept, "key", None) != (url, os.getpid()):
+                self._kept.key = (url, os.getpid())
                 self._kept.connection = self.connect(url)
             try:
                 # The timeout grows, since a gateway that is only slow gets slower if requests are repeated.
@@ -83,6 +89,8 @@ class Client:
                     timeout_s = min(timeout_s, hedge_after_s)
                 return self._exchange(self._kept.connection, url, path, body, headers, timeout_s)
             except Failure as failure:
+                failure.was_resent = failures > 0
+                failure.is_in_doubt |= failure.was_resent
                 if not failure.is_retryable or time.monotonic() - began > give_up_after_s:
                     raise
             time.sleep(pause_s(failures))

@@ -1,16 +1,15 @@
 """Sends batches that are applied exactly once, however often they have to be resent."""
 
-import re
-import threading
+import os
 import time
-import uuid
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import quote, urlencode
 
 from .client import Client, Failure, to_json
 from .hedging import HedgeBudget
+from .numbering import Numbering
 
 # A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long.
 GIVE_UP_AFTER_S = 600
@@ -31,13 +30,37 @@ class Receipt:
     duplicate: bool
     #: Whether the engine recalls only that it applied the batch. Then `time` is later than its stamp, and no row is counted.
     is_forgotten: bool = False
+    #: How many of the accepted rows were already older than the table's retention. No view shows them.
+    expired: int = 0
+
+
+class PartlyApplied(Failure):
+    """A frame's first `rows_done` rows were sent in the batches of `receipts`, and then a batch met the `failure`.
+
+    If the failure `is_in_doubt`, the next `rows_in_doubt` rows may have been applied too. No later row was sent.
+    """
+
+    def __init__(self, receipts: list[Receipt], rows_done: int, batch_rows: int, failure: Failure) -> None:
+        fate = "may or may not have been applied" if failure.is_in_doubt else "was refused"
+        message = (
+            f"the frame's first {rows_done} rows were applied, but for any that `receipts` list as refused. The batch of the "
+            f"next {batch_rows} {fate}, and no later row was sent. Counting from that batch's first row: {failure}"
+        )
+        rows = _moved(failure.problem.get("rows", []), rows_done)
+        super().__init__({"code": "partly_applied", "message": message, "rows": rows}, status=207)
+        self.is_in_doubt = failure.is_in_doubt
+        self.receipts = receipts
+        self.rows_done = rows_done
+        self.rows_in_doubt = batch_rows if failure.is_in_doubt else 0
+        self.failure = failure
 
 
 class Producer:
     """Numbers its batches, so that the engine can recognise a resend.
 
-    By default a producer has a new name. To carry on after a restart of your program, give the same `name` and the
-    `next_sequence` of the first batch that had not been acknowledged, and send the same batches again.
+    By default a producer has a new name, and another in each process that is forked. To carry on after a restart of your
+    program, give the same `name` and the `next_sequence` of the first batch that had not been acknowledged, and send the
+    same batches again. A producer that was given its name works only in the process that made it.
 
     A date such as `03.01.2027` is refused without a `date_order` of "dmy", "mdy" or "ymd". A number in a timestamp column
     is refused without an `epoch_unit` of "seconds", "milliseconds", "microseconds" or "nanoseconds".
@@ -52,14 +75,25 @@ class Producer:
         date_order: str | None = None,
         epoch_unit: str | None = None,
     ) -> None:
-        # A token may use only producers whose names begin with its own. The server's own token has no name to give away.
-        token = re.fullmatch(r"(.+)~[0-9a-f]{48}", client.token or "")
-        self.name = name or f"{token[1] if token else 'producer'}/{uuid.uuid4()}"
-        self.next_sequence = next_sequence
+        self._is_named = bool(name)
+        self._numberings = {os.getpid(): Numbering(name, client.token, next_sequence)}
         self._client = client
         self._options = {option: value for option, value in [("date_order", date_order), ("epoch_unit", epoch_unit)] if value}
-        self._numbering = threading.Lock()
         self._hedges = HedgeBudget()
+
+    @property
+    def name(self) -> str:
+        """The name under which this process sends."""
+        return self._numbering().name
+
+    @property
+    def next_sequence(self) -> int:
+        """The sequence that this process gives to its next batch."""
+        return self._numbering().next_sequence
+
+    @next_sequence.setter
+    def next_sequence(self, sequence: int) -> None:
+        self._numbering().next_sequence = sequence
 
     def insert(self, table: str, rows: Iterable[Mapping[str, Any]]) -> Receipt:
         """Inserts up to 100,000 rows at one stamp. In a table with a key, each replaces the row that has its key."""
@@ -70,37 +104,101 @@ class Producer:
         return self._send(table, {"op": "delete"}, "application/x-ndjson", _lines(rows))
 
     def insert_frame(self, table: str, frame: Any) -> list[Receipt]:
-        """Inserts a data frame of pandas, Polars or Arrow, in as many batches as it takes. It needs `pyarrow`."""
+        """Inserts a data frame of pandas, Polars or Arrow, in as many batches as it takes. It needs `pyarrow`.
+
+        Refused rows are numbered as in the frame. If a batch fails that is not the first, this raises `PartlyApplied`.
+        """
         import pyarrow
 
         is_pandas = type(frame).__module__.startswith("pandas")
         rows = pyarrow.Table.from_pandas(frame, preserve_index=False) if is_pandas else pyarrow.table(frame)
-        receipts = []
+        receipts: list[Receipt] = []
+        untimely: list[Failure] = []
+        rows_done = 0
         for batch in _batches(rows):
             body = pyarrow.BufferOutputStream()
             with pyarrow.ipc.new_stream(body, batch.schema) as writer:
                 writer.write_table(batch)
-            receipts.append(self._send(table, {}, "application/vnd.apache.arrow.stream", body.getvalue().to_pybytes()))
+            try:
+                receipt = self._send(table, {}, "application/vnd.apache.arrow.stream", body.getvalue().to_pybytes())
+            except Failure as failure:
+                if failure.code in ("too_late", "too_early") and not failure.is_in_doubt:
+                    # As within one batch, untimely rows keep no others out.
+                    untimely.append(failure)
+                    receipt = Receipt(receipts[-1].time if receipts else 0, 0, failure.problem["rows"], duplicate=False)
+                elif receipts:
+                    raise PartlyApplied(receipts, rows_done, len(batch), failure) from failure
+                else:
+                    raise
+            receipts.append(replace(receipt, refused=_moved(receipt.refused, rows_done)))
+            rows_done += len(batch)
+        if untimely and len(untimely) == len(receipts):
+            refused = [row for receipt in receipts for row in receipt.refused]
+            message = f"all {len(refused)} rows were refused, of which the first is row 0: {refused[0]['message']}"
+            raise Failure({**untimely[0].problem, "message": message, "rows": refused}, untimely[0].status)
         return receipts
 
+    def _numbering(self) -> Numbering:
+        """This process's numbering. If two processes shared one, each batch of one would pass for a resend of the other's."""
+        if numbering := self._numberings.get(os.getpid()):
+            return numbering
+        if self._is_named:
+            raise RuntimeError("a named producer cannot be used after a fork. Make it in the process that sends")
+        return self._numberings.setdefault(os.getpid(), Numbering(None, self._client.token, 1))
+
     def _send(self, table: str, options: dict[str, str], content_type: str, body: bytes) -> Receipt:
-        with self._numbering:
-            sequence = self.next_sequence
-            self.next_sequence += 1
-        headers = {"Content-Type": content_type, "Deltaflow-Producer": self.name, "Deltaflow-Sequence": str(sequence)}
-        path = f"/v1/tables/{quote(table, safe='')}/rows?{urlencode(self._options | options)}".removesuffix("?")
+        headers = {"Content-Type": content_type, **self._numbering().take()}
+        path = f"/v1/tables/{quote(table, safe='')}/rows"
+        batch_path = f"{path}?{urlencode(self._options | options)}".removesuffix("?")
+        try:
+            return self._offer(batch_path, body, headers)
+        except Failure as failure:
+            if not failure.is_in_doubt or failure.is_retryable or failure.code == "already_applied":
+                raise
+            refusal = failure
+        # An earlier copy may still be on its way, and may find the table changed. The refusal is final once the sequence is used.
+        try:
+            _receipt(self._client.retry(f"{path}?op=mark", b"", headers, GIVE_UP_AFTER_S))
+        except Failure as failure:
+            if failure.status != 409:
+                raise refusal from failure
+            if refusal.code != "sequence_conflict":
+                return self._recall(batch_path, body, headers)
+        refusal.is_in_doubt = False
+        raise refusal
+
+    def _recall(self, path: str, body: bytes, headers: dict[str, str]) -> Receipt:
+        """Asks for the receipt of a batch whose sequence has been used, most likely by an earlier copy of it."""
+        try:
+            return self._offer(path, body, headers)
+        except Failure as failure:
+            failure.is_in_doubt = True
+            raise
+
+    def _offer(self, path: str, body: bytes, headers: dict[str, str]) -> Receipt:
         began = time.monotonic()
         hedge_after_s = self._hedges.hedge_after_s() if len(self._client.urls) > 1 else None
         try:
-            answer = self._client.retry(path, body, headers, GIVE_UP_AFTER_S, hedge_after_s)
+            return _receipt(self._client.retry(path, body, headers, GIVE_UP_AFTER_S, hedge_after_s))
         except Failure as failure:
-            if failure.code != "already_applied":
+            # The engine no longer knows which rows had this sequence. They were these only if no others can have had it.
+            if failure.code != "already_applied" or self._is_named or not failure.was_resent:
                 raise
             head = self._client.retry("/v1/head", None, {}, GIVE_UP_AFTER_S)
             return Receipt(head["time"], accepted=0, refused=[], duplicate=True, is_forgotten=True)
         finally:
             self._hedges.note_answer(began, hedge_after_s)
-        return Receipt(answer["time"], answer["accepted"], answer["refused"], answer["duplicate"])
+
+
+def _receipt(answer: Any) -> Receipt:
+    try:
+        return Receipt(answer["time"], answer["accepted"], answer["refused"], answer["duplicate"], expired=answer.get("expired", 0))
+    except (KeyError, TypeError):
+        raise Failure({"code": "no_answer", "message": "the answer is not a receipt. Check that the URL is a gateway's"}) from None
+
+
+def _moved(refused: Iterable[Mapping[str, Any]], first_row: int) -> list[dict[str, Any]]:
+    return [{**refusal, "row": first_row + refusal["row"]} for refusal in refused]
 
 
 def _lines(rows: Iterable[Mapping[str, Any]]) -> bytes:

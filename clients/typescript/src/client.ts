@@ -42,12 +42,18 @@ export type ClientOptions = {
 
 /** A request that was refused, or that got no answer. */
 export class Failure extends Error {
+  /** Whether the request may have been applied, or may yet be. Otherwise it has been refused for good. */
+  isInDoubt: boolean;
+  /** Whether an earlier attempt at the request got no definite answer. */
+  wasResent = false;
+
   constructor(
     readonly problem: Problem,
     /** The HTTP status, or zero if there was no response. */
     readonly status = 0,
   ) {
     super(problem.message);
+    this.isInDoubt = status === 0 || status === 429 || status >= 500 || problem.code === "already_applied";
   }
 
   /** Whether a retry, perhaps at another gateway, might succeed. */
@@ -120,6 +126,8 @@ export class Client {
         return await (await this.request(path, { ...init, signal })).json();
       } catch (error) {
         const failure = asFailure(error);
+        failure.wasResent = failures > 0;
+        failure.isInDoubt ||= failure.wasResent;
         if (!failure.isRetryable || performance.now() - began > giveUpAfterMs) throw failure;
       }
       this.leave(origin);

@@ -1,8 +1,10 @@
 //! Sends batches so that each is applied exactly once, whatever fails on the way.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use arrow_array::RecordBatch;
 use arrow_ipc::writer::StreamWriter;
 use arrow_schema::ArrowError;
@@ -23,6 +25,8 @@ pub struct BatchProducer {
     name: String,
     sequence: u64,
     hedges: HedgeBudget,
+    /// How many requests have been made since [`Self::send`] was last called.
+    attempts: AtomicUsize,
 }
 
 /// An encoded batch of rows for one table, ready to be sent.
@@ -53,6 +57,9 @@ pub struct BatchReceipt {
     pub order: u64,
     /// How many of the batch's rows were applied.
     pub accepted: u64,
+    /// How many of those were already older than the table's retention. No view shows them.
+    #[serde(default)]
+    pub expired: u64,
     /// The rows that were left out.
     pub refused: Vec<Refused>,
     /// Whether the batch had been applied before, so that this receipt repeats the first one.
@@ -76,19 +83,30 @@ impl BatchProducer {
 
     /// A producer whose last batch had this `sequence`.
     pub(crate) fn at(client: ApiClient, name: String, sequence: u64) -> Self {
-        Self { client, name, sequence, hedges: HedgeBudget::default() }
+        Self { client, name, sequence, hedges: HedgeBudget::default(), attempts: AtomicUsize::new(0) }
     }
 
     /// Sends a batch, and resends it until the outcome is known. Returns `None` if every row was too late.
     pub async fn send(&mut self, upload: &BatchUpload) -> Result<Option<BatchReceipt>> {
         self.sequence += 1;
         let began = Instant::now();
-        let outcome = match self.offer_briefly(upload).await {
-            Some((status, body)) => UploadOutcome::of(status, &body)?,
-            None => self.offer_again(upload).await?,
+        self.attempts.store(0, Relaxed);
+        let mut answer = match self.offer_briefly(upload).await {
+            Some(answer) => answer,
+            None => self.insist(upload).await?,
         };
         self.hedges.note_answer(began, Instant::now());
-        match outcome {
+        // The log itself sees to it that no copy is applied after one has been told that it is too late.
+        let is_final = answer.0.is_success()
+            || answer.0 == StatusCode::CONFLICT
+            || problem(&answer.1).is_some_and(|problem| problem.code == "too_late");
+        if !is_final && self.attempts.load(Relaxed) > 1 {
+            let doubt = || format!("the batch may yet be applied, although {}", refusal(answer.0, &answer.1));
+            if !self.use_up_sequence(upload).await.with_context(doubt)? {
+                answer = self.insist(upload).await?;
+            }
+        }
+        match UploadOutcome::of(answer.0, &answer.1)? {
             UploadOutcome::Applied(receipt) => Ok(Some(receipt)),
             UploadOutcome::Refused(problem) if problem.code == "too_late" => Ok(None),
             UploadOutcome::Refused(problem) => bail!("the batch was refused: {}", problem.message),
@@ -96,6 +114,18 @@ impl BatchProducer {
             UploadOutcome::AppliedLongAgo | UploadOutcome::Conflict => {
                 bail!("the producer's name, {}, has been used before", self.name)
             }
+        }
+    }
+
+    /// Keeps out any copy of the last batch that is still on its way. Returns false if its sequence has been used already.
+    async fn use_up_sequence(&self, upload: &BatchUpload) -> Result<bool> {
+        let rows = upload.path.split('?').next().unwrap_or_default();
+        let mark = BatchUpload { path: format!("{rows}?op=mark"), content_type: ARROW, body: Bytes::new() };
+        match self.offer_again(&mark).await? {
+            UploadOutcome::Applied(_) => Ok(true),
+            UploadOutcome::AppliedLongAgo | UploadOutcome::Conflict => Ok(false),
+            UploadOutcome::Refused(problem) => bail!(problem.message),
+            UploadOutcome::TooLarge(refusal) => Err(refusal),
         }
     }
 
@@ -134,12 +164,16 @@ impl BatchProducer {
 
     /// Sends a batch under the same sequence as the last.
     pub(crate) async fn offer_again(&self, upload: &BatchUpload) -> Result<UploadOutcome> {
-        let request = |address: &str| self.request(address, upload);
-        let (status, body) = self.client.send_with_retries(self.client.gateways.timeout(), request).await?;
+        let (status, body) = self.insist(upload).await?;
         UploadOutcome::of(status, &body)
     }
 
+    async fn insist(&self, upload: &BatchUpload) -> Result<(StatusCode, Bytes)> {
+        self.client.send_with_retries(self.client.gateways.timeout(), |address| self.request(address, upload)).await
+    }
+
     fn request(&self, address: &str, upload: &BatchUpload) -> RequestBuilder {
+        self.attempts.fetch_add(1, Relaxed);
         (self.client.request(Method::POST, address, &upload.path))
             .header(CONTENT_TYPE, upload.content_type)
             .header("Deltaflow-Producer", &self.name)
@@ -151,7 +185,9 @@ impl BatchProducer {
 impl UploadOutcome {
     fn of(status: StatusCode, body: &[u8]) -> Result<Self> {
         if status.is_success() {
-            return Ok(Self::Applied(serde_json::from_slice(body)?));
+            let fault =
+                "the answer to a batch is not a receipt. Give the address of a gateway, and not one that redirects";
+            return Ok(Self::Applied(serde_json::from_slice(body).context(fault)?));
         }
         match problem(body) {
             Some(problem) if status == StatusCode::UNPROCESSABLE_ENTITY => Ok(Self::Refused(problem)),

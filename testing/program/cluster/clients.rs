@@ -13,7 +13,8 @@ use tokio::process::{Child, ChildStdout, Command};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use crate::rig::{Cluster, TIMEOUT};
+use crate::engine::Engine;
+use crate::rig::{Cluster, Ports, TIMEOUT};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const SCHEMA: &str = "
@@ -106,4 +107,23 @@ async fn the_typescript_and_python_clients_count_every_row_once_while_gateways_d
     for ClientProgram { mut child, progress: _progress } in programs {
         assert!(timeout(TIMEOUT, child.wait()).await.expect("the program ends").unwrap().success());
     }
+}
+
+#[tokio::test]
+async fn the_python_producer_reports_only_outcomes_that_are_true() {
+    let ports = Ports::reserve();
+    let engine = Engine::start(ports.first, String::new(), &[]);
+    engine.sql.run("SELECT 1").await;
+    let mut python = Command::new(tools::folder().join("frames/bin/python"));
+    python.arg(format!("{ROOT}/testing/program/drivers/outcomes.py")).arg(format!("http://127.0.0.1:{}", ports.first));
+    python.env("PYTHONPATH", format!("{ROOT}/clients/python")).kill_on_drop(true).args([
+        "forked_producers_do_not_pass_for_each_other",
+        "a_fork_does_not_use_its_parents_connection",
+        "a_refused_batch_is_never_applied_later",
+        "a_copy_that_is_applied_after_a_refusal_gives_its_receipt",
+        "a_frame_that_is_applied_in_part_says_which_rows_were",
+        "late_rows_of_a_frame_keep_no_others_out",
+    ]);
+    let output = timeout(TIMEOUT, python.output()).await.expect("the program ends").unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

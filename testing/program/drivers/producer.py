@@ -46,9 +46,20 @@ except TypeError:
 answers += ["HTTP/1.1 200 OK\r\n", "HTTP/1.1 409 Conflict\r\n", APPLIED]
 assert producer.insert("t", [{"a": 1}]).time == 7
 
-answers += [answer(409, {"error": {"code": "already_applied", "message": "long ago"}}), answer(200, {"time": 9})]
+LONG_AGO = answer(409, {"error": {"code": "already_applied", "message": "long ago"}})
+answers += ["", LONG_AGO, answer(200, {"time": 9})]
 receipt = producer.insert("t", [{"a": 1}])
 assert (receipt.time, receipt.duplicate, receipt.is_forgotten) == (9, True, True)
+
+# There is no receipt if other rows may have had the sequence, or if the answer is something else.
+named = Producer(Client(f"http://127.0.0.1:{server.server_port}"), "truck-7")
+for sender, script in [(producer, [LONG_AGO]), (named, ["", LONG_AGO]), (producer, [answer(200, {"time": 9, "rows": []})])]:
+    answers += script
+    try:
+        sender.insert("t", [{"a": 1}])
+        raise AssertionError("a batch in doubt was acknowledged")
+    except Failure as failure:
+        assert failure.is_in_doubt and not answers
 
 # A batch that is too large is not divided. Its sequence would then stand for a part, and a resend could pass for the whole.
 answers += [answer(413, {"error": {"code": "too_large", "message": ""}})] + [APPLIED] * 4

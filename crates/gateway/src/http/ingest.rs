@@ -243,7 +243,11 @@ impl BatchHeaders {
 
     fn authorize(&self, gateway: &Gateway, caller: &Principal, table: &str) -> Result<()> {
         let rights = gateway.rights(caller)?;
-        rights.check(if self.op == Op::Upsert { Privilege::Insert } else { Privilege::Delete }, table)?;
+        let verdict = rights.check(if self.op == Op::Upsert { Privilege::Insert } else { Privilege::Delete }, table);
+        // A mark may stand in for a batch of either kind.
+        if !(self.is_mark && rights.check(Privilege::Delete, table).is_ok()) {
+            verdict?;
+        }
         self.identity.iter().try_for_each(|(producer, _)| rights.check_producer(caller, producer))
     }
 }
@@ -280,12 +284,13 @@ impl Upload {
         })
     }
 
-    /// Uses up the batch's sequence, and applies nothing.
+    /// Uses up the batch's sequence, and applies nothing. The table need not exist, since it may be created before a copy of
+    /// a refused batch arrives.
     async fn mark(self, gateway: &Gateway, name: &str) -> Result<Receipt, HttpFailure> {
         let Some((origin, fingerprint)) = self.recognition.filter(|_| self.body.is_empty()) else {
             return Err(Error::new(Code::BadRequest, format!("a mark needs {PRODUCER}, {SEQUENCE} and no body")).into());
         };
-        let table = table(&gateway.writer.head().await?.catalog, name)?.id;
+        let table = table(&gateway.writer.head().await?.catalog, name).ok().map(|table| table.id);
         Ok(gateway.writer.mark(table, origin, fingerprint).await?)
     }
 

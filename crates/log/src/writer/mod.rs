@@ -206,8 +206,8 @@ impl Writer {
     }
 
     /// Uses up a producer's sequence as a batch for `table` would, but applies nothing.
-    pub async fn mark(&self, table: TableId, origin: Origin, fingerprint: BatchFingerprint) -> Result<Receipt> {
-        let request = self.without_rows(Some(table), Op::Upsert, origin, fingerprint, true);
+    pub async fn mark(&self, table: Option<TableId>, origin: Origin, fingerprint: BatchFingerprint) -> Result<Receipt> {
+        let request = self.without_rows(table, Op::Upsert, origin, fingerprint, true);
         let Outcome::Applied { stamp, duplicate, .. } = self.ask(request).await? else { return Err(redefined()) };
         Ok(Receipt { time: stamp.time, order: stamp.order, accepted: 0, expired: 0, refused: Vec::new(), duplicate })
     }

@@ -21,7 +21,14 @@ fn ledger() -> Vec<AppliedBatch> {
     let stream = traffic.stream(START_MS, 0..LENGTH_MS, TrafficLane::ONLY);
     let apply = |(dispatch, order): (Dispatch, u64)| {
         let accepted = traffic.rows(&dispatch).len() as u64;
-        let receipt = BatchReceipt { stamp: dispatch.due_ms(), order, accepted, refused: Vec::new(), duplicate: false };
+        let receipt = BatchReceipt {
+            stamp: dispatch.due_ms(),
+            order,
+            accepted,
+            expired: 0,
+            refused: Vec::new(),
+            duplicate: false,
+        };
         AppliedBatch { dispatch, receipt }
     };
     traffic.opening(START_MS, TrafficLane::ONLY).chain(stream).zip(0..).map(apply).collect()
