@@ -172,6 +172,41 @@ async fn the_audit_log_has_logins_refusals_and_definitions_but_no_secret() {
 }
 
 #[tokio::test]
+async fn no_client_is_answered_before_its_audit_record_is_on_disk() {
+    let depot = Depot::open().await;
+    let wall = depot.engine.bearing(&depot.issue("wall", "dashboard").await);
+    // A search waits at a pipe until its other end is opened, and no record can be written meanwhile.
+    let audit = depot.engine.data.path().join("audit");
+    let pipe = audit.join("action.jsonl");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let is_recorded = |kind, text| std::fs::read_to_string(audit.join(kind)).unwrap_or_default().contains(text);
+    let pass_ticks = async |count| {
+        for _ in 0..count {
+            depot.owner.get("/readyz").await;
+        }
+    };
+    let definition = async {
+        pass_ticks(3).await;
+        depot.owner.sql("CREATE ROLE auditor").await.expect(200);
+        is_recorded("definition.jsonl", "auditor")
+    };
+    let refusal = async {
+        pass_ticks(3).await;
+        wall.get("/v1/views/payroll").await.fails(403, "forbidden");
+        is_recorded("refusal.jsonl", "forbidden") && is_recorded("login.jsonl", "wall")
+    };
+    let release = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let other_end = std::fs::File::options().read(true).write(true).open(&pipe).unwrap();
+        std::fs::remove_file(&pipe).unwrap();
+        drop(other_end);
+    };
+    let (_, definition, refusal, ()) =
+        tokio::join!(depot.owner.sql("SHOW AUDIT LOG OF ACTIONS"), definition, refusal, release);
+    assert!(definition && refusal);
+}
+
+#[tokio::test]
 async fn a_token_expires_and_its_connections_end_with_it() {
     let depot = Depot::open().await;
     let past = "CREATE TOKEN old FOR ROLE dashboard VALID UNTIL '2001-01-01'";

@@ -32,7 +32,7 @@ pub(super) async fn inventory(
     State(gateway): State<Gateway>,
     session: Extension<Arc<SessionActivity>>,
 ) -> Result<Json<Inventory>, HttpFailure> {
-    gateway.audit.action(&session, "backup");
+    gateway.audit.action(&session, "backup").await;
     let head = gateway.writer.head().await?;
     let log = gateway.writer.log();
     let behind = |_| Error::new(Code::Unavailable, "the log has not been compacted lately").with_hint("Try again.");

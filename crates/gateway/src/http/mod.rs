@@ -173,6 +173,7 @@ async fn respond(
     {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
+    guard.session.audited().await;
     guard.expect_head();
     Ok(response)
 }

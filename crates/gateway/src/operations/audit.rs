@@ -2,6 +2,8 @@
 //!
 //! Invariant: no record holds a secret, and a client cannot fill the log by repeating itself. A login or a refusal is
 //! recorded at once, and its repeats within the minute are counted and recorded together.
+//!
+//! A client is answered only once the records that it has caused are on disk.
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -15,7 +17,7 @@ use deltaflow_sql::AuditKind;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::audit_files::{AuditFiles, AuditSearch};
+use super::audit_files::{AuditFiles, AuditSearch, AuditWrite};
 use super::sessions::{SessionActivity, shortened};
 use super::wall_clock_ms;
 use crate::access::{Principal, secret};
@@ -100,7 +102,7 @@ impl AuditLog {
     pub(super) fn login(&self, session: &SessionActivity) {
         let event = AuditEvent::of(AuditKind::Login, session, None);
         if event.token.is_some() {
-            self.record_unless_repeated(&self.logins, event);
+            session.note_audit_write(self.record_unless_repeated(&self.logins, event));
         }
     }
 
@@ -109,7 +111,7 @@ impl AuditLog {
         self.refusal_count.fetch_add(1, Relaxed);
         let event = AuditEvent::of(AuditKind::Refusal, session, Some(&shortened(&error.message)));
         let event = AuditEvent { token: token.map(String::from), outcome: error.code.name().into(), ..event };
-        self.record_unless_repeated(&self.refusals, event);
+        session.note_audit_write(self.record_unless_repeated(&self.refusals, event));
     }
 
     /// Records the `error` of a statement or a request, if it means that the caller lacks a right.
@@ -124,8 +126,8 @@ impl AuditLog {
     }
 
     /// Records an act that changes no definition, such as a backup or the ending of a session.
-    pub(crate) fn action(&self, session: &SessionActivity, detail: &str) {
-        self.record(AuditEvent::of(AuditKind::Action, session, Some(detail)), 1);
+    pub(crate) async fn action(&self, session: &SessionActivity, detail: &str) {
+        self.record(AuditEvent::of(AuditKind::Action, session, Some(detail)), 1).await.ok();
     }
 
     /// Begins the record of the definitions with these `texts`, which are about to be committed.
@@ -150,7 +152,9 @@ impl AuditLog {
             tokio::time::sleep(COUNT_REPEATS_FOR).await;
             for recent in [&self.logins, &self.refusals] {
                 let ended = std::mem::take(&mut *recent.lock());
-                ended.repeats.into_iter().for_each(|(event, repeats)| self.record(event, repeats));
+                for (event, repeats) in ended.repeats.into_iter().filter(|&(_, repeats)| repeats > 0) {
+                    self.record(event, repeats);
+                }
             }
         }
     }
@@ -163,7 +167,7 @@ impl AuditLog {
         }
     }
 
-    fn record_unless_repeated(&self, recent: &Mutex<RecentEvents>, mut event: AuditEvent) {
+    fn record_unless_repeated(&self, recent: &Mutex<RecentEvents>, mut event: AuditEvent) -> Option<AuditWrite> {
         let RecentEvents { repeats, by_client } = &mut *recent.lock();
         let client = (event.token.clone(), event.address.clone());
         let has_room = repeats.len() < MAX_DETAILED_EVENTS
@@ -175,21 +179,22 @@ impl AuditLog {
             }
         }
         match repeats.get_mut(&event) {
-            Some(repeats) => *repeats += 1,
+            Some(repeats) => {
+                *repeats += 1;
+                None
+            }
             None => {
                 if has_room {
                     *by_client.entry(client).or_default() += 1;
                 }
                 repeats.insert(event.clone(), 0);
-                self.record(event, 1);
+                Some(self.record(event, 1))
             }
         }
     }
 
-    fn record(&self, event: AuditEvent, count: u64) {
-        if count > 0 {
-            self.files.append(AuditRecord { time_ms: wall_clock_ms(), gateway: self.gateway.clone(), event, count });
-        }
+    fn record(&self, event: AuditEvent, count: u64) -> AuditWrite {
+        self.files.append(AuditRecord { time_ms: wall_clock_ms(), gateway: self.gateway.clone(), event, count })
     }
 }
 
@@ -220,20 +225,24 @@ impl AuditEvent {
 
 impl PendingDefinitions {
     /// Records the definitions with the outcome of their commit.
-    pub(crate) fn settle<T>(mut self, outcome: &Result<T>) {
+    pub(crate) async fn settle<T>(mut self, outcome: &Result<T>) {
         match outcome {
             Ok(_) => self.outcome = SUCCEEDED,
             // The log may have applied a commit that it did not acknowledge.
             Err(error) if error.code == Code::Unavailable => {}
             Err(error) => self.outcome = error.code.name(),
         }
+        futures::future::join_all(self.record()).await;
+    }
+
+    fn record(&mut self) -> Vec<AuditWrite> {
+        let record = |event| self.log.record(AuditEvent { outcome: self.outcome.into(), ..event }, 1);
+        self.events.drain(..).map(record).collect()
     }
 }
 
 impl Drop for PendingDefinitions {
     fn drop(&mut self) {
-        for event in self.events.drain(..) {
-            self.log.record(AuditEvent { outcome: self.outcome.into(), ..event }, 1);
-        }
+        self.record();
     }
 }

@@ -1,8 +1,7 @@
 //! Keeps the audit log in files of JSON lines, and repeats each record in the process's own log.
 //!
 //! Invariant: each kind of record has files of its own, so that a flood of refusals cannot push out a definition. So have
-//! the definitions and actions of limited roles, which thus cannot push out an administrator's. No client waits for these
-//! files.
+//! the definitions and actions of limited roles, which thus cannot push out an administrator's.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -23,6 +22,9 @@ const READ_BYTES_PER_RECORD: u64 = 1 << 10;
 /// A handle to the thread that owns the files. The thread ends once this is dropped and all records are written.
 pub(super) struct AuditFiles(mpsc::Sender<AuditFileJob>);
 
+/// Resolves once a record, and every earlier one, has been written.
+pub(super) type AuditWrite = oneshot::Receiver<()>;
+
 /// A request for the latest `limit` records of each of these `kinds` that have the text `containing`, in any case.
 pub(super) struct AuditSearch {
     pub kinds: Vec<AuditKind>,
@@ -31,8 +33,12 @@ pub(super) struct AuditSearch {
 }
 
 enum AuditFileJob {
-    Append(AuditRecord),
-    Read { search: AuditSearch, reply: oneshot::Sender<Vec<AuditRecord>> },
+    /// The sender is dropped once the record has been synced, or cannot be.
+    Append(AuditRecord, oneshot::Sender<()>),
+    Read {
+        search: AuditSearch,
+        reply: oneshot::Sender<Vec<AuditRecord>>,
+    },
 }
 
 impl AuditFiles {
@@ -43,8 +49,10 @@ impl AuditFiles {
         Self(jobs)
     }
 
-    pub(super) fn append(&self, record: AuditRecord) {
-        self.0.send(AuditFileJob::Append(record)).ok();
+    pub(super) fn append(&self, record: AuditRecord) -> AuditWrite {
+        let (done, write) = oneshot::channel();
+        self.0.send(AuditFileJob::Append(record, done)).ok();
+        write
     }
 
     /// Reads the records that `search` finds, after all that have been appended so far are written.
@@ -60,9 +68,11 @@ fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
     while let Ok(first) = queue.recv() {
         let mut lines = BTreeMap::<String, Vec<u8>>::new();
         let mut reads = Vec::new();
+        let mut waiting = Vec::new();
         for job in [first].into_iter().chain(queue.try_iter()) {
             match job {
-                AuditFileJob::Append(record) => {
+                AuditFileJob::Append(record, done) => {
+                    waiting.push(done);
                     let AuditEvent { kind, token, address, outcome, detail, can_flood, .. } = &record.event;
                     tracing::info!(target: "audit", token, address, outcome, count = record.count, detail, "{kind}");
                     let text = lines.entry(if *can_flood { of_roles(kind) } else { kind.clone() }).or_default();
@@ -77,6 +87,7 @@ fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
                 tracing::warn!("cannot write the audit log in {}: {error}", folder.display());
             }
         }
+        drop(waiting);
         for (AuditSearch { kinds, containing, limit }, reply) in reads {
             let lowercase = containing.to_lowercase();
             let names = kinds.iter().flat_map(|kind| [kind.name().to_owned(), of_roles(kind.name())]);

@@ -39,7 +39,7 @@ impl Gateway {
             OperatorCommand::Cancel { session: id, ends_session } => {
                 let tag = if ends_session { "CANCEL SESSION" } else { "CANCEL QUERY" };
                 // It is recorded first, since the session that ends may be this one.
-                self.audit.action(session, &format!("{tag} {id}"));
+                self.audit.action(session, &format!("{tag} {id}")).await;
                 let found = self.ask_gateways(&PeerRequest::Cancel { session: id, ends_session, token }).await;
                 return cancelled(id, found).map(|()| (StatementOutcome::Done(tag.into()), None));
             }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::audit_files::AuditWrite;
 use super::wall_clock_ms;
 use crate::Gateway;
 use crate::access::{Principal, secret};
@@ -53,6 +54,8 @@ pub(crate) struct SessionActivity {
     /// Cancelled to close the connection.
     pub ended: CancellationToken,
     current: Mutex<CurrentWork>,
+    /// The writing of the session's latest login or refusal to the audit log, until it is waited for.
+    audit_write: Mutex<Option<AuditWrite>>,
 }
 
 /// The protocol that a client speaks.
@@ -155,6 +158,7 @@ impl Gateway {
             cancelled: watch::Sender::new(false),
             ended: CancellationToken::new(),
             current: Mutex::new(current),
+            audit_write: Mutex::default(),
         });
         table.open.insert(id, activity.clone());
         OpenSession { gateway: self.clone(), activity }
@@ -209,6 +213,20 @@ impl OpenSession {
 }
 
 impl SessionActivity {
+    pub(super) fn note_audit_write(&self, write: Option<AuditWrite>) {
+        if write.is_some() {
+            *self.audit_write.lock() = write;
+        }
+    }
+
+    /// Waits until the session's login and refusals are in the audit log, so that its client may be answered.
+    pub(crate) async fn audited(&self) {
+        let write = self.audit_write.lock().take();
+        if let Some(write) = write {
+            write.await.ok();
+        }
+    }
+
     /// Notes that a statement starts to run.
     pub(crate) fn begin_statement(&self, text: Arc<str>) {
         self.begin(WorkText::Sql(text));

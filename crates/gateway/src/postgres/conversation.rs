@@ -135,6 +135,7 @@ impl Connection {
     async fn refuse(&mut self, error: Error) -> PgWireResult<()> {
         self.session.fail();
         self.gateway.audit.failure(&self.session.activity, &error);
+        self.session.activity.audited().await;
         let error = self.gateway.monitor.explain(error);
         Ok(self.socket.send(Backend::ErrorResponse(error_info("ERROR", error).into())).await?)
     }

@@ -79,12 +79,14 @@ impl LoginService {
                     Ok(connection_permit) => Some(connection_permit),
                     Err(why) => {
                         self.gateway.audit.refusal(&listed, caller.token_name(), &why);
+                        listed.audited().await;
                         return Ok(socket.send(Backend::ErrorResponse(error_info("FATAL", why).into())).await?);
                     }
                 }
             }
         };
         listed.log_in(&caller, socket.metadata().get("application_name").map(String::as_str));
+        listed.audited().await;
         let mut settings = initial_settings(socket.metadata()).map_err(fatal)?;
         let (pid, secret) = socket.pid_and_secret_key();
         settings.process_id = pid;
@@ -135,6 +137,7 @@ impl LoginService {
                 if info.code.starts_with(AUTHORIZATION_CLASS) {
                     let claimed = self.gateway.known_token(socket.metadata().get("user").map(String::as_str));
                     self.gateway.audit.refusal(listed, claimed, &unauthorized());
+                    listed.audited().await;
                 }
                 info.severity = "FATAL".into();
                 socket.send(Backend::ErrorResponse(info.into())).await?;

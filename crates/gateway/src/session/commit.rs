@@ -48,7 +48,7 @@ impl SqlSession {
         let audited = (!definitions.is_empty()).then(|| self.gateway.audit.definitions(&self.activity, texts));
         let outcome = self.persist().await;
         if let Some(audited) = audited {
-            audited.settle(&outcome);
+            audited.settle(&outcome).await;
         }
         if outcome.is_ok() {
             let effect = std::mem::take(&mut self.transaction.effect);

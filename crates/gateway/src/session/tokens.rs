@@ -35,7 +35,7 @@ impl SqlSession {
         let (tokens, rows): (Vec<_>, Vec<_>) = offload(move || names.iter().map(mint).unzip()).await;
         let audited = self.gateway.audit.definitions(&self.activity, [&**call.parsed.excerpt()]);
         let committed = self.commit_tokens(call, tokens).await;
-        audited.settle(&committed);
+        audited.settle(&committed).await;
         self.has_committed = committed.is_ok();
         let rows = Chunk::from_rows(&[Layout::Bytes; 2], rows);
         Ok(Answer { time: committed?, fields: Issue::fields(), rows: rows.into() })
