@@ -19,3 +19,20 @@ back by itself after a weekend without power, which is far more common than a wr
 
 **Wrong guess.** We first meant to reckon from the first reading, whatever it was. The fault suite restarts a server with its clock hours
 behind and then sets it right, and that correction would have been refused. A reading that is behind the log's last tick is now not reckoned from.
+
+## A second witness at a start
+
+**Problem.** Believing the clock at every start lets one wrong reading expire acknowledged rows. The copy in `before-outage` lacks all later writes.
+
+Once a tick with the wrong time stands, the contract leaves no way back: commit time never falls, and a table at time T lacks the rows that expired by T.
+So a fix must keep that tick from being made, and needs something that tells a wrong clock from an outage.
+
+| witness | verdict |
+| --- | --- |
+| The uptime, if the machine has not rebooted | Built. `DATA/clock` names the boot and its time. A real outage of the server agrees with the uptime, and needs nobody. |
+| An operator, for any long leap | Rejected. A weekend without power would need one, and so would every old folder that is opened. |
+| Gaining on the clock gradually after each start | Rejected. At one second in twenty, a weekend takes 40 days, with `now()` wrong throughout. |
+| The kernel's word that the clock is synchronised | Not built. Machines without NTP never give it. The packaged unit can wait for `time-sync.target` instead. |
+| Keeping expired rows on disk, to bring them back | Rejected. They could return only if commit time went back, which breaks promise 3. |
+
+**Cost.** A virtual machine that was frozen for over ten minutes, so that its uptime stood still, used to need a restart. Now that file must be removed too.

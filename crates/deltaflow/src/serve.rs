@@ -82,7 +82,8 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
-        let clock = local::CopyingClock::after_outage(&options.data, Arc::new(SteadyClock::default())).await;
+        let steady = Arc::new(SteadyClock::resume(&options.data).await.map_err(process::explain)?);
+        let clock = local::CopyingClock::after_outage(&options.data, steady.clone()).await;
         let clock = Arc::new(clock.map_err(process::explain)?);
         let server = Server::start(&options, clock.clone())?;
         let serving = async {
@@ -97,6 +98,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
         tokio::select! {
             outcome = serving => outcome,
             never = clock.keep_copies(&options.data, &server.log) => match never {},
+            never = steady.keep_recording(&options.data) => match never {},
         }
     };
     tokio::select! {

@@ -82,6 +82,24 @@ impl Clock for SystemClock {
     }
 }
 
+impl SteadyClock {
+    /// A clock that does not trust even its first reading, since it knows when the machine was `booted`.
+    pub(crate) fn since_boot(booted: CommitTime) -> Self {
+        let reckoned = uptime().map(|uptime| (Duration::from_millis(booted.0) + uptime, uptime));
+        Self(Mutex::new(StepFilter { reckoned, ..StepFilter::default() }))
+    }
+
+    /// When the machine was booted, by this clock's own estimate of the time.
+    pub(crate) fn booted(&self) -> Option<CommitTime> {
+        let (time, uptime) = self.0.lock().expect("nothing panics while holding this lock").reckoned?;
+        Some(CommitTime(0).saturating_add(time.checked_sub(uptime)?))
+    }
+}
+
+fn uptime() -> Option<Duration> {
+    Duration::try_from(clock_gettime(UPTIME)).ok()
+}
+
 impl Default for SteadyClock {
     fn default() -> Self {
         let clock = Self(Mutex::default());
@@ -95,8 +113,7 @@ impl Clock for SteadyClock {
         let mut filter = self.0.lock().expect("nothing panics while holding this lock");
         // The wall clock is read first, so that a pause between the two readings can't look like a step.
         let wall = SystemTime::now().duration_since(UNIX_EPOCH).ok()?;
-        let uptime = Duration::try_from(clock_gettime(UPTIME)).ok()?;
-        Some(CommitTime(0).saturating_add(filter.read(wall, uptime)))
+        Some(CommitTime(0).saturating_add(filter.read(wall, uptime()?)))
     }
 
     fn tick_time(&self, last_tick: CommitTime, waited: Duration) -> Option<CommitTime> {
@@ -149,7 +166,8 @@ impl StepFilter {
         match (was_refusing, self.is_refusing) {
             (false, true) => tracing::warn!(
                 "the clock has jumped {} s ahead, and commit time does not follow it. If the clock is wrong, set it \
-                 before this server next starts, or rows will expire. If it is right, restart the server",
+                 before this machine next boots, or rows will expire. If it is right, stop the server, remove the file \
+                 `clock` from its folder, and start it again",
                 ahead.as_secs()
             ),
             (true, false) => tracing::info!("commit time follows the clock again"),

@@ -18,6 +18,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{MANIFEST_EXTENSION, Manifest, SNAPSHOTS, TABLES};
+use crate::clock::LONG_OUTAGE;
 use crate::compaction_lease::CompactionLease;
 use crate::entry::TickEntry;
 use crate::log::{retry_while_unavailable, unreadable};
@@ -85,7 +86,7 @@ impl Log {
             return Ok(None);
         }
         self.check_no_foreign_blobs().await?;
-        let record = find_record(backups, time).await?;
+        let record = find_record(backups, time, read_clock(clock).await).await?;
         let saved = Manifest::decode(&fetch(backups, &record).await?).map_err(unreadable(&record))?;
         let copy = |blob: BlobName| async move {
             let bytes = fetch(backups, &blob).await?;
@@ -103,12 +104,7 @@ impl Log {
             }
         }
 
-        let now = loop {
-            match clock.now() {
-                Some(now) => break now,
-                None => tokio::time::sleep(POLL_EVERY).await,
-            }
-        };
+        let now = read_clock(clock).await;
         // The lost log may have given clients any time up to now. Starting after that keeps a view from seeming to
         // continue from such a time.
         let saved_at = saved.position.time;
@@ -195,11 +191,28 @@ pub(super) async fn contents(place: &dyn BlobStore) -> Result<BTreeSet<BlobName>
     Ok(blobs)
 }
 
-async fn find_record(backups: &dyn BlobStore, time: Option<CommitTime>) -> Result<BlobName> {
+async fn read_clock(clock: &dyn Clock) -> CommitTime {
+    loop {
+        match clock.now() {
+            Some(now) => break now,
+            None => tokio::time::sleep(POLL_EVERY).await,
+        }
+    }
+}
+
+async fn find_record(backups: &dyn BlobStore, time: Option<CommitTime>, now: CommitTime) -> Result<BlobName> {
     let records = backups.list(RECORDS).await?;
+    let times = records.iter().filter_map(BlobName::number).sorted().join(", ");
+    let is_future = |time| CommitTime(time).since(now) > LONG_OUTAGE;
+    if time.is_none() && !records.iter().filter_map(BlobName::number).map(is_future).all_equal() {
+        return Err(Error::new(
+            Code::InvalidArgument,
+            "some backups are dated in the future, so the latest is not known",
+        )
+        .with_hint(format!("Check this machine's clock, or name one with @TIME. There are {times}.")));
+    }
     let suitable = records.iter().filter(|record| time.is_none_or(|time| record.number() == Some(time.0)));
     suitable.max_by_key(|record| record.number()).cloned().ok_or_else(|| {
-        let times = records.iter().filter_map(BlobName::number).sorted().join(", ");
         let hint =
             if times.is_empty() { "There are none in that place.".into() } else { format!("There are {times}.") };
         Error::new(Code::UndefinedObject, "there is no such backup").with_hint(hint)

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! lock        held by the one process that may use the folder
+//! clock       see `boot_record`
 //! ticks/      see `tick_files`
 //! segments/   snapshots/   tables/     blobs, each a plain file
 //! before-outage/   see `outage_copies`
@@ -10,6 +11,7 @@
 //! A failed sync stops the process. The kernel may have dropped the pages and cleared the error, so a second try could
 //! report success for data that is nowhere.
 
+mod boot_record;
 mod folder;
 mod lost_history;
 mod outage_copies;

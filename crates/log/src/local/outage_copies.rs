@@ -108,7 +108,7 @@ pub(crate) async fn copy_after_outage(folder: &Path, now: CommitTime) -> Result<
     Ok(())
 }
 
-async fn may_expire_rows(log: &Log) -> Result<bool> {
+pub(super) async fn may_expire_rows(log: &Log) -> Result<bool> {
     Ok(sequencer::recover(log).await?.position.catalog.tables().any(|table| table.retention.is_some()))
 }
 

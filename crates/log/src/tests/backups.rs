@@ -127,3 +127,18 @@ async fn only_one_of_two_logs_that_are_restored_into_one_bucket_at_the_same_time
     one.claim_blobs().await.unwrap();
     assert!(other.claim_blobs().await.unwrap_err().message.contains("another log"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_the_future_is_not_taken_for_the_latest() {
+    let place = Memory::default();
+    let mut time = START;
+    for clock in [START.saturating_add(Duration::from_hours(30 * 24)), START] {
+        let server = Server::start(Memory::default().log(), RuntimeClock::from(clock));
+        let inventory = server.log.snapshot_through(server.writer.head().await.unwrap().time).await.unwrap();
+        inventory.save(&place, async |blob| server.log.fetch(blob, inventory.tick).await, |_, _| ()).await.unwrap();
+        time = inventory.time;
+    }
+    let restore = async |named| Memory::default().log().restore(&place, named, &*RuntimeClock::from(time)).await;
+    assert!(restore(None).await.unwrap_err().message.contains("dated in the future"));
+    assert_eq!(restore(Some(time)).await, Ok(Some(time)));
+}

@@ -212,6 +212,37 @@ async fn rows_that_a_leap_of_a_running_servers_clock_expires_are_kept_in_a_copy(
 }
 
 #[tokio::test]
+async fn a_restart_follows_no_leap_that_the_uptime_denies_unless_the_operator_accepts_it() {
+    use crate::{SteadyClock, SystemClock};
+    const DAY: Duration = Duration::from_hours(24);
+    let folder = tempdir().unwrap();
+    // The machine's clock is a day ahead of what the last run took for the time.
+    let before = Arc::new(SteadyClock::since_boot(SteadyClock::default().booted().unwrap().saturating_sub(DAY)));
+    let server = Server::start(Log::open(folder.path()).unwrap(), before.clone());
+    server.create(Table { retention: Some(Duration::from_hours(12)), ..scans() }).await;
+    let record = folder.path().join("clock");
+    let stopped = async {
+        drop(server);
+        while !record.exists() || Log::open(folder.path()).is_err() {
+            sleep(crate::TICK).await;
+        }
+    };
+    tokio::select! {
+        never = before.keep_recording(folder.path()) => match never {},
+        outcome = tokio::time::timeout(Duration::from_mins(2), stopped) => outcome.unwrap(),
+    }
+
+    let lag =
+        async || SystemClock.now().unwrap().since(SteadyClock::resume(folder.path()).await.unwrap().now().unwrap());
+    assert!(lag().await > DAY / 2);
+    let text = fs::read_to_string(&record).unwrap();
+    fs::write(&record, text.replace(' ', " an-earlier-boot")).unwrap();
+    assert!(lag().await < DAY / 2, "after a reboot the outage is believed");
+    fs::remove_file(&record).unwrap();
+    assert!(lag().await < DAY / 2);
+}
+
+#[tokio::test]
 async fn a_damaged_last_tick_is_not_overwritten_while_the_count_cannot_be_read() {
     let folder = tempdir().unwrap();
     let log = Log::open(folder.path()).unwrap();
