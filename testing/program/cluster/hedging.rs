@@ -7,8 +7,8 @@ use deltaflow_client::{ApiClient, BatchProducer, BatchUpload, ViewSubscription};
 use rustix::process::Signal;
 use tokio::time::timeout;
 
-use crate::engine::Sql;
-use crate::rig::{Cluster, TIMEOUT};
+use crate::engine::{Engine, Sql};
+use crate::rig::{Cluster, Ports, TIMEOUT};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn hedged_batches_and_subscriptions_count_every_row_once_while_gateways_are_paused_in_turn() {
@@ -43,4 +43,23 @@ async fn hedged_batches_and_subscriptions_count_every_row_once_while_gateways_ar
             }
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_after_an_unanswered_attempt_uses_up_its_sequence() {
+    let ports = Ports::reserve();
+    let client = ApiClient::new(vec![format!("127.0.0.1:{}", ports.first)], None).unwrap();
+    let rows = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![1])) as _)]).unwrap();
+    let upload = BatchUpload::upsert("t", &rows);
+    let send = async || BatchProducer::new(client.clone(), "scanner".into()).send(&upload).await.unwrap_err();
+    let silent = tokio::net::TcpListener::bind(("127.0.0.1", ports.first)).await.unwrap();
+    let start = async {
+        timeout(TIMEOUT, silent.accept()).await.unwrap().unwrap();
+        drop(silent);
+        Engine::start(ports.first, String::new(), &[])
+    };
+    let (refusal, engine) = tokio::join!(send(), start);
+    assert!(refusal.to_string().contains("does not exist"), "{refusal:#}");
+    engine.sql.run("CREATE TABLE t (n bigint)").await;
+    assert!(send().await.to_string().contains("has been used before"));
 }

@@ -25,7 +25,10 @@ def dbt(*arguments):
 
 target = f"type: deltaflow, host: 127.0.0.1, port: {os.environ['PGPORT']}, password: {os.environ['PGPASSWORD']}"
 batches = f"incremental_strategy='microbatch', event_time='at', batch_size='day', begin='{date.today() - timedelta(3)}'"
+topic = "from kafka (brokers = '127.0.0.1:1', topic = 'scans')"
 for path, text in {
+    "models/renamed.sql": "{{ config(materialized='source') }} into arrivals " + topic,
+    "models/trucks.sql": "{{ config(materialized='source') }} into scans " + topic,
     "dbt_project.yml": "name: yard\nprofile: yard",
     "profiles.yml": "yard: { target: prod, outputs: { prod: { schema: public, " + target + " } } }",
     "seeds/yards.csv": "id\n9",
@@ -38,9 +41,11 @@ for path, text in {
     Path(path).write_text(text)
 cursor.execute("CREATE TABLE yards (id int); INSERT INTO yards VALUES (1)")
 cursor.execute("CREATE TABLE scans AS SELECT now() - n * interval '1 day' AS at FROM generate_series(0, 2) AS n")
+cursor.execute("CREATE TABLE arrivals (id int); CREATE SOURCE trucks INTO arrivals " + topic)
 
 first = dbt("build", "--full-refresh")
 assert "whose rows may exist nowhere else" in first.stdout, first.stdout
+assert "would count twice" in first.stdout and "in its tables" in first.stdout, first.stdout
 assert rows("TABLE yards") == [(1,)]
 assert rows("SELECT count(*) FROM batched") == [(3,)], first.stdout
 

@@ -22,13 +22,23 @@
   {% if existing %}
     {% set again = 'drop ' ~ kind ~ ' ' ~ adapter.quote(name) ~ '; ' ~ statement_text %}
     {% set wanted = adapter.rows_after(again, listing) | selectattr('name', '==', name) | first %}
-    {% for column in ['system', 'address', 'resource', 'views'] if wanted.get(column) != existing[0].get(column) %}
+    {# A PostgreSQL source learns its tables only once it runs. #}
+    {% set compared = ['system', 'address', 'resource', 'views'] + (['tables'] if wanted.get('tables') else []) %}
+    {% for column in compared if wanted.get(column) != existing[0].get(column) %}
       {% do exceptions.raise_compiler_error(
         'The ' ~ kind ~ ' "' ~ name ~ '" differs from its model in its ' ~ column ~ '. Change it with ALTER, or drop it yourself.'
       ) %}
     {% endfor %}
     {% call noop_statement('main', 'EXISTS', 'EXISTS') %}{{ statement_text }}{% endcall %}
   {% else %}
+    {% set after = adapter.rows_after(statement_text, listing) or [] %}
+    {% for wanted in after if wanted.name == name and wanted.get('tables') %}
+      {% for other in after if other.name != name and (other.address, other.resource, other.tables) == (wanted.address, wanted.resource, wanted.tables) %}
+        {% do exceptions.raise_compiler_error(
+          'The source "' ~ other.name ~ '" copies that topic into that table already, so each record would count twice. Give the model its former name.'
+        ) %}
+      {% endfor %}
+    {% endfor %}
     {% call statement('main') %}{{ statement_text }}{% endcall %}
   {% endif %}
 
