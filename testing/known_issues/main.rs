@@ -6,15 +6,15 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Instant;
 use std::{fs, thread};
 
 use deltaflow_tests::{skipping, tools};
 use libtest_mimic::{Arguments, Failed, Trial};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/known_issues");
-/// The ids of the bugs that show in every run. Any other depends on a race, or on the speed or the size of the machine,
-/// so its verdict is printed but cannot fail the suite.
-const REPEATABLE: &str = include_str!("repeatable.txt");
+/// The scripts that run only when they are asked for, each as its id and the reason.
+const ON_REQUEST: &str = include_str!("on-request.txt");
 /// A reproduction may start a whole cluster, or take up to 6 GB.
 const CORES_PER_SCRIPT: usize = 3;
 const MEMORY_BYTES_PER_SCRIPT: u64 = 8 << 30;
@@ -29,22 +29,24 @@ fn main() {
     let is_skipped = !rustix::process::geteuid().is_root() && !skipping::is_forbidden();
     let trials = scripts().into_iter().map(|script| {
         let name = script.file_stem().unwrap().to_str().unwrap().to_owned();
-        Trial::test(name.clone(), move || expect_bug(&name, &script)).with_ignored_flag(is_skipped)
+        let mut listed = ON_REQUEST.lines().filter_map(|line| line.split_once(' '));
+        let is_on_request = listed.any(|(id, _)| name.starts_with(&format!("{id}-")));
+        Trial::test(name, move || expect_bug(&script)).with_ignored_flag(is_skipped || is_on_request)
     });
     libtest_mimic::run(&arguments, trials.collect()).exit();
 }
 
-fn expect_bug(name: &str, script: &Path) -> Result<(), Failed> {
+/// Fails unless the script shows its bug. One that errs or runs out of time has shown nothing.
+fn expect_bug(script: &Path) -> Result<(), Failed> {
+    let began = Instant::now();
     let output = run(script);
     let is_verdict = |line: &&str| ["BUG:", "OK:", "ERROR:"].iter().any(|verdict| line.starts_with(verdict));
     let verdict = output.lines().rfind(is_verdict).unwrap_or("ERROR: the script was stopped before its verdict");
-    if verdict.starts_with("BUG:") {
-        Ok(())
-    } else if REPEATABLE.lines().any(|id| name.starts_with(&format!("{id}-"))) {
-        Err(format!("{output}\nThe bug did not show. If it is fixed, delete this script and its known issue.").into())
-    } else {
-        println!("{name} did not show its bug in this run: {verdict}");
-        Ok(())
+    println!("{}, after {:.0?}: {verdict}", script.file_stem().unwrap().display(), began.elapsed());
+    match verdict.split(':').next() {
+        Some("BUG") => Ok(()),
+        Some("OK") => Err(format!("{output}\nIf the bug is fixed, delete this script and its known issue.").into()),
+        _ => Err(format!("{output}\nThe script reached no verdict.").into()),
     }
 }
 
@@ -56,7 +58,9 @@ fn run(script: &Path) -> String {
     command.args(["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]);
     command.args(["bash", "-c", ISOLATE, "isolated"]).arg(tools::folder().join("known-issues/bin/python")).arg(script);
     command.env("DELTAFLOW", env!("CARGO_BIN_EXE_deltaflow")).env("TMPDIR", scratch.path());
-    command.env("PYTHONPATH", Path::new(FOLDER).join("lib")).env("PYTHONDONTWRITEBYTECODE", "1");
+    command
+        .env("PYTHONPATH", format!("{FOLDER}/lib:{FOLDER}/../../clients/python"))
+        .env("PYTHONDONTWRITEBYTECODE", "1");
     command.env("DELTAFLOW_SOURCE", Path::new(FOLDER).join("../.."));
     // A peak of memory shows the bug already, so the crashes that follow from it are not played out.
     command.env("PEAK_ONLY", "1");
