@@ -28,6 +28,7 @@ mod numeric;
 pub mod postgres;
 pub mod preemption;
 mod record;
+mod regex;
 mod regproc;
 pub mod rules;
 pub mod text;

@@ -12,13 +12,12 @@ use deltaflow_model::{Code, Error, Result, Value};
 use itertools::Itertools;
 use regex_automata::Input;
 use regex_automata::meta::{Cache, Regex};
-use regex_automata::util::captures::Captures;
-use regex_automata::util::syntax;
 use regex_syntax::hir::{Hir, HirKind};
 
 use super::Evaluated;
 use super::call::Call;
 use super::text::{array_of, check_growth, starts_char};
+use crate::regex::{self, MatchExtents, MatchedGroups};
 use crate::{Expr, TextFunction, errors, work};
 
 pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
@@ -53,7 +52,7 @@ pub(super) fn matches(any_case: bool, call: &Call<'_>) -> Evaluated {
 pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str>> {
     with_regex(pattern, false, text, |regex| {
         let groups = regex.captures_at(text, 0)?;
-        Some(&text[groups.get_group(usize::from(groups.group_len() > 1))?])
+        Some(&text[groups[usize::from(groups.len() > 1)].clone()?])
     })
 }
 
@@ -62,7 +61,7 @@ fn each_match(
     text: &str,
     pattern: &str,
     start: i64,
-    mut visit: impl FnMut(Captures, i64) -> Result<bool>,
+    mut visit: impl FnMut(MatchedGroups, i64) -> Result<bool>,
 ) -> Result<()> {
     let skipped = at_least(1, "start", start)? - 1;
     let mut from = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth(skipped);
@@ -76,8 +75,8 @@ fn each_match(
     })?
 }
 
-fn whole_match(groups: &Captures) -> Range<usize> {
-    groups.get_match().expect("only matches are returned").range()
+fn whole_match(groups: &MatchedGroups) -> Range<usize> {
+    groups[0].clone().expect("only matches are returned")
 }
 
 fn at_least(least: i64, name: &str, value: i64) -> Result<usize> {
@@ -85,7 +84,7 @@ fn at_least(least: i64, name: &str, value: i64) -> Result<usize> {
     (value >= least).then_some(value as usize).ok_or_else(invalid)
 }
 
-fn nth_match(text: &str, pattern: &str, start: i64, nth: i64) -> Result<Option<Captures>> {
+fn nth_match(text: &str, pattern: &str, start: i64, nth: i64) -> Result<Option<MatchedGroups>> {
     at_least(1, "n", nth)?;
     let mut found = None;
     each_match(text, pattern, start, |groups, number| {
@@ -99,7 +98,7 @@ fn nth_match(text: &str, pattern: &str, start: i64, nth: i64) -> Result<Option<C
 pub(super) fn groups(text: &str, pattern: &str, nth: i64) -> Result<Option<Value>> {
     let Some(groups) = nth_match(text, pattern, 1, nth)? else { return Ok(None) };
     let parts: Vec<_> =
-        groups.iter().skip(usize::from(groups.group_len() > 1)).map(|group| Some(&text[group?])).collect();
+        groups.iter().skip(usize::from(groups.len() > 1)).map(|group| Some(&text[group.clone()?])).collect();
     check_growth(parts.iter().flatten().map(|part| part.len()).sum::<usize>().saturating_sub(text.len()))?;
     array_of(parts).map(Some)
 }
@@ -107,9 +106,7 @@ pub(super) fn groups(text: &str, pattern: &str, nth: i64) -> Result<Option<Value
 /// Returns the bytes of one group of the `nth` match. Group 0 is the whole match, as is group 1 if there is no other.
 pub(super) fn find(text: &str, pattern: &str, start: i64, nth: i64, group: i64) -> Result<Option<Range<usize>>> {
     let group = at_least(0, "subexpr", group)?;
-    let range = |groups: Captures| {
-        Some(groups.get_group(if groups.group_len() == 1 && group == 1 { 0 } else { group })?.range())
-    };
+    let range = |groups: MatchedGroups| groups.get(if groups.len() == 1 && group == 1 { 0 } else { group })?.clone();
     Ok(nth_match(text, pattern, start, nth)?.and_then(range))
 }
 
@@ -153,8 +150,9 @@ pub(super) fn replace(text: &str, pattern: &str, replacement: &str, start: i64, 
         while let Some(c) = chars.next() {
             match chars.next_if(|&next| c == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
                 None | Some('\\') => replaced.push(c),
-                Some(group) => replaced
-                    .extend(groups.get_group(group.to_digit(10).unwrap_or(0) as usize).map(|group| &text[group])),
+                Some(group) => replaced.extend(
+                    groups.get(group.to_digit(10).unwrap_or(0) as usize).and_then(|group| Some(&text[group.clone()?])),
+                ),
             }
             check_growth(replaced.len().saturating_sub(text.len()))?;
         }
@@ -164,64 +162,9 @@ pub(super) fn replace(text: &str, pattern: &str, replacement: &str, start: i64, 
     Ok(replaced + &text[copied..])
 }
 
-/// Puts `flags` at the start of a pattern, before any options that are there, since those take precedence. The flag
-/// `g` is for the caller.
-pub(super) fn with_flags(pattern: &str, flags: &str) -> Result<String> {
-    let (own, rest) = split_options(pattern);
-    let options = flags.replace('g', "") + own;
-    check_options(&options)?;
-    Ok(if options.is_empty() { rest.into() } else { format!("(?{options}){rest}") })
-}
-
-/// Splits a pattern such as `(?in)a.b` into the letters of its options and the rest.
-fn split_options(pattern: &str) -> (&str, &str) {
-    let split = pattern.strip_prefix("(?").and_then(|rest| rest.split_once(')'));
-    let split =
-        split.filter(|(options, _)| !options.is_empty() && options.bytes().all(|letter| letter.is_ascii_lowercase()));
-    split.or_else(|| Some(("q", pattern.strip_prefix("***=")?))).unwrap_or(("", pattern))
-}
-
-fn check_options(options: &str) -> Result<()> {
-    match options.chars().find(|&option| !"cimnpqstwx".contains(option)) {
-        None => Ok(()),
-        Some('b' | 'e') => {
-            Err(Error::new(Code::NotSupported, "the regular expression options b and e are not supported"))
-        }
-        Some(other) => Err(errors::invalid_argument(format!("invalid regular expression option: \"{other}\""))),
-    }
-}
-
-/// Translates a pattern of `SIMILAR TO`. The part between two escaped double quotes becomes the only capture group.
+/// Translates a pattern of `SIMILAR TO`.
 pub(super) fn from_similar(pattern: &str, escape: &str) -> Result<String> {
-    let escape = escape_character(escape)?;
-    let mut regex = String::from("^(?:");
-    let mut separators = [")(", ")(?:"].into_iter();
-    let mut in_brackets = false;
-    let mut chars = pattern.chars();
-    while let Some(c) = chars.next() {
-        match c {
-            _ if Some(c) == escape => match chars.next() {
-                Some('"') if !in_brackets => {
-                    let too_many = || errors::invalid_argument("a pattern may have at most two escaped double quotes");
-                    regex += separators.next().ok_or_else(too_many)?;
-                }
-                escaped => regex.extend(escaped.into_iter().flat_map(|escaped| ['\\', escaped])),
-            },
-            '\\' => regex += r"\\",
-            '[' | ']' => {
-                in_brackets = c == '[';
-                regex.push(c);
-            }
-            _ if in_brackets => regex.push(c),
-            // What comes before the group matches as little as it can.
-            '%' => regex += if separators.len() == 2 { ".*?" } else { ".*" },
-            '_' => regex.push('.'),
-            '(' => regex += "(?:",
-            '.' | '^' | '$' => regex.extend(['\\', c]),
-            _ => regex.push(c),
-        }
-    }
-    check_growth(regex.len() - pattern.len().min(regex.len())).map(|()| regex + ")$")
+    regex::from_similar(pattern, escape_character(escape)?)
 }
 
 fn escape_character(escape: &str) -> Result<Option<char>> {
@@ -318,14 +261,16 @@ fn is_like<'a>(mut text: &'a [u8], mut tokens: &[LikeToken], any_case: bool) -> 
 
 /// A regular expression, with bounds on what searching with it costs.
 struct Compiled {
+    /// Finds where a match starts.
     regex: Regex,
+    extents: MatchExtents,
     pattern: String,
     any_case: bool,
     /// The most [work] that one byte of text can take.
     units_per_byte: usize,
     /// How far past the end of a match a search may read to rule out a longer one, if that is limited.
     overshoot_bytes: Option<usize>,
-    /// The memory of `regex` and its pattern.
+    /// The memory of both automata and the pattern.
     bytes: usize,
 }
 
@@ -339,12 +284,12 @@ struct Searcher<'a> {
 }
 
 impl Compiled {
-    fn new(regex: Regex, spelled: &str, pattern: &str, any_case: bool) -> Self {
-        let hir = regex_syntax::parse(spelled).expect("it has just been compiled");
-        // At worst each byte is tried at each position of the pattern, which also copies what the groups have captured.
-        let units_per_byte = 2 * (1 + positions(&hir)) * regex.captures_len().div_ceil(8);
-        let bytes = regex.memory_usage() + pattern.len();
-        Self { regex, pattern: pattern.into(), any_case, units_per_byte, overshoot_bytes: overshoot_bytes(&hir), bytes }
+    fn new(regex: Regex, extents: MatchExtents, hir: &Hir, pattern: &str, any_case: bool) -> Self {
+        // At worst each byte is tried at each position of the pattern.
+        let units_per_byte = 2 * (1 + positions(hir));
+        let bytes = regex.memory_usage() + extents.bytes() + pattern.len();
+        let overshoot_bytes = overshoot_bytes(hir);
+        Self { regex, extents, pattern: pattern.into(), any_case, units_per_byte, overshoot_bytes, bytes }
     }
 
     fn is_of(&self, pattern: &str, any_case: bool) -> bool {
@@ -358,15 +303,13 @@ impl Searcher<'_> {
         self.with_scratch(|cache| (self.compiled.regex.search_half_with(cache, &input).is_some(), 0))
     }
 
-    fn captures_at(&self, text: &str, from: usize) -> Option<Captures> {
-        let mut groups = self.compiled.regex.create_captures();
-        self.with_scratch(|cache| {
-            self.compiled.regex.search_captures_with(cache, &Input::new(text).range(from..), &mut groups);
-            // Finding the groups may take a stack frame of 16 bytes for each byte of the match at each position.
-            let stack_bytes =
-                groups.get_match().map_or(0, |whole| whole.len().saturating_mul(8 * self.compiled.units_per_byte));
-            (groups.is_match().then_some(groups), stack_bytes)
-        })
+    fn captures_at(&self, text: &str, from: usize) -> Option<MatchedGroups> {
+        let found = self.with_scratch(|cache| {
+            let found = self.compiled.regex.search_with(cache, &Input::new(text).range(from..));
+            // The search may take a stack frame of 16 bytes for each byte of the match at each position.
+            (found, found.map_or(0, |whole| whole.len().saturating_mul(8 * self.compiled.units_per_byte)))
+        })?;
+        Some(self.compiled.extents.of_match_at(text, found.start()).expect("both automata match the same texts"))
     }
 
     /// Runs `search`, which also returns how much of the scratch space the library may have left unreported.
@@ -612,113 +555,24 @@ fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&
 fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     const LIMITS_BYTES: [usize; 3] = [8 << 10, 128 << 10, 1 << 20];
     const CACHE_BYTES: usize = 256 << 10;
+    /// The library takes at least about this much for each state of ours, so its limit is usually met first.
+    const STATE_BYTES: usize = 16;
     /// The limit does not cover reading the pattern, in which two bytes such as `\w` may stand for 6 kB of ranges.
     const UNITS_PER_ESCAPE: usize = 100_000;
     const UNITS_PER_BYTE: usize = 200;
     let reading = UNITS_PER_BYTE * pattern.len() + UNITS_PER_ESCAPE * pattern.matches(['\\', '[']).count();
-    let (options, rest) = split_options(pattern);
-    check_options(options)?;
-    // Of the options that set one thing, the last counts.
-    let last_of = |letters: &str| options.chars().rfind(|&option| letters.contains(option));
-    let stops_at_lines = matches!(last_of("mnpsw"), Some('m' | 'n' | 'p'));
-    let ignores_case = last_of("ci").map_or(any_case, |option| option == 'i');
     for bytes in LIMITS_BYTES {
         work::spend(reading + 8 * bytes);
-        let spelled = match options.contains('q') {
-            true => translate(&regex_syntax::escape(rest), false, false, ignores_case)?,
-            false => translate(rest, stops_at_lines, last_of("tx") == Some('x'), ignores_case)?,
-        };
-        let syntax = syntax::Config::new()
-            .case_insensitive(ignores_case)
-            .dot_matches_new_line(!stops_at_lines)
-            .multi_line(matches!(last_of("mnpsw"), Some('m' | 'n' | 'w')));
+        let (tree, groups) = regex::parse(pattern, any_case)?;
+        let Some(extents) = MatchExtents::new(&tree, groups, bytes / STATE_BYTES) else { continue };
+        let hir = tree.to_hir();
         let limits = Regex::config().nfa_size_limit(Some(bytes)).hybrid_cache_capacity(CACHE_BYTES);
-        match Regex::builder().syntax(syntax).configure(limits).build(&spelled) {
-            Ok(regex) => return Ok(Compiled::new(regex, &spelled, pattern, any_case)),
-            Err(error) if error.size_limit().is_some() => {}
-            Err(error) => {
-                let message = format!("invalid regular expression: {}", errors::quoted(pattern));
-                let detail = error.syntax_error().map_or_else(|| error.to_string(), ToString::to_string);
-                return Err(errors::invalid_argument(message).with_detail(detail));
-            }
+        // Only its size can make the library refuse a tree.
+        if let Ok(regex) = Regex::builder().configure(limits).build_from_hir(&hir) {
+            return Ok(Compiled::new(regex, extents, &hir, pattern, any_case));
         }
     }
     Err(Error::new(Code::TooLarge, "regular expression is too complex"))
-}
-
-/// Translates a pattern from PostgreSQL's syntax to that of the `regex` crate. To the crate, `\b` is a word boundary
-/// and not a backspace, a brace always begins a count, and brackets can nest and intersect. In the collation C, only
-/// ASCII has letters, digits and spaces, and no other character has another case.
-fn translate(pattern: &str, stops_at_lines: bool, ignores_spaces: bool, any_case: bool) -> Result<String> {
-    let mut spelled = String::new();
-    let mut rest = pattern;
-    let mut in_brackets = false;
-    let mut start = 0;
-    while let Some(first) = rest.chars().next() {
-        let next = rest[first.len_utf8()..].chars().next();
-        if !in_brackets {
-            start = spelled.len();
-        }
-        let same = |length: usize| (length, &rest[..length]);
-        let (length, spelling) = match (first, next) {
-            ('\\', Some('1'..='9')) => return Err(too_costly("a back-reference")),
-            ('(', Some('?')) if !in_brackets && rest[2..].starts_with(['=', '!', '<']) => {
-                return Err(too_costly("look-around"));
-            }
-            ('#', _) if ignores_spaces && !in_brackets => (rest.find('\n').unwrap_or(rest.len()), ""),
-            _ if ignores_spaces && !in_brackets && first.is_ascii_whitespace() => (1, ""),
-            ('\\', Some('b')) => (2, r"\x08"),
-            ('\\', Some('B')) => (2, r"\\"),
-            ('\\', Some('y')) => (2, r"(?-u:\b)"),
-            ('\\', Some('Y')) => (2, r"(?-u:\B)"),
-            ('\\', Some('m')) => (2, r"(?-u:\<)"),
-            ('\\', Some('M')) => (2, r"(?-u:\>)"),
-            ('\\', Some('d')) => (2, "[[:digit:]]"),
-            ('\\', Some('D')) => (2, "[[:^digit:]]"),
-            ('\\', Some('s')) => (2, "[[:space:]]"),
-            ('\\', Some('S')) => (2, "[[:^space:]]"),
-            ('\\', Some('w')) => (2, "[[:word:]]"),
-            ('\\', Some('W')) => (2, "[[:^word:]]"),
-            ('\\', Some('Z')) => (2, r"\z"),
-            ('\\', Some('<' | '>')) => (2, &rest[1..2]),
-            ('\\', Some(escaped)) => same(1 + escaped.len_utf8()),
-            ('[', Some(':')) if in_brackets => same(rest.find(":]").map_or(1, |end| end + 2)),
-            ('[', _) if in_brackets => (1, r"\["),
-            ('&', _) if in_brackets => (1, r"\&"),
-            ('~', _) if in_brackets => (1, r"\~"),
-            ('[', Some('^')) if stops_at_lines => {
-                in_brackets = true;
-                if rest.starts_with("[^]") { (3, r"[^\n\]") } else { (2, r"[^\n") }
-            }
-            ('[', _) => {
-                in_brackets = true;
-                same(["[^]", "[]"].into_iter().find(|start| rest.starts_with(start)).map_or(1, str::len))
-            }
-            (']', _) => {
-                in_brackets = false;
-                same(1)
-            }
-            ('{', _) if !next.is_some_and(|next| next.is_ascii_digit()) => (1, r"\{"),
-            _ => same(first.len_utf8()),
-        };
-        spelled.push_str(spelling);
-        rest = &rest[length..];
-
-        // A character or a pair of brackets has ended. Whatever in it is not ASCII must match in its own case.
-        if any_case && !in_brackets && !spelled[start..].is_ascii() {
-            let item = spelled.split_off(start);
-            spelled += &match item.starts_with('[') {
-                true => format!("(?:(?-i:[{item}--[:ascii:]])|[{item}&&[:ascii:]])"),
-                false => format!("(?-i:{item})"),
-            };
-        }
-    }
-    Ok(spelled)
-}
-
-fn too_costly(feature: &str) -> Error {
-    Error::new(Code::NotSupported, format!("{feature} in a regular expression is not supported"))
-        .with_detail("With it, a match could take exponential time.")
 }
 
 #[cfg(test)]

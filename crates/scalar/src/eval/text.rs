@@ -94,7 +94,7 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
             let quoted = if function == QuoteIdent { postgres::quoted(text) } else { format::quote_literal(text) };
             check_growth(quoted.len() - text.len()).map(|()| quoted)
         }),
-        RegexpFlags => call.map2(pattern::with_flags),
+        RegexpFlags => call.map2(crate::regex::with_flags),
         SimilarToEscape => call.map2(pattern::from_similar),
         StringToArray => call.leniently(|row| {
             let present = |argument| call.present(argument, row);
