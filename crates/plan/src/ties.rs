@@ -89,7 +89,7 @@ fn sorted_without_clock(operator: &Operator, columns: &mut Vec<Expr>) -> Option<
     for key in &mut window.order {
         if let Some((time, is_reversed)) = order_without_clock(&columns[key.column]) {
             *key = SortKey { column: columns.len(), descending: key.descending != is_reversed, ..*key };
-            columns.push(time.clone());
+            columns.push(time.clone().canonical());
         }
     }
     (columns.len() > width).then_some(operator)

@@ -78,7 +78,7 @@ fn encode_all<T>(sums: impl Iterator<Item = T>, encode: impl Fn(T, &mut Vec<u8>)
     strings.into()
 }
 
-/// The steps before and after an exact sum. Only [`Expr::join_interval`] can fail.
+/// The steps before and after an exact sum. Only [`Expr::join_interval`] and [`Expr::float_quotient`] can fail.
 impl Expr {
     /// The integer that this expression casts to a numeric, if that is all that it does. [`sum_integers`] can sum such
     /// an integer without the cast.
@@ -103,6 +103,11 @@ impl Expr {
     pub fn mean(self, count: Self) -> Self {
         let ty = if let Type::Numeric(_) = self.ty() { Type::Numeric(None) } else { self.ty() };
         step(SumFunction::Mean, [self, count], ty)
+    }
+
+    /// The quotient of two numerics, as a double. It fails if that is too large, and is zero if that is too small.
+    pub fn float_quotient(self, divisor: Self) -> Self {
+        step(SumFunction::FloatQuotient, [self, divisor], Type::Float8)
     }
 
     /// An interval's months, days and microseconds, as bigints.

@@ -21,7 +21,7 @@ impl Expr {
     pub fn can_fail(&self) -> bool {
         work::spend(VISIT_UNITS);
         match self {
-            Self::Call(Function::OrNull, ..) => false,
+            Self::Call(Function::OrNull | Function::Failure, ..) => false,
             Self::Call(function, arguments, ty) if !is_total(*function, arguments, *ty) => true,
             _ => self.children().any(Self::can_fail),
         }
@@ -32,6 +32,17 @@ impl Expr {
         let ty = self.ty();
         if self.can_fail() { Self::Call(Function::OrNull, vec![self], ty) } else { self }
     }
+
+    /// A text that describes the expression's error, or null for a row on which it does not fail. It is never empty.
+    pub fn failure(self) -> Self {
+        if self.can_fail() { Self::Call(Function::Failure, vec![self], Type::Text) } else { Self::null(Type::Text) }
+    }
+
+    /// This value, or else the error that `failure` describes, which is a result of [`Self::failure`].
+    pub fn unless_failure(self, failure: Self) -> Self {
+        let error = Self::Call(Function::FailWith, vec![failure.clone()], self.ty());
+        Self::Case(vec![(failure.test_null(), self)], Box::new(error))
+    }
 }
 
 /// Whether the function itself succeeds, whatever values these arguments have.
@@ -39,8 +50,8 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
     use Function::*;
     match function {
         Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical | LengthClass => true,
-        Parameter | Relabel | OrNull => true,
-        FitLength | Raise(_) | Record => false,
+        Parameter | Relabel | OrNull | Failure => true,
+        FitLength | Raise(_) | FailWith | Record => false,
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),
         Math(function) => is_total_math(function, arguments, ty),
@@ -69,7 +80,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
             matches!(function, Position | Btrim | Ltrim | Rtrim | ConvertTo | Sha(_) | BitCount | UuidFrom)
         }
         List(function) => function != ListFunction::Join,
-        Sum(function) => function != SumFunction::JoinInterval,
+        Sum(function) => !matches!(function, SumFunction::JoinInterval | SumFunction::FloatQuotient),
     }
 }
 

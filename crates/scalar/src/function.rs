@@ -76,6 +76,10 @@ pub enum Function {
     Relabel,
     /// See [`Expr::or_null`](crate::Expr::or_null).
     OrNull,
+    /// See [`Expr::failure`](crate::Expr::failure).
+    Failure,
+    /// Fails with the error that [`Expr::failure`](crate::Expr::failure) has described, unless that is null.
+    FailWith,
 }
 
 /// The functions of arrays, which have one dimension.
@@ -452,6 +456,8 @@ pub enum SumFunction {
     Micros,
     /// See [`Expr::join_interval`](crate::Expr::join_interval).
     JoinInterval,
+    /// See [`Expr::float_quotient`](crate::Expr::float_quotient).
+    FloatQuotient,
 }
 
 /// A comparison operator.

@@ -37,7 +37,11 @@ impl Expr {
                 _,
             ) => nullable(&arguments[0]),
             Self::Call(
-                Function::NullIf | Function::OrNull | Function::Parameter | Function::Time(TimeFunction::ToChar),
+                Function::NullIf
+                | Function::OrNull
+                | Function::Failure
+                | Function::Parameter
+                | Function::Time(TimeFunction::ToChar),
                 ..,
             )
             | Self::Call(Function::Sum(SumFunction::ExactNumeric | SumFunction::Mean), ..) => true,
@@ -54,7 +58,11 @@ impl Expr {
             Self::Literal(value, _) => *value == Value::Null,
             Self::Now
             | Self::Call(
-                Function::IsNull | Function::Same | Function::Record | Function::List(ListFunction::Key { .. }),
+                Function::IsNull
+                | Function::Same
+                | Function::Record
+                | Function::Failure
+                | Function::List(ListFunction::Key { .. }),
                 ..,
             ) => false,
             Self::Call(

@@ -51,7 +51,7 @@ pub(super) fn find(root: &Relation) -> [HashSet<Relation>; 2] {
 /// Whether `part` is a projection that uses `now()` in a solvable way. Its columns may be keys of a join, which they could
 /// not be if they were inlined into the join's condition. An unsolvable projection such as `now() - at` is still inlined,
 /// since the comparison that reads it may make it solvable.
-fn projects_now(part: &Relation) -> bool {
+pub(super) fn projects_now(part: &Relation) -> bool {
     let Operator::Project { exprs, .. } = part.operator() else { return false };
     exprs.iter().any(Expr::mentions_now) && exprs.iter().all(|expr| turning_points(expr).is_some())
 }

@@ -9,11 +9,13 @@
 //! Each module adds the methods for its operators to [`Lowering`], and they recurse through [`Lowering::lower`].
 //!
 //! Invariant: an expression that can fail is never moved below an operator that might have removed the failing row,
-//! unless it is the key of a join. `partners.rs` keeps the rows that a join would remove from such a key.
+//! unless it is the key of a join. `carried/` moves errors up through the operators that store rows, and `partners.rs`
+//! keeps the rows that a join would remove from the keys that can fail.
 
 mod aggregate;
 mod apply;
 mod barriers;
+mod carried;
 mod computed;
 mod context;
 mod demand;
@@ -73,7 +75,7 @@ pub(crate) struct Lowered {
 /// Plans a relation that has been [prepared](crate::prepare).
 pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
     let relation = join::regroup_joins(&rewrite::forgive_compared_values(relation));
-    let relation = &rewrite::avoid_pairs(&partners::drop_failing_strays(&relation));
+    let relation = &rewrite::avoid_pairs(&partners::drop_failing_strays(&carried::carry_errors(&relation)));
     let [barriers, barriers_for_now] = barriers::find(relation);
     let mut lowering = Lowering {
         context,

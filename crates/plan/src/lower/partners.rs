@@ -449,7 +449,7 @@ impl Partner {
 }
 
 /// Whether `expr` can fail other than where a sum, a difference or a product overflows.
-fn can_fail_beyond_overflow(expr: &Expr) -> bool {
+pub(super) fn can_fail_beyond_overflow(expr: &Expr) -> bool {
     expr.can_fail() && (expr.children().any(can_fail_beyond_overflow) || fails_itself_beyond_overflow(expr))
 }
 

@@ -1,6 +1,6 @@
 //! Tracks the rows for which an expression has failed. Usually there are none, and then nothing is allocated.
 
-use deltaflow_model::Error;
+use deltaflow_model::{Code, Column, Error, Layout, Value};
 
 /// The first error of each row that has one, in increasing order of rows.
 #[derive(Clone, Default)]
@@ -53,4 +53,20 @@ impl Failures {
     pub(crate) fn into_vec(self) -> Vec<(u32, Error)> {
         self.0
     }
+
+    /// For each of `len` rows, null, or the position of its error's code in [`Code::ALL`], a space and the message.
+    pub(crate) fn described(self, len: usize) -> Column {
+        let mut texts = vec![Value::Null; len];
+        for (row, Error { code, message, .. }) in self.0 {
+            let code = Code::ALL.iter().position(|&known| known == code).expect("it lists them all");
+            texts[row as usize] = Value::Bytes(format!("{code} {message}").into());
+        }
+        Column::from_values(Layout::Bytes, texts.iter().map(Value::as_ref))
+    }
+}
+
+/// The error that one of the texts of [`Failures::described`] stands for.
+pub(super) fn described_error(description: &str) -> Error {
+    let (code, message) = description.split_once(' ').expect("a description has both");
+    Error::new(Code::ALL[code.parse::<usize>().expect("a description begins with a number")], message)
 }

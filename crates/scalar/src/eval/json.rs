@@ -138,6 +138,8 @@ pub(super) fn to_json(value: ValueRef<'_>, ty: Type) -> String {
     let text = text::to_string(value, ty);
     match TypeFamily::of(ty) {
         _ if value == ValueRef::Null => "null".into(),
+        // Of the types that are stored as integers, only these are numbers in JSON. An `oid` is a string.
+        TypeFamily::Integer if !matches!(ty, Type::Int2 | Type::Int4 | Type::Int8) => quote(&text),
         TypeFamily::Bool => (text == "t").to_string(),
         TypeFamily::Json | TypeFamily::Integer | TypeFamily::Numeric => text,
         TypeFamily::Float if text.ends_with(|last: char| last.is_ascii_digit()) => text,

@@ -1,4 +1,5 @@
-//! Mathematical functions. Those of floats come from `libm` and not the system, so that every node gets the same bits.
+//! Mathematical functions. Those of floats come from libraries and not the system, so that every node gets the same bits.
+//! Where the C library under PostgreSQL nearly always gives the nearest double, they come from `pxfm`, which always does.
 
 use deltaflow_model::{Code, Error, Result, Type};
 
@@ -88,22 +89,22 @@ fn of_floats(function: MathFunction, call: &Call<'_>) -> Evaluated {
         Sqrt => call.map(|a: f64| if a < 0.0 { Err(errors::negative_root()) } else { Ok(a.sqrt()) }),
         Cbrt => call.map(libm::cbrt),
         Power => call.map2(power),
-        Exp => call.map(|a: f64| checked_float(libm::exp(a), Type::Float8, a.is_infinite(), a.is_infinite())),
-        Ln => call.map(|a| positive(a).map(libm::log)),
+        Exp => call.map(|a: f64| checked_float(pxfm::f_exp(a), Type::Float8, a.is_infinite(), a.is_infinite())),
+        Ln => call.map(|a| positive(a).map(pxfm::f_log)),
         Log => call.map(|a| positive(a).map(libm::log10)),
-        Sin => partial(libm::sin),
-        Cos => partial(libm::cos),
-        Tan => partial(libm::tan),
-        Asin => partial(libm::asin),
-        Acos => partial(libm::acos),
-        Atan => call.map(libm::atan),
+        Sin => partial(pxfm::f_sin),
+        Cos => partial(pxfm::f_cos),
+        Tan => partial(pxfm::f_tan),
+        Asin => partial(pxfm::f_asin),
+        Acos => partial(pxfm::f_acos),
+        Atan => call.map(pxfm::f_atan),
         Asinh => call.map(libm::asinh),
         Acosh => partial(|a| if a < 1.0 { f64::NAN } else { libm::acosh(a) }),
         Atanh => partial(libm::atanh),
         Sinh => call.map(libm::sinh),
         Cosh => call.map(libm::cosh),
         Tanh => call.map(libm::tanh),
-        Atan2 => call.map2(libm::atan2),
+        Atan2 => call.map2(pxfm::f_atan2),
         Radians => call.map(|a: f64| scaled(a, a * RADIANS_PER_DEGREE)),
         Degrees => call.map(|a: f64| scaled(a, a / RADIANS_PER_DEGREE)),
         _ => unreachable!("{function:?} takes no floats"),
@@ -151,5 +152,5 @@ fn power(base: f64, exponent: f64) -> Result<f64> {
         return Err(errors::complex_power());
     }
     let unbounded = base.is_infinite() || exponent.is_infinite();
-    checked_float(libm::pow(base, exponent), Type::Float8, unbounded, unbounded || base == 0.0)
+    checked_float(pxfm::f_pow(base, exponent), Type::Float8, unbounded, unbounded || base == 0.0)
 }

@@ -170,6 +170,7 @@ impl<'a> Rows<'a> {
                 let Evaluated { column, failures } = spread(&arguments[0]);
                 Evaluated::from(column).failing(failures).column.into()
             }
+            Expr::Call(Function::Failure, arguments, _) => spread(&arguments[0]).failures.described(self.len()).into(),
             Expr::Call(function, arguments, ty) => return self.call(*function, arguments, *ty),
             Expr::And(terms) => logic::connect(false, terms.iter().map(spread), self.len()),
             Expr::Or(terms) => logic::connect(true, terms.iter().map(spread), self.len()),
@@ -260,6 +261,10 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Modulo => arithmetic::modulo(call),
         Function::Negate => arithmetic::negate(call),
         Function::Raise(code) => call.map(|message: &str| Err::<bool, _>(Error::new(code, message))),
+        Function::Failure => unreachable!("it is not given its argument's values"),
+        Function::FailWith => {
+            call.map(|description: &str| Err::<ValueRef<'_>, _>(failures::described_error(description)))
+        }
         Function::Math(function) => math::apply(function, call),
         Function::Text(function) => text::apply(function, call),
         Function::Time(function) => time::apply(function, call),

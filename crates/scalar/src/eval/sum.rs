@@ -1,6 +1,7 @@
 //! The steps before and after an exact sum, which [`crate::aggregate`] describes.
 
 use super::Evaluated;
+use super::arithmetic::checked_float;
 use super::call::Call;
 use crate::numeric::{Numeric, Rounding};
 use crate::types::TypeFamily;
@@ -16,6 +17,13 @@ pub(super) fn apply(function: SumFunction, call: &Call<'_>) -> Evaluated {
             TypeFamily::Float => call.map2(|sum: f64, count: i64| (count != 0).then(|| sum / count as f64)),
             _ => call.map2(|sum: Interval, count: i64| sum.scaled(|part| part / count as f64).ok()),
         },
+        FloatQuotient => call.map2(|dividend: Numeric, divisor: Numeric| {
+            /// Twice the digits of a double, so that rounding to these all but never changes the nearest double.
+            const DIGITS: i32 = 34;
+            let scale = (DIGITS + divisor.whole_digits() - dividend.whole_digits()).max(0);
+            let quotient = dividend.divide(divisor, scale as u32, Rounding::Nearest)?;
+            checked_float(quotient.to_float(), call.ty, false, true)
+        }),
         Months => call.map(|interval: Interval| i64::from(interval.months)),
         Days => call.map(|interval: Interval| i64::from(interval.days)),
         Micros => call.map(|interval: Interval| interval.micros),

@@ -4,6 +4,7 @@ use std::mem::take;
 
 use deltaflow_ir::{JoinType, Operator, Ranking, Window};
 use deltaflow_model::{Code, Error, Result, SortKey, Type};
+use deltaflow_scalar::postgres::unconstrained;
 use deltaflow_scalar::{Comparison, Expr, Function};
 use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
@@ -194,8 +195,11 @@ impl Binder<'_> {
             let sides = vec![shared_column(scope, name, "left")?, shared_column(&right, name, "right")?];
             let copies = self.copy_row(&sides)?;
             let mut values = self.unify("JOIN/USING", copies)?;
+            // An inner join shows the right value if only the left one has to be converted.
+            let is_converted = [0, 1].map(|side| sides[side].ty() != Some(unconstrained(values[side].ty())));
             equalities.push(self.apply("=", sides)?);
             let expr = match kind {
+                FromJoinKind::Inner if is_converted == [true, false] => values.remove(1),
                 FromJoinKind::Inner | FromJoinKind::Left => values.remove(0),
                 FromJoinKind::Right => values.remove(1),
                 FromJoinKind::Full => Expr::Coalesce(values),

@@ -80,7 +80,8 @@ fn statistic(
         _ => [x, y],
     }
     .map(Expr::exact_numeric);
-    let has_infinity = over_rows(AggregateFunction::Count, call("+", &x, &y)?)?.compare(Comparison::Lt, count.clone());
+    let [finite_x, finite_y] = [&x, &y].map(|value| over_rows(AggregateFunction::Count, value.clone()));
+    let is_finite = [finite_x?, finite_y?].map(|finite| finite.compare(Comparison::Eq, count.clone()));
     let [sum_x, sum_y] = [&x, &y].map(|value| over_rows(AggregateFunction::Sum, value.clone()));
     let sums = [(&x, sum_x?), (&y, sum_y?)];
     // The count times the sum of the products of two arguments' deviations from their means.
@@ -91,36 +92,40 @@ fn statistic(
     let xy = excess(0, 1)?;
     let is_zero = |value: &Expr| call("=", value, &Expr::bigint(0));
     let null = || Expr::null(Type::Float8);
-    let mut specials = vec![
-        (count.clone().compare(Comparison::Le, Expr::bigint((name == "covar_samp").into())), null()),
-        (has_infinity, Expr::Literal(float_to_word(f64::NAN).into(), Type::Float8)),
-    ];
-    let value = if name.starts_with("covar") || name.starts_with("regr_s") && name != "regr_slope" {
-        let mean = call("/", &float(xy)?, &count)?;
-        if name.starts_with("covar") {
-            call("/", &mean, &count.clone().shift_count(-i64::from(name == "covar_samp")))?
-        } else {
-            mean
+    let is_too_few = count.clone().compare(Comparison::Le, Expr::bigint((name == "covar_samp").into()));
+    let mut specials = vec![(is_too_few, null())];
+    let exact_count = count.clone().cast(Type::Numeric(None), Coercion::Implicit)?;
+    // Only a quotient becomes a float, since its two parts may be far beyond the range of one.
+    let value = match name {
+        "regr_sxx" | "regr_sxy" | "regr_syy" => xy.float_quotient(exact_count),
+        "covar_pop" | "covar_samp" => {
+            xy.float_quotient(call("*", &exact_count, &count.shift_count(-i64::from(name == "covar_samp")))?)
         }
-    } else {
-        let xx = excess(0, 0)?;
-        specials.push((is_zero(&xx)?, null()));
-        match name {
-            "regr_slope" => call("/", &float(xy)?, &float(xx)?)?,
-            "regr_intercept" => {
-                let dividend = call("-", &call("*", &sums[1].1, &xx)?, &call("*", &sums[0].1, &xy)?)?;
-                call("/", &float(dividend)?, &float(call("*", &xx, &count)?)?)?
-            }
-            _ => {
-                let yy = excess(1, 1)?;
-                specials.push((is_zero(&yy)?, if name == "corr" { null() } else { float(Expr::bigint(1))? }));
-                let spread = float(call("*", &xx, &yy)?)?;
-                match name {
-                    "corr" => call("/", &float(xy)?, &Expr::call("sqrt", vec![spread])?)?,
-                    _ => call("/", &float(call("*", &xy, &xy)?)?, &spread)?,
+        _ => {
+            // A constant argument decides the result, even if the other is not finite.
+            let xx = excess(0, 0)?;
+            specials.push((Expr::and([is_finite[0].clone(), is_zero(&xx)?]), null()));
+            match name {
+                "regr_slope" => xy.float_quotient(xx),
+                "regr_intercept" => {
+                    let dividend = call("-", &call("*", &sums[1].1, &xx)?, &call("*", &sums[0].1, &xy)?)?;
+                    dividend.float_quotient(call("*", &xx, &count)?)
+                }
+                _ => {
+                    let yy = excess(1, 1)?;
+                    let if_level = if name == "corr" { null() } else { float(Expr::bigint(1))? };
+                    specials.push((Expr::and([is_finite[1].clone(), is_zero(&yy)?]), if_level));
+                    let square = call("*", &xy, &xy)?.float_quotient(call("*", &xx, &yy)?);
+                    match name {
+                        "corr" => {
+                            call("*", &float(Expr::call("sign", vec![xy])?)?, &Expr::call("sqrt", vec![square])?)?
+                        }
+                        _ => square,
+                    }
                 }
             }
         }
     };
+    specials.push((!Expr::and(is_finite), Expr::Literal(float_to_word(f64::NAN).into(), Type::Float8)));
     Ok(Expr::Case(specials, Box::new(value)))
 }

@@ -46,7 +46,8 @@ impl Spread {
         let sum = over_rows(AggregateFunction::Sum, number.clone())?;
         let degrees = count.clone().shift_count(-i64::from(self.is_of_sample));
         let excess = call("-", &call("*", &squares, &count)?, &call("*", &sum, &sum)?)?;
-        let variance = call("/", &excess, &call("*", &count.clone().cast(numeric, Coercion::Implicit)?, &degrees)?)?;
+        let divisor = call("*", &count.clone().cast(numeric, Coercion::Implicit)?, &degrees)?;
+        let variance = if is_float { excess.clone().float_quotient(divisor) } else { call("/", &excess, &divisor)? };
 
         let ty = if is_float { Type::Float8 } else { numeric };
         let spread = match (self.is_root, variance.cast(ty, Coercion::Explicit)?) {

@@ -103,7 +103,9 @@ impl MeasureBuilder<'_> {
         let mut value = call.filtered_argument();
         let original = value.clone();
         if call.distinct && matches!(call.function, Count | Sum | Avg | List) {
-            let distinct = self.distinct.insert(value.canonical());
+            // The canonical form of an interval has lost its months and days, which a sum needs.
+            let sums_intervals = call.function != Count && value.ty() == Type::Interval;
+            let distinct = self.distinct.insert(if sums_intervals { value } else { value.canonical() });
             value = Expr::Column(0, distinct.ty());
         }
         let is_present = match (&call.filter, &self.distinct) {

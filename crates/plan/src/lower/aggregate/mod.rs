@@ -175,7 +175,16 @@ impl Lowering<'_> {
 
     /// Computes `measures` over the distinct values of the last column of `rows`. The other columns are the keys.
     fn reduce_distinct(&mut self, rows: Stream, measures: &[Measure]) -> Stream {
-        let values = self.distinct(rows);
+        let keys = rows.width() - 1;
+        let argument = &rows.map.project[keys];
+        // Of equal intervals, such as a month and 30 days, one stands for all.
+        let values = if argument.ty() == Type::Interval && argument.clone().canonical() != *argument {
+            let columns = [&rows.map.project[..], &[argument.clone().canonical()]].concat();
+            let window = Window::extreme((0..keys).chain([keys + 1]).collect(), keys, false);
+            self.top(&rows.with_project(columns), &window, 1).select(0..=keys)
+        } else {
+            self.distinct(rows)
+        };
         let mut project = values.columns();
         let value = project.split_off(project.len() - 1);
         project.extend(measures.iter().map(|measure| inline(&measure.of, &value)));
