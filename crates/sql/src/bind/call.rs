@@ -129,8 +129,11 @@ impl Binder<'_> {
             _ if let ([value], Some(known)) =
                 (&arguments.values[..], TYPES.iter().find(|known| known.name == name && !known.ty.is_of_catalog())) =>
             {
-                let value = self.operand(value)?;
-                self.coerce(value, known.ty, Coercion::Explicit)?
+                match self.operand(value)? {
+                    // Only a literal takes the type at once. A parameter goes to the function that converts to it.
+                    value @ BoundOperand::Parameter(_) if known.ty == Type::Date => self.apply(&name, vec![value])?,
+                    value => self.coerce(value, known.ty, Coercion::Explicit)?,
+                }
             }
             _ => self.call(&name, arguments.values)?,
         };

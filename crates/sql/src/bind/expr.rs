@@ -206,7 +206,10 @@ impl Binder<'_> {
             ) => Expr::number(&format!("-{digits}")),
             (UnaryOperator::PGCubeRoot, _) => self.call("cbrt", [argument]),
             (UnaryOperator::PGAbs, _) => self.call("abs", [argument]),
-            (UnaryOperator::PGSquareRoot, _) => self.call("sqrt", [argument]),
+            (UnaryOperator::PGSquareRoot, _) => {
+                let square = self.folded(argument, Type::Float8)?;
+                self.apply("sqrt", vec![square.into()])
+            }
             _ => self.call(&operator.to_string(), [argument]),
         }
     }

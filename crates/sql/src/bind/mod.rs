@@ -66,6 +66,8 @@ const MAX_DEPTH: usize = 200;
 pub(crate) struct Binder<'a> {
     pub catalog: &'a Catalog,
     pub parameters: QueryParameters<'a>,
+    /// The index of each parameter that occurs in the statement that is being described.
+    used_parameters: BTreeSet<usize>,
     /// The expression that `now()` binds to.
     pub now: Expr,
     /// The expression that `statement_timestamp()` binds to.
@@ -179,6 +181,7 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             parameters,
+            used_parameters: BTreeSet::new(),
             now: Expr::Now,
             statement_time: Expr::Now,
             seed: Cell::default(),

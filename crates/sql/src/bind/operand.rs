@@ -148,14 +148,15 @@ impl Binder<'_> {
         constant.or(self.is_only_described().then_some(stand_in))
     }
 
-    /// The types of the parameters of the statement that has been described. Fails if one has none, since it is not used.
+    /// The types of the parameters of the statement that has been described. Fails if one has no type and no use.
     pub(crate) fn parameter_types(&self) -> Result<Vec<Type>> {
         let QueryParameters::Open(types) = &self.parameters else { unreachable!("given values have types") };
         let unknown = |number| {
             Error::new(Code::IndeterminateType, format!("could not determine data type of parameter ${number}"))
                 .with_hint("Check that the statement uses it. Within quotes, a placeholder is only text.")
         };
-        (1_usize..).zip(types).map(|(number, ty)| ty.ok_or_else(|| unknown(number))).collect()
+        let if_used = |index| self.used_parameters.contains(&index).then_some(Type::Text);
+        types.iter().enumerate().map(|(index, ty)| ty.or(if_used(index)).ok_or_else(|| unknown(index + 1))).collect()
     }
 
     /// Calls the overload of a function or operator that suits the arguments.
@@ -239,6 +240,7 @@ impl Binder<'_> {
                 self.copy(&argument.into())
             }
             QueryParameters::Open(types) => {
+                self.used_parameters.insert(index);
                 types.resize(types.len().max(number), None);
                 Ok(types[index].map_or(BoundOperand::Parameter(index), |ty| Expr::null(ty).into()))
             }

@@ -42,14 +42,12 @@ impl Binder<'_> {
         let (SetExpr::Select(select), Operator::Project { exprs, .. }) = (syntax, query.relation.operator()) else {
             return Ok(query);
         };
-        let is_cast = |item: &SelectItem| match item {
-            SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } => {
-                matches!(value, ast::Expr::Cast { .. } | ast::Expr::TypedString(_))
-            }
-            _ => false,
+        let has_type = |item: &SelectItem| match item {
+            SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } => !is_literal(value),
+            _ => true,
         };
         let is_typed =
-            |at: usize| select.projection.len() == query.fields.len() && select.projection.get(at).is_some_and(is_cast);
+            |at: usize| select.projection.len() == query.fields.len() && select.projection.get(at).is_some_and(has_type);
         let is_text = |at: usize| matches!(exprs[at], Expr::Literal(_, Type::Text));
         if !(0..exprs.len()).any(|at| is_text(at) && is_typed(at)) {
             return Ok(query);
@@ -93,6 +91,13 @@ impl Binder<'_> {
         let cast = |(index, field): (usize, &Field)| self.coerce(operand(side, index), field.ty, Coercion::Implicit);
         Ok(project(side.relation.clone(), fields.iter().enumerate().map(cast).try_collect()?))
     }
+}
+
+fn is_literal(mut value: &ast::Expr) -> bool {
+    while let ast::Expr::Nested(inner) = value {
+        value = inner;
+    }
+    matches!(value, ast::Expr::Value(_))
 }
 
 /// One column of a query. A quoted literal or `NULL` in the select list can still take any type.

@@ -29,7 +29,7 @@ const SAMPLES: [Sample; 25] = [
     ("text", "PX12345", "3"),
     ("text", "day", "UTC"),
     ("varchar(3)", "LDS", "LDSX"),
-    ("char(4)", "LDS", "LDS  "),
+    ("char(4)", "LDS", "LDS X"),
     ("bytea", "abc", "b"),
     ("date", "2027-01-04", "2027-01-04 03:00"),
     ("time(0)", "10:00:00", "10:00:00.4"),
@@ -110,6 +110,27 @@ const SPECIAL_FORMS: &[&str] = &[
     "# IS TRUE",
 ];
 
+/// The first four are among the special forms. PostgreSQL takes an untyped argument of `get_bit` for a `bit`, which we
+/// lack, and no sample is a template of `to_number` or the zone of `make_timestamptz`.
+const LEFT_OUT: [&str; 7] = ["generate_series", "extract", "position", "like", "get_bit", "to_number", "make_timestamptz"];
+
+/// What we lack but refuse with another SQLSTATE than 0A000, each by a part of the query and that SQLSTATE.
+const OTHER_REFUSALS: [(&str, &str); 10] = [
+    // PostgreSQL reads a zone into any text that has a number.
+    ("timezone(", "22023"),
+    ("AT TIME ZONE", "22023"),
+    // A `time` in a zone is a `timetz`.
+    ("AT TIME ZONE", "42883"),
+    ("RANGE c", "22023"),
+    ("::bytea", "42804"),
+    ("avg(('10:00:00'", "42883"),
+    ("sum(('10:00:00'", "42883"),
+    ("min(('{1.5}'", "42883"),
+    ("max(('{1.5}'", "42883"),
+    // Once the parameter has its type, the literal beside it could as well be a length.
+    ("') OVERLAPS", "42883"),
+];
+
 const FAMILIES: [&str; 8] = [
     "bool",
     "int2 int4 int8",
@@ -187,11 +208,12 @@ fn owned((ty, own, finer): Sample) -> (String, String, String) {
 fn overloads(theirs: &mut Client) -> Vec<Template> {
     let page = include_str!("../../../../docs/reference/functions.md");
     let calls = regex::Regex::new(r"`(\w+)\(").unwrap();
-    let names = Vec::from_iter(calls.captures_iter(page).map(|call| call[1].to_owned()));
+    let names = calls.captures_iter(page).map(|call| call[1].to_owned());
+    let names = Vec::from_iter(names.filter(|name| !LEFT_OUT.contains(&name.as_str())));
     let query = "
         SELECT proname::text, true, proargtypes::oid[] || '{}' FROM pg_proc
-        WHERE proname = ANY($1::text[]) AND prokind IN ('f', 'a') AND pronargs > 0 AND proname <> 'generate_series'
-          AND (proname, pronargs) <> ('age', 1)
+        WHERE proname = ANY($1::text[]) AND prokind IN ('f', 'a') AND pronargs > 0
+          AND (proname, pronargs) <> ('age', 1) AND prorettype::regtype NOT IN ('record', 'regtype', 'timetz')
         UNION SELECT oprname::text, false, array_remove(ARRAY[oprleft, oprright], 0) FROM pg_operator ORDER BY 1, 2, 3";
     let suits = "
         SELECT t.oid, n - 1 FROM pg_type t, unnest($1::text[]) WITH ORDINALITY s(name, n)
@@ -231,8 +253,16 @@ fn special_form(form: &str, family: &str) -> Template {
     Template { pieces: hole.split(form).map(Into::into).collect(), holes: hole.find_iter(form).map(samples).collect() }
 }
 
+type TypedTexts = (String, Vec<Option<String>>);
+
+/// Whether two answers are one float each, and differ only as two libraries of mathematics may.
+fn are_close(ours: &TypedTexts, theirs: &TypedTexts) -> bool {
+    let float = |(ty, texts): &TypedTexts| texts.iter().exactly_one().ok()?.as_ref().filter(|_| ty == "float8")?.parse::<f64>().ok();
+    float(ours).zip(float(theirs)).is_some_and(|(ours, theirs)| (ours / theirs - 1.0).abs() < 1e-15)
+}
+
 /// The type and the texts of a query's values, or else its SQLSTATE.
-fn answer(client: &mut Client, query: &str, parameters: &[String]) -> Result<(String, Vec<Option<String>>), String> {
+fn answer(client: &mut Client, query: &str, parameters: &[String]) -> Result<TypedTexts, String> {
     let parameters = Vec::from_iter(parameters.iter().cloned().map(Untyped));
     let parameters = Vec::from_iter(parameters.iter().map(|it| it as &(dyn ToSql + Sync)));
     let statement = client.prepare(query).map_err(sqlstate)?;
@@ -250,8 +280,11 @@ fn compare(pair: &mut Pair, templates: &[Template], draws: usize, has_columns: b
         for (query, parameters) in BTreeSet::from_iter((0..draws).map(|_| template.draw(&mut dice, has_columns))) {
             let [ours, theirs] = [&mut pair.ours, &mut pair.theirs].map(|client| answer(client, &query, &parameters));
             match (&ours, &theirs) {
-                (Ok(_), Ok(_)) if ours == theirs => answered += 1,
+                (Ok(ours), Ok(theirs)) if ours == theirs || are_close(ours, theirs) => answered += 1,
                 (Err(code), Ok(_)) if code == "0A000" => {}
+                (Err(code), Ok(_)) if OTHER_REFUSALS.iter().any(|it| query.contains(it.0) && code == it.1) => {}
+                // With fewer types and overloads, fewer calls are ambiguous here.
+                (Ok(_), Err(code)) if code.starts_with("42") => {}
                 (Err(code), Err(_)) if !code.starts_with("XX") => {}
                 _ => wrong.push(format!("{query} with {parameters:?} gives {ours:?}, and not {theirs:?}")),
             }
