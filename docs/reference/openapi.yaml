@@ -195,13 +195,17 @@ paths:
           schema: { type: string }
         - name: after
           in: query
-          description: Sends just the changes later than this time, which any gateway may have declared complete.
-          schema: { $ref: "#/components/schemas/Time" }
+          description: Sends just the changes later than this time or position, which any gateway may have declared complete.
+          schema: { type: [integer, string] }
+        - name: positions
+          in: query
+          description: Gives each complete time a position, which only the same answer accepts as `after`.
+          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/bigint"
         - name: Last-Event-ID
           in: header
           description: Takes the place of `after`.
-          schema: { $ref: "#/components/schemas/Time" }
+          schema: { type: [integer, string] }
       responses:
         "200":
           description: The schema is that of each line, or of each event's `data`.
@@ -649,6 +653,11 @@ components:
           type: [integer, "null"]
           format: int64
           description: No row with this event time or an earlier one will be accepted. Null where no lateness is involved.
+        position: { type: string, description: "This time in this answer, to resume after." }
+        suspended:
+          type: array
+          description: In the first such line of a subscription to `*`, the views that it leaves out.
+          items: { type: string }
 
     Head:
       type: object

@@ -495,6 +495,29 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [Replicated types](bug-replicated-types-compare-as-text.md): Replicated columns of other types were compared as text
 - [Inherited rows](bug-source-drops-inherited-rows.md): A replicated parent lacked the rows of the tables that inherit from it
 - [Expiring rows](bug-transaction-outlives-its-rows.md): A transaction acted on rows that had expired by its stamp
+- [history-01](bug-history-01-expired-row-returns-after-two-updates.md): A second update brought back an expired row
+- [history-02](bug-history-02-expiry-behind-a-view.md): A transaction relied on an expired row through a view
+- [history-03](bug-history-03-expiry-before-the-first-write.md): A row was copied out after it had expired
+- [history-04](bug-history-04-expiry-of-a-row-that-hid-others.md): A serializable read missed the expiry of a row that it did not return
+- [history-06](bug-history-06-search-fails-on-excluded-rows.md): A query failed only under `SERIALIZABLE`
+- [review-01](bug-review-01-expiry-behind-a-materialized-view.md): `FOR UPDATE` of a view vouched for an expired row
+- [review-02](bug-review-02-expiry-of-a-row-that-hid-another.md): An expiry that brought in another row went unnoticed
+- [review-03](bug-review-03-expiry-before-the-table-is-changed.md): A copy kept a row that had expired before `TRUNCATE`
+- [review-04](bug-review-04-retention-makes-excluded-rows-fail.md): A retention made writes fail on rows that they exclude
+- [review-09](bug-review-09-own-shorter-retention.md): A script acted on the rows that it had just expired
+- [follow-26](bug-follow-26-view-of-the-clock-goes-stale.md): A serializable transaction relied on a row that had left a view by `now()`
+- [follow-32](bug-follow-32-search-lists-every-pair.md): A serializable query took minutes on a table with a retention
+- [K19](bug-K19-stream-of-expiries-is-counted.md): Rows that expire in a stream were counted after they had gone
+- [K81](bug-K81-renewing-rows-that-keep-expiring.md): A statement that renewed rows that keep expiring always failed
+- [operator-01](bug-operator-01-resuming-across-a-restore.md): A subscriber resumed across a restore
+- [follow-15](bug-follow-15-live-query-across-a-restore.md): A live query and `SUBSCRIBE` resumed across a restore
+- [follow-16](bug-follow-16-live-query-in-another-table.md): A live query resumed in a table that hid its own
+- [clients-01](bug-clients-01-live-query-after-a-new-column.md): A live query resumed in the answer that has a new column
+- [clients-13](bug-clients-13-renewed-token-with-other-values.md): A page kept one customer's rows under another's token
+- [known-04](bug-known-04-as-of-between-two-ticks.md): A read between two ticks had rows that had expired
+- [K20](bug-K20-all-views-leaves-some-out.md): `views=*` left out suspended views in silence
+- [core-01](bug-core-01-do-nothing-after-a-new-key.md): `ON CONFLICT DO NOTHING` replaced a row
+- [core-02](bug-core-02-now-from-before-an-outage.md): `now()` was the time at which an outage began
 - [Old files](bug-load-forgets-files.md): `load` repeated a file that it had not met for a week
 - [Final windows](bug-sink-deletes-final-windows.md): A sink deleted final windows when they expired
 - [Purged values](bug-access-purged-values-in-logs.md): A purged value lived on in the audit log and the server's log

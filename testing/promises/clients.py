@@ -74,7 +74,7 @@ class Client:
         return attempts[-1]["answer"] if attempts and (attempts[-1]["status"] == 200 or error_code(attempts[-1]) in done) else None
 
     def listen(self, options, seconds, after=None, token=None, gateway=None, ends=None, kind="stream", **fields):
-        """One connection of a subscription. Returns the status, the last complete time, and the error line if there was one."""
+        """One connection of a subscription. Returns the status, the last complete time or its position, and the error line if there was one."""
         event = dict(gateway=gateway or self.gateway(), t0=now(), status=NOT_SENT, after=after, heard=[], **fields)
         lines, last, error, connection = [], None, None, None
         try:
@@ -91,7 +91,8 @@ class Client:
                 if not line.endswith(b"\n"): break
                 lines.append(line)
                 if line.startswith(b'{"complete"'):
-                    last = json.loads(line)["complete"]
+                    declared = json.loads(line)
+                    last = declared.get("position", declared["complete"])
                     event["heard"].append(now())
                 elif line.startswith(b'{"error"'):
                     error = event["error"] = json.loads(line)["error"]

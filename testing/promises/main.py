@@ -3,7 +3,7 @@ import argparse, glob, json, multiprocessing, os, re, shutil, subprocess, sys, t
 import pyarrow as pa
 import rig
 from rig import say
-import clients, faults, journeys, state_forms, triggers, zones
+import clients, faults, journeys, passing_time, state_forms, triggers, zones
 from record import History, Recorder, call, now
 from schema import *
 
@@ -87,6 +87,12 @@ def restore(run):
     log("readable", name="the restored archive", readable=rig.until(archive, 90, 0.5))
     result = call(server.addr, "GET", f"/v1/subscribe?views=v_beats&after={at}", timeout=10, token=run.token)
     log("restored-subscription", **result)
+    # The original still serves, and declares times that the restored views have too.
+    mover = clients.Client(run, "mover")
+    for options in ({"views": "v_beats"}, {"views": "v_beats", "positions": "true"}):
+        _, last, _ = mover.listen(options, 0.5, ends=lambda: False, kind="bystander")
+        time.sleep(0.5)
+        if last: mover.listen(options, 0.1, last, gateway=server.addr, kind="restored-subscription")
     server.kill()
 
 
@@ -106,7 +112,7 @@ def record(run):
         for _ in range(batches): loader.send(*loader.make(rows))
     journeys.load(run)
     nemesis.log("settings", t0=now(), **{key: getattr(run, key) for key in ("seed", "seconds", "shape", "memory", "faults", "ddl", "rate")})
-    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run), journeys.group(run)]]
+    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run), journeys.group(run)]]
     for process in processes: process.start()
     dealer = rig.background(nemesis.guarded, nemesis.main)
     time.sleep(run.seconds)
@@ -126,8 +132,8 @@ def record(run):
         shutil.copy(path, run.out + "/logs")
         lines = open(path, errors="replace").readlines()
         nemesis.log("node-log", node=os.path.basename(path), panics=["".join(lines[i:i + 2])[:500] for i, line in enumerate(lines) if "panicked at" in line][:5])
-    nemesis.end(*nemesis.pids())
     restore(run)
+    nemesis.end(*nemesis.pids())
 
 
 def main():

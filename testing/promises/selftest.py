@@ -91,6 +91,9 @@ def resumed_into_another_view(history):
         if not stream["after"]: stream["data"] = history.bytes(stream).replace(b"[1,[1,", b"[1,[1,1")
 
 
+def expired_row_noted(history): next(e for e in history["oldest-noted"] if e["status"] == 200)["answer"]["time"] += 7_000
+
+
 def place_lost(history):
     history["fault"].clear()
     resumed = next(e for e in history["stream"] if e["client"] == "follow-bank" and e["after"])
@@ -116,7 +119,7 @@ LIES = [(applied_but_never_sent, "total"), (acknowledged_but_lost, "total"), (wr
         (history_gone, "resume"), (status_500, "status"), (node_exits, "alive"), (over_budget, "memory"),
         (wrong_answers, "reads as-of queries lookups backfill archive"), (wrong_live_queries, "live"),
         (resend_accepts_more, "altered-resend"), (swept_row_lost, "sweep"), (stale_read_after_revocation, "revoke-stale"), (another_choice, "same-choice"),
-        (resumed_into_another_view, "resumed-name"), (place_lost, "kept-place")]
+        (resumed_into_another_view, "resumed-name"), (place_lost, "kept-place"), (expired_row_noted, "expiry")]
 
 
 def main(run):

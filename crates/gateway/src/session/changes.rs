@@ -236,7 +236,7 @@ pub(super) fn takes_same_rows(table: &Table, later: &Table) -> bool {
     };
     table.fields.len() <= later.fields.len()
         && table.fields.iter().zip(&later.fields).all(is_same)
-        && (&table.defaults, &table.precisions) == (&later.defaults, &later.precisions)
+        && (&table.defaults, &table.precisions, &table.key) == (&later.defaults, &later.precisions, &later.key)
 }
 
 /// Whether `new` has all the labels of `old` if that is of an enum, and is otherwise not of an enum either.

@@ -83,8 +83,7 @@ impl SqlSession {
     pub(super) async fn rely_on_views(&mut self, query: &Relation) -> Result<()> {
         let catalog = self.transaction.head().catalog.clone();
         let views = catalog.views_under(query);
-        for clocked in views.values().copied().chain([query]).filter(|query| reads_clock(query)) {
-            let tables = ids_under(&catalog, clocked);
+        for tables in views.values().copied().chain([query]).filter_map(|query| clocked_tables(&catalog, query)) {
             let unconditional = tables.is_empty().then_some(None);
             self.transaction.read_set.deadlines.clocked.extend(tables.into_iter().map(Some).chain(unconditional));
         }
@@ -147,13 +146,15 @@ pub(super) fn expired_at_stamp(table: &Table, stamp: CommitTime) -> Option<Event
     table.expired_through(stamp)
 }
 
-/// Whether `query` itself, and not only a view that it reads, uses `now()`.
-pub(super) fn reads_clock(query: &Relation) -> bool {
-    query.parts().into_iter().any(|part| part.operator().clone().exprs_mut().iter().any(|expr| expr.mentions_now()))
+/// If `query` itself uses `now()`, and not only a view that it reads, the tables whose rows it uses that on.
+pub(super) fn clocked_tables(catalog: &Catalog, query: &Relation) -> Option<BTreeSet<TableId>> {
+    let reads_clock = |part: &&Relation| part.operator().clone().exprs_mut().iter().any(|expr| expr.mentions_now());
+    let inputs = Vec::from_iter(query.parts().into_iter().filter(reads_clock).map(|part| part.clone().select([])));
+    (!inputs.is_empty()).then(|| ids_under(catalog, &Operator::Union { inputs }.into()))
 }
 
 /// The tables that `query` reads, directly or through views.
-pub(super) fn ids_under(catalog: &Catalog, query: &Relation) -> BTreeSet<TableId> {
+fn ids_under(catalog: &Catalog, query: &Relation) -> BTreeSet<TableId> {
     catalog.views_under(query).into_values().chain([query]).flat_map(named_tables).collect()
 }
 

@@ -109,11 +109,20 @@ impl SqlSession {
 
     async fn bind_and_perform(&mut self, call: &StatementCall, is_told: bool) -> Result<StatementOutcome> {
         let call = &StatementCall { settings: self.settings.clone(), ..call.clone() };
+        let was_ticking = self.gateway.writer.is_ticking();
         let bound = self.bind(call).await?;
+        // The head can be read while nobody ticks, and its time is then that at which the outage began.
+        if matches!(bound.statement, Statement::Write(_) | Statement::CopyIn(_) | Statement::Define { .. }) {
+            if !was_ticking && self.transaction.now.is_none() {
+                self.interruptible(self.gateway.writer.wait_until_ticking()).await?;
+                return Box::pin(self.bind_and_perform(call, is_told)).await;
+            }
+            self.transaction.check_now().await?;
+        }
         let is_lone_query =
             self.block == Block::Outside && matches!(bound.statement, Statement::Select { locks: false, .. });
         if !is_lone_query && !matches!(bound.statement, Statement::Session(_)) {
-            self.transaction.now = Some(bound.invocation.now);
+            self.transaction.fix_now(bound.invocation.now, was_ticking);
         }
         if !matches!(bound.statement, Statement::Session(_)) {
             self.gateway.check_room_to_keep(&self.caller, self.transaction.calls())?;

@@ -7,7 +7,7 @@
 //! Invariant: the passing of time no longer changes what a rewritten query reads of the tables that the rerun covers.
 //! See `journal/transactions-beside-expiry.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltaflow_catalog::Catalog;
@@ -15,7 +15,7 @@ use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{CommitTime, Table, TableId, Type, ViewId};
 use deltaflow_scalar::Expr;
 
-use super::expiry::{expired_at_stamp, ids_under, unexpired};
+use super::expiry::{clocked_tables, expired_at_stamp, unexpired};
 
 /// What a run of a transaction's statements knows from a commit that had a conflict. It is empty for any other run.
 #[derive(Clone, Default)]
@@ -42,22 +42,26 @@ impl Rerun {
         let Some(stamp) = self.stamp else { return query };
         let now = Expr::Literal(stamp.as_event_time().0.into(), Type::TimestampTz);
         let rewrite = |query: &Relation, replaced: &BTreeMap<ViewId, Relation>| {
+            let matters = |tables: BTreeSet<TableId>| tables.is_empty() || tables.iter().any(|&table| self.covers(table));
+            let sets_clock = clocked_tables(committed, query).is_some_and(matters);
             query.rewrite(|part, mut operator| {
                 let replacement = match &operator {
                     Operator::Table(table) => committed.table(table.id).and_then(|table| self.rows_at(table, stamp)),
                     Operator::View { id, .. } => replaced.get(id).cloned(),
                     _ => None,
                 };
-                operator.exprs_mut().into_iter().for_each(|expr| expr.replace_now(&now));
+                if sets_clock {
+                    operator.exprs_mut().into_iter().for_each(|expr| expr.replace_now(&now));
+                }
                 replacement.map_or_else(|| operator.into(), |rows| rows.select(0..part.width()))
             })
         };
         let mut replaced = BTreeMap::new();
         for (id, view) in committed.views_under(&query) {
-            let tables = ids_under(committed, view);
-            let is_covered = tables.is_empty() || tables.into_iter().any(|table| self.covers(table));
-            let rewritten = is_covered.then(|| rewrite(view, &replaced)).filter(|rewritten| rewritten != view);
-            replaced.extend(rewritten.map(|rewritten| (id, rewritten)));
+            let rewritten = rewrite(view, &replaced);
+            if rewritten != *view {
+                replaced.insert(id, rewritten);
+            }
         }
         rewrite(&query, &replaced)
     }

@@ -11,12 +11,14 @@ use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege,
 use deltaflow_ir::Statistics;
 use deltaflow_log::{NotApplied, Position, TableLease, Write};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, TableId, ViewId};
+use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
 use deltaflow_sql::{Invocation, Settings, Statement};
+use tokio::time::Instant;
 
 use super::call::{BoundCall, CatalogLookups, StatementCall};
 use super::changes::{RowOrigin, TransactionChanges};
+use super::commit::conflict;
 use super::committed::CommittedWork;
 use super::digest::OutcomeDigest;
 use super::read_basis::{ReadBasis, define_the_same};
@@ -60,6 +62,8 @@ pub(super) struct Transaction {
     pub has_read: bool,
     /// The value of `now()` in all the statements, which the first of them fixes.
     pub now: Option<CommitTime>,
+    /// When `now` was read from the head of the log, and whether the log was ticking then.
+    now_read: (Instant, bool),
     /// Under `REPEATABLE READ`, the time of the first read and the catalog that it was bound against. While nothing is
     /// changed, each later read is as of these.
     pub snapshot: Option<(CommitTime, Arc<Catalog>)>,
@@ -92,6 +96,13 @@ pub(super) enum Step {
     },
 }
 
+impl Step {
+    /// Whether the step can run again with another `now()`, because the client has seen nothing that depends on it.
+    fn is_unseen(&self) -> bool {
+        !matches!(self, Self::Insert { unseen: None, .. } | Self::Read { told: Some(_), .. })
+    }
+}
+
 impl Transaction {
     pub(super) fn new(gateway: &Gateway, caller: &Principal) -> Self {
         Self::empty(gateway.clone(), caller.clone(), gateway.writer.latest())
@@ -117,6 +128,7 @@ impl Transaction {
             running_time: Duration::ZERO,
             has_read: false,
             now: None,
+            now_read: (Instant::now(), true),
             snapshot: None,
             shadow_views: None,
             statistics: None,
@@ -389,7 +401,8 @@ impl Transaction {
                     return Ok(true);
                 }
                 let definitions = self.read_set.definitions();
-                let stamp = self.gateway.writer.transact_if(writes, definitions, reading, table_lease).await?;
+                let as_of = self.now.filter(|_| self.steps.iter().all(Step::is_unseen)).map(|now| (now, self.now_read.0));
+                let stamp = self.gateway.writer.transact_as_of(writes, definitions, reading, table_lease, as_of).await?;
                 self.head.time = stamp.unwrap_or(self.head.time);
                 return Ok(stamp.is_some());
             }
@@ -440,21 +453,47 @@ impl Transaction {
         let earlier =
             std::mem::replace(self, Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone()));
         self.now = earlier.now;
+        self.now_read = earlier.now_read;
         self.snapshot = earlier.snapshot;
         self.shadow_views = earlier.shadow_views;
         self.statistics = earlier.statistics;
         self.least_purge_method = earlier.least_purge_method;
     }
 
-    /// Moves `now()` to the latest commit time, if a row has become late since the transaction began, and the client has
-    /// seen no result. Returns whether it did, and the steps must then run again. A row whose event time is `now()` would
-    /// otherwise be refused for a delay of the log, such as a change of sequencer.
-    pub(super) fn move_now_if_rows_turned_late(&mut self) -> bool {
+    /// Fixes `now()`, unless an earlier statement has. It may be long past unless the log `was_ticking` when it was read.
+    pub(super) fn fix_now(&mut self, now: CommitTime, was_ticking: bool) {
+        if self.now.replace(now).is_none() {
+            self.now_read = (Instant::now(), was_ticking);
+        }
+    }
+
+    /// Fails if `now()` was fixed during an outage, and is the time at which that began. No row may be dated by it.
+    pub(super) async fn check_now(&self) -> Result<()> {
+        if !self.now_read.1 {
+            self.gateway.writer.wait_until_ticking().await?;
+            if self.has_time_leapt() {
+                return Err(conflict().with_detail("It began during an outage, so its now() is out of date."));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the commit time has moved further since `now()` was fixed than the passing of time explains. The margin is
+    /// less than the log's, so this holds whenever the log has refused rows for a leap.
+    fn has_time_leapt(&self) -> bool {
+        let explained = self.now_read.0.elapsed() + ADMISSION_WINDOW / 2;
+        self.now.is_some_and(|now| self.gateway.writer.latest().time.since(now) > explained)
+    }
+
+    /// Moves `now()` to the latest commit time, if that has leapt or a row has become late since the transaction began, and
+    /// the client has seen no result. Returns whether it did, and the steps must then run again. A row whose event time is
+    /// `now()` would otherwise be backdated or refused for a delay of the log, such as a change of sequencer.
+    pub(super) fn move_now_if_outdated(&mut self) -> bool {
         let Some(then) = self.now else { return false };
         let now = self.gateway.writer.latest().time;
         let has_turned_late =
             |(id, _, rows): &Write| self.catalog.table(*id).is_some_and(|table| table.has_turned_late(rows, then, now));
-        if !self.changes.writes().iter().any(has_turned_late) {
+        if !self.has_time_leapt() && !self.changes.writes().iter().any(has_turned_late) {
             return false;
         }
         let later = |call: &StatementCall, invocation: &Invocation| Step::Read {
@@ -470,6 +509,7 @@ impl Transaction {
         let Some(moved) = moved.collect() else { return false };
         self.steps = moved;
         self.now = Some(now);
+        self.now_read = (Instant::now(), true);
         true
     }
 

@@ -111,7 +111,9 @@ impl Request {
             let table = catalog.table(*id).filter(|table| table.has_default_event_time());
             table.is_some_and(|table| table.has_turned_late(rows, then, *time))
         };
-        time.since(then) > now - read_at + ADMISSION_WINDOW || self.writes().iter().any(has_turned_late)
+        // A transaction is told that its row is late, and decides for itself what to do.
+        let is_batch = !matches!(self, Self::Rows { all_or_nothing: true, .. });
+        time.since(then) > now - read_at + ADMISSION_WINDOW || is_batch && self.writes().iter().any(has_turned_late)
     }
 
     /// Whether most of the request's rows are older than `late_after`. `None` if their tables have no event time.

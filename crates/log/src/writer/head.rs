@@ -85,7 +85,7 @@ async fn within<T>(limit: Duration, attempt: impl Future<Output = Result<T>>) ->
     timeout(limit, attempt).await.map_err(|_| out_of_touch())?
 }
 
-fn out_of_touch() -> Error {
+pub(super) fn out_of_touch() -> Error {
     Error::new(Code::Unavailable, "this node cannot reach the log, so whatever it knows may be out of date")
         .with_hint("Try again, or try another node.")
 }

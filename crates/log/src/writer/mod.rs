@@ -53,6 +53,7 @@ struct Shared {
     requests: mpsc::Sender<(Arc<Request>, Caller)>,
     latest: watch::Receiver<Position>,
     former_catalogs: FormerCatalogs,
+    ticked_at: watch::Receiver<Option<Instant>>,
     throttled_ticks: Arc<AtomicU64>,
     snapshot_lag_ms: Arc<AtomicU64>,
     head: Head,
@@ -129,6 +130,7 @@ impl Writer {
             requests,
             latest,
             former_catalogs,
+            ticked_at: shell.ticked_at.subscribe(),
             throttled_ticks,
             snapshot_lag_ms: shell.snapshot_lag_ms.clone(),
             head,
@@ -258,7 +260,7 @@ impl Writer {
 
     /// Applies every row at one stamp, or none, as SQL must: a late or early row is an error.
     pub async fn transact(&self, writes: Vec<Write>) -> Result<CommitTime> {
-        Ok(self.all_or_nothing(writes, Vec::new(), None).await?.expect("rows with no guard are never outdated"))
+        Ok(self.all_or_nothing(writes, Vec::new(), None, None).await?.expect("rows with no guard are never outdated"))
     }
 
     /// Applies `change` if the catalog still [admits](Catalog::admits) it, and returns the position after it. `None` means that
@@ -335,6 +337,21 @@ impl Writer {
         self.0.head.read().await
     }
 
+    /// Whether a tick has come lately. If none has, the time of the head may be long past.
+    pub fn is_ticking(&self) -> bool {
+        self.0.ticked_at.borrow().is_some_and(|at| at.elapsed() < ADMISSION_WINDOW / 2)
+    }
+
+    /// Waits until the log [is ticking](Self::is_ticking), for as long as a write would wait.
+    pub async fn wait_until_ticking(&self) -> Result<()> {
+        let mut ticked_at = self.0.ticked_at.clone();
+        ticked_at.mark_unchanged();
+        if self.is_ticking() || matches!(timeout(SILENCE_LIMIT, ticked_at.changed()).await, Ok(Ok(()))) {
+            return Ok(());
+        }
+        Err(head::out_of_touch())
+    }
+
     /// Like [`Self::head`], but it does not wait for definitions that [need rebinding](Catalog::needs_rebinding).
     pub async fn head_as_stored(&self) -> Result<Position> {
         self.0.head.read_as_stored().await
@@ -370,6 +387,7 @@ impl Writer {
         writes: Vec<Write>,
         bound_to: Vec<Item>,
         guard: Option<Guard>,
+        defaults_as_of: Option<(CommitTime, Instant)>,
     ) -> Result<Option<CommitTime>> {
         let mut tables = Vec::new();
         for (id, _, rows) in &writes {
@@ -386,7 +404,7 @@ impl Writer {
             all_or_nothing: true,
             guard: guard.map(|guard| with_definitions(guard, &bound_to)),
             bound_to,
-            defaults_as_of: None,
+            defaults_as_of,
         };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
         check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(stamp.time))

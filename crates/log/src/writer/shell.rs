@@ -35,6 +35,8 @@ pub(super) struct WriterShell {
     requests: mpsc::Receiver<(Arc<Request>, Caller)>,
     latest: watch::Sender<Position>,
     pub(super) former_catalogs: FormerCatalogs,
+    /// When the last tick came, unless none has come since the writer caught up with the log.
+    pub(super) ticked_at: watch::Sender<Option<Instant>>,
     /// Counts the ticks that held back live rows.
     pub(super) throttled_ticks: Arc<AtomicU64>,
     /// The running time from the last snapshot to the latest tick, in milliseconds.
@@ -70,6 +72,7 @@ impl WriterShell {
             requests,
             latest,
             former_catalogs,
+            ticked_at: watch::Sender::new(None),
             throttled_ticks: Arc::default(),
             snapshot_lag_ms: Arc::default(),
         }
@@ -102,6 +105,7 @@ impl WriterShell {
                     // it just made.
                     if !is_mid_transaction {
                         self.publish(&position);
+                        self.ticked_at.send_replace(Some(Instant::now()));
                     }
                     self.throttled_ticks.fetch_add(entry.throttled.into(), Ordering::Relaxed);
                     self.snapshot_lag_ms.store(entry.compaction.lag(position.running).as_millis() as u64, Ordering::Relaxed);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Item};
 use deltaflow_model::{ADMISSION_WINDOW, CommitTime, Result, TableId};
+use tokio::time::Instant;
 
 use super::{Batch, Receipt, Writer, check_in_time};
 use crate::Position;
@@ -83,13 +84,26 @@ impl Writer {
         writes: Vec<Write>,
         bound_to: Vec<Item>,
         reading: Option<Reading>,
+        lease: Option<TableLease>,
+    ) -> Result<Option<CommitTime>> {
+        self.transact_as_of(writes, bound_to, reading, lease, None).await
+    }
+
+    /// Like [`Self::transact_if`], for rows that were computed `as_of` a commit time, which was read at some instant. It
+    /// fails with `Conflict`, and applies nothing, if the commit time has leapt since.
+    pub async fn transact_as_of(
+        &self,
+        writes: Vec<Write>,
+        bound_to: Vec<Item>,
+        reading: Option<Reading>,
         mut lease: Option<TableLease>,
+        as_of: Option<(CommitTime, Instant)>,
     ) -> Result<Option<CommitTime>> {
         self.approach_stamp(reading.as_ref()).await;
         let ends = lease.as_ref().and_then(|lease| lease.claim);
         let guard = reading.map(|reading| reading.into_guard(ends));
         let guard = guard.or_else(|| ends.map(|_| Guard { ends, ..Guard::default() }));
-        let stamp = self.all_or_nothing(writes, bound_to, guard).await?;
+        let stamp = self.all_or_nothing(writes, bound_to, guard, as_of).await?;
         // Rows that are outdated may not have reached the sequencer, so their lease is left to be ended when it is dropped.
         lease.iter_mut().filter(|_| stamp.is_some()).for_each(|lease| lease.claim = None);
         Ok(stamp)
@@ -157,7 +171,7 @@ impl Drop for TableLease {
             let writer = self.writer.clone();
             let guard = Guard { ends: self.claim, ..Guard::default() };
             // If this request fails, the lease expires by itself.
-            tokio::spawn(async move { writer.all_or_nothing(Vec::new(), Vec::new(), Some(guard)).await });
+            tokio::spawn(async move { writer.all_or_nothing(Vec::new(), Vec::new(), Some(guard), None).await });
         }
     }
 }

@@ -74,6 +74,15 @@ fn rows_are_not_committed_under_other_columns_defaults_or_constraints() {
 }
 
 #[test]
+fn do_nothing_replaces_no_row_of_a_table_that_gains_its_key_meanwhile() {
+    let mut race = Race::new();
+    ask(&mut race.second, "CREATE TABLE t (id int NOT NULL, n int); INSERT INTO t VALUES (1, 10)").unwrap();
+    let insert = "BEGIN; INSERT INTO t VALUES (1, 0) ON CONFLICT DO NOTHING";
+    assert_eq!(race.commit(insert, "ALTER TABLE t ADD PRIMARY KEY (id)"), Err(CONFLICT.into()));
+    race.holds("t", &["1,10"]);
+}
+
+#[test]
 fn a_write_that_races_a_truncate_is_not_told_that_the_table_is_gone() {
     let race = Race::new();
     let write = |number| match number % 2 {

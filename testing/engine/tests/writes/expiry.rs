@@ -139,7 +139,7 @@ fn a_read_counts_once_a_later_statement_makes_it_matter() {
     for statements in [
         "INSERT INTO u SELECT k FROM t; DELETE FROM t WHERE k = 0",
         "INSERT INTO u SELECT k FROM t WHERE k = 1; DELETE FROM t WHERE k = 0",
-        "INSERT INTO u TABLE keys; TRUNCATE t",
+        "INSERT INTO u SELECT k FROM keys; TRUNCATE t",
         "CREATE TABLE v AS TABLE keys; DELETE FROM t WHERE k = 0",
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE total; INSERT INTO u VALUES (2)",
     ] {

@@ -1,9 +1,9 @@
 //! Transactions while the clock moves.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use deltaflow_log::ScriptedClock;
+use deltaflow_log::{Clock, ScriptedClock};
 use deltaflow_model::CommitTime;
 use deltaflow_tests::server::TestServer;
 
@@ -55,4 +55,34 @@ fn a_copy_is_not_refused_for_a_default_time_that_turns_late_while_it_is_sent() {
     copy.write_all(b"1\n").unwrap();
     assert_eq!(copy.finish().unwrap(), 1);
     assert_eq!(ask(&mut client, "SELECT n FROM t").unwrap(), ["1", "~1"]);
+}
+
+/// A clock that can fail, so that nobody ticks.
+struct FailingClock(Mutex<Option<CommitTime>>);
+
+impl Clock for FailingClock {
+    fn now(&self) -> Option<CommitTime> {
+        *self.0.lock().unwrap()
+    }
+}
+
+#[test]
+fn no_row_is_dated_by_the_time_at_which_an_outage_began() {
+    let clock = Arc::new(FailingClock(Mutex::new(Some(NOON))));
+    let server = TestServer::start(2, clock.clone()).unwrap();
+    let [mut client, mut block] = [(); 2].map(|()| server.connect().unwrap());
+    ask(&mut client, "CREATE TABLE t (n int, at timestamptz DEFAULT now())").unwrap();
+    *clock.0.lock().unwrap() = None;
+    std::thread::sleep(Duration::from_secs(1));
+    // A write gives up only after some seconds without a tick.
+    assert_eq!(ask(&mut client, "CREATE TABLE u (n int)"), Err("57P03".into()));
+    ask(&mut block, "BEGIN; SELECT 1").unwrap();
+
+    let insert = std::thread::spawn(move || (0..20).any(|_| ask(&mut client, "INSERT INTO t (n) VALUES (1)").is_ok()));
+    std::thread::sleep(Duration::from_millis(200));
+    *clock.0.lock().unwrap() = Some(NOON.saturating_add(Duration::from_hours(1)));
+    assert!(insert.join().unwrap());
+    assert_eq!(ask(&mut block, "INSERT INTO t (n) VALUES (2)"), Err("40001".into()));
+    ask(&mut block, "ROLLBACK").unwrap();
+    assert_eq!(ask(&mut block, "SELECT min(at) >= '2030-01-01 13:00' FROM t").unwrap()[0], "t");
 }
