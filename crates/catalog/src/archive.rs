@@ -6,10 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_model::{CommitTime, EventTime, Table};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Connector, Flow};
+use crate::kept_windows::first_multiple_after;
+use crate::{Catalog, Connector, Flow, Item, View};
 
 /// The settings of an archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,9 +51,43 @@ impl Catalog {
             _ => None,
         })
     }
+
+    /// The [union](Archive::union) of every archive, even of one whose sink has been dropped.
+    pub fn archive_unions(&self) -> impl Iterator<Item = &Arc<View>> {
+        self.items().filter_map(Item::as_view).filter(|view| view.is_archive_union())
+    }
+
+    /// Fails if the table called `name` says which windows an archive has, which only its sink may change.
+    pub fn check_not_progress(&self, name: &str) -> Result<()> {
+        let is_progress =
+            |table: &Arc<Table>| table.replicated && table.fields.get(1).is_some_and(|it| it.name == "next_window");
+        let user = match self.archives().find(|(_, archive)| archive.progress == name) {
+            Some((sink, _)) => format!("sink \"{}\"", sink.name),
+            None if self.get(name).and_then(Item::as_table).is_some_and(is_progress)
+                && let Some(union) = self.archive_unions().find(|union| union.dependencies.contains(name)) =>
+            {
+                format!("view \"{}\"", union.name)
+            }
+            None => return Ok(()),
+        };
+        Err(Error::new(
+            Code::WrongObjectType,
+            format!("table \"{name}\" holds the progress of {user}, and is read-only"),
+        ))
+    }
+}
+
+impl View {
+    /// Whether this is the [union](Archive::union) of an archive, or was until the sink was dropped.
+    pub fn is_archive_union(&self) -> bool {
+        !self.materialized && self.sql.starts_with(Archive::UNION_PREFIX)
+    }
 }
 
 impl Archive {
+    /// How the text of a [union](Self::union) begins, in every release.
+    pub const UNION_PREFIX: &str = "WITH progress AS (SELECT next_window, deadline FROM";
+
     /// The start of the first window that had lost no row to the retention when the archive was created. A retention
     /// that the same transaction sets comes after the archive.
     pub fn first_window(&self, catalog: &Catalog) -> EventTime {
@@ -82,7 +117,6 @@ impl ArchivedWindows {
 
     /// The start of the first window that starts after `time`.
     fn first_after(&self, time: EventTime) -> EventTime {
-        let slide_micros = EventTime(0).saturating_add(self.slide).0;
-        EventTime((time.0.div_euclid(slide_micros) + 1).saturating_mul(slide_micros))
+        first_multiple_after(self.slide, time)
     }
 }

@@ -51,6 +51,8 @@ pub struct View {
     /// Why `sql` could not be bound again, if it could not. `relation` then only fails, and the view stays suspended
     /// until it is replaced.
     pub doubt: Option<Doubt>,
+    /// The windows of a view with `EMIT FINAL`, which release 0.3.0 did not store.
+    pub windows: Option<crate::FinalWindows>,
 }
 
 /// An ad-hoc query that several shards must start at the same tick. It has no name, and carries its own plan.

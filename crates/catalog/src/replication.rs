@@ -140,10 +140,7 @@ impl Catalog {
     /// Fails if the table called `name` belongs to a PostgreSQL source or holds an archive's progress, so that nothing else
     /// may write to it.
     pub fn check_not_replicated(&self, name: &str) -> Result<()> {
-        if let Some((sink, _)) = self.archives().find(|(_, archive)| archive.progress == name) {
-            let message = format!("table \"{name}\" holds the progress of sink \"{}\", and is read-only", sink.name);
-            return Err(Error::new(Code::WrongObjectType, message));
-        }
+        self.check_not_progress(name)?;
         let is_it = |table: &ReplicatedTable| table.name == name || table.staging.as_deref() == Some(name);
         match self.connectors().find(|connector| connector.replicated_tables().iter().any(is_it)) {
             Some(source) => {

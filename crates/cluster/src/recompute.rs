@@ -1,5 +1,5 @@
-//! Recomputes a view from the log on a separate engine, so that its maintained content can be verified, or so that an
-//! archive can get windows that the view has lost.
+//! Recomputes a view from the log on a separate engine, so that its maintained content can be verified, or so that a
+//! sink can get windows that the view has lost.
 //!
 //! Invariant: the recomputation uses no arrangement, checkpoint or change from any replica. It computes the view once
 //! from whole tables, whereas the replicas have maintained it incrementally.
@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Archive, Catalog, Edit, View};
+use deltaflow_catalog::{Archive, Catalog, Edit, KeptWindows, View, WindowBound};
 use deltaflow_dataflow::{
     ChangeSet, Command, Engine, EngineReport, Install, MemoryBudget, Opening, RowSorter, RowStore, Shape,
 };
@@ -17,7 +17,7 @@ use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::{Replay, Write};
 use deltaflow_model::{Code, CommitTime, Diff, Error, EventTime, Result, Table, Value, ViewId};
 use deltaflow_plan::{Migration, Planner};
-use deltaflow_scalar::{Comparison, Expr};
+use deltaflow_scalar::{Comparison, Expr, Function};
 use itertools::Itertools;
 use tokio::sync::mpsc;
 
@@ -68,7 +68,7 @@ pub async fn recompute(
 /// Computes the windows of an `archive`'s view that start in this range, at `time`. Expiry is ignored, so this relies on
 /// the log having kept those windows' rows. The rows are not stored, so the memory needed follows the view's own state.
 pub async fn recompute_windows(
-    mut replay: Replay,
+    replay: Replay,
     catalog: Arc<Catalog>,
     archive: &Archive,
     starts: Range<EventTime>,
@@ -77,23 +77,96 @@ pub async fn recompute_windows(
 ) -> Result<Content> {
     // Only parts of the neighbouring windows are fed to the view, and a part may fail where the whole would not.
     let whole = catalog.require_materialized_view(&archive.view)?;
-    let view = ViewId(catalog.next_id());
     let relation = only_windows(&whole.relation, archive.windows.start_column, &starts);
+    let view = View { relation, ..View::clone(whole) };
+    let needed = starts.start..starts.end.saturating_sub(archive.windows.slide).saturating_add(archive.windows.size);
+    compute_from_rows(replay, catalog, view, needed, time, store).await
+}
+
+/// Like [`recompute_windows`], for `windows` that have left the view of this `name`, which has `EMIT FINAL`.
+pub async fn recompute_final_windows(
+    replay: Replay,
+    catalog: Arc<Catalog>,
+    name: &str,
+    windows: &KeptWindows,
+    starts: Range<EventTime>,
+    time: CommitTime,
+    store: RowStore,
+) -> Result<Content> {
+    let whole = catalog.require_materialized_view(name)?;
+    let departures = windows.departure(starts.start)..windows.departure(starts.end);
+    let mut relation = whole.relation.rewrite(|_, operator| match operator {
+        Operator::Filter { input, predicate } if predicate.mentions_now() => {
+            input.filter(ever_final(predicate, &departures))
+        }
+        other => other.into(),
+    });
+    if let Some(WindowBound { column, offset }) = windows.bound {
+        relation =
+            only_windows(&relation, column, &(starts.start.saturating_add(offset)..starts.end.saturating_add(offset)));
+    }
+    let view = View { relation, ..View::clone(whole) };
+    compute_from_rows(replay, catalog, view, windows.rows_of(&starts), time, store).await
+}
+
+/// Turns the `predicate` of `EMIT FINAL` into one for the windows that are final at any time, and then leave the view at
+/// one of these `departures`.
+///
+/// For example, `now() >= sealed AND now() < expiry` becomes `sealed < expiry AND expiry >= from AND expiry < until`.
+fn ever_final(predicate: Expr, departures: &Range<EventTime>) -> Expr {
+    let mut seals = Vec::new();
+    let mut expiries = Vec::new();
+    let mut terms = Vec::new();
+    for term in predicate.conjuncts() {
+        match &term {
+            Expr::Call(Function::Compare(Comparison::Ge), sides, _) if sides[0] == Expr::Now => {
+                seals.push(sides[1].clone())
+            }
+            Expr::Call(Function::Compare(Comparison::Lt), sides, _) if sides[0] == Expr::Now => {
+                expiries.push(sides[1].clone())
+            }
+            _ => terms.push(term),
+        }
+    }
+    assert!(
+        !expiries.is_empty() && !terms.iter().any(Expr::mentions_now),
+        "EMIT FINAL only compares now() with bounds"
+    );
+    let each = |comparison, time: EventTime| {
+        expiries
+            .iter()
+            .map(move |expiry| expiry.clone().compare(comparison, Expr::Literal(Value::Word(time.0), expiry.ty())))
+    };
+    terms.extend(each(Comparison::Ge, departures.start));
+    terms.push(Expr::or(each(Comparison::Lt, departures.end)));
+    let pairs = seals.iter().cartesian_product(&expiries);
+    terms.extend(pairs.map(|(seal, expiry)| seal.clone().compare(Comparison::Lt, expiry.clone())));
+    Expr::and(terms)
+}
+
+/// Computes `view`, in place of the one that has its name, from the rows whose event times are `needed`.
+async fn compute_from_rows(
+    mut replay: Replay,
+    catalog: Arc<Catalog>,
+    view: View,
+    needed: Range<EventTime>,
+    time: CommitTime,
+    store: RowStore,
+) -> Result<Content> {
+    let id = ViewId(catalog.next_id());
     let mut planned = Catalog::clone(&catalog);
-    planned.edit(&Edit::Replace(Arc::new(View { id: view, relation, ..View::clone(whole) })))?;
+    planned.edit(&Edit::Replace(Arc::new(View { id, ..view })))?;
     let streamed = |table: &Table| {
         // Former limits are no part of a node's id, apart from the first lateness and earliness, which this keeps.
         Table { is_streamed: true, name: table.name.clone(), ..table.anonymous() }
     };
-    let Migration { graph, tables, views, .. } = blocking(move || Planner::alone_over(&planned, view, streamed)).await;
+    let Migration { graph, tables, views, .. } = blocking(move || Planner::alone_over(&planned, id, streamed)).await;
     let mut run = Recomputation::start(&store);
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
     let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
     run.send(Install { graph, tables, views, ..Install::default() }.into());
 
     // Feed it the rows of those windows, at times that are too early for any to expire, and add up the view's changes.
-    let needed =
-        starts.start.0..starts.end.saturating_sub(archive.windows.slide).saturating_add(archive.windows.size).0;
     let mut sum: Option<RowSorter> = None;
     let mut errors: Vec<(Diff, Error)> = Vec::new();
     let mut has_more = true;
@@ -105,7 +178,7 @@ pub async fn recompute_windows(
             let select = |(id, op, rows): Write| {
                 let table = catalog.table(id).expect("it was asked for");
                 let times = rows.column(table.event_time.expect("windows are by event time")).words();
-                (id, op, table.fit(rows.filter(|row| needed.contains(&times[row]))))
+                (id, op, table.fit(rows.filter(|row| needed.contains(&EventTime(times[row])))))
             };
             run.sent = run.sent.next();
             run.send(Command::Tick { time: run.sent, batches: batches.into_iter().flatten().map(select).collect() });

@@ -18,10 +18,10 @@
 
 mod archive;
 mod context;
+mod final_windows;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod lease;
-mod missed_windows;
 mod offsets;
 mod postgres;
 mod refused;

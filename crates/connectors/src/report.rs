@@ -1,10 +1,11 @@
 //! The progress report that a running connector publishes with each renewal of its lease.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deltaflow_model::{CommitTime, Error};
+use deltaflow_model::{CommitTime, Error, EventTime};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,20 @@ pub(crate) struct ConnectorReport {
     /// For a keyed sink, what the view's checksum at that time has gained since the last record, as its windows expired.
     #[serde(default)]
     pub unsent_checksum: u64,
+    /// For a sink that keeps final windows, which of them it keeps equal to each view.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub coverage: BTreeMap<String, WindowCoverage>,
+}
+
+/// The final windows in which a sink's target equals its view.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WindowCoverage {
+    /// The start of the first of them.
+    pub first: EventTime,
+    /// The column that tells a row's window.
+    pub column: String,
+    /// How much later than the window's start the value of that column is.
+    pub offset: Duration,
 }
 
 /// How far a source is from the end of what it reads.
@@ -112,6 +127,18 @@ impl StatusReporter {
         self.progress(ConnectorReport { state, delivered: Some(time), unsent_checksum, ..Default::default() });
     }
 
+    /// Reports in which windows a sink's target now equals `view`.
+    pub(crate) fn covers(&self, view: &str, coverage: WindowCoverage) {
+        self.report.lock().coverage.insert(view.into(), coverage);
+    }
+
+    /// Reports that the windows of `view` which start before `first` have been delivered, and have expired.
+    pub(crate) fn leaves_windows(&self, view: &str, first: EventTime) {
+        if let Some(coverage) = self.report.lock().coverage.get_mut(view) {
+            coverage.first = coverage.first.max(first);
+        }
+    }
+
     /// Reports that the connector has reached the external system but has a long recovery ahead. It stops counting as
     /// failing, so that no other node takes the lease meanwhile.
     pub(crate) fn recovering(&self) {
@@ -140,10 +167,11 @@ impl StatusReporter {
         report.error.replace(message[..message.floor_char_boundary(MAX_ERROR_BYTES)].into()).is_none()
     }
 
-    /// Replaces the report, except for the count of refused rows, which no progress makes untrue.
+    /// Replaces the report, except for the count of refused rows and the coverage, which no progress makes untrue.
     fn progress(&self, next: ConnectorReport) {
         let mut report = self.report.lock();
-        *report = ConnectorReport { refused_rows: report.refused_rows, ..next };
+        let coverage = std::mem::take(&mut report.coverage);
+        *report = ConnectorReport { refused_rows: report.refused_rows, coverage, ..next };
     }
 }
 

@@ -15,7 +15,7 @@ use crate::context::ConnectorContext;
 use crate::kafka;
 use crate::lease::LeaseCandidate;
 use crate::report::StatusReporter;
-use crate::{archive, postgres, refused};
+use crate::{archive, final_windows, postgres, refused};
 
 /// How often the catalog is checked for connectors that were created, changed or dropped.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -64,6 +64,7 @@ async fn stand_by(context: ConnectorContext, connector: Arc<Connector>, candidat
         tokio::select! {
             () = candidate.hold(&context.writer, connector.id, &reporter) => {}
             never = run_with_retries(&context, &connector, &reporter) => match never {},
+            never = final_windows::keep_releasing(&context, connector.id, &reporter) => match never {},
             Some(never) = counting => match never {},
         }
         tracing::info!("leaving {} \"{}\" to another gateway", connector.kind(), connector.name);

@@ -21,6 +21,7 @@ mod compaction;
 mod compaction_lease;
 mod connector_record;
 mod entry;
+mod expiry_holds;
 pub mod flow_control;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -50,6 +51,7 @@ pub use blob_store::{BlobName, BlobStore};
 pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
+pub use expiry_holds::ExpiryHold;
 pub use link::SequencerLink;
 pub use log::Log;
 pub use plain::PlainTables;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Purge};
-use deltaflow_model::{CommitTime, Result, TableId};
+use deltaflow_model::{CommitTime, EventTime, Result, Table, TableId};
 
 use crate::tasks::offload;
 use crate::{Base, Log, LogReader, Progress, SequencerLink, Write};
@@ -29,6 +29,11 @@ impl Replay {
         pin.keep_from(base.position.next);
         let catalog = base.position.catalog.clone();
         Ok(Self { log, tables, time: base.position.time, catalog, base, ticks: None, _pin: pin })
+    }
+
+    /// The replay has every row of `table` with a later event time than this, even if it has expired.
+    pub fn discarded_through(&self, table: &Table) -> Option<EventTime> {
+        self.base.position.discardable_through(self.base.position.catalog.table(table.id)?)
     }
 
     /// Returns the next batches, or `None` at the end. All of the batches, applied in order to empty tables, give their

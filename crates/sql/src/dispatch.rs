@@ -1,6 +1,6 @@
 //! Binds a statement of any kind, by handing it to the module that knows that kind.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::mem::take;
 
 use deltaflow_catalog::{Catalog, Item};
@@ -64,7 +64,7 @@ impl Parsed {
                 | Statement::CopyOut { source: SelectSource::Query { relation, .. }, .. }
                 | Statement::Write(WriteStatement { source: SelectSource::Query { relation, .. }, .. }) => {
                     if fixes_now {
-                        *relation = with_now(relation, &timestamp(invocation.now));
+                        *relation = with_now(catalog, &mentions, relation, &timestamp(invocation.now));
                     }
                     check_cost(catalog, relation, Some(invocation.time))?;
                 }
@@ -220,7 +220,7 @@ impl Syntax {
                 other => Err(names::wrong_kind(other, "materialized view")),
             },
             Syntax::Purge { least, table, condition } => {
-                binder.purge(table, condition).map(|purge| define::purge(catalog, purge, *least))
+                binder.purge(table, condition).and_then(|purge| define::purge(catalog, purge, *least))
             }
             &Syntax::CancelQuery(id) => define::cancel_query(catalog, id),
             Syntax::SuspendView(name) => define::suspend_view(catalog, name),
@@ -269,9 +269,23 @@ fn timestamp(time: CommitTime) -> Expr {
 }
 
 /// Puts `now` in place of each `now()` in `relation`, which includes those of the plain views that it reads.
-fn with_now(relation: &Relation, now: &Expr) -> Relation {
-    relation.rewrite(|_, mut operator| {
-        operator.exprs_mut().into_iter().for_each(|expr| expr.replace_now(now));
+///
+/// A view with `EMIT FINAL` and an archive's view are left as they are, among those that the query `mentions` and beneath
+/// them. They ask the clock which rows have expired, and that is decided at the time of each read.
+fn with_now(catalog: &Catalog, mentions: &BTreeSet<String>, relation: &Relation, now: &Expr) -> Relation {
+    let mut of_expiry = HashSet::new();
+    let mut seen = BTreeSet::new();
+    let mut names = Vec::from_iter(mentions);
+    while let Some(name) = names.pop() {
+        match catalog.get(name).and_then(Item::as_view).filter(|view| !view.materialized && seen.insert(view.id)) {
+            Some(view) if view.is_final() || view.is_archive_union() => of_expiry.extend(view.relation.parts()),
+            view => names.extend(view.into_iter().flat_map(|view| &view.dependencies)),
+        }
+    }
+    relation.rewrite(|part, mut operator| {
+        if !of_expiry.contains(part) {
+            operator.exprs_mut().into_iter().for_each(|expr| expr.replace_now(now));
+        }
         operator.into()
     })
 }

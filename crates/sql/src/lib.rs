@@ -25,7 +25,7 @@ mod types;
 mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
-pub use define::{FinalWindows, Rebinding, bind_stored_text, final_windows, first_session_to_leave, rebind};
+pub use define::{Rebinding, bind_stored_text, rebind};
 pub use live_query::bind_live_query;
 pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
 pub use parse::{Parsed, parse, parse_within};

@@ -95,6 +95,7 @@ fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog
         resolution: Default::default(),
         table_widths: Default::default(),
         emits_final: false,
+        windows: None,
         bound_by: BinderVersion::CURRENT,
         doubt: None,
     };

@@ -36,7 +36,12 @@ impl Engine {
     }
 
     pub(crate) async fn crash_and_restart(&mut self) {
+        self.crash_for(Duration::ZERO).await;
+    }
+
+    pub(crate) async fn crash_for(&mut self, outage: Duration) {
         self.process.kill().await.unwrap();
+        tokio::time::sleep(outage).await;
         self.process = serve(&self.folder, &self.sql.0.addresses()[0], &self.trusted_hosts, self.flags);
     }
 

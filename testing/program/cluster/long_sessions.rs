@@ -4,8 +4,8 @@ use serde_json::json;
 
 use crate::engine::Sql;
 
-/// `target` gives what follows `INTO` for the sinks `long` and `short`.
-pub(crate) async fn check_a_missed_session_stops_its_sink(sql: &Sql, target: impl Fn(&str) -> String) {
+/// Returns once the sinks are past the one session that each should have. `target` gives what follows `INTO` for the sinks `long` and `short`.
+pub(crate) async fn miss_a_long_session(sql: &Sql, target: impl Fn(&str) -> String) {
     let view = |name: &str, n: u32| {
         format!(
             "CREATE OR REPLACE MATERIALIZED VIEW {name} AS SELECT window_start, {n} AS n
@@ -32,6 +32,6 @@ pub(crate) async fn check_a_missed_session_stops_its_sink(sql: &Sql, target: imp
         sql.run(&view(name, 2)).await;
         sql.run(&format!("ALTER SINK {name} RESUME")).await;
     }
-    sql.fails_with("long", "may have expired since the sink last wrote").await;
+    sql.has_delivered("long", inserted + 42_000).await;
     sql.has_delivered("short", inserted + 42_000).await;
 }

@@ -28,6 +28,7 @@ mod servers;
 mod shards;
 mod tools;
 mod tpcds;
+mod windows;
 
 use std::fs;
 

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use deltaflow_dataflow::{ChangeSet, RowSet, RowSorter, RowStore};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Result};
 
@@ -26,6 +27,24 @@ pub struct Advance {
     pub complete: CommitTime,
     /// Every change since the last step, in order of time, each with the index of its view in the subscription.
     pub updates: Vec<(usize, Arc<Update>)>,
+}
+
+impl Advance {
+    /// Has the view at this `place` gain those of the `rows` whose diffs are positive a millisecond before the step ends,
+    /// and lose them at its end. It may block.
+    pub fn add_fleeting_rows(&mut self, place: usize, rows: &RowSet, store: &RowStore) {
+        for (time, is_lost) in [(self.complete, true), (CommitTime(self.complete.0 - 1), false)] {
+            let mut sorter = RowSorter::new(store, rows.chunk());
+            for rows in rows.stream().map(|rows| rows.filter(|row| rows.diffs()[row] > 0)) {
+                sorter.push(if is_lost { rows.negate() } else { rows });
+            }
+            let changes = ChangeSet { rows: sorter.finish(), errors: Vec::new() };
+            if !changes.rows.is_empty() {
+                let at = self.updates.partition_point(|(_, update)| update.time() < self.complete);
+                self.updates.insert(at, (place, Arc::new(Update::new(time, &changes, 0))));
+            }
+        }
+    }
 }
 
 impl FeedSubscription {

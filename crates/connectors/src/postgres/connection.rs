@@ -92,9 +92,9 @@ impl PostgresConnection {
     }
 
     /// Ends a copy to the server.
-    pub(super) async fn end_copy(&mut self) -> Result<()> {
+    pub(super) async fn end_copy(&mut self) -> Result<QueryReply> {
         self.send(b'c', &[]).await?;
-        self.reply().await.map(drop)
+        self.reply().await
     }
 
     /// Reads the server's answers until it is ready for another query.

@@ -193,6 +193,7 @@ fn witness_of_copy(table: &Arc<Table>, id: ViewId) -> View {
         table_widths: [(table.id, table.fields.len())].into(),
         resolution: Default::default(),
         emits_final: false,
+        windows: None,
         bound_by: BinderVersion::CURRENT,
         doubt: None,
     };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Edit, Flow};
+use deltaflow_catalog::{Catalog, Connector, Edit, Flow};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -174,12 +174,25 @@ impl Inventory {
 }
 
 /// The catalog for a log that starts over. Its sinks are paused, or a trial restore would write to the production
-/// topics. Archives carry on, since they write only to the log itself.
+/// topics. Archives carry on, since they write only to the log itself. Its sources give up their replication slots, which
+/// the log that the backup was taken of may still be reading.
 fn restarted(catalog: &Catalog) -> Result<Catalog> {
-    let sinks = catalog.connectors().filter(|connector| connector.kind() == ConnectorKind::Sink);
-    let sinks = sinks.filter(|sink| !matches!(sink.flow, Flow::Archive(_)));
-    let pauses = sinks.map(|sink| Edit::Connect(Arc::new(Connector { paused: true, ..Connector::clone(sink) })));
-    let mut edits = pauses.chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id)));
+    let detached = catalog.connectors().map(|connector| {
+        let mut connector = Connector::clone(connector);
+        match &mut connector.flow {
+            Flow::KafkaSink(_) | Flow::PostgresSink(_) => connector.paused = true,
+            Flow::PostgresSource(inflow) => {
+                if let Some(prefix) = inflow.state.slot.take() {
+                    tracing::warn!(
+                        "drop the replication slots {prefix}_* by hand, unless the original still reads them"
+                    );
+                }
+            }
+            Flow::KafkaSource(_) | Flow::Archive(_) => {}
+        }
+        Edit::Connect(Arc::new(connector))
+    });
+    let mut edits = detached.chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id)));
     let mut catalog = catalog.clone();
     catalog.restart_builds();
     edits.try_for_each(|edit| catalog.edit(&edit)).map(|()| catalog)

@@ -82,6 +82,7 @@ async fn rows_that_were_read_from_a_view_before_a_purge_are_passed_over() {
         table_widths: Default::default(),
         resolution: Default::default(),
         emits_final: false,
+        windows: None,
         bound_by: deltaflow_model::BinderVersion::CURRENT,
         doubt: None,
     };

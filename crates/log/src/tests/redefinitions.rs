@@ -30,6 +30,7 @@ fn view(id: u64, name: &str) -> Item {
         table_widths: Default::default(),
         resolution: Default::default(),
         emits_final: false,
+        windows: None,
         bound_by: deltaflow_model::BinderVersion::CURRENT,
         doubt: None,
     }))

@@ -93,6 +93,7 @@ fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
         table_widths: BTreeMap::new(),
         resolution: Default::default(),
         emits_final: false,
+        windows: None,
         bound_by: deltaflow_model::BinderVersion::CURRENT,
         doubt: None,
     };

@@ -98,12 +98,8 @@ pub(crate) struct Binder<'a> {
     emits_final: bool,
     /// The windows that `EMIT FINAL` was applied to, if they are of a kind that can be archived.
     pub final_windows: Option<ArchivedWindows>,
-    /// For windows of any kind, their [column](crate::FinalWindows::column).
-    pub window_column: Option<usize>,
-    /// For windows of any kind, their [stay](crate::FinalWindows::stay).
-    pub window_stay: Option<std::time::Duration>,
-    /// For sessions that expire, the times at which each is sealed and at which it must have left the view.
-    pub session_times: Option<deltaflow_ir::Relation>,
+    /// Those windows, of whatever kind.
+    pub windows: Option<deltaflow_catalog::FinalWindows>,
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
@@ -195,9 +191,7 @@ impl<'a> Binder<'a> {
             subqueries: BTreeMap::new(),
             emits_final: false,
             final_windows: None,
-            window_column: None,
-            window_stay: None,
-            session_times: None,
+            windows: None,
             depth: 0,
             parts_copied: 0,
             marks_rows: false,

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::ArchivedWindows;
+use deltaflow_catalog::{ArchivedWindows, FinalWindows};
 use deltaflow_ir::Operator;
 use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, Result, Table, Type, Value};
 use deltaflow_scalar::{Coercion, Comparison, Expr};
@@ -29,8 +29,6 @@ const MAX_WINDOW_MICROS: i64 = 1 << 57;
 
 /// One `TUMBLE`, `HOP` or `SESSION` in `FROM`.
 pub(super) struct TimeWindows {
-    /// The rows with their windows, before any condition of the query.
-    rows: LogicalRows,
     bounds: [Expr; 2],
     /// The source table, if the windows are over its event time.
     table: Option<Arc<Table>>,
@@ -94,15 +92,7 @@ impl Binder<'_> {
         };
         let bounds = variables.map(|variable| variable.read(time.ty()));
         let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| ScopeColumn { name: name.into(), expr });
-        self.level().time_windows.push(TimeWindows {
-            rows: rows.clone(),
-            bounds,
-            table,
-            slide,
-            size,
-            gap,
-            is_tied: false,
-        });
+        self.level().time_windows.push(TimeWindows { bounds, table, slide, size, gap, is_tied: false });
         let name = scope.ranges[0].name.clone();
         Ok((rows, Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new())))
     }
@@ -157,20 +147,9 @@ impl Binder<'_> {
         let start_column = outputs.iter().position(|output| output.expr == bounds[0]);
         let span = |micros: i64| Duration::from_micros(micros.unsigned_abs());
         let end_column = outputs.iter().position(|output| output.expr == bounds[1]);
-        self.window_column = start_column.or(end_column.filter(|_| sources[0].gap == 0));
-        let stay = |source: &TimeWindows| {
-            let wait = span(source.size.max(sources[0].size) + source.gap) + lateness + ADMISSION_WINDOW;
-            Some(source.table.as_ref()?.retention?.saturating_sub(wait))
-        };
-        self.window_stay = sources.iter().filter_map(stay).min();
-        let first = &sources[0];
-        let lifetime = |source: &TimeWindows| Some(micros(source.table.as_ref()?.retention?) - source.gap);
-        if let Some((table, lifetime)) = first.table.as_ref().zip(sources.iter().filter_map(lifetime).min())
-            && first.gap > 0
-        {
-            self.session_times =
-                Some(first.rows.project([sealed_at(table, &bounds[1])?, later(&bounds[0], lifetime)?]));
-        }
+        let [slide, size, gap] = [sources[0].slide, sources[0].size, sources[0].gap].map(span);
+        let wait = lateness + ADMISSION_WINDOW;
+        self.windows = Some(FinalWindows { start_column, end_column, slide, size, gap, wait });
         self.final_windows =
             start_column.filter(|_| sources.iter().all(|source| source.gap == 0)).map(|start_column| ArchivedWindows {
                 tables: sources

@@ -75,6 +75,7 @@ pub(super) fn create(
 /// retentions into their views, as is needed if the table `is_revised`.
 pub(super) fn follow_limits(mut draft: Catalog, old: &Table, is_revised: bool, now: CommitTime) -> Result<Vec<Edit>> {
     let table = draft.table(old.id).expect("it has been altered").clone();
+    check_former_archives(&draft, old, &table)?;
     let mut edits = Vec::new();
     for (sink, archive) in draft.clone().archives().filter(|(_, archive)| archive.windows.tables.contains(&old.name)) {
         check_slack(&draft, archive, |table| table.retention)?;
@@ -96,6 +97,23 @@ pub(super) fn follow_limits(mut draft: Catalog, old: &Table, is_revised: bool, n
         }
     }
     Ok(edits)
+}
+
+/// Fails if the rows of `table` would expire sooner than the view of an archive whose sink has been dropped reckons with.
+/// That view would then show a gap, where it should fail.
+fn check_former_archives(catalog: &Catalog, old: &Table, table: &Table) -> Result<()> {
+    let is_shorter = table.retention.is_some_and(|new| old.retention.is_none_or(|old| new < old));
+    let is_misled = |union: &&Arc<View>| {
+        // The view's own two tables are its direct dependencies, and the tables of the windows are beneath the live view.
+        !union.dependencies.contains(&table.name)
+            && catalog.tables_read_by(union).iter().any(|read| read.id == table.id)
+            && catalog.archives().all(|(_, archive)| archive.union != union.name)
+    };
+    let Some(union) = catalog.archive_unions().filter(|_| is_shorter).find(is_misled) else { return Ok(()) };
+    let message = format!("cannot alter \"{}\" because view \"{}\" relies on its retention", table.name, union.name);
+    Err(Error::new(Code::DependentObjects, message)
+        .with_detail("The sink that archived its windows has been dropped, so they would be lost as they expire.")
+        .with_hint("Drop the view first. The archive's table can still be read."))
 }
 
 /// The retention of `table` that this transaction makes longer, if the deadline in the progress table may know nothing
@@ -216,8 +234,9 @@ fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventT
     let has_expired = ["deadline <= now()".into()].into_iter().chain(expiries).join(" OR ");
     let [first, deadline] = [initial.0, initial.1.as_event_time()].map(literal);
     let complaint = format!("sink \"{sink}\" is behind, and has yet to archive the windows from ").replace('\'', "''");
+    let prefix = Archive::UNION_PREFIX;
     let sql = format!(
-        "WITH progress AS (SELECT next_window, deadline FROM {progress} \
+        "{prefix} {progress} \
            UNION ALL SELECT {first}, {deadline} WHERE NOT EXISTS (SELECT FROM {progress})) \
          SELECT * FROM (SELECT {columns} FROM {table} UNION ALL \
            SELECT {columns} FROM {live} WHERE {start} >= (SELECT max(next_window) FROM progress)) AS windows \

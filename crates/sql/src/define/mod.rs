@@ -23,7 +23,6 @@ use sqlparser::ast;
 pub(crate) use self::access::access;
 pub(crate) use self::alter::{alter_table, checks_rows};
 pub(crate) use self::connector::connector;
-pub use self::connector::{FinalWindows, final_windows, first_session_to_leave};
 pub(crate) use self::drop::drop;
 pub(crate) use self::index::{create_index, drop_index};
 pub(crate) use self::objects::object;

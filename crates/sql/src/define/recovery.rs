@@ -6,8 +6,9 @@ use deltaflow_model::{Code, Error, Result, ViewId};
 use crate::{OperatorCommand, SESSION_IDS, Statement};
 
 /// Puts a purge in the log. The statement reads no rows, so it cannot report how many it removes.
-pub(crate) fn purge(catalog: &Catalog, purge: Purge, least: PurgeMethod) -> Statement {
-    Statement::Define { tag: "PURGE", edits: catalog.purge_edits(purge.table.id, purge.condition, least) }
+pub(crate) fn purge(catalog: &Catalog, purge: Purge, least: PurgeMethod) -> Result<Statement> {
+    catalog.check_not_progress(&purge.table.name)?;
+    Ok(Statement::Define { tag: "PURGE", edits: catalog.purge_edits(purge.table.id, purge.condition, least) })
 }
 
 /// Withdraws an ad-hoc query from the log, stops a live query, or cancels the statement of the session with this id.

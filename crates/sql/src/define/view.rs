@@ -64,6 +64,8 @@ pub(super) fn bind_text(catalog: &Catalog, view: &View, written: &ViewSyntax, fi
 pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> Result<View> {
     let ViewSyntax { statement, text, is_final } = written;
     let (Query { relation, mut fields, order, .. }, relations) = bind_query(catalog, written)?;
+    let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
+    is_final.then(|| binder.final_query(&statement.query)).transpose()?;
     let relation = limit_drift(catalog, &relation);
     let dependencies: BTreeSet<String> = relations.values().cloned().collect();
     if statement.columns.len() > fields.len() {
@@ -92,5 +94,6 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> 
         emits_final: *is_final,
         bound_by: BinderVersion::CURRENT,
         doubt: None,
+        windows: binder.windows,
     })
 }

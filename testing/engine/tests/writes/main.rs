@@ -15,3 +15,4 @@ mod random;
 mod rewritten;
 mod schemas;
 mod transaction_time;
+mod whole_windows;

@@ -25,7 +25,7 @@ use crate::rig::{Ports, TIMEOUT};
 
 const GLANCE: Duration = Duration::from_secs(1);
 
-pub(super) struct Broker {
+pub(crate) struct Broker {
     /// Most tests need but one.
     nodes: Vec<Option<Child>>,
     folder: TempDir,
@@ -36,7 +36,7 @@ pub(super) struct Broker {
 pub(super) struct Producer(pub ThreadedProducer<DefaultProducerContext>);
 
 impl Broker {
-    pub(super) async fn with(topics: &[&str]) -> Self {
+    pub(crate) async fn with(topics: &[&str]) -> Self {
         Self::of_nodes(1, topics).await
     }
 
@@ -86,7 +86,7 @@ impl Broker {
     }
 
     /// Starts an engine that may send its secrets to this broker.
-    pub(super) fn engine(&self) -> Engine {
+    pub(crate) fn engine(&self) -> Engine {
         self.engine_with(&[])
     }
 
@@ -96,7 +96,7 @@ impl Broker {
     }
 
     /// The options that name a topic of its in SQL.
-    pub(super) fn topic(&self, topic: &str) -> String {
+    pub(crate) fn topic(&self, topic: &str) -> String {
         format!("brokers = '{}', topic = '{topic}'", self.addresses())
     }
 

@@ -3,6 +3,7 @@
 use serde_json::json;
 
 use super::broker::Broker;
+use super::until;
 
 /// A window is in the view for 30 s.
 const SCANS: &str = "CREATE TABLE scans (hub int, at timestamptz NOT NULL)
@@ -53,18 +54,22 @@ async fn a_final_window_is_not_deleted_from_a_topic_when_it_expires() {
     sql.comes_to(records, json!([[1, 1], [2, 1], [2, 10], [3, 1]])).await;
     assert_eq!(sql.rows(deleted_hubs).await, json!([["3"]]));
 
-    println!("a sink that may have missed a window stops until it is made anew");
+    println!("a sink that was away gets the window that came and went");
     sql.run(&view("paused", "window_end, hub, 2 AS n", "true")).await;
     sql.run("ALTER SINK paused RESUME").await;
-    sql.fails_with("paused", "may have expired since the sink last wrote").await;
+    until("it has hub 1", async || broker.records("paused").into_iter().find(|(_, row)| row["hub"] == 1)).await;
     sql.run("DROP SINK paused").await;
     sql.has_delivered("paused", sql.run(&sink("paused", "window_end, hub")).await).await;
 }
 
 #[tokio::test]
-async fn a_sink_that_has_missed_a_long_session_stops() {
+async fn a_sink_that_was_away_for_a_long_session_gets_it() {
     let broker = Broker::with(&["long", "short"]).await;
     let engine = broker.engine();
     let target = |name: &str| format!("KAFKA ({}, format = 'upsert', key = 'window_start')", broker.topic(name));
-    crate::long_sessions::check_a_missed_session_stops_its_sink(&engine.sql, target).await;
+    crate::long_sessions::miss_a_long_session(&engine.sql, target).await;
+    for topic in ["long", "short"] {
+        until("the session is in its topic", async || broker.records(topic).pop().filter(|(_, row)| row["n"] == 2))
+            .await;
+    }
 }

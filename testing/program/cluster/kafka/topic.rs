@@ -64,6 +64,13 @@ impl Topic {
     }
 }
 
+impl Broker {
+    /// The key and the value of each committed record in a topic of three partitions. A tombstone's value is null.
+    pub(crate) fn records(&self, topic: &str) -> Vec<(Option<String>, Value)> {
+        (0..3).flat_map(|partition| committed(self, topic, partition)).collect()
+    }
+}
+
 fn committed(broker: &Broker, topic: &str, partition: i32) -> Vec<(Option<String>, Value)> {
     let settings = [("group.id", "test"), ("enable.auto.commit", "false"), ("enable.partition.eof", "true")];
     let consumer: BaseConsumer = broker.client(&settings).set("fetch.wait.max.ms", "10").create().unwrap();
@@ -77,6 +84,6 @@ fn committed(broker: &Broker, topic: &str, partition: i32) -> Vec<(Option<String
             record => record.unwrap(),
         };
         let key = record.key().map(|key| String::from_utf8_lossy(key).into());
-        records.push((key, serde_json::from_slice(record.payload().unwrap()).unwrap()));
+        records.push((key, serde_json::from_slice(record.payload().unwrap_or(b"null")).unwrap()));
     }
 }

@@ -291,6 +291,36 @@ async fn a_snapshot_drops_the_slots_that_a_restored_catalog_does_not_know() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_source_leaves_the_slot_of_the_original_alone() {
+    let (database, original) = replicating(PLAIN, "TABLE t").await;
+    let first_slot = slot(&original.sql).await;
+    let place = original.folder.path().join("backup");
+    let mut backup = crate::rig::deltaflow();
+    assert!(
+        backup
+            .arg("backup")
+            .arg(&place)
+            .args(["--http", &original.sql.0.addresses()[0]])
+            .status()
+            .await
+            .unwrap()
+            .success()
+    );
+    let flags = &*vec!["--restore", place.display().to_string().leak()].leak();
+    let copies = [2, 3].map(|port| Engine::start(database.ports.first + port, database.host(), flags));
+    copies[0].sql.run("DROP SOURCE erp").await;
+    let copy = &copies[1].sql;
+    copy.fails_with("erp", &format!("{first_slot} is lost: a backup is restored here")).await;
+    copy.run("ALTER SOURCE erp RESNAPSHOT").await;
+    database.run("UPDATE t SET n = n + 1").await;
+    database.is_replicated(copy, "t", "id n").await;
+    copy.run("DROP SOURCE erp").await;
+    database.comes_to("SELECT slot_name FROM pg_replication_slots", &json!([[first_slot]])).await;
+    database.run("UPDATE t SET n = n + 1").await;
+    database.is_replicated(&original.sql, "t", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_source_follows_what_is_altered_here() {
     let database = Database::start().await;
     let Engine { sql, .. } = &database.engine(&[]);

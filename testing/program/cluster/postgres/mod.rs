@@ -6,6 +6,7 @@ mod meaning;
 mod refused;
 mod sinks;
 mod sources;
+mod targets;
 
 use deltaflow_tests::postgres::Postgres;
 use serde_json::{Value, json};
@@ -21,13 +22,13 @@ const STYLES: &str = "options='-c DateStyle=ISO -c IntervalStyle=postgres'";
 const HELD_UP_SENDERS: &str = "pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'transactionid'";
 
 /// A server with the database `erp`, which the user `erp` owns and may replicate.
-struct Database {
+pub(crate) struct Database {
     server: Postgres,
     ports: Ports,
 }
 
 impl Database {
-    async fn start() -> Self {
+    pub(crate) async fn start() -> Self {
         let ports = Ports::reserve();
         let database = Self { server: block_in_place(|| Postgres::serve(ports.first, "erp")), ports };
         database.connect_as("oracle").await.batch_execute("ALTER USER erp REPLICATION").await.unwrap();
@@ -44,7 +45,7 @@ impl Database {
     }
 
     /// The options that name the database in SQL.
-    fn options(&self) -> String {
+    pub(crate) fn options(&self) -> String {
         format!("host = '{}', database = 'erp', username = 'erp'", self.host())
     }
 
@@ -62,12 +63,12 @@ impl Database {
         connect(self.ports.first, user).await.unwrap()
     }
 
-    async fn run(&self, script: &str) {
+    pub(crate) async fn run(&self, script: &str) {
         self.connect_as("erp").await.batch_execute(script).await.unwrap();
     }
 
     /// The rows of a query, with every value as text.
-    async fn rows(&self, query: &str) -> Value {
+    pub(crate) async fn rows(&self, query: &str) -> Value {
         text_rows(&self.connect_as("erp").await, query).await.unwrap()
     }
 

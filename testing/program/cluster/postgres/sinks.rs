@@ -307,19 +307,27 @@ async fn a_final_window_stays_in_its_table_after_it_has_expired() {
     sql.run(&view("bill", "window_end, 10 * count(*) AS n")).await;
     database.comes_to(held, &json!([["1"], ["20"]])).await;
 
-    println!("a sink that may have missed a window stops until it is told to carry on");
+    println!("a sink that was away gets the window that came and went");
     sql.run(&view("paused", "window_start, 2 AS n")).await;
     sql.run("ALTER SINK paused RESUME").await;
-    sql.fails_with("paused", "may have expired since the sink last wrote").await;
+    database.comes_to("SELECT n FROM live.paused", &json!([["2"], ["2"]])).await;
+
+    println!("a sink that lacks windows whose rows are gone stops until it is told to carry on");
+    database.run("UPDATE live.deltaflow_sink_progress SET instance = 0, complete = complete - 600000 WHERE table_name = 'paused'").await;
+    sql.fails_with("paused", "lacks any final windows of \"paused\" that start from 2").await;
     database.run("UPDATE live.deltaflow_sink_progress SET complete = NULL WHERE table_name = 'paused'").await;
     sql.has_delivered("paused", sql.run("INSERT INTO scans VALUES (now())").await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_sink_that_has_missed_a_long_session_stops() {
+async fn a_sink_that_was_away_for_a_long_session_gets_it() {
     let database = Database::start().await;
     let Engine { sql, .. } = &database.engine(&[]);
     database.run("CREATE SCHEMA live").await;
     let target = |_: &str| format!("POSTGRES ({}, schema = 'live')", database.options());
-    crate::long_sessions::check_a_missed_session_stops_its_sink(sql, target).await;
+    crate::long_sessions::miss_a_long_session(sql, target).await;
+    assert_eq!(
+        database.rows("SELECT n FROM live.long UNION ALL SELECT n FROM live.short").await,
+        json!([["2"], ["2"]])
+    );
 }

@@ -15,20 +15,24 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, Outflow, SinkFormat};
+use deltaflow_catalog::{Connector, KeptWindows, Outflow, SinkFormat};
 use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, ViewFeed};
 use deltaflow_log::Watermark;
 use deltaflow_model::{Code, CommitTime, Error, Result};
+use itertools::Either;
 
 use self::progress::SinkProgress;
 use self::records::{Encoder, KafkaMark, SinkTransaction};
 use self::topic_producer::TopicProducer;
 use crate::context::ConnectorContext;
+use crate::final_windows::SinkWindows;
 use crate::report::StatusReporter;
 use crate::thread::DedicatedThread;
 
 /// How often a mark is sent while the view does not change. Changes are sent at once, together with their mark.
 const IDLE_MARK_EVERY: Duration = Duration::from_secs(1);
+/// How to have a sink carry on without final windows that are lost.
+const CURE: &str = "drop the sink and create it again";
 
 /// One instance of a sink, which has fenced all earlier instances.
 struct KafkaSink<'a> {
@@ -37,6 +41,7 @@ struct KafkaSink<'a> {
     feed: Arc<ViewFeed>,
     encoder: Arc<Encoder>,
     watermark: Watermark,
+    windows: Option<SinkWindows<'a>>,
     topic_producer: DedicatedThread<TopicProducer>,
 }
 
@@ -69,14 +74,23 @@ pub(crate) async fn run(
     let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key)?);
     let mut watermark = Watermark::new(&context.writer);
     watermark.set_views(&head.catalog, std::slice::from_ref(view));
-    let mut sink = KafkaSink { context, connector: sink, feed, encoder, watermark, topic_producer };
+    let follow = |windows| SinkWindows { context, reporter, sink, view: view.clone(), windows, cure: CURE };
+    let windows = KeptWindows::of(&head.catalog, view)?.map(follow);
+    // The marks of a former sink put a new one under no obligation.
+    let delivered = progress.oldest().or(last).filter(|_| reporter.read().delivered.is_some()).map(|it| it.complete);
+    let has_lost_windows = windows
+        .as_ref()
+        .zip(progress.oldest())
+        .is_some_and(|(it, mark)| !head.lost_windows(sink.id, &view.name, &it.windows, mark.complete).is_empty());
+    let mut sink = KafkaSink { context, connector: sink, feed, encoder, watermark, windows, topic_producer };
 
     // Resume from the topic's marks if the view's history allows it, and otherwise send the difference.
-    let (subscription, mark) = match sink.resume(&progress).await? {
+    let (subscription, mark) = match sink.resume(&progress).await?.filter(|_| delivered.is_some() || !has_lost_windows)
+    {
         Some(resumed) => resumed,
         None => {
             reporter.recovering();
-            sink.reconcile(last).await?
+            sink.reconcile(last, delivered).await?
         }
     };
     sink.follow(subscription, mark, progress, reporter).await
@@ -109,8 +123,13 @@ impl KafkaSink<'_> {
     /// Brings the topic to the view's present content in one transaction, and subscribes from there.
     ///
     /// If the topic's changes add up to its `last` mark, only the difference is sent. Otherwise the transaction holds a
-    /// reset and the whole content.
-    async fn reconcile(&mut self, last: Option<KafkaMark>) -> Result<(FeedSubscription, KafkaMark)> {
+    /// reset and the whole content. The final windows that have left the view since the time that is `delivered` are in
+    /// that content, and are retracted a millisecond later.
+    async fn reconcile(
+        &mut self,
+        last: Option<KafkaMark>,
+        delivered: Option<CommitTime>,
+    ) -> Result<(FeedSubscription, KafkaMark)> {
         let held = match last {
             Some(last) => {
                 tracing::info!(
@@ -124,7 +143,8 @@ impl KafkaSink<'_> {
             }
             None => None,
         };
-        let at_least = self.context.writer.head().await?.time.max(last.map_or(CommitTime(0), |it| it.complete.next()));
+        let at_least =
+            self.context.writer.head().await?.time.max(last.map_or(CommitTime(0), |it| it.complete.next().next()));
         let mut subscription =
             self.context.replicas.while_live(FeedSubscription::open(vec![self.feed.clone()], at_least)).await?;
         subscription.keep_history();
@@ -132,15 +152,24 @@ impl KafkaSink<'_> {
         let encoder = self.encoder.clone();
         let content = self.content(time).await?;
         let sealed = self.watermark.at(time).await?;
+        let departed = match &self.windows {
+            Some(windows) => windows.departed(delivered, time).await?.rows,
+            None => None,
+        };
+        let departed = departed.map(|rows| ChangeSet { rows, errors: Vec::new() });
         let deliver = move |topic_producer: &mut TopicProducer| {
             let mark = KafkaMark::new(time, sealed, records::checksum(encoder.encode(&content)));
-            let Some(held) = held else {
-                let changes = encoder.encode(&content).map(|change| (time, change));
-                return topic_producer
-                    .deliver(SinkTransaction { resets: true, changes, mark }, &SinkProgress::default());
+            let first_time = CommitTime(time.0 - u64::from(departed.is_some()));
+            let departed = || departed.iter().flat_map(|rows| encoder.encode(rows));
+            let whole = departed().chain(encoder.encode(&content));
+            let reset = held.is_none().then_some(first_time);
+            let gained = match held {
+                Some(held) => Either::Left(held.difference(whole)),
+                None => Either::Right(whole),
             };
-            let changes = held.difference(encoder.encode(&content)).map(|change| (time, change));
-            topic_producer.deliver(SinkTransaction { resets: false, changes, mark }, &SinkProgress::default())
+            let retracted = departed().map(|(subject, copies)| (time, (subject, -copies)));
+            let changes = gained.map(|change| (first_time, change)).chain(retracted);
+            topic_producer.deliver(SinkTransaction { reset, changes, mark }, &SinkProgress::default())
         };
         Ok((subscription, self.topic_producer.call(deliver).await?))
     }
@@ -156,12 +185,16 @@ impl KafkaSink<'_> {
     ) -> Result<Infallible> {
         let mut marked_at = Instant::now();
         loop {
+            let from = subscription.position();
             let mut advance = self.context.replicas.while_live(subscription.next()).await?;
             // Partitions that are behind catch up in one transaction, whose mark is new to all the others too.
             while progress.has_reached(advance.complete) {
                 let further = self.context.replicas.while_live(subscription.next()).await?;
                 advance.complete = further.complete;
                 advance.updates.extend(further.updates);
+            }
+            if let Some(windows) = &self.windows {
+                advance = windows.complete_step(from, advance, 0, &mut subscription).await?;
             }
             if advance.updates.is_empty() && marked_at.elapsed() < IDLE_MARK_EVERY {
                 continue;
@@ -187,7 +220,7 @@ impl KafkaSink<'_> {
                 let checksum = mark.checksum.wrapping_add(sum);
                 let mark = KafkaMark::new(advance.complete, sealed, checksum);
                 let changes = kept.into_iter().chain(is_large.then(encode).into_iter().flatten());
-                topic_producer.deliver(SinkTransaction { resets: false, changes, mark }, &progress)
+                topic_producer.deliver(SinkTransaction { reset: None, changes, mark }, &progress)
             };
             mark = self.topic_producer.call(deliver).await?;
             marked_at = Instant::now();

@@ -28,8 +28,8 @@ const CHANGE_OVERHEAD_BYTES: usize = 128;
 
 /// The records of one Kafka transaction.
 pub(super) struct SinkTransaction<Changes> {
-    /// Whether the transaction begins with a reset, which tells consumers to forget all earlier changes.
-    pub resets: bool,
+    /// The time of a reset to begin with, which tells consumers to forget all earlier changes.
+    pub reset: Option<CommitTime>,
     /// The changes, in ascending order of time.
     pub changes: Changes,
     pub mark: KafkaMark,
@@ -156,11 +156,6 @@ impl KafkaMark {
         let Self { complete, partitions, checksum, .. } = self;
         let sealed = serde_json::Value::from(self.sealed);
         format!(r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"}}"#)
-    }
-
-    /// The reset record for the transaction that ends with this mark.
-    pub(super) fn reset_value(&self) -> String {
-        format!("{{\"reset\":{}}}", self.complete)
     }
 }
 

@@ -97,15 +97,15 @@ impl TopicProducer {
         delivery: SinkTransaction<impl Iterator<Item = (CommitTime, Change)>>,
         progress: &SinkProgress,
     ) -> Result<KafkaMark> {
-        let SinkTransaction { resets, changes, mut mark } = delivery;
+        let SinkTransaction { reset, changes, mut mark } = delivery;
         assert!(!progress.has_reached(mark.complete), "mark {} would go back on a partition", mark.complete);
         if self.counted_at.elapsed() > COUNT_PARTITIONS_EVERY {
             self.count_partitions().map_err(|error| self.failure(error))?;
         }
         mark.partitions = self.partitions;
         self.transact(|producer| {
-            if resets {
-                producer.broadcast(&mark.reset_value())?;
+            if let Some(time) = reset {
+                producer.broadcast(&format!("{{\"reset\":{time}}}"))?;
             }
             for (time, (subject, diff)) in changes {
                 if let Some(partition) = progress.destination(&subject, time, producer.partitions) {

@@ -1,32 +1,40 @@
 //! What is special about the table of a view with `EMIT FINAL`, which outlives the view's windows.
 //!
-//! Invariant: a window is deleted only in order to write it again. See `journal/bugs/bug-sink-deletes-final-windows.md`.
+//! Invariant: a window that had expired by the time that the table is at is never deleted, unless a view that has replaced
+//! its own reaches further back.
 
-use std::collections::BTreeSet;
-
-use deltaflow_cluster::RowSet;
-use deltaflow_model::{Result, ValueRef};
+use deltaflow_model::{EventTime, Type, ValueRef};
 use deltaflow_scalar::text;
-use deltaflow_sql::FinalWindows;
-use itertools::Itertools;
 
 use super::table::SinkTable;
-use crate::postgres::{identifier, literal, offload};
+use crate::final_windows::WindowScope;
+use crate::postgres::{identifier, literal};
+
+/// The start of the year 1, which stands for no bound.
+const EARLIEST: EventTime = EventTime(-62_135_596_800_000_000);
 
 impl SinkTable {
-    /// The condition for the rows of the table that stand for the view's `content`. It leaves out the final windows that
-    /// the view no longer has.
-    pub(super) async fn scope_of(&self, content: &RowSet) -> Result<String> {
-        let Some(FinalWindows { column, .. }) = self.windows else { return Ok("true".into()) };
-        let field = &self.view.fields[column];
-        let ty = field.ty;
-        let stream = content.stream_leading(column + 1);
-        let list = move || {
-            let mut bounds = BTreeSet::new();
-            stream.for_each(|rows| bounds.extend(rows.column(column).words().iter().copied()));
-            bounds.into_iter().map(|bound| format!("\"{}\"", text::to_string(ValueRef::Word(bound), ty))).join(",")
+    /// The condition for the rows of the table, called `stored`, that are in this `scope`. Without one, all are.
+    pub(super) fn condition_of(&self, scope: Option<&WindowScope>) -> String {
+        let Some(WindowScope { coverage, former, oldest }) = scope.filter(|it| it.coverage.first > EARLIEST) else {
+            return "true".into();
         };
-        let bounds = literal(&format!("{{{}}}", offload(list).await?));
-        Ok(format!("{} IN (SELECT unnest({bounds}::text[])::{})", identifier(&field.name), self.types[column]))
+        let field = self.view.fields.iter().find(|field| field.name == coverage.column);
+        let ty: Type = field.expect("the scope is of this view").ty;
+        let from = |value: String, first: EventTime| {
+            format!("({value})::{ty} >= {}", literal(&text::to_string(ValueRef::Word(first.0), ty)))
+        };
+        let column = format!("stored.{}", identifier(&coverage.column));
+        let formerly_first = coverage.first.saturating_add(former.offset);
+        if former.column == coverage.column {
+            return from(column, formerly_first.min(oldest.saturating_add(coverage.offset)));
+        }
+        // The table lacks the former view's column if it has been made again.
+        let former_column = format!("to_jsonb(stored.*) ->> {}", literal(&former.column));
+        format!(
+            "({} OR {})",
+            from(column, coverage.first.saturating_add(coverage.offset)),
+            from(former_column, formerly_first)
+        )
     }
 }

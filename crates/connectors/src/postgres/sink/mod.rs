@@ -7,28 +7,34 @@
 
 mod final_windows;
 mod progress;
+mod referenced;
 mod table;
+mod writing;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, PostgresOutflow};
-use deltaflow_cluster::{Advance, FeedSubscription, RowSet, RowSorter, ViewFeed};
+use deltaflow_catalog::{Connector, KeptWindows, PostgresOutflow};
+use deltaflow_cluster::{Advance, FeedSubscription, RowSorter, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
-use deltaflow_sql::final_windows;
+use itertools::izip;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::progress::{DeliveredContent, ProgressTable};
 use self::table::SinkTable;
+use self::writing::TableWrite;
 use super::connection::PostgresConnection;
 use super::offload;
 use super::startup::{ConnectionMode, connect};
 use crate::context::ConnectorContext;
+use crate::final_windows::{DepartedWindows, SinkWindows, WindowScope};
 use crate::report::StatusReporter;
 
 /// How often the complete time is recorded while no view changes. Changes are written at once.
 const IDLE_COMMIT_EVERY: Duration = Duration::from_secs(1);
+/// How to have a sink carry on without final windows that are lost.
+const CURE: &str = "set the column \"complete\" of deltaflow_sink_progress to null for its table";
 
 /// One instance of a sink, which has fenced all earlier instances.
 struct PostgresSink<'a> {
@@ -37,12 +43,14 @@ struct PostgresSink<'a> {
     connection: PostgresConnection,
     progress: ProgressTable,
     tables: Vec<SinkTable>,
+    /// The positions of the tables, each after those that it refers to.
+    order: Vec<usize>,
+    /// The windows of each table's view, if the table keeps them after they have left the view.
+    windows: Vec<Option<SinkWindows<'a>>>,
     /// The feed of each table's view.
     feeds: Vec<Arc<ViewFeed>>,
     /// The checksum of what each table holds, apart from the final windows that have left its view.
     checksums: Vec<u64>,
-    /// The time that the tables are at, if that is known.
-    complete: Option<CommitTime>,
 }
 
 /// Runs one instance of a sink until it fails.
@@ -57,13 +65,18 @@ pub(crate) async fn run(
         let views = outflow.views.iter().map(|name| head.catalog.require_materialized_view(name).cloned());
         let views = views.collect::<Result<Vec<_>>>()?;
         let instance = async {
-            let catalog = head.catalog.clone();
-            let described = views.clone();
-            let describe = move || described.iter().map(|view| final_windows(&catalog, view)).collect();
-            let windows: Result<Vec<_>> = offload(describe).await?;
-            let windows = windows?;
+            let mut windows = Vec::new();
             let mut feeds = Vec::new();
             for view in &views {
+                let follow = |windows| SinkWindows {
+                    context,
+                    reporter,
+                    sink: connector,
+                    view: view.clone(),
+                    windows,
+                    cure: CURE,
+                };
+                windows.push(KeptWindows::with_bound(&head.catalog, view)?.map(follow));
                 feeds.push(context.replicas.while_live(context.replicas.view(view.id, head.time)).await?);
             }
 
@@ -72,12 +85,11 @@ pub(crate) async fn run(
             let application = format!("deltaflow sink {:016x}", xxh3_64(tables.as_bytes()));
             let mut connection = connect(connector, ConnectionMode::Ordinary, &application, reporter.stalls()).await?;
             let is_new = reporter.read().delivered.is_none();
-            let (progress, mut tables, delivered) =
+            let (progress, tables, delivered) =
                 ProgressTable::acquire(&mut connection, &outflow.schema, &views, is_new).await?;
-            tables.iter_mut().zip(windows).for_each(|(table, windows)| table.windows = windows);
+            let order = SinkTable::referenced_first(&mut connection, &tables).await?;
             let checksums = Vec::new();
-            let complete = delivered.as_ref().map(|delivered| delivered.complete);
-            PostgresSink { context, reporter, connection, progress, tables, feeds, checksums, complete }
+            PostgresSink { context, reporter, connection, progress, tables, order, windows, feeds, checksums }
                 .deliver(delivered)
                 .await
         };
@@ -100,9 +112,17 @@ impl PostgresSink<'_> {
         };
         let mut committed_at = Instant::now();
         loop {
+            let from = subscription.position();
             let advance = match self.context.replicas.while_live(subscription.next()).await {
                 Err(error) if error.code == Code::HistoryGone => None,
-                outcome => Some(outcome?),
+                outcome => {
+                    let mut advance = outcome?;
+                    for (place, windows) in self.windows.iter().enumerate() {
+                        let Some(windows) = windows else { continue };
+                        advance = windows.complete_step(from, advance, place, &mut subscription).await?;
+                    }
+                    Some(advance)
+                }
             };
             let is_applied = match advance {
                 Some(advance) if advance.updates.is_empty() && committed_at.elapsed() < IDLE_COMMIT_EVERY => continue,
@@ -126,14 +146,23 @@ impl PostgresSink<'_> {
         let resumed = async {
             let mut subscription = FeedSubscription::resume(self.feeds.clone(), complete).await?;
             subscription.keep_history();
-            for ((feed, table), &checksum) in self.feeds.iter().zip(&self.tables).zip(&checksums) {
+            let mut scopes = Vec::new();
+            for (feed, table, windows, &checksum) in izip!(&self.feeds, &self.tables, &self.windows, &checksums) {
                 let rows = feed.read_as_of(complete).await?.rows;
+                let scope = match windows {
+                    Some(it) => Some(it.scope(it.windows.first_kept(complete), complete, vec![rows.clone()]).await?),
+                    None => None,
+                };
+                // The count differs if somebody has emptied the table or added to it.
+                let condition = table.condition_of(scope.as_ref());
                 if table.checksum_of_content(&rows) != checksum
-                    || !table.has_count_of(&mut self.connection, &rows).await?
+                    || table.count(&mut self.connection, &condition).await? != table.copies(&rows, 1).await?
                 {
                     return Ok(None);
                 }
+                scopes.push(scope);
             }
+            report_scopes(self.reporter, &self.tables, scopes);
             Ok(Some(subscription))
         };
         let outcome = match self.context.replicas.while_live(resumed).await {
@@ -145,15 +174,18 @@ impl PostgresSink<'_> {
     }
 
     /// Replaces the rows of all the tables by the views' present content, in one transaction, and subscribes from
-    /// there. Final windows that their view no longer has stay.
+    /// there. Final windows that had expired by the time that their table is at stay, and those that have since are
+    /// loaded too.
     async fn reload(&mut self) -> Result<FeedSubscription> {
         let replicas = &self.context.replicas;
         let at_least = self.context.writer.head().await?.time;
         let mut subscription = replicas.while_live(FeedSubscription::open(self.feeds.clone(), at_least)).await?;
         subscription.keep_history();
         let time = subscription.position();
-        let mut contents = Vec::new();
-        for (feed, table) in self.feeds.iter().zip(&self.tables) {
+        let mut writes = Vec::new();
+        let mut scopes = Vec::new();
+        self.checksums.clear();
+        for (feed, table, windows) in izip!(&self.feeds, &self.tables, &self.windows) {
             let content = feed.read_as_of(time).await?;
             if let Some((_, error)) = content.errors.iter().find(|(copies, _)| *copies > 0) {
                 let view = table.name();
@@ -161,23 +193,32 @@ impl PostgresSink<'_> {
                     format!("the tables stay as they are while a row breaks view \"{view}\": {}", error.message);
                 return Err(Error::new(error.code, message));
             }
-            if let Some((windows, complete)) = table.windows.zip(self.complete) {
-                let cure = "set the column \"complete\" of deltaflow_sink_progress to null for its table";
-                self.context.check_no_window_is_missed(table.name(), windows, [complete, time], cure).await?;
+            let mut rows = content.rows;
+            self.checksums.push(table.checksum_of_content(&rows));
+            let mut scope = None;
+            if let Some(windows) = windows {
+                let DepartedWindows { first, rows: departed } = windows.departed(table.complete, time).await?;
+                if let Some(departed) = departed {
+                    let mut sum = RowSorter::new(replicas.row_store(), rows.chunk());
+                    let add_up = move || {
+                        [departed, rows].iter().for_each(|rows| sum.push_set(rows, false));
+                        sum.finish()
+                    };
+                    rows = offload(add_up).await?;
+                }
+                scope = Some(windows.scope(first, time, vec![rows.clone()]).await?);
             }
-            contents.push(content.rows);
+            writes.push(Some(TableWrite { rows, replacing: Some(table.condition_of(scope.as_ref())) }));
+            scopes.push(scope);
         }
 
         self.reporter.recovering();
-        self.checksums =
-            self.tables.iter().zip(&contents).map(|(table, rows)| table.checksum_of_content(rows)).collect();
         self.progress.begin(&mut self.connection, time, &self.checksums).await?;
-        SinkTable::lock_all(&mut self.connection, &self.tables).await?;
-        for (table, rows) in self.tables.iter().zip(&contents) {
-            table.make_way_for(&mut self.connection, rows).await?;
-            table.insert(&mut self.connection, rows).await?;
-        }
-        self.commit(time).await.map(|()| subscription)
+        writing::write(&mut self.connection, &self.tables, &self.order, &writes).await?;
+        self.connection.query("COMMIT").await?;
+        report_scopes(self.reporter, &self.tables, scopes);
+        self.note_delivery(time);
+        Ok(subscription)
     }
 
     /// Applies the changes of one step in one transaction. Returns false, having changed nothing, if the step cannot be
@@ -190,7 +231,7 @@ impl PostgresSink<'_> {
 
         // Add up each view's changes over the times of the step.
         let store = self.context.replicas.row_store().clone();
-        let keeps_windows = Vec::from_iter(self.tables.iter().map(|table| table.windows.is_some()));
+        let keeps_windows = Vec::from_iter(self.windows.iter().map(Option::is_some));
         let mut checksums = self.checksums.clone();
         let add_up = move || {
             let mut sums: Vec<Option<RowSorter>> = keeps_windows.iter().map(|_| None).collect();
@@ -208,29 +249,30 @@ impl PostgresSink<'_> {
                     sum.push_set(&changes.rows, false);
                 }
             }
-            let changes: Vec<Option<RowSet>> = sums.into_iter().map(|sum| sum.map(RowSorter::finish)).collect();
+            let changes =
+                Vec::from_iter(sums.into_iter().map(|sum| Some(TableWrite { rows: sum?.finish(), replacing: None })));
             Some((changes, checksums))
         };
         let Some((changes, checksums)) = offload(add_up).await? else { return Ok(false) };
 
         self.checksums = checksums;
         self.progress.begin(&mut self.connection, complete, &self.checksums).await?;
-        SinkTable::lock_all(&mut self.connection, &self.tables).await?;
-        for (table, rows) in self.tables.iter().zip(&changes) {
-            let Some(rows) = rows else { continue };
-            if !table.delete(&mut self.connection, rows).await? {
-                tracing::warn!("table \"{}\" lacks rows that its sink wrote, and is loaded again", table.name());
-                return self.connection.query("ROLLBACK").await.map(|_| false);
-            }
-            table.insert(&mut self.connection, rows).await?;
+        if !writing::write(&mut self.connection, &self.tables, &self.order, &changes).await? {
+            return self.connection.query("ROLLBACK").await.map(|_| false);
         }
-        self.commit(complete).await.map(|()| true)
+        self.connection.query("COMMIT").await?;
+        self.note_delivery(complete);
+        Ok(true)
     }
 
-    async fn commit(&mut self, time: CommitTime) -> Result<()> {
-        self.connection.query("COMMIT").await?;
-        self.complete = Some(time);
+    fn note_delivery(&mut self, time: CommitTime) {
+        self.tables.iter_mut().for_each(|table| table.complete = Some(time));
         self.reporter.delivered(time);
-        Ok(())
+    }
+}
+
+fn report_scopes(reporter: &StatusReporter, tables: &[SinkTable], scopes: Vec<Option<WindowScope>>) {
+    for (table, scope) in tables.iter().zip(scopes) {
+        scope.into_iter().for_each(|scope| reporter.covers(table.name(), scope.coverage));
     }
 }

@@ -52,7 +52,7 @@ impl ProgressTable {
             SELECT pg_terminate_backend(pid) FROM pg_stat_activity
             WHERE application_name = current_setting('application_name') AND usename = session_user
               AND datname = current_database() AND pid <> pg_backend_pid();
-            SET enable_seqscan = off; SET lock_timeout = '30 s'; BEGIN ISOLATION LEVEL READ COMMITTED";
+            SET enable_seqscan = off; SET jit = off; SET lock_timeout = '30 s'; BEGIN ISOLATION LEVEL READ COMMITTED";
         connection.query(preparation).await?;
         if connection.query_value(&format!("SELECT to_regclass({})", literal(&relation))).await?.is_none() {
             connection.query(&format!("CREATE TABLE {relation} ({COLUMNS})")).await?;
@@ -82,12 +82,14 @@ impl ProgressTable {
                 _ => Authorship::ThisSink,
             };
             let recorded: Option<(i64, i64)> = recorded.iter().filter_map(|text| text.parse().ok()).collect_tuple();
-            let (table, is_created) = SinkTable::provide(connection, schema, view, authorship).await?;
+            let (mut table, is_created) = SinkTable::provide(connection, schema, view, authorship).await?;
             if is_created {
                 connection.query(&format!("UPDATE {relation} SET complete = NULL WHERE table_name = {name}")).await?;
             }
+            let recorded = recorded.filter(|_| !is_created);
+            table.complete = recorded.map(|(complete, _)| CommitTime(complete as u64));
             sink_tables.push(table);
-            delivered.push(recorded.filter(|_| !is_created));
+            delivered.push(recorded);
         }
         connection.query("COMMIT").await?;
 

@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{View, split_name};
 use deltaflow_cluster::{RowSet, RowStream};
-use deltaflow_model::{Chunk, Code, Diff, Error, Field, Result, Type, ValueRef};
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Field, Result, Type, ValueRef};
 use deltaflow_scalar::{MAX_PRECISION, text};
-use deltaflow_sql::FinalWindows;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::referenced::ReferencedKey;
 use crate::postgres::connection::{PostgresConnection, malformed};
 use crate::postgres::{identifier, literal, offload};
 
@@ -24,24 +24,32 @@ const COPY_MESSAGE_BYTES: usize = 256 << 10;
 /// PostgreSQL cuts a longer name short, so that two views could come to share a table.
 const MAX_NAME_BYTES: usize = 63;
 /// How the names of a sink's indexes begin.
-const INDEX_PREFIX: &str = "deltaflow_rows_";
+pub(super) const INDEX_PREFIX: &str = "deltaflow_rows_";
 
 /// A table in PostgreSQL that has a column for each of a view's.
 pub(super) struct SinkTable {
     pub(super) view: Arc<View>,
-    /// The view's windows, if the table keeps them after they have left the view.
-    pub(super) windows: Option<FinalWindows>,
     /// The table's name in SQL.
-    relation: String,
+    pub(super) relation: String,
+    /// The table's id in PostgreSQL.
+    pub(super) id: String,
     /// The type that each of the view's columns has in the table.
     pub(super) types: Vec<String>,
     /// The file that held the table's rows when this instance began. It changes if the table is replaced, truncated or
     /// rewritten.
     file: String,
     /// The id of the sink's index, which goes if one of the view's columns is dropped or given another type.
-    index_id: String,
+    pub(super) index_id: String,
     /// The numbers that the view's columns have in the table, which change if another column takes the name of one.
     column_numbers: String,
+    /// The ids of the table's triggers, which include those of the foreign keys on both sides.
+    triggers: String,
+    /// Whether a trigger runs before each row is written, and so may change it.
+    pub(super) has_row_triggers: bool,
+    /// The time that the table is at, if that is known.
+    pub(super) complete: Option<CommitTime>,
+    /// The key that changed rows must keep, if there is one.
+    pub(super) key: Option<ReferencedKey>,
 }
 
 /// What the progress table says about who wrote the rows of a table.
@@ -56,8 +64,8 @@ pub(super) enum Authorship {
 }
 
 impl SinkTable {
-    /// Creates the view's table, its columns and its index where they are missing, and also returns whether any of
-    /// those was created. A table that exists must be empty, unless it has a sink's index and, by its
+    /// Creates the view's table, its columns and its index where they are missing, and also returns whether it is
+    /// now at no complete time. A table that exists must be empty, unless it has a sink's index and, by its
     /// `authorship`, a sink's rows.
     pub(super) async fn provide(
         connection: &mut PostgresConnection,
@@ -67,12 +75,15 @@ impl SinkTable {
     ) -> Result<(Self, bool)> {
         let relation = format!("{}.{}", identifier(schema), identifier(split_name(&view.name).1));
         let oid = format!("to_regclass({})", literal(&relation));
-        let unfit = |why| Error::new(Code::InvalidDefinition, format!("cannot write to {relation}: {why}"));
+        let unfit = |why| unfit(&relation, why);
         if split_name(&view.name).1.len() > MAX_NAME_BYTES {
             return Err(unfit("PostgreSQL allows a name only 63 bytes; give the view a shorter one"));
         }
         let kind = format!("SELECT concat(relkind, relpersistence) FROM pg_class WHERE oid = {oid}");
         let kind = connection.query_value(&kind).await?;
+        if connection.query_value(&format!("SELECT {}", is_diverted(&oid))).await?.as_deref() == Some("t") {
+            return Err(unfit("it has child tables or rules, so its rows need not be those that the sink writes"));
+        }
         let indexes = format!(
             "SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid \
              WHERE indrelid = {oid} AND starts_with(relname, '{INDEX_PREFIX}')"
@@ -120,7 +131,8 @@ impl SinkTable {
                 None => {
                     let ty = postgres_type(*ty);
                     connection.query(&format!("ALTER TABLE {relation} ADD {} {ty}", identifier(name))).await?;
-                    is_created = true;
+                    // The time of a table of final windows says which of them it has, whatever its columns are.
+                    is_created |= !view.is_final();
                     ty
                 }
             });
@@ -128,10 +140,18 @@ impl SinkTable {
 
         let file =
             connection.query_value(&format!("SELECT pg_relation_filenode({oid})")).await?.ok_or_else(malformed)?;
+        let id = connection.query_value(&format!("SELECT {oid}::oid")).await?.ok_or_else(malformed)?;
+        // The two bits stand for FOR EACH ROW and BEFORE.
+        let row_trigger = format!("SELECT 1 FROM pg_trigger WHERE tgrelid = {id} AND tgtype & 3 = 3");
+        let triggers = connection.query_value(&triggers_query(&id)).await?.unwrap_or_default();
         let mut table = Self {
             view: view.clone(),
-            windows: None,
             relation,
+            id,
+            triggers,
+            has_row_triggers: connection.query_value(&row_trigger).await?.is_some(),
+            complete: None,
+            key: None,
             types,
             file,
             index_id: String::new(),
@@ -156,7 +176,17 @@ impl SinkTable {
              WHERE indrelid = {oid} AND starts_with(relname, '{index}')"
         );
         table.index_id = connection.query_value(&index_id).await?.ok_or_else(malformed)?;
+        table.key = table.provide_key(connection).await?;
         Ok((table, is_created))
+    }
+
+    pub(super) fn has_triggers(&self) -> bool {
+        !self.triggers.is_empty()
+    }
+
+    /// The error that says `why` the table cannot be kept equal to its view.
+    pub(super) fn unfit(&self, why: &str) -> Error {
+        unfit(&self.relation, why)
     }
 
     pub(super) fn name(&self) -> &str {
@@ -167,29 +197,34 @@ impl SinkTable {
     pub(super) async fn lock_all(connection: &mut PostgresConnection, tables: &[Self]) -> Result<()> {
         let names = tables.iter().map(|table| format!("ONLY {}", table.relation)).join(", ");
         let is_same = |table: &Self| {
-            let Self { relation, file, index_id, column_numbers, .. } = table;
+            let Self { relation, id, file, index_id, column_numbers, triggers, .. } = table;
             format!(
                 "pg_relation_filenode({}) = {file} AND pg_relation_filenode({index_id}) IS NOT NULL \
-                 AND ({}) = '{column_numbers}'",
+                 AND ({}) = '{column_numbers}' AND ({}) = '{triggers}' AND NOT {}",
                 literal(relation),
-                table.column_numbers_query()
+                table.column_numbers_query(),
+                triggers_query(id),
+                is_diverted(id)
             )
         };
         let check = format!("LOCK {names} IN ROW EXCLUSIVE MODE; SELECT {}", tables.iter().map(is_same).join(" AND "));
         if connection.query_value(&check).await?.as_deref() != Some("t") {
-            return Err(Error::new(Code::Unavailable, "one of its tables has been replaced, truncated or rewritten"));
+            return Err(Error::new(Code::Unavailable, "one of its tables has been replaced, truncated or altered"));
         }
         Ok(())
     }
 
-    /// Whether the table has as many rows as `rows`, in their windows. It does not if somebody has emptied it or added to it.
-    pub(super) async fn has_count_of(&self, connection: &mut PostgresConnection, rows: &RowSet) -> Result<bool> {
-        let stream = rows.stream();
-        let count: Diff = offload(move || stream.map(|rows| rows.diffs().iter().sum::<Diff>()).sum()).await?;
-        let scope = self.scope_of(rows).await?;
-        let held =
-            connection.query_value(&format!("SELECT count(*) FROM ONLY {} WHERE {scope}", self.relation)).await?;
-        Ok(held == Some(count.to_string()))
+    /// How many of the table's rows, called `stored`, meet the `condition`.
+    pub(super) async fn count(&self, connection: &mut PostgresConnection, condition: &str) -> Result<u64> {
+        let count = format!("SELECT count(*) FROM ONLY {} AS stored WHERE {condition}", self.relation);
+        connection.query_value(&count).await?.and_then(|count| count.parse().ok()).ok_or_else(malformed)
+    }
+
+    /// How many copies there are of the `rows` whose diffs have this `sign`.
+    pub(super) async fn copies(&self, rows: &RowSet, sign: Diff) -> Result<u64> {
+        let stream = rows.stream_leading(self.view.fields.len());
+        let of_chunk = move |rows: Chunk| rows.diffs().iter().map(|diff| (diff * sign).max(0) as u64).sum::<u64>();
+        offload(move || stream.map(of_chunk).sum()).await
     }
 
     /// The checksum of the table when it holds `rows`. The checksum of any changes can be added to it.
@@ -202,15 +237,38 @@ impl SinkTable {
         xxh3_64(format!("{columns} {} {}", self.file, self.index_id).as_bytes()).wrapping_add(rows.checksum())
     }
 
-    /// Deletes the rows that the view's `content` replaces. Unlike `TRUNCATE`, this blocks no reader, and shows none an
-    /// empty table.
-    pub(super) async fn make_way_for(&self, connection: &mut PostgresConnection, content: &RowSet) -> Result<()> {
-        let scope = self.scope_of(content).await?;
-        connection.query(&format!("DELETE FROM ONLY {} WHERE {scope}", self.relation)).await.map(drop)
+    /// Deletes the rows, called `stored`, that meet the `condition` and have not been updated, and returns how many. Unlike
+    /// `TRUNCATE`, this blocks no reader, and shows none an empty table.
+    pub(super) async fn delete_where(&self, connection: &mut PostgresConnection, condition: &str) -> Result<u64> {
+        let is_gone = self.key.as_ref().map_or("true".into(), ReferencedKey::is_gone);
+        let delete = format!("DELETE FROM ONLY {} AS stored WHERE {condition} AND {is_gone}", self.relation);
+        Ok(connection.query(&delete).await?.changed)
     }
 
-    /// Deletes the rows that have negative diffs, and returns whether the table had them all.
-    pub(super) async fn delete(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<bool> {
+    /// The same for the rows that have negative diffs.
+    pub(super) async fn delete(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<u64> {
+        let mut deleted = 0;
+        let mut unread = SignedRows::of(changes, &self.view, -1);
+        while let Some((arrays, _)) = unread.next(as_arrays).await? {
+            deleted += self.delete_where(connection, &format!("ctid = ANY ({})", self.places_of(&arrays))).await?;
+        }
+        Ok(deleted)
+    }
+
+    /// Whether the table has the rows that have positive diffs.
+    pub(super) async fn has_rows(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<bool> {
+        let mut unread = SignedRows::of(changes, &self.view, 1);
+        while let Some((arrays, copies)) = unread.next(as_arrays).await? {
+            let found = connection.query_value(&format!("SELECT cardinality({})", self.places_of(&arrays))).await?;
+            if found != Some(copies.to_string()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The SQL array of the places of the table's rows that are in the [`arrays`](as_arrays).
+    fn places_of(&self, arrays: &str) -> String {
         let relation = &self.relation;
         let given = || self.types.iter().enumerate().map(|(column, ty)| format!("gone.c{column}::{ty}"));
         let stored = || self.columns().map(|column| format!("stored.{column}"));
@@ -223,29 +281,26 @@ impl SinkTable {
             stored().join(", "),
             given().join(", ")
         );
-        let mut unread = SignedRows::of(changes, &self.view, -1);
-        while let Some((arrays, copies)) = unread.next(as_arrays).await? {
-            let statement = format!(
-                "DELETE FROM ONLY {relation} WHERE ctid = ANY (ARRAY(\
-                     SELECT found.ctid FROM unnest({arrays}) AS gone (copies, {names}), \
-                     LATERAL (SELECT ctid FROM ONLY {relation} AS stored WHERE {is_same} LIMIT gone.copies) AS found))"
-            );
-            if connection.query(&statement).await?.changed != copies {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        format!(
+            "ARRAY(SELECT found.ctid FROM unnest({arrays}) AS gone (copies, {names}), \
+             LATERAL (SELECT ctid FROM ONLY {relation} AS stored WHERE {is_same} LIMIT gone.copies) AS found)"
+        )
     }
 
-    /// Inserts the rows that have positive diffs, each that many times.
-    pub(super) async fn insert(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<()> {
+    /// Inserts the rows that have positive diffs, each that many times, into the table `target`. Returns how many it took.
+    pub(super) async fn copy(
+        &self,
+        connection: &mut PostgresConnection,
+        target: &str,
+        changes: &RowSet,
+    ) -> Result<u64> {
         self.check_values_fit(connection, changes).await?;
         let mut unread = SignedRows::of(changes, &self.view, 1);
         let mut next = unread.next(as_copy_lines).await?;
         if next.is_none() {
-            return Ok(());
+            return Ok(0);
         }
-        connection.begin_copy(&format!("COPY {} ({}) FROM STDIN", self.relation, self.columns().join(", "))).await?;
+        connection.begin_copy(&format!("COPY {target} ({}) FROM STDIN", self.columns().join(", "))).await?;
         let mut message = Vec::new();
         while let Some(lines) = next {
             for (line, copies) in lines {
@@ -260,7 +315,7 @@ impl SinkTable {
             next = unread.next(as_copy_lines).await?;
         }
         connection.send_copy_data(&message).await?;
-        connection.end_copy().await
+        Ok(connection.end_copy().await?.changed)
     }
 
     /// Fails if a column that has another type than the view's would round or cut a value that is to be inserted.
@@ -301,7 +356,7 @@ impl SinkTable {
     }
 
     /// The names of the view's columns in SQL.
-    fn columns(&self) -> impl Iterator<Item = String> {
+    pub(super) fn columns(&self) -> impl Iterator<Item = String> {
         self.view.fields.iter().map(|field| identifier(&field.name))
     }
 
@@ -314,6 +369,21 @@ impl SinkTable {
         };
         format!("hash_record_extended(ROW({}), 0)", values.zip(&self.types).map(hashable).join(", "))
     }
+}
+
+fn unfit(relation: &str, why: &str) -> Error {
+    Error::new(Code::InvalidDefinition, format!("cannot write to {relation}: {why}"))
+}
+
+/// The condition that the table with this `oid` has child tables or rules.
+fn is_diverted(oid: &str) -> String {
+    format!(
+        "(EXISTS (SELECT FROM pg_inherits WHERE inhparent = {oid}) OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = {oid}))"
+    )
+}
+
+fn triggers_query(oid: &str) -> String {
+    format!("SELECT coalesce(string_agg(oid::text, ' ' ORDER BY oid), '') FROM pg_trigger WHERE tgrelid = {oid}")
 }
 
 /// Reads the rows of a set whose diffs have one sign, a chunk at a time. The set may be on disk.
@@ -345,8 +415,8 @@ impl SignedRows {
     }
 }
 
-/// Writes rows with negative diffs as SQL arrays: one of how many copies go, and one of the texts of each column. Also
-/// returns how many copies go in all.
+/// Writes rows as SQL arrays: one of how many copies each has, and one of the texts of each column. Also
+/// returns how many copies there are in all.
 fn as_arrays(rows: &Chunk, fields: &[Field]) -> (String, u64) {
     let copies = || rows.diffs().iter().map(|diff| diff.unsigned_abs());
     let arrays = format!("'{{{}}}'::bigint[], {}", copies().join(","), as_text_arrays(rows, fields).join(", "));

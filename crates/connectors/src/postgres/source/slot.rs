@@ -27,6 +27,9 @@ const DROP_ATTEMPTS: u32 = 60;
 const DROP_PAUSE: Duration = Duration::from_secs(10);
 /// Why a slot is lost if the server has been restored from a copy.
 pub(super) const GONE_BACK: &str = "PostgreSQL has gone back to before changes that this source has applied";
+/// Why a slot is lost if this cluster has been restored from a backup.
+pub(super) const LEFT_TO_ORIGINAL: &str =
+    "a backup is restored here, and the slot is the original cluster's; drop it yourself if that cluster is gone";
 
 /// A position in PostgreSQL's write-ahead log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,7 +131,7 @@ pub(super) fn check_resumable(
             "PostgreSQL has removed WAL that it needed (see max_slot_wal_keep_size)"
         }
         Some(SlotStatus { confirmed, .. }) if confirmed > lsn => {
-            "it has moved past changes that this source lacks, as when another client reads it or a backup is restored here"
+            "it has moved past changes that this source lacks, as when another client reads it"
         }
         Some(_) if wal_end < lsn => GONE_BACK,
         Some(SlotStatus { confirmed, .. }) => return Ok(confirmed),

@@ -70,8 +70,7 @@ struct ResumptionPoint {
 impl PostgresSource<'_> {
     /// Applies the slot's transactions from the LSN that the log has, until one cannot be applied.
     pub(super) async fn stream(&self, control: &mut PostgresConnection) -> Result<StreamEnd> {
-        // The slot is checked before it is taken over, so that a restored copy of this cluster leaves the original
-        // alone.
+        // The slot is checked before it is taken over, so that a copy of this cluster's folders leaves the original alone.
         let start = self.resumption_point(control).await?;
         let ResumptionPoint { head, slot, .. } = &start;
         let inflow = self.inflow(head)?;
@@ -118,6 +117,9 @@ impl PostgresSource<'_> {
         let head = self.context.writer.head().await?;
         let state = &self.inflow(&head)?.state;
         let offsets = committed_offsets(&head, self.connector.id).and_then(|json| serde_json::from_str(json).ok());
+        if let (None, Some(SlotOffsets { slot, .. })) = (&state.slot, &offsets) {
+            return Err(slot::lost(&self.connector.name, slot, slot::LEFT_TO_ORIGINAL));
+        }
         let is_current =
             |offsets: &SlotOffsets| state.is_loaded && offsets.slot == slot && slot::current(state) == slot;
         let Some(offsets) = offsets.filter(is_current) else {

@@ -3,19 +3,17 @@
 //! Binding never contacts the other system, so a connector may be created while that is down. `SHOW` reports its
 //! status.
 
-mod final_windows;
 mod options;
 
 use std::sync::Arc;
 
 use deltaflow_catalog::{
-    Catalog, Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Edit, Envelope, Flow, Inflow, Item, Outflow,
-    PostgresInflow, PostgresOutflow, SinkFormat, split_name,
+    Catalog, Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Edit, Envelope, Flow, Inflow, Item, KeptWindows,
+    Outflow, PostgresInflow, PostgresOutflow, SinkFormat, split_name,
 };
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use itertools::Itertools;
 
-pub use self::final_windows::{FinalWindows, final_windows, first_session_to_leave};
 use super::{archive, invalid};
 use crate::parse::{Action, ConnectorOptionValue, ConnectorStatement, ExternalSystem};
 use crate::{Statement, names};
@@ -204,7 +202,7 @@ fn provide_for_refusals(catalog: &Catalog, refused: &str, origin_columns: &str) 
 fn check_kafka_outflow(catalog: &Catalog, outflow: &Outflow) -> Result<()> {
     check_view(catalog, &outflow.view, &outflow.key)?;
     if outflow.format != SinkFormat::Changes {
-        final_windows(catalog, catalog.require_materialized_view(&outflow.view)?)?;
+        KeptWindows::with_bound(catalog, catalog.require_materialized_view(&outflow.view)?)?;
     }
     Ok(())
 }
@@ -215,7 +213,7 @@ fn check_postgres_outflow(catalog: &Catalog, outflow: &PostgresOutflow) -> Resul
     }
     outflow.views.iter().try_for_each(|view| {
         check_view(catalog, view, &[])?;
-        final_windows(catalog, catalog.require_materialized_view(view)?).map(drop)
+        KeptWindows::with_bound(catalog, catalog.require_materialized_view(view)?).map(drop)
     })
 }
 

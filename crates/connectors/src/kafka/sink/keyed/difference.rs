@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use deltaflow_cluster::{RowSet, Update};
 use deltaflow_ir::digest;
-use deltaflow_model::{Code, CommitTime, Diff, Error, Result};
+use deltaflow_model::{Code, CommitTime, Diff, Error, EventTime, Result};
 use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -29,14 +29,19 @@ pub(super) struct KeyedChange {
 }
 
 /// Stands for the rows of a view with `EMIT FINAL` that expire together.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct WindowId(pub u64);
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct WindowId {
+    pub hash: u64,
+    /// The start of the window, which the records of release 0.3.0 do not state.
+    pub start: Option<EventTime>,
+}
 
-/// The keys and the final windows that a view has.
-#[derive(Default)]
+/// The keys and the final windows that a view decides about.
 pub(super) struct ViewScope {
     key_hashes: HashSet<u128>,
-    windows: HashSet<WindowId>,
+    window_hashes: HashSet<u64>,
+    /// The start of the first window.
+    pub first: EventTime,
 }
 
 /// Rows by key, within a limit on their size.
@@ -62,9 +67,12 @@ impl KeyedChange {
 }
 
 impl ViewScope {
-    /// Whether the view decides what becomes of the row that has this `key` and `window`.
+    /// Whether the view decides what becomes of the row that has this `key` and `window`. A row with no window is of a
+    /// view that had no `EMIT FINAL`.
     pub(super) fn covers(&self, key: &[u8], window: Option<WindowId>) -> bool {
-        window.is_some_and(|window| self.windows.contains(&window)) || self.key_hashes.contains(&digest(key))
+        let is_covered =
+            |window: WindowId| window.start >= Some(self.first) || self.window_hashes.contains(&window.hash);
+        window.is_none_or(is_covered) || self.key_hashes.contains(&digest(key))
     }
 }
 
@@ -88,7 +96,7 @@ impl KeyedRows {
         self.rows.iter().fold(0, |sum, (key, row)| sum.wrapping_add(row_checksum(key, row)))
     }
 
-    fn take(&mut self, key: &[u8]) -> Option<Vec<u8>> {
+    pub(super) fn take(&mut self, key: &[u8]) -> Option<Vec<u8>> {
         self.rows.remove(key).inspect(|row| self.bytes -= row_bytes(key, row))
     }
 }
@@ -110,18 +118,50 @@ impl KeyedView {
         Ok(checksum)
     }
 
-    /// The scope of this `content`, or `None` if the view has no final windows and so decides about the whole topic.
-    pub(super) fn scope_of(&self, content: &RowSet) -> Result<Option<ViewScope>> {
-        if self.encoder.windows.is_none() {
-            return Ok(None);
+    /// The scope of these `contents`, which are all the windows from the start `first` on.
+    pub(super) fn scope_of(&self, contents: &[RowSet], first: EventTime) -> Result<ViewScope> {
+        let mut scope = ViewScope { key_hashes: self.key_hashes.clone(), window_hashes: HashSet::default(), first };
+        for row in contents.iter().flat_map(|content| self.encoder.rows(content, 1)) {
+            scope.window_hashes.extend(row?.window.map(|window| window.hash));
         }
-        let mut scope = ViewScope::default();
-        for row in self.encoder.rows(content, 1) {
-            let EncodedRow { key, window, .. } = row?;
-            scope.key_hashes.insert(digest(&key));
-            scope.windows.extend(window);
+        Ok(scope)
+    }
+
+    /// Takes out of the `held` rows those that have the key of a row of the `departed` windows, which are in order. Fails
+    /// if one window has a key twice.
+    pub(super) fn take_departed(&self, held: &mut KeyedRows, departed: Option<&RowSet>) -> Result<KeyedRows> {
+        let mut taken = KeyedRows::new(self.max_bytes);
+        let mut of_window = Self::new(self.encoder.clone(), self.max_bytes);
+        let mut last_window = None;
+        for row in departed.into_iter().flat_map(|rows| self.encoder.rows(rows, 1)) {
+            let EncodedRow { key, copies, window, .. } = row?;
+            if std::mem::replace(&mut last_window, window) != window {
+                of_window.key_hashes.clear();
+            }
+            of_window.add_key(&key, copies)?;
+            if let Some(row) = held.take(&key) {
+                taken.set(key, Some(row))?;
+            }
         }
-        Ok(Some(scope))
+        Ok(taken)
+    }
+
+    /// The changes that send the rows of the `departed` windows, other than those that the topic has `held`, and let each
+    /// expire. They may be too many for memory. The rows must have passed [`Self::take_departed`].
+    pub(super) fn passing_changes<'a>(
+        &'a self,
+        mut held: KeyedRows,
+        departed: Option<&'a RowSet>,
+        time: CommitTime,
+    ) -> impl Iterator<Item = KeyedChange> {
+        departed.into_iter().flat_map(|rows| self.encoder.rows(rows, 1)).flat_map(move |row| {
+            let EncodedRow { key, row, window, .. } = row.expect("it has been encoded before");
+            let change =
+                |before, after, is_expiry| KeyedChange { time, key: key.clone(), before, after, window, is_expiry };
+            let before = held.take(&key);
+            let arrival = (before.as_ref() != Some(&row)).then(|| change(before, Some(row.clone()), false));
+            arrival.into_iter().chain([change(Some(row), None, true)])
+        })
     }
 
     /// Starts again from this `content`, and returns the changes that lead to it from the rows that are `held`.

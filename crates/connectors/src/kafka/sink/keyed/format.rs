@@ -7,13 +7,12 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Outflow, SinkFormat, View};
+use deltaflow_catalog::{KeptWindows, Outflow, SinkFormat, View, WindowBound};
 use deltaflow_cluster::RowSet;
 use deltaflow_codec::avro::{AvroRowWriter, AvroSchema};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use deltaflow_model::{Chunk, Diff, Field, Result, Type, Value, ValueRef};
+use deltaflow_model::{Chunk, Diff, EventTime, Field, Result, Type, Value, ValueRef};
 use deltaflow_scalar::{array, text};
-use deltaflow_sql::FinalWindows;
 use serde_json::json;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
@@ -30,7 +29,7 @@ const MAX_DESCRIBED_KEY_BYTES: usize = 200;
 pub(super) struct KeyedEncoder {
     view: Arc<View>,
     /// The view's windows, if the topic keeps them after they have left the view.
-    pub windows: Option<FinalWindows>,
+    pub windows: Option<KeptWindows>,
     key: Vec<usize>,
     /// The columns of the key that are written in their [canonical] form.
     canonical: Vec<usize>,
@@ -60,7 +59,7 @@ impl KeyedEncoder {
     /// Makes an encoder, which writes Avro if there is a `registry`. The schemas are registered as those of `topic`.
     pub(super) async fn new(
         view: Arc<View>,
-        windows: Option<FinalWindows>,
+        windows: Option<KeptWindows>,
         outflow: &Outflow,
         topic: &str,
         registry: Option<RegistryClient>,
@@ -222,9 +221,10 @@ impl KeyedEncoder {
 
     /// The column's name counts too, since the view that replaces this one may select the other bound of its windows.
     fn window_of(&self, rows: &Chunk, row: usize) -> Option<WindowId> {
-        let column = self.windows?.column;
+        let WindowBound { column, offset } = self.windows.as_ref()?.bound?;
         let ValueRef::Word(bound) = rows.column(column).get(row) else { return None };
-        Some(WindowId(xxh3_64_with_seed(self.view.fields[column].name.as_bytes(), bound as u64)))
+        let hash = xxh3_64_with_seed(self.view.fields[column].name.as_bytes(), bound as u64);
+        Some(WindowId { hash, start: Some(EventTime(bound).saturating_sub(offset)) })
     }
 
     fn encode_key(&self, rows: &Chunk, row: usize) -> Result<Vec<u8>> {

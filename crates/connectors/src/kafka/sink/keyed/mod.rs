@@ -20,17 +20,18 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, Outflow};
-use deltaflow_cluster::{FeedSubscription, RowSet, ViewFeed};
-use deltaflow_model::{Code, CommitTime, Error, Result};
-use deltaflow_sql::final_windows;
+use deltaflow_catalog::{Connector, KeptWindows, Outflow};
+use deltaflow_cluster::{FeedSubscription, RowSet, RowSorter, ViewFeed};
+use deltaflow_model::{Code, CommitTime, Error, Result, SortKey};
 
-use self::difference::KeyedView;
+use self::difference::{KeyedView, ViewScope};
 use self::format::KeyedEncoder;
 use self::topic::KeyedTopic;
+use super::CURE;
 use crate::context::ConnectorContext;
+use crate::final_windows::{DepartedWindows, SinkWindows};
 use crate::kafka::registry::RegistryClient;
-use crate::report::StatusReporter;
+use crate::report::{StatusReporter, WindowCoverage};
 use crate::thread::{DedicatedThread, offload};
 
 /// The view's keys, and the rows of one transaction, may each take this fraction of the process's memory.
@@ -44,6 +45,7 @@ struct KeyedSink<'a> {
     connector: &'a Connector,
     reporter: &'a StatusReporter,
     feed: Arc<ViewFeed>,
+    windows: Option<SinkWindows<'a>>,
     /// The topic, and the view as of the last transaction.
     state: DedicatedThread<(KeyedTopic, KeyedView)>,
     max_bytes: usize,
@@ -60,22 +62,26 @@ pub(super) async fn run(
     let view = head.catalog.require_materialized_view(&outflow.view)?;
     let feed = context.replicas.while_live(context.replicas.view(view.id, head.time)).await?;
     let registry = RegistryClient::of(&connector.endpoint)?;
-    let describe = {
-        let catalog = head.catalog.clone();
-        let view = view.clone();
-        move || final_windows(&catalog, &view)
-    };
-    let windows = offload(describe).await??;
-    let encoder = Arc::new(KeyedEncoder::new(view.clone(), windows, outflow, &connector.resource, registry).await?);
+    let windows = KeptWindows::with_bound(&head.catalog, view)?;
+    let encoder =
+        Arc::new(KeyedEncoder::new(view.clone(), windows.clone(), outflow, &connector.resource, registry).await?);
     let max_bytes = context.replicas.row_store().budget_bytes() / MEMORY_FRACTION;
     let sink = connector.clone();
     let open = move || Ok((KeyedTopic::acquire(&sink, encoder.clone())?, KeyedView::new(encoder, max_bytes)));
     let state = DedicatedThread::start("kafka", open).await?;
 
-    let sink = KeyedSink { context, connector, reporter, feed, state, max_bytes };
+    let windows = windows.map(|windows| SinkWindows {
+        context,
+        reporter,
+        sink: connector,
+        view: view.clone(),
+        windows,
+        cure: CURE,
+    });
+    let sink = KeyedSink { context, connector, reporter, feed, windows, state, max_bytes };
     let mut subscription = match sink.resume().await? {
         Some(subscription) => subscription,
-        None => sink.reconcile(&view.name).await?,
+        None => sink.reconcile().await?,
     };
     let mut checked_at = Instant::now();
     loop {
@@ -86,7 +92,7 @@ pub(super) async fn run(
         let unsent_checksum = sink.state.call(|(topic, _)| Ok(topic.unsent_checksum())).await?;
         reporter.delivered_but_for(subscription.position(), unsent_checksum);
         if !sink.advance(&mut subscription).await? {
-            subscription = sink.reconcile(&view.name).await?;
+            subscription = sink.reconcile().await?;
         }
     }
 }
@@ -110,6 +116,10 @@ impl KeyedSink<'_> {
         }
         let report = self.reporter.read();
         let time = written.max(report.delivered.unwrap_or_default());
+        // A new sink owes nothing for the times since a former one's last record, which the log may not have kept rows for.
+        if self.windows.is_some() && report.delivered.is_none() {
+            return Ok(None);
+        }
         let unsent_checksum = if report.delivered == Some(time) { report.unsent_checksum } else { 0 };
         let resumed = async {
             let subscription = FeedSubscription::resume(vec![self.feed.clone()], time).await?;
@@ -123,6 +133,7 @@ impl KeyedSink<'_> {
             return Ok(None);
         }
         subscription.keep_history();
+        let rows = content.rows.clone();
         let fits = move |(topic, view): &mut (KeyedTopic, KeyedView)| {
             let checksum = checksum.wrapping_add(unsent_checksum);
             let fits = view.reset_to(&content.rows).ok() == Some(checksum);
@@ -131,13 +142,25 @@ impl KeyedSink<'_> {
             }
             Ok(fits)
         };
-        Ok(self.state.call(fits).await?.then_some(subscription))
+        if !self.state.call(fits).await? {
+            return Ok(None);
+        }
+        if let Some(it) = &self.windows {
+            let scope = it.scope(it.windows.first_kept(time), time, vec![rows]).await?;
+            self.reporter.covers(&it.view.name, scope.coverage);
+        }
+        Ok(Some(subscription))
     }
 
     /// Delivers the next step of the subscription in one transaction. Returns false, having sent nothing, if the view
     /// is broken or has a key twice at some time of the step.
     async fn advance(&self, subscription: &mut FeedSubscription) -> Result<bool> {
-        let updates = self.context.replicas.while_live(subscription.next()).await?.updates;
+        let from = subscription.position();
+        let mut step = self.context.replicas.while_live(subscription.next()).await?;
+        if let Some(windows) = &self.windows {
+            step = windows.complete_step(from, step, 0, subscription).await?;
+        }
+        let updates = step.updates;
         if updates.is_empty() {
             return Ok(true);
         } else if updates.iter().any(|(_, update)| update.has_runs()) {
@@ -152,22 +175,19 @@ impl KeyedSink<'_> {
     }
 
     /// Brings the topic to the view's present content in one transaction, and subscribes from there.
-    async fn reconcile(&self, view_name: &str) -> Result<FeedSubscription> {
+    async fn reconcile(&self) -> Result<FeedSubscription> {
         // Look at the view first, so that the topic is not read again and again while the view cannot be delivered.
         let first = self.present_content().await?;
-        let (encoder, written) = self.state.call(|(topic, _)| Ok((topic.encoder(), topic.last_time()))).await?;
-        if let Some((windows, delivered)) = encoder.windows.zip(self.reporter.read().delivered) {
-            let cure = "drop the sink and create it again";
-            let skipped = [delivered.max(written), first.0.position()];
-            self.context.check_no_window_is_missed(view_name, windows, skipped, cure).await?;
-        }
         let rows = first.1.clone();
-        let scope = self.state.call(move |(_, view)| view.reset_to(&rows).and_then(|_| view.scope_of(&rows))).await?;
+        let encoder = self.state.call(move |(topic, view)| view.reset_to(&rows).map(|_| topic.encoder())).await?;
+        let (departed, scope) = self.final_windows(first.0.position(), &first.1).await?.unzip();
+        let departed = departed.flatten();
+        let (scope, coverage) = scope.unzip();
         self.reporter.recovering();
 
         // The scope holds only for that content. Any other view is read again, which skips the changes meanwhile.
         let first = scope.is_some().then_some(first);
-        let held = topic::read_rows(self.connector, encoder, scope, self.max_bytes).await?;
+        let mut held = topic::read_rows(self.connector, encoder, scope, self.max_bytes).await?;
         let (subscription, rows) = match first {
             Some(first) => first,
             None => self.present_content().await?,
@@ -175,13 +195,44 @@ impl KeyedSink<'_> {
         let time = subscription.position();
         let sink = self.connector.clone();
         let deliver = move |(topic, view): &mut (KeyedTopic, KeyedView)| {
-            topic.check_no_row_has_expired(&sink, &held, time)?;
+            topic.check_no_row_has_expired(&sink, &held)?;
             topic.correct_checksum(held.rows.checksum());
+            let passing = view.take_departed(&mut held.rows, departed.as_ref())?;
             let changes = view.difference_from(held.rows, &rows, time)?;
             topic.check_keys_keep_their_bytes(&changes, held.has_former_key)?;
-            topic.deliver(changes)
+            topic.deliver(view.passing_changes(passing, departed.as_ref(), time).chain(changes))
         };
-        self.state.call(deliver).await.map(|()| subscription)
+        self.state.call(deliver).await?;
+        if let Some((windows, coverage)) = self.windows.as_ref().zip(coverage) {
+            self.reporter.covers(&windows.view.name, coverage);
+        }
+        Ok(subscription)
+    }
+
+    /// If the view has `EMIT FINAL`, returns in their order the windows that have left it since the topic was last brought
+    /// up to date, and the scope of those together with the `content` at `time`.
+    async fn final_windows(
+        &self,
+        time: CommitTime,
+        content: &RowSet,
+    ) -> Result<Option<(Option<RowSet>, (ViewScope, WindowCoverage))>> {
+        let Some(windows) = &self.windows else { return Ok(None) };
+        let written = self.state.call(|(topic, _)| Ok(topic.last_time())).await?;
+        let delivered = self.reporter.read().delivered.map(|delivered| delivered.max(written));
+        let DepartedWindows { first, rows } = windows.departed(delivered, time).await?;
+        let contents = Vec::from_iter(rows.iter().chain([content]).cloned());
+        let coverage = windows.scope(first, time, contents.clone()).await?.coverage;
+        let first = coverage.first;
+        let scope = self.state.call(move |(_, view)| view.scope_of(&contents, first)).await?;
+
+        let store = self.context.replicas.row_store().clone();
+        let order = Vec::from_iter(windows.windows.bound.map(|bound| SortKey::ascending(bound.column)));
+        let sort = move |rows: RowSet| {
+            let mut sorter = RowSorter::new(&store, rows.chunk()).ordered_by(order);
+            rows.stream().for_each(|rows| sorter.push(rows));
+            sorter.finish()
+        };
+        Ok(Some((offload(move || rows.map(sort)).await?, (scope, coverage))))
     }
 
     /// Subscribes from a time that is later than every record of the topic, and returns the view's rows at that time.

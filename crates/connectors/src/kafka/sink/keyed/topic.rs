@@ -5,6 +5,7 @@
 //! deltaflow-time:  1798761600050                the commit time of the change
 //! deltaflow-state: 5c1f0b7a9e44d213 0 19 44     the partition's checksum so far, and where the value holds the new row
 //! deltaflow-window: 0e93a1c47b2d6f58            the final window of the new row, if it has one
+//! deltaflow-window-start: 1798758000000000      the start of that window, in Unix microseconds
 //! ```
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use std::ffi::CStr;
 use std::sync::Arc;
 
 use deltaflow_catalog::Connector;
-use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result};
 use foldhash::HashSet;
 use itertools::Itertools;
 use rdkafka::Message;
@@ -29,6 +30,7 @@ use crate::kafka::sink::topic_producer::TopicProducer;
 const TIME_HEADER: &CStr = c"deltaflow-time";
 const STATE_HEADER: &CStr = c"deltaflow-state";
 const WINDOW_HEADER: &CStr = c"deltaflow-window";
+const START_HEADER: &CStr = c"deltaflow-window-start";
 
 /// A topic that this instance alone may write to.
 pub(super) struct KeyedTopic {
@@ -87,19 +89,14 @@ impl KeyedTopic {
     }
 
     /// Fails if retention may have removed a row that consumers have received, given the `content` that has been read
-    /// back for the view at `time`. If that row has left the view, no tombstone would ever be sent for it.
-    pub(super) fn check_no_row_has_expired(
-        &self,
-        sink: &Connector,
-        content: &TopicContent,
-        time: CommitTime,
-    ) -> Result<()> {
+    /// back. If that row has left the view, no tombstone would ever be sent for it.
+    pub(super) fn check_no_row_has_expired(&self, sink: &Connector, content: &TopicContent) -> Result<()> {
         let checksum = content.rows.checksum();
         // A partition that reaches back beyond the view's final windows has lost none of them.
-        let reaches_back = |partition: &usize| {
-            let first = content.first_times.get(partition);
-            self.encoder.windows.zip(first).is_some_and(|(windows, &first)| windows.have_turned_over(first, time))
-        };
+        let windows = self.encoder.windows.as_ref().zip(content.scope.as_ref());
+        let first_seal = windows.map(|(windows, scope)| windows.first_seal(scope.first));
+        let reaches_back =
+            |partition: &usize| content.first_times.get(partition).is_some_and(|&it| Some(it) < first_seal);
         let extents = Consumer::new(sink, &[])?.extents()?;
         let mut trimmed = extents.iter().positions(|&(first, _)| first > 0).filter(|it| !reaches_back(it));
         let may_lack_rows = trimmed.any(|it| checksum != self.checksum() || self.unconfirmed.contains(&it));
@@ -152,19 +149,22 @@ impl KeyedTopic {
     }
 
     /// Sends `changes` in one transaction. After an error, the topic must be dropped.
-    pub(super) fn deliver(&mut self, changes: Vec<KeyedChange>) -> Result<()> {
+    pub(super) fn deliver(&mut self, changes: impl IntoIterator<Item = KeyedChange>) -> Result<()> {
         let Self { producer, encoder, checksums, correction, last_time, .. } = self;
-        let Some(last) = changes.iter().rfind(|change| !change.is_expiry) else {
-            *correction = changes.iter().map(KeyedChange::checksum).fold(*correction, u64::wrapping_add);
+        let mut changes = changes.into_iter().peekable();
+        while let Some(expiry) = changes.next_if(|change| change.is_expiry) {
+            *correction = correction.wrapping_add(expiry.checksum());
+        }
+        if changes.peek().is_none() {
             return Ok(());
-        };
-        *last_time = last.time;
+        }
         producer.transact(|producer| {
             for change in changes {
                 *correction = correction.wrapping_add(change.checksum());
                 if change.is_expiry {
                     continue;
                 }
+                *last_time = change.time;
                 let partition = (xxh3_64(&change.key) % checksums.len() as u64) as usize;
                 let checksum = &mut checksums[partition];
                 *checksum = checksum.wrapping_add(std::mem::take(correction));
@@ -219,7 +219,9 @@ impl RecordHeaders {
         let checksum = u64::from_str_radix(state.next()?, 16).ok()?;
         let place = state.filter_map(|number| number.parse().ok()).collect_tuple();
         let time = CommitTime(text(TIME_HEADER)?.parse().ok()?);
-        let window = text(WINDOW_HEADER).and_then(|id| u64::from_str_radix(id, 16).ok()).map(WindowId);
+        let start = text(START_HEADER).and_then(|start| start.parse().ok()).map(EventTime);
+        let hash = text(WINDOW_HEADER).and_then(|hash| u64::from_str_radix(hash, 16).ok());
+        let window = hash.map(|hash| WindowId { hash, start });
         Some(Self { time, checksum, place: place.map(|(frame, start, end)| (frame, start..end)), window })
     }
 
@@ -229,7 +231,9 @@ impl RecordHeaders {
         let headers = OwnedHeaders::new()
             .insert(Header { key: &TIME_HEADER.to_string_lossy(), value: Some(&self.time.to_string()) })
             .insert(Header { key: &STATE_HEADER.to_string_lossy(), value: Some(&state) });
-        let Some(WindowId(window)) = self.window else { return headers };
-        headers.insert(Header { key: &WINDOW_HEADER.to_string_lossy(), value: Some(&format!("{window:016x}")) })
+        let Some(WindowId { hash, start: Some(start) }) = self.window else { return headers };
+        headers
+            .insert(Header { key: &WINDOW_HEADER.to_string_lossy(), value: Some(&format!("{hash:016x}")) })
+            .insert(Header { key: &START_HEADER.to_string_lossy(), value: Some(&start.0.to_string()) })
     }
 }

@@ -1,0 +1,167 @@
+//! Gets a sink the final windows that its view no longer has, or never had because they came and went within one tick.
+//!
+//! Invariant: a sink passes no time without every window that was sealed by then. The log holds back the rows of those
+//! that it has yet to deliver, and they are computed from there, as an archive's are. If the log has let them go, the
+//! sink stops. See `journal/final-windows-reach-every-sink.md`.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_catalog::{Connector, ConnectorId, KeptWindows, View};
+use deltaflow_cluster::{Advance, FeedSubscription, RowSet, RowSorter, recompute_final_windows};
+use deltaflow_log::{ConnectorRecord, ConnectorRecordId};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Type, ValueRef};
+use deltaflow_scalar::text;
+
+use crate::context::ConnectorContext;
+use crate::report::{StatusReporter, WindowCoverage};
+use crate::thread::offload;
+
+/// How often a sink tells the log which rows it no longer needs.
+const RELEASE_EVERY: Duration = Duration::from_millis(500);
+
+/// One view with `EMIT FINAL`, as one instance of a sink follows it.
+pub(crate) struct SinkWindows<'a> {
+    pub context: &'a ConnectorContext,
+    pub reporter: &'a StatusReporter,
+    pub sink: &'a Connector,
+    pub view: Arc<View>,
+    pub windows: KeptWindows,
+    /// What the user can do to have the sink carry on without windows that are lost.
+    pub cure: &'static str,
+}
+
+/// The windows that have left a view between two times.
+pub(crate) struct DepartedWindows {
+    /// These and the view's own are all the windows from this start on.
+    pub first: EventTime,
+    pub rows: Option<RowSet>,
+}
+
+/// The windows of a sink's target that are to equal some content. Earlier ones have expired, and stay as they are.
+#[derive(Clone)]
+pub(crate) struct WindowScope {
+    pub coverage: WindowCoverage,
+    /// How the rows that the target has already tell their windows. Another view may have written them.
+    pub former: WindowCoverage,
+    /// The start of the content's first window, or the end of time if it has none.
+    pub oldest: EventTime,
+}
+
+/// Keeps telling the log how far `sink` has delivered, if it holds rows back there.
+pub(crate) async fn keep_releasing(
+    context: &ConnectorContext,
+    sink: ConnectorId,
+    reporter: &StatusReporter,
+) -> Infallible {
+    let id = ConnectorRecordId::offsets(sink);
+    loop {
+        tokio::time::sleep(RELEASE_EVERY).await;
+        let latest = context.writer.latest();
+        let Some(delivered) = reporter.read().delivered.filter(|_| latest.holds_rows_for(sink)) else { continue };
+        let note = delivered.to_string().into();
+        // A record renews the hold, which a sink that stands still must not do.
+        if latest.connector_records.get(id).is_none_or(|(record, _)| record.note != note) {
+            let revision = latest.connector_records.revision(id) + 1;
+            _ = context.writer.put_record(ConnectorRecord { id, revision, note, read_from: None }).await;
+        }
+    }
+}
+
+impl SinkWindows<'_> {
+    /// The windows that have left the view after the time that is `delivered`, and by the time `to`. Fails if some that
+    /// the sink lacks are lost. If nothing is known to be delivered, these are all that the log has kept for the sink.
+    pub(crate) async fn departed(&self, delivered: Option<CommitTime>, to: CommitTime) -> Result<DepartedWindows> {
+        let Self { context: ConnectorContext { writer, replicas, .. }, view, windows, .. } = self;
+        let from = delivered.unwrap_or_default().min(to);
+        let lost = writer.head().await?.lost_windows(self.sink.id, &view.name, windows, from);
+        let until = windows.first_kept(to);
+        let mut first = lost.end.min(until);
+        let mut replay = None;
+        if first < until {
+            let opened = replay.insert(writer.replay(windows.tables.iter().map(|table| table.id).collect()).await?);
+            first = windows.first_whole(|table| opened.discarded_through(table)).clamp(first, until);
+        }
+        if delivered.is_some() && lost.start < first {
+            let [from, until] =
+                [lost.start, first].map(|start| text::to_string(ValueRef::Word(start.0), Type::TimestampTz));
+            let message = format!(
+                "the sink lacks any final windows of \"{}\" that start from {from} and before {until}, and their rows have \
+                 expired since the sink last wrote. To carry on without them, {}",
+                view.name, self.cure
+            );
+            return Err(Error::new(Code::HistoryGone, message));
+        }
+        let Some(replay) = replay.filter(|_| first < until) else { return Ok(DepartedWindows { first, rows: None }) };
+
+        tracing::info!("sink \"{}\" computes from the log the windows that have left its view", self.sink.name);
+        let head = writer.head().await?;
+        if head.catalog.view(view.id).is_none() {
+            return Err(Error::new(Code::Unavailable, "the view changed while its windows were being looked for"));
+        }
+        let store = replicas.row_store().clone();
+        let content =
+            recompute_final_windows(replay, head.catalog, &view.name, windows, first..until, head.time, store);
+        let content = self.reporter.reporting_stall(content).await?;
+        if let Some((_, error)) = content.errors.iter().find(|(copies, _)| *copies > 0) {
+            let message = format!(
+                "a row breaks a final window that has left view \"{}\": {}. Purge the row, or replace the view",
+                view.name, error.message
+            );
+            return Err(Error::new(error.code, message));
+        }
+        Ok(DepartedWindows { first, rows: Some(content.rows) })
+    }
+
+    /// Adds to a step `from` a delivered time the windows that came and went within one of its ticks, as after an outage.
+    /// The view has this `place` in the `subscription`.
+    pub(crate) async fn complete_step(
+        &self,
+        from: CommitTime,
+        mut step: Advance,
+        place: usize,
+        subscription: &mut FeedSubscription,
+    ) -> Result<Advance> {
+        self.reporter.leaves_windows(&self.view.name, self.windows.first_kept(from));
+        if self.windows.first_kept(step.complete) <= self.windows.first_open(from) {
+            return Ok(step);
+        }
+        subscription.keep_history();
+        let Some(departed) = self.departed(Some(from), step.complete).await?.rows else { return Ok(step) };
+        let store = self.context.replicas.row_store().clone();
+        offload(move || {
+            // The step retracts each of these windows that the view ever had.
+            let mut unseen = RowSorter::new(&store, departed.chunk());
+            unseen.push_set(&departed, false);
+            for (_, update) in step.updates.iter().filter(|(view, _)| *view == place) {
+                update.changes().rows.stream().for_each(|rows| unseen.push(rows.filter(|row| rows.diffs()[row] < 0)));
+            }
+            step.add_fleeting_rows(place, &unseen.finish(), &store);
+            step
+        })
+        .await
+    }
+
+    /// The scope of these `contents`, which are all the windows from the start `first` on. Once the target has them, the
+    /// reporter must be told that it [covers](StatusReporter::covers) them.
+    ///
+    /// A window that the contents lack is in scope if the sink has been keeping it equal to the view, so one that has been
+    /// purged is. One that a former sink left, or that expired from a former view, is not, unless the contents begin earlier.
+    pub(crate) async fn scope(&self, first: EventTime, time: CommitTime, contents: Vec<RowSet>) -> Result<WindowScope> {
+        let bound = self.windows.bound.expect("a sink keeps only windows that it can tell apart");
+        let least = move || {
+            let pieces = contents.iter().flat_map(|rows| rows.stream_leading(bound.column + 1));
+            pieces.filter_map(|rows| rows.column(bound.column).words().iter().copied().min()).min()
+        };
+        let oldest = offload(least).await?.map_or(EventTime(i64::MAX), |it| EventTime(it).saturating_sub(bound.offset));
+        let column = self.view.fields[bound.column].name.clone();
+        let report = self.reporter.read();
+        let reported = report.coverage.get(&self.view.name);
+        // Release 0.3.0 reported no coverage.
+        let unreported = EventTime(if report.delivered.is_some() { i64::MIN } else { i64::MAX });
+        let kept_equal = reported.map_or(unreported, |it| it.first).min(oldest).min(self.windows.first_open(time));
+        let coverage = WindowCoverage { first: first.max(kept_equal), column, offset: bound.offset };
+        Ok(WindowScope { former: reported.unwrap_or(&coverage).clone(), coverage, oldest })
+    }
+}

@@ -1,0 +1,159 @@
+//! Keeps expired rows in the log's files until the windows that they belong to have reached every sink.
+//!
+//! An archive holds back the rows from its next window on. A sink of a view with `EMIT FINAL` holds back all that have
+//! expired since the time that it has delivered, for a limited while.
+//!
+//! Invariant: what may be discarded only grows, so a row that may not be discarded now never has been. See
+//! `journal/final-windows-reach-every-sink.md`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_catalog::{Archive, Catalog, ConnectorId, KeptWindows};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::{ConnectorRecord, ConnectorRecordId, Position};
+
+/// A sink that delivers nothing holds a table's rows back for as much running time as their retention, so that they take
+/// at most twice their room, or for this long if that is more. An outage of the log brings no rows, and does not count.
+const SHORTEST_HOLD: Duration = Duration::from_secs(3600);
+
+/// What one sink holds back of one table, for the sake of one view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpiryHold {
+    sink: ConnectorId,
+    view: String,
+    table: TableId,
+    /// The log has every row that had not expired at this time.
+    time: CommitTime,
+    /// The running time after which nothing is held back, until the sink delivers again.
+    lapses_at: Duration,
+    /// The longest [wait](KeptWindows::wait) that a view of this name has had since the sink last delivered.
+    wait: Duration,
+}
+
+impl Position {
+    /// The start of the first window that the `archive`, which has the id `connector`, has yet to store.
+    pub fn next_window(&self, connector: ConnectorId, archive: &Archive) -> EventTime {
+        match self.connector_records.get(ConnectorRecordId::offsets(connector)) {
+            Some((record, _)) => {
+                EventTime(String::from_utf8_lossy(&record.note).parse().expect("an archive's offset is a number"))
+            }
+            None => archive.first_window(&self.catalog),
+        }
+    }
+
+    /// Whether `sink` has final views whose rows expire.
+    pub fn holds_rows_for(&self, sink: ConnectorId) -> bool {
+        self.expiry_holds.iter().any(|hold| hold.sink == sink)
+    }
+
+    /// The starts of the `windows` of `view` that a `sink` which has `delivered` up to that time lacks, and can no longer
+    /// get. That is usually empty. The log has all the rows of the windows from its end on.
+    pub fn lost_windows(
+        &self,
+        sink: ConnectorId,
+        view: &str,
+        windows: &KeptWindows,
+        delivered: CommitTime,
+    ) -> Range<EventTime> {
+        let holds = || self.expiry_holds.iter().filter(|hold| hold.sink == sink && hold.view == view);
+        let held_at =
+            |table: &Table| holds().find(|hold| hold.table == table.id).map_or(self.time, |it| self.held_at(it));
+        let mut slowest = windows.clone();
+        slowest.wait = holds().map(|hold| hold.wait).fold(windows.wait, Ord::max);
+        let first_lacking = slowest.first_open(delivered).max(windows.first_kept(delivered));
+        first_lacking..windows.first_whole(|table| table.expired_through(held_at(table).max(delivered)))
+    }
+
+    /// Fails if a sink may still need rows of `table` that have expired at `time`, which is no earlier than this
+    /// position. A sink never goes back, so a copy of the rows that the table has at `time` is otherwise all it needs.
+    pub fn check_archived(&self, table: &Table, time: CommitTime) -> Result<()> {
+        let catalog = &self.catalog;
+        let mut archives = catalog.archives().filter(|(_, archive)| archive.windows.tables.contains(&table.name));
+        // The caller's transaction may have altered the retention, so the committed one is looked at too.
+        let deadline = |archive: &Archive, next| archive.windows.deadline(catalog, next).min(table.expires_at(next));
+        let archive = archives.find(|(sink, archive)| deadline(archive, self.next_window(sink.id, archive)) <= time);
+        let if_behind = |hold: &ExpiryHold| {
+            catalog.table(hold.table).filter(|held| held.name == table.name)?;
+            let windows = KeptWindows::of(catalog, catalog.get(&hold.view)?.as_view()?).ok()??;
+            let is_behind = windows.first_open(self.held_at(hold)) < windows.first_kept(time);
+            catalog.connectors().find(|sink| is_behind && sink.id == hold.sink)
+        };
+        match archive.map(|(sink, _)| sink).or_else(|| self.expiry_holds.iter().find_map(if_behind)) {
+            Some(sink) => {
+                let message = format!("cannot alter \"{}\" while sink \"{}\" is behind", table.name, sink.name);
+                Err(Error::new(Code::DependentObjects, message)
+                    .with_detail(
+                        "The sink has yet to get the windows of rows that have expired, and they would be lost.",
+                    )
+                    .with_hint("Let the sink catch up first."))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The rows of `table` with this event time or an earlier one may leave the log. They have expired, and no sink holds
+    /// them back.
+    pub(crate) fn discardable_through(&self, table: &Table) -> Option<EventTime> {
+        let archives = self.catalog.archives().filter(|(_, archive)| archive.windows.tables.contains(&table.name));
+        let archived = archives.map(|(connector, archive)| self.next_window(connector.id, archive).0.saturating_sub(1));
+        let holds = self.expiry_holds.iter().filter(|hold| hold.table == table.id);
+        let delivered = holds.map(|hold| table.expired_through(self.held_at(hold)).unwrap_or(EventTime(i64::MIN)));
+        Some(archived.map(EventTime).chain(delivered).fold(table.expired_through(self.time)?, Ord::min))
+    }
+
+    /// Moves the holds of a sink on, if `record` says how far it has delivered.
+    pub(crate) fn release_delivered(&mut self, record: &ConnectorRecord) {
+        for at in 0..self.expiry_holds.len() {
+            let hold = &self.expiry_holds[at];
+            if record.id == ConnectorRecordId::offsets(hold.sink) {
+                let delivered = String::from_utf8_lossy(&record.note).parse().expect("a sink's offset is a time");
+                let time = CommitTime(delivered).min(self.time).max(self.held_at(hold));
+                let table = self.catalog.table(hold.table).expect("holds follow the catalog");
+                Arc::make_mut(&mut self.expiry_holds)[at] = self.hold(hold.sink, &hold.view, table, time);
+            }
+        }
+    }
+
+    /// Gives each sink a hold on the tables that its final views read, now that the catalog `before` has changed.
+    pub(crate) fn follow_sinks(&mut self, before: &Catalog) {
+        let catalog = &self.catalog;
+        let mut holds = Vec::new();
+        for sink in catalog.connectors() {
+            for view in catalog.final_views_of(sink) {
+                for table in catalog.tables_read_by(view).into_iter().filter(|table| table.retention.is_some()) {
+                    // A table that is truncated lacks nothing that it should have, whereas a copy lacks the expired rows.
+                    let is_truncated = |old: TableId| {
+                        catalog.table(old).is_none()
+                            && before.table(table.id).is_none()
+                            && catalog.table_origin(table.id) == table.id
+                            && before.table(old).is_some_and(|old| old.name == table.name)
+                    };
+                    let earlier = || self.expiry_holds.iter().filter(|it| it.sink == sink.id && it.view == view.name);
+                    let mut hold = self.hold(sink.id, &view.name, table, self.time);
+                    hold.wait = earlier().map(|it| it.wait).fold(hold.wait, Ord::max);
+                    if let Some(same) = earlier().find(|it| it.table == table.id || is_truncated(it.table)) {
+                        hold.time = same.time;
+                        hold.lapses_at = same.lapses_at;
+                    }
+                    holds.push(hold);
+                }
+            }
+        }
+        self.expiry_holds = Arc::new(holds);
+    }
+
+    fn hold(&self, sink: ConnectorId, view: &str, table: &Table, time: CommitTime) -> ExpiryHold {
+        let lapses_at = self.running.saturating_add(table.retention.unwrap_or_default().max(SHORTEST_HOLD));
+        let windows = self.catalog.get(view).and_then(|view| KeptWindows::of(&self.catalog, view.as_view()?).ok()?);
+        let wait = windows.map_or(Duration::ZERO, |windows| windows.wait);
+        ExpiryHold { sink, view: view.into(), table: table.id, time, lapses_at, wait }
+    }
+
+    fn held_at(&self, hold: &ExpiryHold) -> CommitTime {
+        if self.running > hold.lapses_at { self.time } else { hold.time }
+    }
+}

@@ -1,0 +1,83 @@
+//! Each final window reaches each sink once, whoever is away while it comes and goes.
+
+use std::time::Duration;
+
+use serde_json::json;
+
+use super::{KINDS, SALES, Sinks, final_view};
+
+const SECONDS: &str = "TUMBLE(sales, at, '1 second') AS sale";
+const SESSIONS: &str = "SESSION(sales, at, '2 seconds', shop) AS sale";
+const START: &str = "window_start AS bound";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_kind_of_window_reaches_every_sink_after_an_outage_and_after_a_pause() {
+    let views: [(_, _, _, &[i64]); 3] = [
+        ("seconds", "window_end AS bound", SECONDS, &[1, 2]),
+        ("hops", START, "HOP(sales, at, '1 second', '2 seconds') AS sale", &[1, 2, 3]),
+        ("sessions", START, SESSIONS, &[3]),
+    ];
+    let definitions = views.map(|(name, bound, windows, _)| final_view(name, bound, windows)).join("; ");
+    let mut sinks = Sinks::start(&[SALES, &definitions], &views.map(|view| view.0)).await;
+    sinks.sell("sales", 1).await;
+    sinks.engine.crash_for(Duration::from_secs(19)).await;
+    sinks.catch_up().await;
+    for (view, .., totals) in views {
+        sinks.check(view, &KINDS, &[1], totals).await;
+    }
+
+    println!("the views get a column, and lose their history, while the sinks are paused");
+    sinks.for_each("ALTER SINK * PAUSE").await;
+    sinks.sell("sales", 2).await;
+    sinks.sell("sales", 3).await;
+    sinks.sales_expire().await;
+    let refusal = sinks.sql().0.sql("ALTER TABLE sales ADD CHECK (price > 0)").await.err().unwrap().to_string();
+    assert!(refusal.contains("is behind"), "{refusal}");
+    sinks.sql().run("PURGE FROM sales WHERE shop = 3").await;
+    for (name, bound, windows, _) in views {
+        sinks.sql().run(&final_view(name, &format!("{bound}, count(*)"), windows)).await;
+    }
+    sinks.for_each("ALTER SINK * RESUME").await;
+    sinks.catch_up().await;
+    for (view, .., totals) in views {
+        sinks.check(view, &KINDS, &[1, 2], totals).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_window_that_has_not_expired_follows_its_view_through_a_purge_and_a_replacement() {
+    let sales = SALES.replace("16 seconds", "1 day");
+    let refunds = sales.replace("sales", "refunds").replace("2 seconds", "1 hour");
+    let views = [final_view("seconds", START, SECONDS), final_view("sessions", START, SESSIONS)];
+    let sinks = Sinks::start(&[&sales, &refunds, &views[0], &views[1]], &["seconds", "sessions"]).await;
+    let check = async |shops: &[i64], of_seconds: &[i64]| {
+        sinks.catch_up().await;
+        sinks.check("seconds", &KINDS[..2], shops, of_seconds).await;
+        sinks.check("sessions", &KINDS[..2], shops, &[3]).await;
+    };
+    sinks.sell("sales", 1).await;
+    sinks.sell("sales", 2).await;
+    sinks.sql().comes_to("SELECT count(*) = 2 FROM sessions", json!([[true]])).await;
+    check(&[1, 2], &[1, 2]).await;
+    sinks.sql().run("PURGE FROM sales WHERE shop = 1").await;
+    check(&[2], &[1, 2]).await;
+
+    println!("a view that waits for another table has yet to seal the windows");
+    let joined =
+        format!("{SECONDS} LEFT JOIN TUMBLE(refunds, at, '1 second') AS refund USING (window_start, window_end)");
+    sinks.sql().run(&final_view("seconds", START, &joined)).await;
+    check(&[2], &[]).await;
+
+    println!("a view tells its windows apart by another column");
+    for columns in [START, "window_end AS bound", "window_start, window_end AS bound", START] {
+        sinks.sql().run(&final_view("seconds", columns, SECONDS)).await;
+        check(&[2], &[1, 2]).await;
+    }
+
+    println!("a new sink keeps the windows that a former one delivered, if its view does not reach back to them");
+    sinks.for_each("DROP SINK *").await;
+    sinks.sql().run("DROP TABLE sales CASCADE").await;
+    sinks.sql().run(&format!("{sales}; {}", views.join("; "))).await;
+    sinks.create().await;
+    check(&[2], &[1, 2]).await;
+}
