@@ -29,6 +29,7 @@ mod servers;
 mod shards;
 mod tools;
 mod tpcds;
+mod windows;
 
 use std::fs;
 
