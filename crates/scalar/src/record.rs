@@ -7,7 +7,7 @@ use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
 
 use crate::eval::{check_growth, comparable, write_key};
 use crate::types::TypeFamily;
-use crate::{Expr, Function, postgres, text};
+use crate::{Comparison, Expr, Function, postgres, text};
 
 impl Expr {
     /// The record that has these fields.
@@ -16,6 +16,21 @@ impl Expr {
             return Err(Error::new(Code::NotSupported, "a row without columns is not supported"));
         }
         Ok(Self::Call(Function::Record, fields, Type::Record).fold_top())
+    }
+
+    /// `self IS NULL` if `is_null` is set, and otherwise `self IS NOT NULL`. A record passes only if all its fields do.
+    pub fn test_all_fields(self, is_null: bool) -> Result<Self> {
+        if self.ty() != Type::Record {
+            return Ok(if is_null { self.test_null() } else { !self.test_null() });
+        }
+        // A null field is a `z` in the key, and no other field has that letter.
+        let search = vec![self.canonical(), Self::parse("z", Type::Text)?];
+        let count = if is_null {
+            Self::call("length", vec![Self::call("ltrim", search)?])
+        } else {
+            Self::call("strpos", search)
+        };
+        Ok(Self::Coalesce(vec![count?.compare(Comparison::Eq, Self::bigint(0)), Self::boolean(is_null)]))
     }
 
     /// The same stored bytes, as a value of the type `ty`. This turns a record into a text that has its sort key too,

@@ -7,6 +7,7 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::call::Arguments;
+use super::spread::Spread;
 use super::{Binder, Clause};
 use crate::algebra::Variable;
 
@@ -43,10 +44,15 @@ impl Binder<'_> {
         if let Some((variable, _)) = self.levels[level].aggregates.iter().find(|(_, other)| *other == aggregate) {
             return Ok(variable.read(ty));
         }
+        Ok(self.add_aggregate(name, aggregate, level).read(ty))
+    }
+
+    /// Gives an aggregate a variable of its own in the query at `level`.
+    pub(super) fn add_aggregate(&mut self, name: &str, aggregate: Aggregate, level: usize) -> Variable {
         let variable = self.new_variable(name, aggregate.function != AggregateFunction::Count);
         self.facts(variable).level = level;
         self.levels[level].aggregates.push((variable, aggregate));
-        Ok(variable.read(ty))
+        variable
     }
 
     pub(super) fn aggregate_call(
@@ -68,10 +74,14 @@ impl Binder<'_> {
         if arguments.star && !arguments.distinct && function == AggregateFunction::Count {
             return Ok(Aggregate::count_rows().argument);
         }
-        let takes_booleans = matches!(function, AggregateFunction::BoolAnd | AggregateFunction::BoolOr);
+        let untyped = match function {
+            AggregateFunction::BoolAnd | AggregateFunction::BoolOr => Type::Bool,
+            _ if Spread::named(name).is_some() => Type::Float8,
+            _ => Type::Text,
+        };
         let mut values = Vec::new();
         for operand in self.operands(arguments.values.iter().copied())? {
-            let ty = operand.ty().unwrap_or(if takes_booleans { Type::Bool } else { Type::Text });
+            let ty = operand.ty().unwrap_or(untyped);
             values.push(self.coerce(operand, ty, Coercion::Implicit)?);
         }
         match &values[..] {

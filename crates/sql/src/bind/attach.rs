@@ -12,10 +12,10 @@ use deltaflow_scalar::{Expr, Function};
 use super::Binder;
 use super::subquery::{Subquery, SubqueryKind};
 use crate::algebra::decorrelate::{join, join_on_demand};
-use crate::algebra::{LogicalRows, Variable, can_fail, check_size, project};
+use crate::algebra::{LogicalRows, Variable, can_fail, check_size, position_or_push, project};
 
-/// The subqueries that some expressions read, each with the conditions under which a row needs it.
-type Demands = BTreeMap<Variable, Vec<Expr>>;
+/// The subqueries that some expressions read, each with the paths to it. A row needs it if all of some path holds.
+type Demands = BTreeMap<Variable, Vec<Vec<Expr>>>;
 
 impl Binder<'_> {
     /// Adds a column for each subquery in `exprs`.
@@ -90,10 +90,11 @@ impl Binder<'_> {
             // The terms have no order, so any term without a subquery can decide the result before a subquery is
             // needed.
             Expr::And(terms) | Expr::Or(terms) => {
-                let is_plain =
-                    |term: &&Expr| !(self.has_subquery(term) || term.can_fail() || term.columns().is_empty());
+                let is_plain = |term: &&Expr| {
+                    !(self.has_subquery(term) || term.columns().is_empty() || term.mentions_now() && term.can_fail())
+                };
                 let decides = |term: &Expr| if matches!(expr, Expr::Or(_)) { term.clone() } else { !term.clone() };
-                path.extend(terms.iter().filter(is_plain).map(|term| !decides(term).test_true()));
+                path.extend(terms.iter().filter(is_plain).map(|term| !decides(term).or_null().test_true()));
                 terms.iter().for_each(|term| self.note_demands(term, path, demands));
             }
             Expr::Column(..) => Variable::of(expr).into_iter().for_each(|read| self.note_demand(read, path, demands)),
@@ -102,12 +103,15 @@ impl Binder<'_> {
         path.truncate(depth);
     }
 
-    /// Records that a variable is needed under `path`. A subquery that is read twice keeps the common prefix of its two
-    /// paths.
+    /// Records that a variable is needed under `path`. A later path to a subquery ends before any subquery that the
+    /// first lacks, since that could depend on this one.
     fn note_demand(&self, variable: Variable, path: &[Expr], demands: &mut Demands) {
         let Some(subquery) = self.subqueries.get(&variable) else { return };
-        let known = demands.entry(variable).or_insert_with(|| path.to_vec());
-        known.truncate(known.iter().zip(path).take_while(|(this, that)| this == that).count());
+        let paths = demands.entry(variable).or_default();
+        let is_usable =
+            |step: &&Expr| paths.first().is_none_or(|first| !self.has_subquery(step) || first.contains(step));
+        let usable = path.iter().take_while(is_usable).cloned().collect();
+        position_or_push(paths, usable);
         subquery.free.iter().for_each(|&free| self.note_demand(free, path, demands));
     }
 
@@ -121,10 +125,10 @@ impl Binder<'_> {
     ) -> Result<LogicalRows> {
         for variable in wanted {
             let Some(subquery) = self.subqueries.get(&variable).filter(|_| !rows.has(variable)) else { continue };
-            let path = demands.get(&variable).map_or(&[][..], Vec::as_slice);
-            let read = path.iter().flat_map(Variable::all_in).chain(subquery.free.iter().copied());
+            let paths = demands.get(&variable).map_or(&[][..], Vec::as_slice);
+            let read = paths.iter().flatten().flat_map(Variable::all_in).chain(subquery.free.iter().copied());
             rows = self.define(rows, source, read.collect(), demands)?;
-            rows = subquery.join_to(&rows, source, path);
+            rows = subquery.join_to(&rows, source, paths);
             check_size(&rows.relation)?;
         }
         Ok(rows)
@@ -161,17 +165,20 @@ impl Binder<'_> {
 }
 
 impl Subquery {
-    /// Each row followed by the subquery's value, which need only be right for the rows that take `path`.
-    fn join_to(&self, rows: &LogicalRows, source: &LogicalRows, path: &[Expr]) -> LogicalRows {
+    /// Each row followed by the subquery's value, which need only be right for the rows that take one of the `paths`.
+    fn join_to(&self, rows: &LogicalRows, source: &LogicalRows, paths: &[Vec<Expr>]) -> LogicalRows {
         let relation = match self.kind {
             SubqueryKind::Value => self.relation.clone(),
             SubqueryKind::Exists => self.relation.clone().project(vec![Expr::boolean(true)]).distinct(),
         };
         let inner = LogicalRows { relation, variables: vec![self.value] };
-        let joined = if self.count.is_none() && (path.is_empty() || !can_fail(&inner.relation)) {
+        let is_always_needed = paths.is_empty() || paths.iter().any(Vec::is_empty);
+        let is_needed =
+            if is_always_needed { Expr::boolean(true) } else { Expr::or(paths.iter().map(|it| in_turn(it))) };
+        let joined = if self.count.is_none() && (is_always_needed || !can_fail(&inner.relation)) {
             join(rows, source, &inner, JoinType::Left, Expr::boolean(true))
         } else {
-            join_on_demand(rows, &rows.clone().filter(in_turn(path)), &inner, self.count)
+            join_on_demand(rows, &rows.clone().filter(is_needed), &inner, self.count)
         };
         if self.kind == SubqueryKind::Value {
             return joined;
@@ -183,6 +190,6 @@ impl Subquery {
 
 /// A test of whether all the conditions hold. Unlike `AND`, it computes each one only if those before it held.
 fn in_turn(conditions: &[Expr]) -> Expr {
-    let exits: Vec<_> = conditions.iter().map(|condition| (!condition.clone(), Expr::boolean(false))).collect();
-    if exits.is_empty() { Expr::boolean(true) } else { Expr::Case(exits, Box::new(Expr::boolean(true))) }
+    let exits = conditions.iter().map(|condition| (!condition.clone(), Expr::boolean(false))).collect();
+    Expr::Case(exits, Box::new(Expr::boolean(true)))
 }

@@ -18,8 +18,8 @@ impl Binder<'_> {
     pub(super) fn predicate(&mut self, predicate: &ast::Expr) -> Result<Expr> {
         use ast::Expr::*;
         let (test, negated) = match predicate {
-            IsNull(value) => (self.each_of(value, Expr::test_null)?, false),
-            IsNotNull(value) => (self.each_of(value, |value| !value.test_null())?, false),
+            IsNull(value) => (self.null_test(value, true)?, false),
+            IsNotNull(value) => (self.null_test(value, false)?, false),
             IsTrue(value) => (self.condition(value, "IS TRUE")?.test_true(), false),
             IsNotTrue(value) => (self.condition(value, "IS NOT TRUE")?.test_true(), true),
             IsFalse(value) => ((!self.condition(value, "IS FALSE")?).test_true(), false),
@@ -62,30 +62,43 @@ impl Binder<'_> {
 
     /// Binds the columns of a row such as `(a, b)`. A single value counts as a row of one column.
     pub(super) fn row(&mut self, row: &ast::Expr) -> Result<Vec<BoundOperand>> {
-        let columns = columns_of(row)?;
+        let columns = match row {
+            ast::Expr::Nested(inner) => return self.deeper(|binder| binder.row(inner)),
+            ast::Expr::Tuple(values) => values.iter().collect(),
+            ast::Expr::Function(call) if is_row_constructor(row) => match with_rows_as_values(call) {
+                Some(call) => return self.row(&ast::Expr::Function(call)),
+                None => arguments(call)?.values,
+            },
+            value => return Ok(vec![self.operand(value)?]),
+        };
         let mut values = Vec::new();
-        for column in &columns {
+        for column in columns {
             // Within a row, `t.*` stands for the columns of `t`.
-            match column {
-                ast::Expr::QualifiedWildcard(..)
-                    if columns.len() > 1
-                        && let Some(whole) = self.written_row(column)? =>
-                {
-                    values.extend(whole.columns.into_iter().map(|(_, value)| value.into()));
-                }
-                _ => values.push(self.operand(column)?),
+            if let ast::Expr::QualifiedWildcard(name, _) = column {
+                values.extend(self.range(&names::parts(name))?.columns.iter().map(|it| it.expr.clone().into()));
+            } else {
+                values.push(self.operand(column)?);
             }
         }
         Ok(values)
     }
 
+    /// Binds the sides of a comparison. They are compared column by column only if both are written out as rows.
+    fn sides(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<[Vec<BoundOperand>; 2]> {
+        Ok(match is_row_constructor(left) && is_row_constructor(right) {
+            true => [self.row(left)?, self.row(right)?],
+            false => [vec![self.operand(left)?], vec![self.operand(right)?]],
+        })
+    }
+
     pub(super) fn compare(&mut self, left: &ast::Expr, how: Comparison, right: &ast::Expr) -> Result<Expr> {
-        let left = self.row(left)?;
-        let right = match right {
+        let [left, right] = match right {
             ast::Expr::Subquery(query) => {
-                self.row_subquery(query, left.len())?.into_iter().map(BoundOperand::Typed).collect()
+                let left = self.row(left)?;
+                let right = self.row_subquery(query, left.len())?;
+                [left, right.into_iter().map(BoundOperand::Typed).collect()]
             }
-            _ => self.row(right)?,
+            _ => self.sides(left, right)?,
         };
         self.compare_rows(left, how, right)
     }
@@ -204,17 +217,16 @@ impl Binder<'_> {
         pairs.into_iter().map(|pair| self.apply(operator, pair)).collect()
     }
 
-    fn each_of(&mut self, row: &ast::Expr, test: impl Fn(Expr) -> Expr) -> Result<Expr> {
-        if let Some(row) = self.written_row(row)? {
-            return Ok(Expr::and(row.columns.into_iter().map(|(_, value)| test(value))));
-        }
-        let tests = self.row(row)?.into_iter().map(|value| self.settle(value).map(&test));
-        tests.collect::<Result<Vec<_>>>().map(Expr::and)
+    /// Binds `IS NULL` if `is_null` is set, and otherwise `IS NOT NULL`. A row within a row counts as one value.
+    fn null_test(&mut self, value: &ast::Expr, is_null: bool) -> Result<Expr> {
+        let Some(row) = self.written_row(value)? else { return self.expr(value)?.test_all_fields(is_null) };
+        let test = |(_, field): (String, Expr)| if is_null { field.test_null() } else { !field.test_null() };
+        Ok(Expr::and(row.columns.into_iter().map(test)))
     }
 
     fn not_distinct(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
-        let pairs = pairs(self.row(left)?, self.row(right)?)?;
-        self.apply_to_each("is not distinct from", pairs).map(Expr::and)
+        let [left, right] = self.sides(left, right)?;
+        self.apply_to_each("is not distinct from", pairs(left, right)?).map(Expr::and)
     }
 
     fn between(&mut self, value: &ast::Expr, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
@@ -226,12 +238,12 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
-        if columns_of(value)?.len() == 1 {
+        if !is_row_constructor(value) {
             let value = self.operand(value)?;
             let items = self.operands(list)?;
             self.among(value, items)
         } else {
-            self.any_item(value, Comparison::Eq, list)
+            list.iter().map(|item| self.compare(value, Comparison::Eq, item)).collect::<Result<Vec<_>>>().map(Expr::or)
         }
     }
 
@@ -244,20 +256,17 @@ impl Binder<'_> {
         }
     }
 
+    /// Binds `ANY (ARRAY[...])`. A row is one value here, so its null fields equal each other.
     fn any_item(&mut self, value: &ast::Expr, how: Comparison, list: &[ast::Expr]) -> Result<Expr> {
-        let value = self.row(value)?;
-        let mut items = list.iter().map(|item| self.row(item)).collect::<Result<Vec<_>>>()?;
+        let value = self.operand(value)?;
+        let mut items = self.operands(list)?;
         // The elements of an array get one type before they are compared. Quoted ones are texts beside a `char`.
-        if let [only] = &value[..]
-            && items.iter().all(|item| item.len() == 1)
-            && (matches!(only.ty(), Some(Type::Char(_))) || items.iter().flatten().any(|item| item.ty().is_some()))
-        {
-            let elements = self.unify("ARRAY", items.into_iter().flatten().collect())?;
-            items = elements.into_iter().map(|element| vec![element.into()]).collect();
+        if matches!(value.ty(), Some(Type::Char(_))) || items.iter().any(|item| item.ty().is_some()) {
+            items = self.unify("ARRAY", items)?.into_iter().map(BoundOperand::Typed).collect();
         }
         let tests = items.into_iter().map(|item| {
-            let value = self.copy_row(&value)?;
-            self.compare_rows(value, how, item)
+            let value = self.copy(&value)?;
+            self.compare_rows(vec![value], how, vec![item])
         });
         tests.collect::<Result<Vec<_>>>().map(Expr::or)
     }
@@ -275,14 +284,12 @@ pub(super) fn comparison(operator: &BinaryOperator) -> Option<Comparison> {
     })
 }
 
-fn columns_of(row: &ast::Expr) -> Result<Vec<&ast::Expr>> {
-    match row {
-        ast::Expr::Nested(inner) => columns_of(inner),
-        ast::Expr::Tuple(values) => Ok(values.iter().collect()),
-        ast::Expr::Function(call) if names::builtin(&call.name) == "row" && with_rows_as_values(call).is_none() => {
-            Ok(arguments(call)?.values)
-        }
-        value => Ok(vec![value]),
+/// Whether `value` is written as `(a, b)` or `ROW(a)`.
+fn is_row_constructor(value: &ast::Expr) -> bool {
+    match value {
+        ast::Expr::Nested(inner) => is_row_constructor(inner),
+        ast::Expr::Function(call) => names::builtin(&call.name) == "row",
+        value => matches!(value, ast::Expr::Tuple(_)),
     }
 }
 

@@ -37,8 +37,9 @@ impl Binder<'_> {
             ast::Expr::Function(call) if let Some(registry) = Registry::searched_by(&call.name) => {
                 binder.search(registry, call)
             }
+            _ if let Some(value) = binder.scalar_range(syntax) => Ok(value.into()),
             _ if let Some(row) = binder.written_row(syntax)? => row.into_record().map(BoundOperand::Typed),
-            _ => binder.typed(syntax).map(BoundOperand::Typed),
+            _ => binder.typed(syntax).map(|expr| binder.marked_as_written(expr).into()),
         })
     }
 

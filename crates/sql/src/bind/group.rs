@@ -9,7 +9,7 @@ use deltaflow_scalar::{Coercion, Expr};
 use itertools::Itertools;
 use sqlparser::ast;
 
-use super::grouping_sets::{Grouping, KeySet};
+use super::grouping_sets::{Grouping, KeySet, unmark};
 use super::outputs::output_by_position;
 use super::scope::{ScopeColumn, find};
 use super::{Binder, Clause};
@@ -40,6 +40,7 @@ impl Binder<'_> {
         let varying: Keys = keys.iter().filter(|key| !constants.contains(key)).cloned().collect();
         for expr in later {
             self.read_keys(expr, &varying);
+            unmark(expr);
             for variable in self.variables_behind(expr) {
                 if input.has(variable) && keys.iter().all(|(_, key)| *key != variable) {
                     let in_every_set = (0..keys.len()).filter(|key| sets.iter().all(|set| set.contains(key)));
@@ -50,7 +51,9 @@ impl Binder<'_> {
                 }
             }
         }
-        let aggregates = std::mem::take(&mut self.level().aggregates);
+        self.align_lists()?;
+        let mut aggregates = std::mem::take(&mut self.level().aggregates);
+        aggregates.iter_mut().flat_map(|(_, call)| call.exprs_mut()).for_each(unmark);
         let groupings = std::mem::take(&mut self.level().groupings);
         if !sets.iter().any(KeySet::is_empty) {
             for (variable, aggregate) in &aggregates {
@@ -136,9 +139,10 @@ impl Binder<'_> {
     fn aggregation(
         &mut self,
         input: LogicalRows,
-        keys: Keys,
+        mut keys: Keys,
         mut aggregates: Vec<(Variable, Aggregate)>,
     ) -> Result<LogicalRows> {
+        keys.iter_mut().for_each(|(key, _)| unmark(key));
         let arguments = aggregates.iter().map(|(_, call)| call.filtered_argument()).collect_vec();
         let input = self.with_subqueries(input, keys.iter().map(|(key, _)| key).chain(&arguments))?;
         let (relation, positions) = input.with(keys.iter().map(|(key, _)| key.clone().canonical()));
@@ -165,6 +169,7 @@ impl Binder<'_> {
             // The left side of an `IN` belongs to this query and must be rewritten, although it has moved into the
             // subquery.
             self.read_keys(&mut test, keys);
+            unmark(&mut test);
             *expr = self.any_exist(candidates.filter(test));
         } else {
             expr.children_mut().for_each(|child| self.read_keys(child, keys));

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Expr, work};
+use deltaflow_scalar::{Expr, Function, work};
 use itertools::{Itertools, iproduct};
 use sqlparser::ast;
 
@@ -55,7 +55,31 @@ pub(super) fn has_sets(clause: &ast::GroupByExpr) -> bool {
     matches!(clause, ast::GroupByExpr::Expressions(items, _) if items.iter().any(is_set))
 }
 
+/// Removes the marks of [`Binder::marked_as_written`].
+pub(super) fn unmark(expr: &mut Expr) {
+    expr.rewrite(&mut |part| {
+        if let Expr::Call(Function::Relabel, inner, ty) = part
+            && inner[0].ty() == *ty
+        {
+            *part = inner.remove(0);
+        }
+    });
+}
+
 impl Binder<'_> {
+    /// Under grouping sets, marks `expr` as one that the query has written, until the keys have been looked for.
+    ///
+    /// A key is null in a subtotal, so it must not be found in what the binder has made: `a NOT LIKE b` is bound as
+    /// `NOT (a LIKE b)`, but does not read the key `a LIKE b`. A cast is found even if it is implicit, as in PostgreSQL.
+    pub(super) fn marked_as_written(&self, expr: Expr) -> Expr {
+        let has_sets = self.levels.last().is_some_and(|level| level.has_sets);
+        if !has_sets || matches!(expr, Expr::Column(..) | Expr::Call(Function::Cast, ..)) || expr.columns().is_empty() {
+            return expr;
+        }
+        let ty = expr.ty();
+        expr.relabel(ty)
+    }
+
     /// Binds `GROUP BY`, or returns `None` if the query has no such clause.
     pub(super) fn group_by(
         &mut self,
@@ -75,6 +99,13 @@ impl Binder<'_> {
         }
         if items.iter().any(|item| matches!(GroupItem::of(item), Ok(GroupItem::Distinct))) {
             sets = sets.into_iter().unique().collect();
+        }
+
+        // To PostgreSQL two outputs are two keys, even if they are equal, and which one a third mention reads is not defined.
+        let named = Vec::from_iter(self.level().grouped_outputs.iter().unique().map(|&at| &outputs[at].expr));
+        if sets.len() > 1 && !named.iter().all_unique() {
+            return Err(unsupported("one expression as two keys of grouping sets")
+                .with_hint("Give it its two names in a subquery, and group by those."));
         }
 
         // A constant key is null in a total only in the outputs that name it, and not wherever that constant is written.

@@ -1,17 +1,33 @@
 //! `string_agg`, `array_agg` and the aggregates that make JSON, which are the aggregates that have an order. With no
 //! `ORDER BY` of their own they take the order of their input, and where that leaves a choice, the order of their
 //! values.
+//!
+//! Invariant: the lists of one group break ties in the same way, so their elements pair up as the rows do.
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
-use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_model::{Code, Error, Layout, Result, Type};
 use deltaflow_scalar::{Coercion, Expr};
+use itertools::Itertools;
 use sqlparser::ast;
 
 use super::call::Arguments;
 use super::order::Ordering;
-use super::{Binder, Clause, array};
+use super::{Binder, Clause, Level, array};
+use crate::algebra::Variable;
 use crate::algebra::equality::is_canonical;
 use crate::errors::{refuse_any, unsupported};
+
+/// How many characters of a value's sort key every list of its group stores. Rows that agree that far sort by a digest.
+const SHARED_KEY_CHARACTERS: &str = "64";
+
+/// What the other lists of a group need to know of one.
+pub(super) struct ListCall {
+    /// The sort keys that the query asks for.
+    keys: Vec<Expr>,
+    value: Expr,
+    /// The text that the list has for the value.
+    written: Expr,
+}
 
 impl Binder<'_> {
     /// Binds a call. The `function` that combines the entries is `List`, or `Min` for a list of only the first entry.
@@ -88,15 +104,26 @@ impl Binder<'_> {
             distinct: arguments.distinct,
             filter: filter.transpose()?,
         };
-        if keys.is_empty() {
-            if !arguments.distinct {
-                let input_order = &self.levels[self.owner(&list)?].scope.order;
-                keys.extend(input_order.keys(&[]).into_iter().map(Ordering::into_list_key));
-            }
-            keys.extend((name != "string_agg").then(|| value.clone().list_key(false, false)));
+        let has_order = !keys.is_empty();
+        if !has_order && !arguments.distinct {
+            let input_order = &self.levels[self.owner(&list)?].scope.order;
+            keys.extend(input_order.keys(&[]).into_iter().map(Ordering::into_list_key));
         }
-        list.argument = written.list_entry(keys);
-        let joined = self.note_aggregate(name, list)?.list_join(separator);
+        let by_value = (!has_order && name != "string_agg").then(|| value.clone().list_key(false, false));
+        list.argument = written.clone().list_entry(keys.iter().cloned().chain(by_value).collect());
+        let owner = self.owner(&list)?;
+        let ty = list.ty();
+        // `array_agg(a)` is the same as `array_agg(a ORDER BY a)` only until the lists are aligned.
+        let Level { lists, aggregates, .. } = &self.levels[owner];
+        let is_same = |(variable, other): &&(Variable, Aggregate)| {
+            *other == list && lists.get(variable).is_none_or(|it| it.keys == keys)
+        };
+        let known = aggregates.iter().find(is_same).map(|&(variable, _)| variable);
+        let variable = known.unwrap_or_else(|| self.add_aggregate(name, list, owner));
+        if !arguments.distinct {
+            self.levels[owner].lists.insert(variable, ListCall { keys, value: value.clone(), written });
+        }
+        let joined = variable.read(ty).list_join(separator);
         if name == "string_agg" {
             return Ok(joined);
         } else if name == "array_agg" {
@@ -105,5 +132,37 @@ impl Binder<'_> {
         let [open, close] = if name.ends_with("object_agg") { ["{ ", " }"] } else { ["[", "]"] };
         Expr::call("||", vec![Expr::call("||", vec![literal(open)?, joined])?, literal(close)?])?
             .cast(json_type, Coercion::Explicit)
+    }
+
+    /// If the query has lists of different values, makes each of them break its ties by all those values.
+    pub(super) fn align_lists(&mut self) -> Result<()> {
+        let Level { lists, aggregates, .. } = self.level();
+        if lists.values().map(|list| &list.written).all_equal() {
+            return Ok(());
+        }
+        let mut shared = Vec::new();
+        let mut digests = Vec::new();
+        for (call, list) in aggregates.iter().filter_map(|(variable, call)| Some((call, lists.get(variable)?))) {
+            // A value is computed only for the rows that its own list takes, and only that list reports its errors.
+            let [value, written] = [&list.value, &list.written]
+                .map(|argument| Aggregate { argument: argument.clone(), ..call.clone() }.filtered_argument().or_null());
+            if value.ty().layout() == Layout::Word {
+                shared.push(value.list_key(false, false));
+            } else {
+                shared.push(Expr::call(
+                    "left",
+                    vec![value.list_key(false, false), Expr::number(SHARED_KEY_CHARACTERS)?],
+                )?);
+                digests.push(Expr::call("md5", vec![written])?.list_key(false, false));
+            }
+        }
+        if !digests.is_empty() {
+            shared.push(Expr::call("md5", vec![Expr::parse("", Type::Text)?.list_entry(digests)])?);
+        }
+        for (call, list) in aggregates.iter_mut().filter_map(|(variable, call)| Some((call, lists.get(variable)?))) {
+            call.argument =
+                list.written.clone().list_entry(list.keys.iter().chain(&shared).unique().cloned().collect());
+        }
+        Ok(())
     }
 }

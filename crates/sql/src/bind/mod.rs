@@ -11,6 +11,7 @@ mod attach;
 mod call;
 mod clauses;
 mod compare;
+mod declared;
 mod exclusion;
 mod expr;
 mod frame;
@@ -42,7 +43,7 @@ mod window;
 mod write;
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use deltaflow_catalog::{ArchivedWindows, Catalog};
 use deltaflow_ir::Aggregate;
@@ -51,6 +52,8 @@ use deltaflow_scalar::Expr;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
 
+use self::declared::DeclaredType;
+use self::list::ListCall;
 use self::scope::Scope;
 use self::subquery::Subquery;
 use self::time_windows::TimeWindows;
@@ -97,6 +100,8 @@ pub(crate) struct Binder<'a> {
     /// How many of the first `variables` stand for the parameters of a live query. No query defines those.
     parameter_variables: usize,
     subqueries: BTreeMap<Variable, Subquery>,
+    /// The columns of the queries so far that were written as casts.
+    cast_columns: HashMap<(deltaflow_ir::Relation, usize), DeclaredType>,
     /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
     emits_final: bool,
     /// The windows that `EMIT FINAL` was applied to, if they are of a kind that can be archived.
@@ -130,6 +135,10 @@ struct Level {
     scope: Scope,
     clause: Clause,
     aggregates: Vec<(Variable, Aggregate)>,
+    /// Those of the `aggregates` that make a list of all their rows.
+    lists: BTreeMap<Variable, ListCall>,
+    /// The outputs that are casts, by their positions.
+    cast_outputs: Vec<(usize, DeclaredType)>,
     /// The calls of `grouping`, each with its arguments.
     groupings: Vec<(Variable, Vec<Expr>)>,
     /// Whether the query has grouping sets, so that any expression may turn out to be a key that is null.
@@ -197,6 +206,7 @@ impl<'a> Binder<'a> {
             variables: Vec::new(),
             parameter_variables: 0,
             subqueries: BTreeMap::new(),
+            cast_columns: HashMap::new(),
             emits_final: false,
             final_windows: None,
             window_column: None,

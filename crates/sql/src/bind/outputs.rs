@@ -57,6 +57,11 @@ impl Binder<'_> {
                 }
                 other => return Err(unsupported(format_args!("SELECT {other}"))),
             }
+            if let SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } = item
+                && let Some(declared) = self.written_type(value)
+            {
+                self.level().cast_outputs.push((earlier, declared));
+            }
             if let SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..) = item {
                 copied_name_bytes += outputs[earlier..].iter().map(|column| column.name.len()).sum::<usize>();
             }

@@ -41,6 +41,7 @@ impl Binder<'_> {
     /// Binds `syntax` if it is a row, and otherwise binds nothing.
     pub(super) fn written_row(&mut self, syntax: &ast::Expr) -> Result<Option<WrittenRow>> {
         let fields = match syntax {
+            _ if self.scalar_range(syntax).is_some() => return Ok(None),
             ast::Expr::Nested(inner) => return self.deeper(|binder| binder.written_row(inner)),
             ast::Expr::QualifiedWildcard(name, _) => return self.whole_row(&names::parts(name)).map(Some),
             ast::Expr::Identifier(name)
@@ -67,6 +68,16 @@ impl Binder<'_> {
         }
         let columns = values.into_iter().zip(1..).map(|(value, position)| (format!("f{position}"), value));
         Ok(Some(WrittenRow { columns: columns.collect(), marker: None }))
+    }
+
+    /// The value of a function in `FROM` that has one column, if `syntax` is its `g` or `g.*`.
+    pub(super) fn scalar_range(&self, syntax: &ast::Expr) -> Option<Expr> {
+        let path = match syntax {
+            ast::Expr::QualifiedWildcard(name, _) => names::parts(name),
+            ast::Expr::Identifier(name) if self.names_only_a_range(&names::folded(name)) => vec![names::folded(name)],
+            _ => return None,
+        };
+        self.range(&path).ok().filter(|range| range.is_scalar).map(|range| range.columns[0].expr.clone())
     }
 
     /// Binds an argument of a function that makes JSON of type `ty`. A row becomes an object.

@@ -28,6 +28,8 @@ pub(super) struct Range {
     /// The positions of the primary key in `columns`. It is empty unless this is a table that has one.
     pub key: Vec<usize>,
     pub presence: Presence,
+    /// Whether this is a function whose rows are single values, so that its name stands for the value and not for a row.
+    pub is_scalar: bool,
 }
 
 /// How to tell whether a [`Range`] has a row, or is the padding of an outer join.
@@ -57,7 +59,7 @@ impl Scope {
     pub(super) fn of(name: Option<String>, columns: Vec<ScopeColumn>, key: Vec<usize>) -> Self {
         Self {
             ranges: name
-                .map(|name| Range { name, columns: columns.clone(), key, presence: Presence::Always })
+                .map(|name| Range { name, columns: columns.clone(), key, presence: Presence::Always, is_scalar: false })
                 .into_iter()
                 .collect(),
             columns,

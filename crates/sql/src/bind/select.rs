@@ -136,7 +136,10 @@ impl Binder<'_> {
             rows = self.before_series(rows, &mut finish, series.0)?;
             rows = self.with_series(rows, series)?;
         }
-        self.finish(rows, finish)
+        let query = self.finish(rows, finish)?;
+        let casts = std::mem::take(&mut self.level().cast_outputs);
+        self.cast_columns.extend(casts.into_iter().map(|(at, declared)| ((query.relation.clone(), at), declared)));
+        Ok(query)
     }
 
     /// Applies what must precede the select list's set-returning functions. PostgreSQL runs those after `ORDER BY` and

@@ -46,8 +46,9 @@ impl Binder<'_> {
             SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } => !is_literal(value),
             _ => true,
         };
-        let is_typed =
-            |at: usize| select.projection.len() == query.fields.len() && select.projection.get(at).is_some_and(has_type);
+        let is_typed = |at: usize| {
+            select.projection.len() == query.fields.len() && select.projection.get(at).is_some_and(has_type)
+        };
         let is_text = |at: usize| matches!(exprs[at], Expr::Literal(_, Type::Text));
         if !(0..exprs.len()).any(|at| is_text(at) && is_typed(at)) {
             return Ok(query);

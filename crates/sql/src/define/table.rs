@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Item, split_name};
-use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type, Value};
 use deltaflow_scalar::Expr;
 use deltaflow_scalar::postgres::unconstrained;
@@ -31,13 +30,12 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
         if let Some(query) = &syntax.query {
             let query = binder.query(query)?;
             table.fields = query.fields.into_iter().map(copied).try_collect()?;
-            // A column that is copied from a table keeps its declared precision.
             for (position, field) in table.fields.iter_mut().enumerate() {
-                if let Some((source, column)) = origin(&query.relation, position) {
-                    if matches!(field.ty.element().unwrap_or(field.ty), Type::Numeric(_)) {
-                        field.ty = source.fields[column].ty;
-                    }
-                    table.precisions.extend(source.precisions.get(&column).map(|&decimals| (position, decimals)));
+                field.ty = unconstrained(field.ty);
+                let declared = binder.declared_type(&query.relation, position);
+                if let Some(declared) = declared.filter(|declared| unconstrained(declared.ty) == field.ty) {
+                    field.ty = declared.ty;
+                    table.precisions.extend(declared.time_precision.map(|decimals| (position, decimals)));
                 }
             }
         }
@@ -59,21 +57,6 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
         options::apply(&mut table, &syntax.table_options)?;
         Ok(Item::Table(Arc::new(table)))
     })
-}
-
-/// The table and its column that a `column` of `relation` is a plain copy of, if there is one.
-fn origin(relation: &Relation, column: usize) -> Option<(&Table, usize)> {
-    match relation.operator() {
-        Operator::Table(table) => Some((table, column)),
-        Operator::Project { input, exprs } => match exprs[column] {
-            Expr::Column(source, _) => origin(input, source),
-            _ => None,
-        },
-        Operator::Aggregate { input, keys, .. } => origin(input, *keys.get(column)?),
-        Operator::Join { left, right, .. } if column >= left.width() => origin(right, column - left.width()),
-        Operator::Union { .. } | Operator::Recursion { .. } => None,
-        other => other.inputs().first().filter(|input| column < input.width()).and_then(|input| origin(input, column)),
-    }
 }
 
 /// The column that holds a column of a query's result. A scale that was only inferred would round later values.

@@ -112,7 +112,8 @@ const SPECIAL_FORMS: &[&str] = &[
 
 /// The first four are among the special forms. PostgreSQL takes an untyped argument of `get_bit` for a `bit`, which we
 /// lack, and no sample is a template of `to_number` or the zone of `make_timestamptz`.
-const LEFT_OUT: [&str; 7] = ["generate_series", "extract", "position", "like", "get_bit", "to_number", "make_timestamptz"];
+const LEFT_OUT: [&str; 7] =
+    ["generate_series", "extract", "position", "like", "get_bit", "to_number", "make_timestamptz"];
 
 /// What we lack but refuse with another SQLSTATE than 0A000, each by a part of the query and that SQLSTATE.
 const OTHER_REFUSALS: [(&str, &str); 10] = [
@@ -257,7 +258,9 @@ type TypedTexts = (String, Vec<Option<String>>);
 
 /// Whether two answers are one float each, and differ only as two libraries of mathematics may.
 fn are_close(ours: &TypedTexts, theirs: &TypedTexts) -> bool {
-    let float = |(ty, texts): &TypedTexts| texts.iter().exactly_one().ok()?.as_ref().filter(|_| ty == "float8")?.parse::<f64>().ok();
+    let float = |(ty, texts): &TypedTexts| {
+        texts.iter().exactly_one().ok()?.as_ref().filter(|_| ty == "float8")?.parse::<f64>().ok()
+    };
     float(ours).zip(float(theirs)).is_some_and(|(ours, theirs)| (ours / theirs - 1.0).abs() < 1e-15)
 }
 
