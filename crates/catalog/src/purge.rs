@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Chunk, Column, CommitTime, Op, Table, TableId, ValueRef};
-use deltaflow_scalar::{Expr, Function, Map, PreparedMap, TextFunction, meter, with_fresh_patterns, work};
+use deltaflow_scalar::{Comparison, Expr, Function, Map, PreparedMap, TextFunction, meter, with_fresh_patterns, work};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Edit, Item};
@@ -67,6 +67,20 @@ impl Catalog {
         revised.purge_digest = purged.digest();
         revised.purged_at = CommitTime::END;
         vec![Edit::Revise(purge.table.clone()), Edit::Purge(Arc::new(purge))]
+    }
+
+    /// The purges that remove the expired rows which have been [cleared](deltaflow_model::TimeLimits::is_cleared) since
+    /// the catalog `earlier`. Only the log needs them, since the workers have dropped those rows already.
+    pub fn clearings_since(&self, earlier: &Self) -> Vec<Arc<Purge>> {
+        let clearing = |old: &Arc<Table>| {
+            let table = self.table(old.id)?;
+            let through = table.cleared_since(old)?;
+            let column = table.event_time?;
+            let ty = table.fields[column].ty;
+            let condition = Expr::Column(column, ty).compare(Comparison::Le, Expr::Literal(through.0.into(), ty));
+            Some(Arc::new(Purge { table: table.clone(), condition, method: Some(PurgeMethod::Revise) }))
+        };
+        if self.version() == earlier.version() { Vec::new() } else { earlier.tables().filter_map(clearing).collect() }
     }
 
     /// The purges whose revisions shadow views may be reading, although they have not been committed.

@@ -5,7 +5,7 @@
 //! both bounds in `docs/guides/time.md` follow. No gateway's clock and no other row affects the decision.
 
 pub(crate) use deltaflow_model::ADMISSION_WINDOW;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Table};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Op, Table};
 use deltaflow_scalar::text::print_rfc3339;
 
 /// The event times that a table accepts at one moment.
@@ -17,10 +17,11 @@ pub(crate) struct Cutoffs<'a> {
 
 impl<'a> Cutoffs<'a> {
     /// The cutoffs for rows that are judged at `judged_at`. Both err towards accepting, wherever in the admission
-    /// window the stamp falls.
-    pub(crate) fn new(table: &'a Table, judged_at: CommitTime) -> Self {
+    /// window the stamp falls. No delete is too early, since a row that was stored before the earliness was set must be
+    /// able to leave.
+    pub(crate) fn new(table: &'a Table, op: Op, judged_at: CommitTime) -> Self {
         let oldest = table.oldest_accepted(judged_at).unwrap_or(EventTime(i64::MIN));
-        let newest = table.newest_accepted(judged_at).unwrap_or(EventTime(i64::MAX));
+        let newest = table.newest_accepted(judged_at).filter(|_| op != Op::Delete).unwrap_or(EventTime(i64::MAX));
         Self { table, oldest, newest }
     }
 

@@ -42,7 +42,8 @@ impl Replay {
     pub async fn next(&mut self, until: CommitTime, latest: &Arc<Catalog>) -> Result<Option<Vec<Write>>> {
         let Some((earlier, batches)) = self.next_as_written(until).await? else { return Ok(None) };
         let latest = latest.clone();
-        Ok(Some(offload(move || Purge::leave_out(latest.purges_since(&earlier), batches)).await))
+        let clearings = latest.clearings_since(&earlier);
+        Ok(Some(offload(move || Purge::leave_out(latest.purges_since(&earlier).chain(&clearings), batches)).await))
     }
 
     /// The next batches, and the catalog that they were written under.

@@ -129,4 +129,5 @@ codes! {
     SessionEnded "session_ended" "57P01",
     Raised "raise_exception" "P0001",
     IndeterminateType "indeterminate_datatype" "42P18",
+    AmbiguousParameter "ambiguous_parameter" "42P08",
 }

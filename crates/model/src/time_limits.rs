@@ -1,8 +1,9 @@
 //! Which event times a table accepts and holds at each commit time, however its limits have been altered.
 //!
-//! Invariant: the oldest time that is accepted, the sealed time and the time through which rows have expired never go
-//! back. Each is a function of the commit time, and an alteration changes it only for later commit times. So a batch
-//! that is resent after an alteration gets the answer that it got before.
+//! Invariant: the oldest time that is accepted and the sealed time never go back. Nor does the time through which rows
+//! have expired, unless all those rows are [cleared](TimeLimits::is_cleared) first. Each is a function of the commit time,
+//! and an alteration changes it only for later commit times. So a batch that is resent after an alteration gets the
+//! answer that it got before.
 //!
 //! For example, a lateness of 1 hour is raised to 3 hours at 12:00. The cutoff, which was 11:00 then, stands still until
 //! 14:00, and moves with the clock from there. See `journal/altering-lateness-and-retention.md`.
@@ -28,6 +29,9 @@ pub struct TimeLimits {
     pub earliness: Option<Duration>,
     /// The table's retention in that span.
     pub retention: Option<Duration>,
+    /// Whether the rows that had expired by `until` are removed from the log at that tick, as by a purge. Neither this
+    /// retention nor an earlier one then applies to the rows that arrive later.
+    pub is_cleared: bool,
 }
 
 impl TimeLimits {
@@ -42,7 +46,7 @@ impl Table {
     /// The limits that were last set.
     pub fn limits(&self) -> TimeLimits {
         let Self { lateness, earliness, retention, .. } = *self;
-        TimeLimits { until: CommitTime::END, lateness, earliness, retention }
+        TimeLimits { until: CommitTime::END, lateness, earliness, retention, is_cleared: false }
     }
 
     /// When the limits were last altered, or zero if they never were. It is [`CommitTime::END`] in a catalog whose
@@ -106,10 +110,19 @@ impl Table {
         self.retention_cutoff(time, time.saturating_sub(Duration::from_millis(1)))
     }
 
-    /// The rows with this event time or an earlier one expired under a former retention, and never return.
+    /// The rows with this event time or an earlier one expired under a former retention, and the log may still have some.
+    /// So the table holds no such row, whenever it arrived.
     pub fn formerly_expired_through(&self) -> Option<EventTime> {
-        let committed = self.former_limits.iter().filter(|limits| limits.until < CommitTime::END);
+        let uncleared = self.former_limits.iter().rev().take_while(|limits| !limits.is_cleared);
+        let committed = uncleared.filter(|limits| limits.until < CommitTime::END);
         committed.filter_map(|limits| Some(limits.until.as_event_time().saturating_sub(limits.retention?))).max()
+    }
+
+    /// The latest event time among the rows that have been [cleared](TimeLimits::is_cleared) since the table had the
+    /// definition `earlier`.
+    pub fn cleared_since(&self, earlier: &Self) -> Option<EventTime> {
+        let cleared = self.former_limits.iter().skip(earlier.former_limits.len()).filter(|limits| limits.is_cleared);
+        cleared.filter_map(|limits| self.expired_before_alteration(limits.until)).max()
     }
 
     /// The first commit time at which a row with this event time is gone. It is zero if the row expired under a former
@@ -125,7 +138,8 @@ impl Table {
     fn retention_cutoff(&self, time: CommitTime, begun_by: CommitTime) -> Option<EventTime> {
         let cutoff =
             |limits: TimeLimits| Some(time.min(limits.until).as_event_time().saturating_sub(limits.retention?));
-        self.limits_begun_by(begun_by).filter_map(cutoff).max()
+        let cleared = self.former_limits.iter().rposition(|limits| limits.is_cleared && limits.until < time);
+        self.limits_begun_by(begun_by).skip(cleared.map_or(0, |last| last + 1)).filter_map(cutoff).max()
     }
 
     /// The latest cutoff that any lateness has reached at `time`, among those that had been set by `begun_by`.

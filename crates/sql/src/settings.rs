@@ -46,6 +46,8 @@ pub struct Settings {
     pub grants: Option<Arc<Role>>,
     /// The number by which the client knows its connection, which `pg_backend_pid()` gives.
     pub process_id: i32,
+    /// The name of each open cursor, and whether it is `WITH HOLD`. Only a statement that reads `pg_cursors` is given them.
+    pub cursors: Arc<[(String, bool)]>,
 }
 
 struct Setting {

@@ -532,3 +532,10 @@ async fn a_watched_view_turns_stale_while_a_read_of_it_waits() {
     engine.csv("t", "n\n1").await.expect(200);
     while !lines.next_line().await.unwrap().expect("it turns stale before it gives up").contains("STALE") {}
 }
+
+#[tokio::test]
+async fn load_counts_the_rows_that_are_past_the_retention() {
+    let engine = Engine::with("CREATE TABLE t (at timestamptz) WITH (event_time = at, retention = '1 day')").await;
+    let report = load(&engine, "t.csv", "at\n2001-01-01\n2001-01-02\n2999-01-01\n", &[]).await;
+    assert!(report.contains("2 of the loaded rows were past the table's retention"), "{report}");
+}

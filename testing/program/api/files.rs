@@ -130,7 +130,7 @@ async fn a_name_fills_the_one_column_that_it_differs_from_by_case_or_underscores
 
 #[tokio::test]
 async fn a_time_is_read_only_if_it_has_one_meaning() {
-    let engine = Engine::with("CREATE TABLE t (at timestamptz, day date, days date[])").await;
+    let engine = Engine::with("CREATE TABLE t (at timestamptz, local timestamp, day date, days date[])").await;
     let read = async |options: &str, column: &str, text: &str| {
         let reply = engine.csv(&format!("t?{options}"), &format!("{column}\n\"{text}\"")).await;
         let rows = engine.rows(&format!("SELECT {column}::text FROM t")).await;
@@ -162,6 +162,13 @@ async fn a_time_is_read_only_if_it_has_one_meaning() {
         ("epoch_unit=seconds", "at", "20270103", "may be a date or a count"),
         ("", "at", "2027-01-03 14:00 UTC+01:00", "more than one meaning"),
         ("", "at", "2027-01-03 14:00 IST", "more than one meaning"),
+        ("", "at", "2027-01-03 14:00 CST", "more than one meaning"),
+        ("", "local", "2027-01-03 14:00 PST", "more than one meaning"),
+        ("", "local", "2027-01-03T14:00:00+01:00", "2027-01-03 13:00:00"),
+        ("", "local", "3 Jan 2027 14:00 CET", "2027-01-03 13:00:00"),
+        ("", "local", "2027-01-03-09:30:00", "invalid input"),
+        ("", "local", "20270103-093000", "invalid input"),
+        ("", "day", "31/04/27", "date_order"),
     ];
     for (options, column, text, expected) in cases {
         let found = read(options, column, text).await;

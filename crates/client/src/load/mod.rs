@@ -98,6 +98,8 @@ struct LoadTally {
     passed: u64,
     loaded: u64,
     refused: u64,
+    /// Those of the `loaded` rows that were already past the table's retention.
+    expired: u64,
     /// Rows that were loaded so long ago that the engine can no longer compare them with the file.
     unchecked: u64,
 }
@@ -184,6 +186,7 @@ impl Loader {
             total.passed += tally.passed;
             total.loaded += tally.loaded;
             total.refused += tally.refused;
+            total.expired += tally.expired;
             total.unchecked += tally.unchecked;
         }
         Ok(total)
@@ -321,6 +324,7 @@ impl Loader {
         let refused = match outcome.with_context(|| tally.sending())? {
             UploadOutcome::Applied(receipt) => {
                 tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
+                tally.expired += if receipt.duplicate { 0 } else { receipt.expired };
                 receipt.refused
             }
             UploadOutcome::AppliedLongAgo => {
@@ -388,6 +392,12 @@ impl LoadTally {
     /// Prints the counts of a whole command, and fails if the table may not hold what the files say.
     fn conclude(&self, skip_bad_rows: bool) -> Result<()> {
         println!("{self}");
+        if self.expired > 0 {
+            println!(
+                "{} of the loaded rows were past the table's retention, and are not stored.",
+                HumanCount(self.expired)
+            );
+        }
         if self.unchecked > 0 {
             println!(
                 "The first {} were passed over unchecked. Any edits to them are not loaded.",

@@ -93,7 +93,12 @@ impl Connection {
         let columns = statement.columns.clone();
         let formats = Formats::new(&message.result_column_format_codes, columns.as_deref().map_or(0, <[_]>::len))?;
         let portal = Portal { columns, formats, stage, room: None, lifetime: PortalLifetime::Transaction };
-        keep(&mut self.portals, message.portal_name, portal)?;
+        // A named portal of a query is a cursor, which must not see the statements that come before its first fetch.
+        let is_cursor = matches!(&portal.stage, Stage::Bound(call) if call.parsed.is_query() && call.parsed.declared_cursor().is_none());
+        keep(&mut self.portals, message.portal_name.clone(), portal)?;
+        if is_cursor && message.portal_name.is_some() {
+            self.start(message.portal_name.as_deref()).await?;
+        }
         self.queue(Backend::BindComplete(BindComplete::new())).await
     }
 
@@ -116,32 +121,44 @@ impl Connection {
         if self.session.block() == Block::Failed && matches!(portal.stage, Stage::Listing(_)) {
             return Err(aborted().into());
         }
-        let columns = portal.columns.clone();
-        let formats = portal.formats.clone();
-        let cursor = match std::mem::replace(&mut portal.stage, Stage::Done) {
+        match portal.stage {
             Stage::Empty => return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await,
             Stage::Done => return Err(Error::new(Code::BadRequest, "the portal has been run already").into()),
-            Stage::Listing(cursor) => Some(cursor),
-            Stage::Bound(mut call) => {
-                // If a `Sync` follows, this statement ends its request, and a write can commit before it is answered.
-                let is_last = (call.parsed.writes() || call.parsed.fills_table()) && self.is_sync_next().await?;
-                call.described = columns.clone();
-                let outcome = self.run_call(&call, is_last, true).await?;
-                let fetched = self.fetched(&call).map(|(fields, _)| fields.to_vec());
-                check_unchanged(columns.as_deref(), super::statement::columns(&outcome).or(fetched).as_deref())?;
-                let cursor = self.begin_answer(outcome, formats).await?;
-                // Only named portals are charged. There is just one unnamed portal, so its answers cannot accumulate.
-                if let (Some(cursor), Some(name)) = (&cursor, &message.name) {
-                    let room = self.gateway.keep(&self.session.caller, cursor.heap_bytes())?;
-                    find(&mut self.portals, "portal", Some(name))?.room = room;
-                }
-                cursor
-            }
-        };
-        if let Some(mut cursor) = cursor {
+            Stage::Listing(_) => {}
+            Stage::Bound(_) => self.start(message.name.as_deref()).await?,
+        }
+        // A statement that has no rows may have closed its own portal, as `COMMIT` does.
+        let portal = self.portals.get_mut(message.name.as_deref().unwrap_or_default());
+        if let Some(Stage::Listing(mut cursor)) = portal.map(|portal| std::mem::replace(&mut portal.stage, Stage::Done))
+        {
             self.send_rows(&mut cursor, usize::try_from(message.max_rows).ok().filter(|&max_rows| max_rows > 0))
                 .await?;
             find(&mut self.portals, "portal", message.name.as_deref())?.stage = Stage::Listing(cursor);
+        }
+        Ok(())
+    }
+
+    /// Runs the statement of the portal `name`. If it gives rows, the portal keeps them, and otherwise its response is sent.
+    async fn start(&mut self, name: Option<&str>) -> Result<(), Stop> {
+        let portal = find(&mut self.portals, "portal", name)?;
+        let columns = portal.columns.clone();
+        let formats = portal.formats.clone();
+        let Stage::Bound(mut call) = std::mem::replace(&mut portal.stage, Stage::Done) else {
+            unreachable!("a portal is started once")
+        };
+        // If a `Sync` follows, this statement ends its request, and a write can commit before it is answered.
+        let is_last = (call.parsed.writes() || call.parsed.fills_table()) && self.is_sync_next().await?;
+        call.described = columns.clone();
+        let outcome = self.run_call(&call, is_last, true).await?;
+        let fetched = self.fetched(&call).map(|(fields, _)| fields.to_vec());
+        check_unchanged(columns.as_deref(), super::statement::columns(&outcome).or(fetched).as_deref())?;
+        if let Some(cursor) = self.begin_answer(outcome, formats).await? {
+            let portal = find(&mut self.portals, "portal", name)?;
+            // Only named portals are charged. There is just one unnamed portal, so its answers cannot accumulate.
+            if name.is_some() {
+                portal.room = self.gateway.keep(&self.session.caller, cursor.heap_bytes())?;
+            }
+            portal.stage = Stage::Listing(cursor);
         }
         Ok(())
     }

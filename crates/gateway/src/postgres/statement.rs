@@ -10,7 +10,7 @@ use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::extendedquery::PortalSuspended;
 
 use super::connection::Connection;
-use super::portal::RowCursor;
+use super::portal::{PortalLifetime, RowCursor};
 use super::rows::{Formats, PIECE_BYTES};
 use super::socket::Stop;
 use super::subscribe;
@@ -32,13 +32,14 @@ impl Connection {
         is_last: bool,
         is_extended: bool,
     ) -> Result<StatementOutcome, Stop> {
+        if call.parsed.may_list_cursors() {
+            let named = self.portals.iter().filter(|(name, _)| !name.is_empty());
+            self.session
+                .show_cursors(named.map(|(name, it)| (name.clone(), it.lifetime != PortalLifetime::Transaction)));
+        }
         let was_in_block = self.session.block() != Block::Outside;
         let outcome = self.execute_with_notices(call, is_last).await?;
-        for SqlNotice { message, hint } in std::mem::take(&mut self.session.notices) {
-            let mut info = ErrorInfo::new("NOTICE".into(), SUCCESSFUL_COMPLETION.into(), message);
-            info.hint = Some(hint.into());
-            self.socket.feed(Backend::NoticeResponse(info.into())).await?;
-        }
+        self.send_notices().await?;
         if was_in_block && self.session.block() == Block::Outside {
             self.end_portals(matches!(&outcome, StatementOutcome::Done(tag) if tag == "COMMIT"));
         }
@@ -51,7 +52,17 @@ impl Connection {
             (outcome, _) => return Ok(outcome),
         };
         let count = self.copy_in(copy, is_last, is_extended).await?;
+        self.send_notices().await?;
         Ok(StatementOutcome::Done(format!("COPY {count}")))
+    }
+
+    async fn send_notices(&mut self) -> Result<(), Stop> {
+        for SqlNotice { message, hint } in std::mem::take(&mut self.session.notices) {
+            let mut info = ErrorInfo::new("NOTICE".into(), SUCCESSFUL_COMPLETION.into(), message);
+            info.hint = Some(hint.into());
+            self.socket.feed(Backend::NoticeResponse(info.into())).await?;
+        }
+        Ok(())
     }
 
     /// Executes a statement. While it takes long, the client is told how far it has got, or which nodes it is waiting for.

@@ -72,7 +72,10 @@ impl SqlSession {
         self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;
         for _ in 0..MAX_RETIMINGS {
             match self.commit_or_run_again().await {
-                Err(error) if matches!(error.code, Code::TooLate | Code::Conflict) && self.transaction.move_now_if_outdated() => {
+                Err(error)
+                    if matches!(error.code, Code::TooLate | Code::Conflict)
+                        && self.transaction.move_now_if_outdated() =>
+                {
                     last = self.run_again().await?;
                 }
                 outcome => return Ok(outcome?.or(last)),

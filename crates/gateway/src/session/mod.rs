@@ -243,6 +243,7 @@ impl SqlSession {
         // A `COPY` may have been kept open since before the right was revoked.
         self.gateway.rights(&self.caller)?.check(Privilege::Insert, &table.name)?;
         self.check_constraints(&table, &rows).await?;
+        self.warn_of_expired(&table, &rows);
         self.transaction.insert(table, rows, None)
     }
 

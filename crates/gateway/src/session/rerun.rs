@@ -42,7 +42,8 @@ impl Rerun {
         let Some(stamp) = self.stamp else { return query };
         let now = Expr::Literal(stamp.as_event_time().0.into(), Type::TimestampTz);
         let rewrite = |query: &Relation, replaced: &BTreeMap<ViewId, Relation>| {
-            let matters = |tables: BTreeSet<TableId>| tables.is_empty() || tables.iter().any(|&table| self.covers(table));
+            let matters =
+                |tables: BTreeSet<TableId>| tables.is_empty() || tables.iter().any(|&table| self.covers(table));
             let sets_clock = clocked_tables(committed, query).is_some_and(matters);
             query.rewrite(|part, mut operator| {
                 let replacement = match &operator {

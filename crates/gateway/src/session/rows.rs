@@ -7,7 +7,7 @@ use std::time::Instant;
 use deltaflow_cluster::{Content, unreadable};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Result, Table};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Field, Result, Table};
 use deltaflow_plan::{check_heights, check_union_branches};
 use deltaflow_scalar::rules;
 use deltaflow_sql::{Invocation, SelectSource, Statement, WriteEffect, WriteStatement};
@@ -17,7 +17,7 @@ use super::changes::{RowOrigin, gather_within_limits};
 use super::commit::conflict;
 use super::overlay;
 use super::read_set::ReadSet;
-use super::state::{Block, SqlSession, StatementOutcome};
+use super::state::{Block, SqlNotice, SqlSession, StatementOutcome};
 use super::transaction::Step;
 use crate::access::{Rights, privileges};
 use crate::follow::ReaderRoom;
@@ -181,6 +181,26 @@ impl SqlSession {
         self.interruptible(self.gateway.interpret(&self.caller, check)).await
     }
 
+    /// Tells the client if `changes` add rows that are past the retention of `table`, and so are not stored.
+    pub(super) fn warn_of_expired(&mut self, table: &Table, changes: &Chunk) {
+        let Some(column) = table.event_time.filter(|_| !changes.is_empty()) else { return };
+        let now = self.gateway.writer.latest().time.max(self.time());
+        let rows = changes.column(column).words().iter().zip(changes.diffs());
+        let count: i64 =
+            rows.filter(|&(&time, &diff)| diff > 0 && table.expires_at(EventTime(time)) <= now).map(|it| it.1).sum();
+        let subject = match count {
+            0 => return,
+            1 => "1 row is".into(),
+            _ => format!("{count} rows are"),
+        };
+        let message = format!("{subject} past the retention of \"{}\", and so not stored", table.name);
+        // A statement that runs again must not say so twice.
+        if self.notices.iter().all(|notice| notice.message != message) {
+            let hint = "Make the retention longer, or give the table a lateness to have such rows refused.";
+            self.notices.push(SqlNotice { message, hint });
+        }
+    }
+
     async fn write(
         &mut self,
         write: WriteStatement,
@@ -190,6 +210,7 @@ impl SqlSession {
         let (time, rows) = self.rows_to_write(&write.source, write.table.fields.len()).await?;
         let WriteEffect { changes, returned } = write.effect(&rows)?;
         self.check_constraints(&write.table, &changes).await?;
+        self.warn_of_expired(&write.table, &changes);
         match has_read {
             true => {
                 self.transaction.relies_on(privileges(write.verb), &write.table);

@@ -144,6 +144,11 @@ impl SqlSession {
         &self.settings
     }
 
+    /// Tells the next statement the name of each open cursor, and whether it is `WITH HOLD`.
+    pub(crate) fn show_cursors(&mut self, cursors: impl Iterator<Item = (String, bool)>) {
+        self.settings.cursors = cursors.collect();
+    }
+
     pub(crate) fn block(&self) -> Block {
         self.block
     }

@@ -401,8 +401,10 @@ impl Transaction {
                     return Ok(true);
                 }
                 let definitions = self.read_set.definitions();
-                let as_of = self.now.filter(|_| self.steps.iter().all(Step::is_unseen)).map(|now| (now, self.now_read.0));
-                let stamp = self.gateway.writer.transact_as_of(writes, definitions, reading, table_lease, as_of).await?;
+                let as_of =
+                    self.now.filter(|_| self.steps.iter().all(Step::is_unseen)).map(|now| (now, self.now_read.0));
+                let stamp =
+                    self.gateway.writer.transact_as_of(writes, definitions, reading, table_lease, as_of).await?;
                 self.head.time = stamp.unwrap_or(self.head.time);
                 return Ok(stamp.is_some());
             }

@@ -165,10 +165,13 @@ impl CompactionTask {
             // Apply the tick to the tables and the ledger.
             tables.keep_up_with(&self.status.borrow(), &ledger.position);
             tables.add(tick.batches, &ledger.position).await?;
-            for purge in tick.entry.change_in(&tick.headers).into_iter().flat_map(|change| change.purges()) {
-                tables.purge(purge, &ledger.position).await?;
-            }
+            let change = tick.entry.change_in(&tick.headers).map(|change| (change, ledger.position.clone()));
             ledger.apply(&tick.entry, &tick.headers);
+            if let Some((change, before)) = change {
+                for purge in change.purges().chain(&ledger.position.catalog.clearings_since(&before.catalog)) {
+                    tables.purge(purge, &before).await?;
+                }
+            }
             // If the tick publishes this compactor's snapshot, delete what that replaces.
             if tick.entry.compaction.generation > published.generation {
                 let Some(ours) = offered.take().filter(|ours| ours.name == tick.entry.compaction.manifest) else {

@@ -263,7 +263,7 @@ impl SegmentDraft {
         let judged_at = self.judged_at.time;
         let guard = guard.clone();
         let mut batch = BatchHeader::default();
-        if arrivals.iter().any(|(id, _, rows)| changed.cutoffs(*id).refusals(rows).next().is_some()) {
+        if arrivals.iter().any(|(id, op, rows)| changed.cutoffs(*id, *op).refusals(rows).next().is_some()) {
             return Segment::new(
                 Header { judged_at, payload: SegmentPayload::Guarded { tables: Vec::new(), batch, guard } },
                 &[],
@@ -284,7 +284,7 @@ impl SegmentDraft {
     /// What the log must remember of a batch of which so many rows are `accepted`.
     fn receipt_detail(&self, sent: &BatchAsSent, write: Option<&Write>, accepted: usize) -> ReceiptDetail {
         let answer = write.map_or_else(BatchAnswer::default, |(id, op, rows)| {
-            let cutoffs = self.cutoffs(*id);
+            let cutoffs = self.cutoffs(*id, *op);
             let expired = if *op == Op::Delete { 0 } else { cutoffs.count_expired(rows, self.judged_at.time) };
             let malformed = sent.malformed.iter().map(|&row| (row, Code::BadRow));
             BatchAnswer::new(accepted, expired, interleave(malformed, cutoffs.reasons(rows)))
@@ -294,19 +294,19 @@ impl SegmentDraft {
 
     /// The rows of a write that are in time, widened to the table's current columns.
     fn judge(&self, (id, op, rows): &Write) -> Write {
-        (*id, *op, self.table(*id).fit(self.cutoffs(*id).accepted(rows)))
+        (*id, *op, self.table(*id).fit(self.cutoffs(*id, *op).accepted(rows)))
     }
 
     fn diverted(&self, writes: &[Write], divert: &Divert) -> Option<Write> {
         let mut untimely = Vec::new();
-        for (write, (id, _, rows)) in writes.iter().enumerate() {
-            untimely.extend(self.cutoffs(*id).refusals(rows).map(|(row, error)| (write, row, error)));
+        for (write, (id, op, rows)) in writes.iter().enumerate() {
+            untimely.extend(self.cutoffs(*id, *op).refusals(rows).map(|(row, error)| (write, row, error)));
         }
         (!untimely.is_empty()).then(|| divert(untimely))
     }
 
-    fn cutoffs(&self, id: TableId) -> Cutoffs<'_> {
-        Cutoffs::new(self.table(id), self.judged_at.time)
+    fn cutoffs(&self, id: TableId, op: Op) -> Cutoffs<'_> {
+        Cutoffs::new(self.table(id), op, self.judged_at.time)
     }
 
     fn table(&self, id: TableId) -> &Table {

@@ -96,3 +96,19 @@ async fn expired_rows_stay_in_the_files_until_their_windows_are_archived() {
     server.edit(Edit::Disconnect("a".into())).await;
     assert_eq!(server.ids_in_files().await, [0; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn cleared_rows_leave_the_files_and_older_ones_that_arrive_later_stay() {
+    let hour = Duration::from_hours(1);
+    let server = Server::with(Table { lateness: None, retention: Some(hour), ..scans() }).await;
+    let expiring = |seconds| START.saturating_sub(hour).saturating_add(Duration::from_secs(seconds));
+    server.writer.submit(batch(rows([(1, expiring(20)), (2, expiring(40))]))).await.unwrap();
+    assert_eq!(server.ids_in_files().await, [1, 2]);
+    let lift = |table: &mut Table| {
+        table.retention = None;
+        table.former_limits[0].is_cleared = true;
+    };
+    server.alter(lift).await;
+    server.writer.submit(batch(rows([(3, START.saturating_sub(2 * hour))]))).await.unwrap();
+    assert_eq!(server.ids_in_files().await, [2, 3]);
+}

@@ -27,7 +27,7 @@ pub use self::table_lease::{NotApplied, Reading, ReadingExpiry, TableLease};
 use crate::answer::BatchAnswer;
 use crate::entry::Stamp;
 use crate::flow_control::batcher::{Caller, Outcome};
-use crate::lateness::Cutoffs;
+use crate::lateness::{ADMISSION_WINDOW, Cutoffs};
 use crate::link::Message;
 use crate::progress::Report;
 pub use crate::request::Divert;
@@ -168,7 +168,7 @@ impl Writer {
             return Err(redefined());
         };
 
-        let cutoffs = Cutoffs::new(as_judged(&table, &position), stamp.judged_at);
+        let cutoffs = Cutoffs::new(as_judged(&table, &position), op, stamp.judged_at);
         let untimely: Vec<(usize, Error)> = cutoffs.refusals(&rows).collect();
         let expired_at = |time| if op == Op::Delete { 0 } else { cutoffs.count_expired(&rows, time) };
         let accepted = rows.len() - untimely.len();
@@ -454,8 +454,8 @@ fn repeat(stamp: Stamp, first: &BatchAnswer, would_refuse: Vec<Refusal>) -> Resu
 /// Fails if any row was late or early as of `judged_at`. `tables` has one for each write.
 fn check_in_time(tables: &[Arc<Table>], writes: &[Write], judged_at: CommitTime, after: &Position) -> Result<()> {
     let mut writes = tables.iter().zip(writes);
-    let refusal =
-        writes.find_map(|(table, (.., rows))| Cutoffs::new(as_judged(table, after), judged_at).refusals(rows).next());
+    let refusal = writes
+        .find_map(|(table, (_, op, rows))| Cutoffs::new(as_judged(table, after), *op, judged_at).refusals(rows).next());
     refusal.map_or(Ok(()), |(_, error)| Err(error))
 }
 

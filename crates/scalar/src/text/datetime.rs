@@ -142,7 +142,8 @@ pub(super) struct Cursor<'a>(pub &'a [u8]);
 
 impl Cursor<'_> {
     pub(super) fn timestamp(mut self) -> Option<WrittenDateTime> {
-        let mut written = self.date()?;
+        // What follows a hyphen directly after the date is more likely a time of day than an offset.
+        let mut written = self.date().filter(|_| !self.0.starts_with(b"-"))?;
         if (self.eat("T") || self.skip_spaces()) && self.0.first().is_some_and(u8::is_ascii_digit) {
             self.time(&mut written)?;
         }

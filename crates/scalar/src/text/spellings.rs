@@ -13,6 +13,10 @@ use crate::zones::Zone;
 /// No date is longer than this, and the limit keeps the time to refuse a text short.
 const MAX_BYTES: usize = 128;
 
+/// The abbreviations that IANA's rules give to zones with different offsets today, as they give `CST` to Chicago, Havana
+/// and Shanghai.
+const AMBIGUOUS_ZONES: [&str; 4] = ["cdt", "cst", "ist", "pst"];
+
 /// What the fields that have been read so far say. Its methods return `None` for a field that does not fit.
 #[derive(Default)]
 pub(super) struct DateFields {
@@ -222,7 +226,7 @@ impl DateFields {
                 // POSIX counts hours west of Greenwich, so to PostgreSQL `UTC+1` is an hour behind UTC.
                 let is_posix = name[word.len()..].starts_with(['+', '-'])
                     && name.contains(['1', '2', '3', '4', '5', '6', '7', '8', '9']);
-                if ty == Type::TimestampTz && (is_posix || name == "ist") {
+                if ty != Type::Date && (is_posix || AMBIGUOUS_ZONES.contains(&name)) {
                     self.doubt = Some("has a zone with more than one meaning; write just the offset, as in +01:00");
                 }
             }

@@ -83,21 +83,25 @@ impl TimeFormat {
     }
 
     fn parse_date(self, text: &str, ty: Type) -> Result<i64> {
+        // An instant is stored in UTC even in a `timestamp`, as it is from Arrow, where SQL would ignore its zone.
+        let stored = if ty == Type::Timestamp { Type::TimestampTz } else { ty };
         if let Some(written) = Cursor(text.as_bytes()).timestamp() {
-            return written.word(text, ty);
+            return written.word(text, stored);
         }
         let Some(fields) = DateFields::read(text, ty) else { return datetime::parse_name(text, ty) };
         if let Some(reason) = fields.doubt {
             return Err(doubt(text, reason));
         }
-        let read = |order| fields.in_order(order).ok_or_else(|| errors::invalid_text(ty, text))?.word(text, ty);
+        let read = |order| fields.in_order(order).ok_or_else(|| errors::invalid_text(ty, text))?.word(text, stored);
         if self.date_order.is_some() || !fields.has_open_order() {
             return read(self.date_order);
         }
         // For example, `13.01.2027` and `03.03.2027` have one meaning, and `03.01.2027` has two.
         let mut meanings = Self::DATE_ORDERS.into_iter().filter_map(|(_, order)| read(Some(order)).ok());
+        // `31/04/27` is more likely a day that does not exist than one in 2031.
+        let has_usual_order = || read(None).or_else(|_| read(Some(DateOrder::DayFirst))).is_ok();
         match meanings.next() {
-            Some(first) if meanings.all(|other| other == first) => Ok(first),
+            Some(first) if has_usual_order() && meanings.all(|other| other == first) => Ok(first),
             Some(_) => Err(doubt(
                 text,
                 "can be read as more than one date; set the option date_order (--date-order for load) to dmy, mdy or ymd",

@@ -234,7 +234,9 @@ impl Binder<'_> {
         let low = self.row(low)?;
         let high = self.row(high)?;
         let copy = self.copy_row(&value)?;
-        Ok(Expr::and([self.compare_rows(copy, Comparison::Ge, low)?, self.compare_rows(value, Comparison::Le, high)?]))
+        let is_above = self.compare_rows(copy, Comparison::Ge, low)?;
+        let value = value.into_iter().map(|value| self.used_again(value)).collect();
+        Ok(Expr::and([is_above, self.compare_rows(value, Comparison::Le, high)?]))
     }
 
     fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {

@@ -5,7 +5,7 @@ use std::mem::take;
 use deltaflow_ir::{JoinType, Operator, Ranking, Window};
 use deltaflow_model::{Code, Error, Result, SortKey, Type};
 use deltaflow_scalar::postgres::unconstrained;
-use deltaflow_scalar::{Comparison, Expr, Function};
+use deltaflow_scalar::{Coercion, Comparison, Expr, Function};
 use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
@@ -236,13 +236,13 @@ impl Binder<'_> {
 
     /// For `ASOF JOIN`, keeps the one row of `right` that passes `on` and `condition` and is closest in time.
     fn nearest(&self, right: LogicalRows, on: Expr, condition: Expr) -> Result<LogicalRows> {
-        let is_right = |side: &Expr| Variable::of(side).is_some_and(|variable| right.has(variable));
+        let is_right = |side: &Expr| Variable::of(unwidened(side)).is_some_and(|variable| right.has(variable));
         let (time, how) = match &condition {
             Expr::Call(Function::Compare(how), sides, _) if is_right(&sides[0]) => (&sides[0], *how),
             Expr::Call(Function::Compare(how), sides, _) => (&sides[1], how.flipped()),
             other => (other, Comparison::Eq),
         };
-        let column = Variable::of(time).and_then(|time| right.position(time));
+        let column = Variable::of(unwidened(time)).and_then(|time| right.position(time));
         let Some(column) = column.filter(|_| !matches!(how, Comparison::Eq | Comparison::Ne)) else {
             return Err(syntax("MATCH_CONDITION must compare a column of the right side by <, <=, > or >="));
         };
@@ -271,6 +271,16 @@ impl Binder<'_> {
         let padded = left.relation.types().iter().map(|&ty| Expr::null(ty)).chain(unmatched.columns()).collect();
         let inputs = vec![matched.relation, unmatched.project(padded)];
         Ok(LogicalRows { relation: Operator::Union { inputs }.into(), variables: matched.variables })
+    }
+}
+
+/// A side of a comparison without the cast that brought it to the other side's type, which keeps the order of values.
+fn unwidened(side: &Expr) -> &Expr {
+    match side {
+        Expr::Call(Function::Cast, from, to) if Expr::null(from[0].ty()).cast(*to, Coercion::Implicit).is_ok() => {
+            &from[0]
+        }
+        _ => side,
     }
 }
 

@@ -25,6 +25,7 @@ mod operand;
 mod order;
 mod ordered_set;
 mod outputs;
+mod parameters;
 mod query;
 mod record;
 mod recursive;
@@ -71,6 +72,8 @@ pub(crate) struct Binder<'a> {
     pub parameters: QueryParameters<'a>,
     /// The index of each parameter that occurs in the statement that is being described.
     used_parameters: BTreeSet<usize>,
+    /// Those that are whole items of the select lists being bound, and have no type yet.
+    bare_parameters: Vec<usize>,
     /// The expression that `now()` binds to.
     pub now: Expr,
     /// The expression that `statement_timestamp()` binds to.
@@ -187,6 +190,7 @@ impl<'a> Binder<'a> {
             catalog,
             parameters,
             used_parameters: BTreeSet::new(),
+            bare_parameters: Vec::new(),
             now: Expr::Now,
             statement_time: Expr::Now,
             seed: Cell::default(),

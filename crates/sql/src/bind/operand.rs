@@ -5,19 +5,17 @@
 //!
 //! Invariant: it is read without a length or a scale, so only a cast or an assignment can round it or cut it.
 
-use deltaflow_model::{Code, EnumType, Error, Result, Type};
+use deltaflow_model::{EnumType, Result, Type};
 use deltaflow_scalar::drift::has_dates;
 use deltaflow_scalar::{Coercion, Expr, Function, Signature, array, common_type, meter, work};
 use sqlparser::ast;
 
+use super::Binder;
 use super::system::Registry;
-use super::{Binder, QueryParameters};
 use crate::algebra::{Variable, size};
-use crate::errors::{syntax, too_deep, unsupported};
+use crate::errors::{too_deep, unsupported};
 use deltaflow_scalar::postgres::unconstrained;
 
-/// The Postgres protocol counts parameters in 16 bits.
-const MAX_PARAMETERS: usize = 65_535;
 /// The maximum number of expression nodes that a statement may copy. Nested constructs that each use their operand
 /// twice would otherwise fill memory.
 const MAX_PARTS_COPIED: usize = 1_000_000;
@@ -75,12 +73,7 @@ impl Binder<'_> {
                 self.name_of(registry, oid)?.cast(ty, Coercion::Explicit)?
             }
             BoundOperand::Object(_, oid) => oid,
-            BoundOperand::Parameter(index) => {
-                let QueryParameters::Open(types) = &mut self.parameters else {
-                    unreachable!("given values have types")
-                };
-                Expr::null(*types[index].get_or_insert(unconstrained(ty)))
-            }
+            BoundOperand::Parameter(index) => Expr::null(self.infer_parameter(index, unconstrained(ty))?),
         };
         typed.cast(ty, coercion)
     }
@@ -137,38 +130,11 @@ impl Binder<'_> {
         tests.collect::<Result<Vec<_>>>().map(Expr::or)
     }
 
-    /// Whether the statement is only being described. Its parameters are then nulls, whatever values they will have.
-    pub(super) fn is_only_described(&self) -> bool {
-        matches!(self.parameters, QueryParameters::Open(_))
-    }
-
-    /// The `constant` that an argument has come to, for a place that refuses a null. While the statement is only described,
-    /// a null may be a parameter, so `stand_in` takes its place.
-    pub(super) fn or_stand_in<T>(&self, constant: Option<T>, stand_in: T) -> Option<T> {
-        constant.or(self.is_only_described().then_some(stand_in))
-    }
-
-    /// The types of the parameters of the statement that has been described. Fails if one has no type and no use.
-    pub(crate) fn parameter_types(&self) -> Result<Vec<Type>> {
-        let QueryParameters::Open(types) = &self.parameters else { unreachable!("given values have types") };
-        let unknown = |number| {
-            Error::new(Code::IndeterminateType, format!("could not determine data type of parameter ${number}"))
-                .with_hint("Check that the statement uses it. Within quotes, a placeholder is only text.")
-        };
-        let if_used = |index| self.used_parameters.contains(&index).then_some(Type::Text);
-        types.iter().enumerate().map(|(index, ty)| ty.or(if_used(index)).ok_or_else(|| unknown(index + 1))).collect()
-    }
-
     /// Calls the overload of a function or operator that suits the arguments.
     pub(super) fn apply(&mut self, name: &str, mut arguments: Vec<BoundOperand>) -> Result<Expr> {
         for argument in &mut arguments {
-            match (&mut *argument, &self.parameters) {
-                (BoundOperand::Typed(argument), _) => argument.adapt_vector_for(name),
-                // A copy of the parameter, as `BETWEEN` makes one, may have been given a type meanwhile.
-                (&mut BoundOperand::Parameter(index), QueryParameters::Open(types)) if let Some(ty) = types[index] => {
-                    *argument = Expr::null(ty).into();
-                }
-                _ => {}
+            if let BoundOperand::Typed(argument) = argument {
+                argument.adapt_vector_for(name);
             }
         }
         // A parameter that is compared with an OID is one too, and some drivers refuse to send it as a `bigint`.
@@ -222,28 +188,5 @@ impl Binder<'_> {
             }
         }
         if self.parts_copied > MAX_PARTS_COPIED { Err(too_deep()) } else { Ok(operand.clone()) }
-    }
-
-    fn parameter(&mut self, name: &str) -> Result<BoundOperand> {
-        let number = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
-        let number = number.ok_or_else(|| syntax(format!("syntax error at or near \"{name}\"")))?;
-        let missing = || Error::new(Code::UndefinedParameter, format!("there is no parameter {name}"));
-        let index = number.checked_sub(1).filter(|&index| index < MAX_PARAMETERS).ok_or_else(missing)?;
-        match &mut self.parameters {
-            QueryParameters::Given(values) => {
-                let (value, ty) = values.get(index).ok_or_else(missing)?;
-                let literal = Expr::Literal(value.clone(), *ty);
-                if meter::spend(literal.literal_bytes()) { Ok(literal.into()) } else { Err(too_deep()) }
-            }
-            QueryParameters::Arguments(arguments) => {
-                let argument = arguments.get(index).ok_or_else(missing)?.clone();
-                self.copy(&argument.into())
-            }
-            QueryParameters::Open(types) => {
-                self.used_parameters.insert(index);
-                types.resize(types.len().max(number), None);
-                Ok(types[index].map_or(BoundOperand::Parameter(index), |ty| Expr::null(ty).into()))
-            }
-        }
     }
 }

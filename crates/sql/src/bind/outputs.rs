@@ -31,7 +31,7 @@ impl Binder<'_> {
                     });
                 }
                 SelectItem::UnnamedExpr(value) => {
-                    let expr = self.expr(value)?;
+                    let expr = self.output(value)?;
                     outputs.push(ScopeColumn { name: title(value).unwrap_or_else(|| weak_title(value)), expr });
                 }
                 SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
@@ -44,7 +44,7 @@ impl Binder<'_> {
                     outputs.extend(self.each_row_of(call)?.into_iter().map(column));
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    outputs.push(ScopeColumn { name: names::folded(alias), expr: self.expr(expr)? });
+                    outputs.push(ScopeColumn { name: names::folded(alias), expr: self.output(expr)? });
                 }
                 SelectItem::Wildcard(_)
                     if self.level().scope.columns.is_empty() && self.level().scope.ranges.is_empty() =>

@@ -50,6 +50,13 @@ impl Query {
 
 impl Binder<'_> {
     pub(crate) fn query(&mut self, query: &ast::Query) -> Result<Query> {
+        let earlier = self.bare_parameters.len();
+        let query = self.query_with_bare_parameters(query)?;
+        self.settle_bare_parameters(earlier).map(|()| query)
+    }
+
+    /// Like [`Self::query`], but leaves it to the caller to type the parameters that are whole columns of the result.
+    pub(super) fn query_with_bare_parameters(&mut self, query: &ast::Query) -> Result<Query> {
         let clauses = QueryClauses::of(query)?;
         self.locks |= clauses.locks;
         self.deeper(|binder| {

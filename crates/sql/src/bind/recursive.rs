@@ -4,7 +4,7 @@ use deltaflow_model::{Code, Error, Field, Result};
 use deltaflow_scalar::{Expr, common_type};
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
-use super::sets::{operand, with_copies};
+use super::sets::with_copies;
 use super::{Binder, Clause, Query};
 use crate::algebra::decorrelate::recursion;
 use crate::algebra::{LogicalRows, free_variables};
@@ -26,6 +26,7 @@ impl Binder<'_> {
             _ => return self.query(query),
         };
         self.in_new_level(Clause::From, |binder| {
+            let bare_parameters = binder.bare_parameters.len();
             let first = binder.body(left, None)?;
             let open = |field: &Field| Field { name: field.name.clone(), ty: unconstrained(field.ty), nullable: true };
             let fields: Vec<Field> = first.fields.iter().map(open).collect();
@@ -36,10 +37,11 @@ impl Binder<'_> {
                 Some(Query::unordered(LogicalRows::unit().project(row), fields.clone()).renamed(alias)?);
 
             let step = binder.deeper(|binder| binder.body(right, None))?;
+            binder.bare_parameters.truncate(bare_parameters);
             if variables.first().is_none_or(|variable| !free_variables(&step.relation).contains(variable)) {
                 return binder.set_operation(&first, SetOperator::Union, all, &step);
             }
-            check_types(&alias.name, &fields, &step)?;
+            check_types(binder, &alias.name, &fields, &step)?;
             let seed = LogicalRows { relation: binder.conformed(&first, &fields)?, variables };
             let step = binder.conformed(&step, &fields)?;
             let reached = recursion(&seed, &if all { step } else { with_copies(step) }, all)?;
@@ -48,12 +50,12 @@ impl Binder<'_> {
     }
 }
 
-fn check_types(name: &ast::Ident, fields: &[Field], step: &Query) -> Result<()> {
+fn check_types(binder: &Binder<'_>, name: &ast::Ident, fields: &[Field], step: &Query) -> Result<()> {
     if step.fields.len() != fields.len() {
         return Err(syntax("each UNION query must have the same number of columns"));
     }
     for (index, Field { ty, .. }) in fields.iter().enumerate() {
-        let overall = unconstrained(common_type("UNION", &[Some(*ty), operand(step, index).ty()])?);
+        let overall = unconstrained(common_type("UNION", &[Some(*ty), binder.column_of(step, index).ty()])?);
         if overall != *ty {
             let place = format!("recursive query \"{name}\" column {}", index + 1);
             let message = format!("{place} has type {ty} in non-recursive term but type {overall} overall");

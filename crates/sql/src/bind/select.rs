@@ -58,12 +58,23 @@ impl Binder<'_> {
         self.in_new_level(Clause::From, |binder| {
             let (mut rows, scope) = binder.from(&select.from)?;
             binder.level().scope = scope;
+            binder.name_windows(&select.named_window)?;
+            // PostgreSQL binds the select list before `WHERE`, which matters only to the types of parameters.
+            let list =
+                |binder: &mut Self| binder.in_clause(Clause::Output, |binder| binder.outputs(&select.projection));
+            let early = binder.is_only_described().then(|| list(binder)).transpose()?;
             if let Some(predicate) = binder.optional_condition(select.selection.as_ref(), Clause::Where)? {
                 rows = binder.filter(rows, predicate)?;
             }
             binder.level().clause = Clause::Output;
-            binder.name_windows(&select.named_window)?;
-            binder.after_where(rows, select, order_by)
+            // Any column may be a key that a grouping set lacks, so what is bound from here on must allow for null.
+            if has_sets(&select.group_by) {
+                refuse_any(&[(binder.levels.len() == 1 && binder.emits_final, "EMIT FINAL with grouping sets")])?;
+                rows.variables.iter().for_each(|&variable| binder.facts(variable).nullable = true);
+                binder.level().has_sets = true;
+            }
+            let outputs = early.map_or_else(|| list(binder), Ok)?;
+            binder.after_where(rows, outputs, select, order_by)
         })
     }
 
@@ -85,22 +96,20 @@ impl Binder<'_> {
     fn after_where(
         &mut self,
         mut rows: LogicalRows,
+        mut outputs: Vec<ScopeColumn>,
         select: &ast::Select,
         order_by: Option<&ast::OrderBy>,
     ) -> Result<Query> {
-        // Any column may be a key that a grouping set lacks, so what is bound from here on must allow for null.
-        if has_sets(&select.group_by) {
-            refuse_any(&[(self.levels.len() == 1 && self.emits_final, "EMIT FINAL with grouping sets")])?;
-            rows.variables.iter().for_each(|&variable| self.facts(variable).nullable = true);
-            self.level().has_sets = true;
-        }
-
         // Bind every clause first. That collects the query's aggregates, window functions and set-returning functions.
-        let mut outputs = self.outputs(&select.projection)?;
-        let keys = self.group_by(&select.group_by, &mut outputs)?;
+        // For the types of parameters, `GROUP BY` comes last, as in PostgreSQL, unless it may change the outputs.
+        let groups_last = self.is_only_described() && !self.level().has_sets;
+        let keys = (!groups_last).then(|| self.group_by(&select.group_by, &mut outputs)).transpose()?;
         let mut having = self.optional_condition(select.having.as_ref(), Clause::Having)?;
-        let order = self.order_by(order_by, &outputs)?;
+        let mut order = self.order_by(order_by, &outputs)?;
+        let keys = keys.map_or_else(|| self.group_by(&select.group_by, &mut outputs), Ok)?;
         let distinct = self.distinct(select.distinct.as_ref(), &outputs)?;
+        outputs.iter_mut().for_each(|output| self.follow_other_uses(&mut output.expr));
+        order.iter_mut().for_each(|term| self.follow_other_uses(&mut term.expr));
         let mut finish = Finish { outputs, order, carried: InputOrder::default(), distinct };
         finish.check_order()?;
         let mut input_order = self.level().scope.order.clone();

@@ -19,6 +19,7 @@ impl Binder<'_> {
             steps.push((op, set_quantifier, right));
             chain = left;
         }
+        let bare_parameters = self.bare_parameters.len();
         let mut query = self.side(chain)?;
         for (operator, quantifier, right) in steps.into_iter().rev() {
             let all = match quantifier {
@@ -30,10 +31,11 @@ impl Binder<'_> {
             query = self.set_operation(&query, *operator, all, &right)?;
             check_dimensions(&query.relation)?;
         }
+        self.bare_parameters.truncate(bare_parameters);
         Ok(query)
     }
 
-    /// Binds one side of a set operation. A constant such as `'a'::text` is hidden from [`operand`], since it has a type.
+    /// Binds one side of a set operation. A constant such as `'a'::text` is hidden from [`Self::column_of`], since it has a type.
     fn side(&mut self, mut syntax: &SetExpr) -> Result<Query> {
         let query = self.body(syntax, None)?;
         while let SetExpr::Query(inner) = syntax {
@@ -71,7 +73,7 @@ impl Binder<'_> {
         }
         let mut fields = Vec::new();
         for (index, this, that) in izip!(0.., &left.fields, &right.fields) {
-            let types = [left, right].map(|side| operand(side, index).ty());
+            let types = [left, right].map(|side| self.column_of(side, index).ty());
             let ty = common_type(&operator.to_string(), &types)?;
             fields.push(Field { name: this.name.clone(), ty, nullable: this.nullable || that.nullable });
         }
@@ -87,9 +89,22 @@ impl Binder<'_> {
         Ok(Query::unordered(relation, fields))
     }
 
+    /// One column of a query. A quoted literal, `NULL` or a parameter in the select list can still take any type.
+    pub(super) fn column_of(&self, query: &Query, index: usize) -> BoundOperand {
+        let Operator::Project { exprs, .. } = query.relation.operator() else {
+            return query.relation.column(index).into();
+        };
+        match &exprs[index] {
+            Expr::Literal(Value::Bytes(text), Type::Text) => BoundOperand::Quoted(String::from_utf8_lossy(text).into()),
+            Expr::Literal(Value::Null, Type::Text) => BoundOperand::Null,
+            other => self.bare_parameter(other).unwrap_or_else(|| query.relation.column(index).into()),
+        }
+    }
+
     /// Casts the columns of one side of a set operation to the types of `fields`.
     pub(super) fn conformed(&mut self, side: &Query, fields: &[Field]) -> Result<Relation> {
-        let cast = |(index, field): (usize, &Field)| self.coerce(operand(side, index), field.ty, Coercion::Implicit);
+        let cast =
+            |(index, field): (usize, &Field)| self.coerce(self.column_of(side, index), field.ty, Coercion::Implicit);
         Ok(project(side.relation.clone(), fields.iter().enumerate().map(cast).try_collect()?))
     }
 }
@@ -99,16 +114,6 @@ fn is_literal(mut value: &ast::Expr) -> bool {
         value = inner;
     }
     matches!(value, ast::Expr::Value(_))
-}
-
-/// One column of a query. A quoted literal or `NULL` in the select list can still take any type.
-pub(super) fn operand(query: &Query, index: usize) -> BoundOperand {
-    let Operator::Project { exprs, .. } = query.relation.operator() else { return query.relation.column(index).into() };
-    match &exprs[index] {
-        Expr::Literal(Value::Bytes(text), Type::Text) => BoundOperand::Quoted(String::from_utf8_lossy(text).into()),
-        Expr::Literal(Value::Null, Type::Text) => BoundOperand::Null,
-        _ => query.relation.column(index).into(),
-    }
 }
 
 /// Builds `UNION ALL`, flattened so that a long chain does not become a tall tree.

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::operand::BoundOperand;
-use super::{Binder, Clause, Query, sets};
+use super::{Binder, Clause, Query};
 use crate::algebra::{LogicalRows, Variable, check_size, project};
 use crate::errors::{refuse_any, syntax};
 
@@ -75,8 +75,8 @@ impl Binder<'_> {
                 Ok((binder.listed(types, rows)?, order))
             });
         }
-        let query = self.query(source)?;
-        let values = (0..query.fields.len()).map(|index| Some(sets::operand(&query, index))).collect();
+        let query = self.query_with_bare_parameters(source)?;
+        let values = (0..query.fields.len()).map(|index| Some(self.column_of(&query, index))).collect();
         let width = query.relation.width();
         let mut row = self.assigned(table, targets, values, &Expr::Column(width, Type::Int8))?;
         let mut order = Vec::new();

@@ -76,6 +76,20 @@ pub(crate) fn drop_index(catalog: &Catalog, targets: &[ObjectName], if_exists: b
     Ok(Statement::Define { tag: "DROP INDEX", edits })
 }
 
+/// The edits by which the indexes on `item` follow it to `schema`.
+pub(super) fn move_indexes(catalog: &Catalog, item: &Item, schema: &str) -> Result<Vec<Edit>> {
+    let mut edits = Vec::new();
+    for index in catalog.indexes_on(catalog.permanent_id(item)).filter(|_| split_name(item.name()).0 != schema) {
+        let name = full_name(schema, split_name(&index.name).1);
+        if name != index.name && (is_index(catalog, &name) || catalog.get(&name).is_some()) {
+            return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists")));
+        }
+        let moved = DeclaredIndex { name, ..DeclaredIndex::clone(index) };
+        edits.extend([Edit::DropIndex(index.name.clone()), Edit::CreateIndex(Arc::new(moved))]);
+    }
+    Ok(edits)
+}
+
 /// Whether a declared index or that of a primary key has this full name.
 fn is_index(catalog: &Catalog, name: &str) -> bool {
     let mut keys = catalog.tables().filter_map(|it| Some(full_name(split_name(&it.name).0, &names::of_key(it)?)));

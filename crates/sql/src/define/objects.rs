@@ -9,6 +9,7 @@ use deltaflow_scalar::postgres::TYPES;
 use sqlparser::ast::ObjectName;
 
 use super::drop::drop_all;
+use super::index::move_indexes;
 use super::replace::redefine_enum;
 use super::time_limits::alter_limits;
 use super::{check_not_system, invalid};
@@ -52,10 +53,7 @@ pub(crate) fn object(catalog: &Catalog, syntax: &ObjectSyntax, now: CommitTime) 
             match item(catalog, name) {
                 Err(error) if if_exists && error.code == Code::UndefinedTable => (tag, Vec::new()),
                 // As in PostgreSQL, `ALTER TABLE` renames views too.
-                found => (
-                    tag,
-                    one(Some(rename(catalog, if kind == "table" { found? } else { of_kind(found?, kind)? }, change)?)),
-                ),
+                found => (tag, rename(catalog, if kind == "table" { found? } else { of_kind(found?, kind)? }, change)?),
             }
         }
         ObjectSyntax::AlterOptions { name, if_exists, set, reset } => match names::table(catalog, name) {
@@ -179,7 +177,7 @@ fn position(item: &Item, column: &str) -> Result<usize> {
     })
 }
 
-fn rename(catalog: &Catalog, item: &Item, change: &NameChange) -> Result<NameEdit> {
+fn rename(catalog: &Catalog, item: &Item, change: &NameChange) -> Result<Vec<Edit>> {
     let (schema, name) = split_name(item.name());
     let to = match change {
         NameChange::Name(name) => full_name(schema, name),
@@ -189,18 +187,19 @@ fn rename(catalog: &Catalog, item: &Item, change: &NameChange) -> Result<NameEdi
             return Err(Error::new(Code::DuplicateColumn, message));
         }
         NameChange::Column { from, to } => {
-            return Ok(NameEdit::RenameColumn {
+            return Ok(vec![Edit::Names(NameEdit::RenameColumn {
                 relation: item.name().into(),
                 column: position(item, from)?,
                 to: to.clone(),
-            });
+            })]);
         }
     };
     check_not_system(&to)?;
     if catalog.get(&to).is_some() {
         return Err(Error::new(Code::DuplicateTable, format!("relation \"{to}\" already exists")));
     }
-    Ok(NameEdit::Rename { from: item.name().into(), to })
+    let moves = move_indexes(catalog, item, split_name(&to).0)?;
+    Ok([vec![Edit::Names(NameEdit::Rename { from: item.name().into(), to })], moves].concat())
 }
 
 /// Puts an empty table in the place of each, which takes the same time whatever the number of rows.

@@ -14,6 +14,7 @@ use super::{create, invalid, options};
 use crate::algebra::equality::is_canonical;
 use crate::bind::{Binder, QueryParameters};
 use crate::errors::{no_sequences, refuse_any, unsupported};
+use crate::parse::TYPE_OF_QUERY;
 use crate::{Statement, names, types};
 
 /// The maximum number of columns in a table, as in PostgreSQL.
@@ -38,8 +39,21 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
                     table.precisions.extend(declared.time_precision.map(|decimals| (position, decimals)));
                 }
             }
+            if syntax.columns.len() > table.fields.len() {
+                return Err(Error::new(Code::Syntax, "too many column names were specified"));
+            }
+            table
+                .fields
+                .iter_mut()
+                .zip(&syntax.columns)
+                .for_each(|(field, given)| field.name = names::folded(&given.name));
+        } else {
+            syntax
+                .columns
+                .iter()
+                .take(MAX_COLUMNS + 1)
+                .try_for_each(|column| add_column(catalog, &mut table, column))?;
         }
-        syntax.columns.iter().take(MAX_COLUMNS + 1).try_for_each(|column| add_column(catalog, &mut table, column))?;
         if !(1..=MAX_COLUMNS).contains(&table.fields.len()) {
             return Err(invalid(format!("a table must have between 1 and {MAX_COLUMNS} columns")));
         }
@@ -174,6 +188,7 @@ fn unenforced(constraint: &impl std::fmt::Display) -> Error {
 }
 
 fn refuse_other_clauses(syntax: &ast::CreateTable) -> Result<()> {
+    let is_only_a_name = |column: &ast::ColumnDef| column.data_type.to_string() == TYPE_OF_QUERY;
     let understood = CreateTableBuilder::new(syntax.name.clone())
         .if_not_exists(syntax.if_not_exists)
         .query(syntax.query.clone())
@@ -183,8 +198,8 @@ fn refuse_other_clauses(syntax: &ast::CreateTable) -> Result<()> {
         .table_options(syntax.table_options.clone());
     refuse_any(&[
         (
-            syntax.query.is_some() && !(syntax.columns.is_empty() && syntax.constraints.is_empty()),
-            "a list of columns in CREATE TABLE ... AS",
+            syntax.query.is_some() && !(syntax.columns.iter().all(is_only_a_name) && syntax.constraints.is_empty()),
+            "a type or a constraint in CREATE TABLE ... AS",
         ),
         (syntax.temporary, "a temporary table"),
         (understood.build() != *syntax, "this form of CREATE TABLE"),

@@ -1,6 +1,6 @@
 //! `ALTER TABLE ... SET (...)` and `RESET (...)`, which alter a table's lateness, earliness and retention.
 //!
-//! The table keeps its former limits, so its own cutoffs never go back. What is refused here is an alteration that would
+//! The table keeps its former limits, so what was sealed stays sealed, and no expired row returns. What is refused here is an alteration that would
 //! break a promise of something that reads the table. See `journal/altering-lateness-and-retention.md`.
 
 use std::sync::Arc;
@@ -32,17 +32,32 @@ pub(super) fn alter_limits(
     check_final_views(catalog, old, &table)?;
     check_sealed_holds(catalog, old, &table, now)?;
 
-    // A transaction that alters the limits twice supersedes only those that were committed.
-    let mut table = table;
-    if old.limits_since() < CommitTime::END {
-        table.former_limits.push(old.limits());
-    }
-    let is_revised = (table.event_time, table.retention) != (old.event_time, old.retention);
-    table.revision += u32::from(is_revised);
-    let edit = if is_revised { Edit::Revise } else { Edit::SetRules }(Arc::new(table));
+    let edit = superseding(catalog, old, table, now);
+    let is_revised = matches!(edit, Edit::Revise(_));
     let mut draft = catalog.clone();
     draft.edit(&edit)?;
     Ok([vec![edit], archive::follow_limits(draft, old, is_revised, now)?].concat())
+}
+
+/// The edit that puts `table`, which has other limits, in the place of `old`.
+fn superseding(catalog: &Catalog, old: &Table, mut table: Table, now: CommitTime) -> Edit {
+    // A transaction that alters the limits twice supersedes only those that were committed.
+    if old.limits_since() < CommitTime::END {
+        table.former_limits.push(old.limits());
+    }
+
+    // A row as old as those that have expired can be held only once those have left the log. Removing them reads the
+    // whole table, so it is not done while a lateness refuses such a row anyway. Nor is it where final windows rely on them.
+    let expired = old.expired_through(now);
+    let would_hold = table.retention.map(|retention| now.as_event_time().saturating_sub(retention)) < expired;
+    let is_archived = catalog.archives().any(|(_, archive)| archive.windows.tables.contains(&old.name));
+    let clears =
+        would_hold && old.oldest_accepted(now) < expired && !is_archived && final_view_of(catalog, old).is_none();
+    table.former_limits.last_mut().expect("the limits are superseded").is_cleared |= clears;
+
+    let is_revised = clears || (table.event_time, table.retention) != (old.event_time, old.retention);
+    table.revision += u32::from(is_revised);
+    (if is_revised { Edit::Revise } else { Edit::SetRules })(Arc::new(table))
 }
 
 fn altered(old: &Table, set: &[(String, String)], reset: &[String]) -> Result<Table> {

@@ -35,6 +35,7 @@ pub(crate) use self::copy::{CopySyntax, Subject};
 use self::dialect::{MeteredDialect, TOKEN_UNITS, text_bytes};
 use self::excerpt::ScriptCursor;
 pub(crate) use self::objects::{DropList, NameChange, ObjectSyntax};
+pub(crate) use self::respell::TYPE_OF_QUERY;
 use self::stack::StackSize;
 use crate::errors::too_deep;
 use crate::{Control, CursorCommand, CursorDeclaration, OperatorCommand, budget, names};
@@ -52,6 +53,7 @@ pub struct Parsed {
     token_count: usize,
     text_bytes: usize,
     excerpt: Arc<str>,
+    may_list_cursors: bool,
 }
 
 #[derive(Debug)]
@@ -220,6 +222,11 @@ impl Parsed {
         self.cursor.as_ref()
     }
 
+    /// Whether the statement mentions `pg_cursors`, which no view can read for it.
+    pub fn may_list_cursors(&self) -> bool {
+        self.may_list_cursors
+    }
+
     /// If the statement is a `FETCH`, the name of the cursor whose rows it gives.
     pub fn fetched_cursor(&self) -> Option<&str> {
         match &self.syntax {
@@ -279,7 +286,10 @@ fn parse_one(tokens: &[TokenWithSpan], script: &mut ScriptCursor<'_>) -> Result<
         let lacking = (error.code == Code::Syntax).then(|| unsupported::lacking_clause(written)).flatten();
         lacking.map_or(error, crate::errors::unsupported)
     })?;
-    let mut parsed = Parsed { syntax, cursor, stack, token_count, text_bytes, excerpt };
+    let may_list_cursors = written
+        .iter()
+        .any(|it| matches!(&it.token, Token::Word(word) if word.value.eq_ignore_ascii_case("pg_cursors")));
+    let mut parsed = Parsed { syntax, cursor, stack, token_count, text_bytes, excerpt, may_list_cursors };
     let text_of = |query: Option<&[TokenWithSpan]>| match query {
         Some(tokens @ [_, ..]) => Ok(start.text(tokens).to_owned()),
         _ => Err(Error::new(Code::Syntax, "syntax error: expected a query")),

@@ -9,6 +9,9 @@ use super::{is_word, keyword};
 /// A word that no client can write, with which no query can begin, and which the dialect skips before an expression.
 pub(super) const NOT_A_QUERY: &str = "NOT A QUERY";
 
+/// A type that no client can write, which stands for that of the query's column in `CREATE TABLE t (a, b) AS query`.
+pub(crate) const TYPE_OF_QUERY: &str = "AS IN THE QUERY";
+
 pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     let mut spelled: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     let mut rest = tokens;
@@ -46,7 +49,31 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         move_frame_exclusion(&mut spelled, at);
         at += 1;
     }
+    give_types_to_column_names(&mut spelled);
     spelled
+}
+
+/// `sqlparser` wants a type for each column of `CREATE TABLE t (a, b) AS query`. So each gets [`TYPE_OF_QUERY`].
+fn give_types_to_column_names(tokens: &mut Vec<TokenWithSpan>) {
+    let first = |wanted: Token| tokens.iter().position(|token| token.token == wanted);
+    let Some((open, close)) = first(Token::LParen).zip(first(Token::RParen)).filter(|(open, close)| open < close)
+    else {
+        return;
+    };
+    let begins_with = |wanted| tokens[..open].iter().any(|token| keyword(&token.token) == wanted);
+    let is_name = |item: &[TokenWithSpan]| matches!(item, [TokenWithSpan { token: Token::Word(_), .. }]);
+    if has_words(tokens, 0, &["create"])
+        && begins_with(Keyword::TABLE)
+        && !begins_with(Keyword::AS)
+        && (has_words(tokens, close + 1, &["as"]) || has_words(tokens, close + 1, &["with"]))
+        && tokens[open + 1..close].split(|token| token.token == Token::Comma).all(is_name)
+    {
+        let names = tokens[open + 1..=close].chunks(2);
+        let typed =
+            names.flat_map(|pair| [pair[0].token.clone(), pseudo_function(TYPE_OF_QUERY), pair[1].token.clone()]);
+        let typed = Vec::from_iter(typed);
+        replace(tokens, open + 1, close - open, typed);
+    }
 }
 
 /// Reduces `OPERATOR(pg_catalog.=)`, which tools write and `sqlparser` barely supports, to the plain operator.

@@ -36,9 +36,11 @@ CREATE VIEW pg_df_keys AS SELECT *, (index_oid + 1)::oid AS constraint_oid FROM 
 
 CREATE TABLE pg_df_types (
   oid oid, size int2, element oid, array_oid oid, name name, spelled text, category text, collation_oid oid, namespace oid,
-  input text, output text, receive text, send text
+  input text, output text, receive text, send text, is_type_visible bool
 );
 
 CREATE TABLE pg_df_settings (name text, value text);
 CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int4, description text);
 CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
+
+CREATE TABLE pg_cursors (name text, is_holdable bool);

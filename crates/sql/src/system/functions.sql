@@ -24,7 +24,7 @@ CREATE FUNCTION format_type(oid, int4) RETURN CASE
 CREATE FUNCTION current_schemas(bool) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog'] END
   || ARRAY(SELECT name FROM pg_df_namespaces WHERE searched IS NOT NULL ORDER BY searched);
 CREATE FUNCTION pg_table_is_visible(oid) RETURN (SELECT bool_or(is_visible) FROM pg_df_classes WHERE oid = $1);
-CREATE FUNCTION pg_type_is_visible(oid) RETURN $1 > 0;
+CREATE FUNCTION pg_type_is_visible(oid) RETURN (SELECT bool_or(is_type_visible) FROM pg_df_types WHERE oid = $1);
 CREATE FUNCTION pg_function_is_visible(oid) RETURN $1 > 0;
 CREATE FUNCTION pg_collation_is_visible(oid) RETURN $1 > 0;
 CREATE FUNCTION pg_get_userbyid(oid) RETURN (SELECT max(rolname) FROM pg_roles WHERE oid = $1);

@@ -37,7 +37,7 @@ impl<'a> ListedIndex<'a> {
         // A table's constraints are numbered from the start of its parts, so its indexes are numbered from the end.
         let declared = catalog.indexes_on(catalog.permanent_id(on)).zip(1..).map(|(index, number)| Self {
             oid: part_oid(on.id(), OIDS_FOR_PARTS - number),
-            name: index.name.clone(),
+            name: split_name(&index.name).1.into(),
             on,
             columns: index.columns.clone(),
             is_key: false,

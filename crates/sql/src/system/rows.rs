@@ -61,6 +61,9 @@ pub(crate) fn table(name: &str, fields: &[Field], catalog: &Catalog, settings: &
         "pg_description" => {
             catalog.namespace().comments.iter().filter_map(|comment| description(catalog, comment)).collect()
         }
+        "pg_cursors" => {
+            settings.cursors.iter().map(|(name, is_held)| vec![text(name), i64::from(*is_held).into()]).collect()
+        }
         "pg_df_settings" => settings.all().map(|(name, value)| vec![name.into(), value.into()]).collect(),
         _ => Vec::new(),
     };
@@ -215,7 +218,7 @@ fn spellings(catalog: &Catalog) -> Vec<Vec<Value>> {
     }
     for about in types(catalog) {
         let (schema, name, spelled) = type_names(catalog, about);
-        add(about.oid.into(), true, schema, &name, !spelled.contains('.'), Some(spelled));
+        add(about.oid.into(), true, schema, &name, is_type_visible(catalog, about.ty), Some(spelled));
     }
     rows
 }
@@ -227,12 +230,16 @@ fn type_names(
 ) -> (&'static str, String, String) {
     match ty.enum_type().map(|definition| split_name(definition.name())) {
         Some((schema, name)) => {
-            let is_visible = is_visible(catalog, schema, name, |name| catalog.namespace().types.contains_key(name));
             let [prefix, suffix] = if category == "A" { ["_", "[]"] } else { ["", ""] };
-            (schema, format!("{prefix}{name}"), spelled(schema, name, is_visible) + suffix)
+            (schema, format!("{prefix}{name}"), spelled(schema, name, is_type_visible(catalog, ty)) + suffix)
         }
         None => (SCHEMAS[0], name.into(), ty.to_string().replace("bpchar", "character")),
     }
+}
+
+fn is_type_visible(catalog: &Catalog, ty: Type) -> bool {
+    let Some((schema, name)) = ty.enum_type().map(|definition| split_name(definition.name())) else { return true };
+    is_visible(catalog, schema, name, |name| catalog.namespace().types.contains_key(name))
 }
 
 fn type_row(catalog: &Catalog, about: postgres::About) -> Vec<Value> {
@@ -247,7 +254,12 @@ fn type_row(catalog: &Catalog, about: postgres::About) -> Vec<Value> {
         _ => &name,
     });
     let rest = [text(&name), text(&spelled), category.into(), collation(ty), namespace.into()];
-    numbers.into_iter().chain(rest).chain(functions.map(|name| text(&name))).collect()
+    numbers
+        .into_iter()
+        .chain(rest)
+        .chain(functions.map(|name| text(&name)))
+        .chain([i64::from(is_type_visible(catalog, ty)).into()])
+        .collect()
 }
 
 fn labels(definition: &EnumType) -> impl Iterator<Item = Vec<Value>> {

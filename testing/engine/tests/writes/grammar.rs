@@ -57,3 +57,14 @@ fn clauses_after_brackets_belong_to_the_query_within() {
         assert!(!pair.run(&format!("(SELECT id FROM t {clause}) {clause}")));
     }
 }
+
+#[test]
+fn create_table_as_may_name_its_columns() {
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    assert!(pair.run("CREATE TABLE t (hub, \"Name\") AS SELECT 1, 'Leeds', 2 AS rest"));
+    assert!(pair.run("CREATE TABLE IF NOT EXISTS public.u (n) AS WITH w (a) AS (SELECT 3) TABLE w"));
+    assert!(pair.run("CREATE TABLE v AS WITH w (a) AS (SELECT 4) TABLE w"));
+    assert!(pair.run("SELECT hub, \"Name\", rest, n, a FROM t, u, v"));
+    assert!(!pair.run("CREATE TABLE w (a, b) AS SELECT 1") && !pair.run("CREATE TABLE w (a, a) AS SELECT 1, 2"));
+}

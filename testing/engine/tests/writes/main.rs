@@ -1,6 +1,7 @@
 //! Compares the statements that change rows with PostgreSQL's, alone and when they race. It also compares the queries
 //! that need a whole server, such as those whose rows have an order.
 
+mod catalog_names;
 mod columns;
 mod constraint_names;
 mod copy;

@@ -218,3 +218,31 @@ fn a_prepared_in_list_gives_the_same_rows_each_time() {
         }
     }
 }
+
+#[test]
+fn a_portal_has_the_rows_of_the_time_at_which_it_was_bound() {
+    let mut race = Race::new();
+    ask(&mut race.first, "CREATE TABLE outbox (id int); INSERT INTO outbox VALUES (1), (2)").unwrap();
+    let mut wire = Wire::connect(&race, "").unwrap();
+    wire.send(&[(b'Q', b"BEGIN\0")]).finish().unwrap();
+    let bind = [&b"c\0\0"[..], &[0; 6]].concat();
+    wire.send(&[(b'P', &parse("", b"SELECT id FROM outbox ORDER BY id")), (b'B', &bind), SYNC]).finish().unwrap();
+    wire.send(&[(b'Q', b"DELETE FROM outbox\0")]).finish().unwrap();
+    ask(&mut race.first, "INSERT INTO outbox VALUES (3)").unwrap();
+    assert_eq!(wire.send(&[(b'E', b"c\0\0\0\0\0"), SYNC]).finish().unwrap(), ["1", "2"]);
+}
+
+#[test]
+fn a_client_is_told_of_rows_that_are_past_the_retention() {
+    let mut race = Race::new();
+    ask(&mut race.first, "CREATE TABLE scans (at timestamptz) WITH (event_time = at, retention = '1 day')").unwrap();
+    let mut wire = Wire::connect(&race, "").unwrap();
+    wire.send(&[(b'Q', b"INSERT INTO scans VALUES (now())\0")]).finish().unwrap();
+    assert_eq!(wire.notices, 0);
+    wire.send(&[(b'Q', b"INSERT INTO scans VALUES (now()), ('2001-01-01')\0")]).finish().unwrap();
+    assert_eq!(wire.notices, 1);
+    wire.send(&[(b'Q', b"COPY scans FROM STDIN\0"), (b'd', b"2001-01-01\n"), (b'c', b"")]).finish().unwrap();
+    assert_eq!(wire.notices, 2);
+    wire.send(&[(b'Q', b"UPDATE scans SET at = at - interval '2 days'\0")]).finish().unwrap();
+    assert_eq!(wire.notices, 3);
+}

@@ -229,3 +229,13 @@ fn compare_in_order(queries: &[&str]) {
         }
     }
 }
+
+#[test]
+fn an_as_of_join_takes_times_of_different_types() {
+    let server = crate::pair::server();
+    let mut client = server.connect().unwrap();
+    let query = "SELECT cents FROM (VALUES (timestamptz '2027-02-05 10:00')) s (at)
+        ASOF JOIN (VALUES (date '2027-01-01', 50), ('2027-02-01', 80), ('2027-03-01', 90)) t (since, cents)
+        MATCH_CONDITION (s.at >= t.since) ON true";
+    assert_eq!(crate::pair::ask(&mut client, query).unwrap(), ["80", "~1"]);
+}

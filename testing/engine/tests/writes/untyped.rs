@@ -349,3 +349,36 @@ fn a_parameter_that_has_neither_a_type_nor_a_use_is_refused() {
     }
     assert_eq!(pair.ours.prepare("SUBSCRIBE (SELECT $2::int FROM t)").map(drop).map_err(sqlstate), Err("42P18".into()));
 }
+
+#[test]
+fn a_parameter_that_is_used_twice_has_the_type_that_it_has_in_postgresql() {
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    pair.run("CREATE TABLE t (id int PRIMARY KEY, day date, at timestamptz)");
+    for statement in [
+        "SELECT $1::timestamptz - at FROM t WHERE day = $1::date",
+        "SELECT $1::text FROM t WHERE id = $1::int",
+        "SELECT (SELECT at > $1 FROM t WHERE day = $1)",
+        "SELECT * FROM (SELECT $1 AS given) q, t WHERE day = $1::date",
+        "SELECT count(*) FROM t GROUP BY day = $1 HAVING max(at) > $1",
+        "SELECT count(*) FROM t GROUP BY day = $1 ORDER BY max(at) > $1",
+        "SELECT id FROM t WHERE $1 BETWEEN day AND at",
+        "SELECT id FROM t WHERE (day, at) = ($1, $1)",
+        "SELECT id, day FROM t UNION SELECT $1, $2",
+        "INSERT INTO t VALUES (1, $1, $1)",
+        "INSERT INTO t VALUES (1, $1, $1::timestamptz)",
+        "INSERT INTO t SELECT 1, $1, $1",
+        "INSERT INTO t SELECT $1, $2, $3 WHERE NOT EXISTS (SELECT FROM t WHERE id = $1)",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET day = $1, at = $1",
+        "UPDATE t SET day = $1, at = $1",
+        "UPDATE t SET day = $1 WHERE at < $1",
+        "DELETE FROM t WHERE day = $1 RETURNING $1::timestamptz, $2",
+    ] {
+        let [ours, theirs] = [&mut pair.ours, &mut pair.theirs].map(|client| {
+            let prepared = client.prepare(statement).map_err(sqlstate)?;
+            let columns = prepared.columns().iter().map(|column| column.type_());
+            Ok::<_, String>(Vec::from_iter(prepared.params().iter().chain(columns).cloned()))
+        });
+        assert_eq!(ours, theirs, "{statement}");
+    }
+}

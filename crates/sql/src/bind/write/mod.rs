@@ -115,8 +115,12 @@ impl Binder<'_> {
         if let Some(name) = listed.iter().duplicates().next() {
             return Err(syntax(format!("multiple assignments to same column \"{name}\"")));
         }
-        for (column, (_, value)) in names::columns_of(table, &listed)?.into_iter().zip(pairs) {
-            row[column] = match self.in_clause(Clause::Set, |binder| binder.value_or_default(value))? {
+        let columns = names::columns_of(table, &listed)?;
+        // Every value is bound before any is assigned, so that no column types a parameter that another also takes.
+        let bind = |binder: &mut Self| pairs.iter().map(|(_, value)| binder.value_or_default(value)).try_collect();
+        let bound: Vec<_> = self.in_clause(Clause::Set, bind)?;
+        for (column, (_, value), bound) in itertools::izip!(columns, pairs, bound) {
+            row[column] = match bound {
                 Some(value) => self.assign(value, table, column)?,
                 None => self.default(table, column, &Expr::Column(0, Type::Int8)),
             };
