@@ -37,8 +37,9 @@ impl Binder<'_> {
             ast::Expr::Function(call) if let Some(registry) = Registry::searched_by(&call.name) => {
                 binder.search(registry, call)
             }
+            _ if let Some(value) = binder.scalar_range(syntax) => Ok(value.into()),
             _ if let Some(row) = binder.written_row(syntax)? => row.into_record().map(BoundOperand::Typed),
-            _ => binder.typed(syntax).map(BoundOperand::Typed),
+            _ => binder.typed(syntax).map(|expr| binder.marked_as_written(expr).into()),
         })
     }
 
@@ -206,7 +207,10 @@ impl Binder<'_> {
             ) => Expr::number(&format!("-{digits}")),
             (UnaryOperator::PGCubeRoot, _) => self.call("cbrt", [argument]),
             (UnaryOperator::PGAbs, _) => self.call("abs", [argument]),
-            (UnaryOperator::PGSquareRoot, _) => self.call("sqrt", [argument]),
+            (UnaryOperator::PGSquareRoot, _) => {
+                let square = self.folded(argument, Type::Float8)?;
+                self.apply("sqrt", vec![square.into()])
+            }
             _ => self.call(&operator.to_string(), [argument]),
         }
     }

@@ -11,6 +11,7 @@ mod attach;
 mod call;
 mod clauses;
 mod compare;
+mod declared;
 mod exclusion;
 mod expr;
 mod frame;
@@ -24,6 +25,7 @@ mod operand;
 mod order;
 mod ordered_set;
 mod outputs;
+mod parameters;
 mod query;
 mod record;
 mod recursive;
@@ -42,7 +44,7 @@ mod window;
 mod write;
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use deltaflow_catalog::{ArchivedWindows, Catalog};
 use deltaflow_ir::Aggregate;
@@ -51,6 +53,8 @@ use deltaflow_scalar::Expr;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
 
+use self::declared::DeclaredType;
+use self::list::ListCall;
 use self::scope::Scope;
 use self::subquery::Subquery;
 use self::time_windows::TimeWindows;
@@ -66,6 +70,10 @@ const MAX_DEPTH: usize = 200;
 pub(crate) struct Binder<'a> {
     pub catalog: &'a Catalog,
     pub parameters: QueryParameters<'a>,
+    /// The index of each parameter that occurs in the statement that is being described.
+    used_parameters: BTreeSet<usize>,
+    /// Those that are whole items of the select lists being bound, and have no type yet.
+    bare_parameters: Vec<usize>,
     /// The expression that `now()` binds to.
     pub now: Expr,
     /// The expression that `statement_timestamp()` binds to.
@@ -95,16 +103,14 @@ pub(crate) struct Binder<'a> {
     /// How many of the first `variables` stand for the parameters of a live query. No query defines those.
     parameter_variables: usize,
     subqueries: BTreeMap<Variable, Subquery>,
+    /// The columns of the queries so far that were written as casts.
+    cast_columns: HashMap<(deltaflow_ir::Relation, usize), DeclaredType>,
     /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
     emits_final: bool,
     /// The windows that `EMIT FINAL` was applied to, if they are of a kind that can be archived.
     pub final_windows: Option<ArchivedWindows>,
-    /// For windows of any kind, their [column](crate::FinalWindows::column).
-    pub window_column: Option<usize>,
-    /// For windows of any kind, their [stay](crate::FinalWindows::stay).
-    pub window_stay: Option<std::time::Duration>,
-    /// For sessions that expire, the times at which each is sealed and at which it must have left the view.
-    pub session_times: Option<deltaflow_ir::Relation>,
+    /// Those windows, of whatever kind.
+    pub windows: Option<deltaflow_catalog::FinalWindows>,
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
@@ -128,6 +134,10 @@ struct Level {
     scope: Scope,
     clause: Clause,
     aggregates: Vec<(Variable, Aggregate)>,
+    /// Those of the `aggregates` that make a list of all their rows.
+    lists: BTreeMap<Variable, ListCall>,
+    /// The outputs that are casts, by their positions.
+    cast_outputs: Vec<(usize, DeclaredType)>,
     /// The calls of `grouping`, each with its arguments.
     groupings: Vec<(Variable, Vec<Expr>)>,
     /// Whether the query has grouping sets, so that any expression may turn out to be a key that is null.
@@ -179,6 +189,8 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             parameters,
+            used_parameters: BTreeSet::new(),
+            bare_parameters: Vec::new(),
             now: Expr::Now,
             statement_time: Expr::Now,
             seed: Cell::default(),
@@ -194,11 +206,10 @@ impl<'a> Binder<'a> {
             variables: Vec::new(),
             parameter_variables: 0,
             subqueries: BTreeMap::new(),
+            cast_columns: HashMap::new(),
             emits_final: false,
             final_windows: None,
-            window_column: None,
-            window_stay: None,
-            session_times: None,
+            windows: None,
             depth: 0,
             parts_copied: 0,
             marks_rows: false,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Item, split_name};
-use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type, Value};
 use deltaflow_scalar::Expr;
 use deltaflow_scalar::postgres::unconstrained;
@@ -15,6 +14,7 @@ use super::{create, invalid, options};
 use crate::algebra::equality::is_canonical;
 use crate::bind::{Binder, QueryParameters};
 use crate::errors::{no_sequences, refuse_any, unsupported};
+use crate::parse::TYPE_OF_QUERY;
 use crate::{Statement, names, types};
 
 /// The maximum number of columns in a table, as in PostgreSQL.
@@ -31,17 +31,29 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
         if let Some(query) = &syntax.query {
             let query = binder.query(query)?;
             table.fields = query.fields.into_iter().map(copied).try_collect()?;
-            // A column that is copied from a table keeps its declared precision.
             for (position, field) in table.fields.iter_mut().enumerate() {
-                if let Some((source, column)) = origin(&query.relation, position) {
-                    if matches!(field.ty.element().unwrap_or(field.ty), Type::Numeric(_)) {
-                        field.ty = source.fields[column].ty;
-                    }
-                    table.precisions.extend(source.precisions.get(&column).map(|&decimals| (position, decimals)));
+                field.ty = unconstrained(field.ty);
+                let declared = binder.declared_type(&query.relation, position);
+                if let Some(declared) = declared.filter(|declared| unconstrained(declared.ty) == field.ty) {
+                    field.ty = declared.ty;
+                    table.precisions.extend(declared.time_precision.map(|decimals| (position, decimals)));
                 }
             }
+            if syntax.columns.len() > table.fields.len() {
+                return Err(Error::new(Code::Syntax, "too many column names were specified"));
+            }
+            table
+                .fields
+                .iter_mut()
+                .zip(&syntax.columns)
+                .for_each(|(field, given)| field.name = names::folded(&given.name));
+        } else {
+            syntax
+                .columns
+                .iter()
+                .take(MAX_COLUMNS + 1)
+                .try_for_each(|column| add_column(catalog, &mut table, column))?;
         }
-        syntax.columns.iter().take(MAX_COLUMNS + 1).try_for_each(|column| add_column(catalog, &mut table, column))?;
         if !(1..=MAX_COLUMNS).contains(&table.fields.len()) {
             return Err(invalid(format!("a table must have between 1 and {MAX_COLUMNS} columns")));
         }
@@ -59,21 +71,6 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
         options::apply(&mut table, &syntax.table_options)?;
         Ok(Item::Table(Arc::new(table)))
     })
-}
-
-/// The table and its column that a `column` of `relation` is a plain copy of, if there is one.
-fn origin(relation: &Relation, column: usize) -> Option<(&Table, usize)> {
-    match relation.operator() {
-        Operator::Table(table) => Some((table, column)),
-        Operator::Project { input, exprs } => match exprs[column] {
-            Expr::Column(source, _) => origin(input, source),
-            _ => None,
-        },
-        Operator::Aggregate { input, keys, .. } => origin(input, *keys.get(column)?),
-        Operator::Join { left, right, .. } if column >= left.width() => origin(right, column - left.width()),
-        Operator::Union { .. } | Operator::Recursion { .. } => None,
-        other => other.inputs().first().filter(|input| column < input.width()).and_then(|input| origin(input, column)),
-    }
 }
 
 /// The column that holds a column of a query's result. A scale that was only inferred would round later values.
@@ -191,6 +188,7 @@ fn unenforced(constraint: &impl std::fmt::Display) -> Error {
 }
 
 fn refuse_other_clauses(syntax: &ast::CreateTable) -> Result<()> {
+    let is_only_a_name = |column: &ast::ColumnDef| column.data_type.to_string() == TYPE_OF_QUERY;
     let understood = CreateTableBuilder::new(syntax.name.clone())
         .if_not_exists(syntax.if_not_exists)
         .query(syntax.query.clone())
@@ -200,8 +198,8 @@ fn refuse_other_clauses(syntax: &ast::CreateTable) -> Result<()> {
         .table_options(syntax.table_options.clone());
     refuse_any(&[
         (
-            syntax.query.is_some() && !(syntax.columns.is_empty() && syntax.constraints.is_empty()),
-            "a list of columns in CREATE TABLE ... AS",
+            syntax.query.is_some() && !(syntax.columns.iter().all(is_only_a_name) && syntax.constraints.is_empty()),
+            "a type or a constraint in CREATE TABLE ... AS",
         ),
         (syntax.temporary, "a temporary table"),
         (understood.build() != *syntax, "this form of CREATE TABLE"),
