@@ -517,6 +517,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [known-04](bug-known-04-as-of-between-two-ticks.md): A read between two ticks had rows that had expired
 - [K20](bug-K20-all-views-leaves-some-out.md): `views=*` left out suspended views in silence
 - [core-01](bug-core-01-do-nothing-after-a-new-key.md): `ON CONFLICT DO NOTHING` replaced a row
+- [core-05](bug-core-05-read-of-the-catalog-goes-stale.md): A serializable transaction outlasted the absence of a table
 - [core-02](bug-core-02-now-from-before-an-outage.md): `now()` was the time at which an outage began
 - [Old files](bug-load-forgets-files.md): `load` repeated a file that it had not met for a week
 - [Final windows](bug-sink-deletes-final-windows.md): A sink deleted final windows when they expired

@@ -35,7 +35,8 @@ class LiveQuery:
         #: How often the whole answer has been fetched: once, and again after each outage that was too long to resume.
         self.openings = 0
         self._client = client
-        self._path = "/v1/subscribe?" + urlencode({"query": query, "parameters": to_json(list(parameters))})
+        options = {"query": query, "parameters": to_json(list(parameters)), "positions": "true"}
+        self._path = "/v1/subscribe?" + urlencode(options)
         self._columns: list[str] = []
         self._rows: Counter[str] = Counter()
         self._errors: Counter[str] = Counter()
@@ -116,8 +117,8 @@ class LiveQuery:
                 time.sleep(pause_s(failures))
                 failures += 1
 
-    def _follow(self, url: str, after: int | None, first_timeout_s: float) -> Iterator[int]:
-        """Applies what one connection brings, and yields each complete time."""
+    def _follow(self, url: str, after: str | None, first_timeout_s: float) -> Iterator[str]:
+        """Applies what one connection brings, and yields the position of each complete time."""
         connection = self._client.connect(url)
         connection.timeout = first_timeout_s
         try:
@@ -139,10 +140,10 @@ class LiveQuery:
                         changes.append(line)
                     else:
                         self._apply(columns, changes, line["complete"], is_opening=after is None)
-                        after = line["complete"]
+                        after = line["position"]
                         changes = []
                         socket.settimeout(SILENCE_S)
-                        yield line["complete"]
+                        yield line["position"]
         finally:
             connection.close()
 

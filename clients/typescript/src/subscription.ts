@@ -19,32 +19,37 @@ export type Changes = { view: string; time: number; changes: [number, Row][]; er
 export type Progress = {
   complete: number;
   sealed: number | null;
+  /** In the first step of a subscription to `*`, the views that it leaves out, if there are any. */
+  suspended?: string[];
   /** Whether `changes` holds the whole content, as it does at the start and after an outage that was too long to resume. */
   isOpening: boolean;
   changes: Changes[];
   /** A query's columns. The list is empty for views. */
   columns: Column[];
 };
-type Line = Changes | { complete: number; sealed: number | null } | { columns: Column[] } | { error: Problem };
+type Complete = { complete: number; sealed: number | null; position: string };
+type Line = Changes | Complete | { columns: Column[] } | { error: Problem };
 
 /** Reports each complete time until `stop` aborts. Throws only errors that a retry would not fix. */
 export async function follow(client: Client, target: Target, stop: AbortSignal, onProgress: (step: Progress) => void) {
   const silenceMs = "views" in target ? SILENCE_MS.views : SILENCE_MS.query;
-  let complete: number | undefined;
+  /** Where to resume. A gateway refuses it for any other answer, such as that of a new token with other values. */
+  let position: string | undefined;
   let options: string | undefined;
   /** Whether the current options have been accepted before. If a new signed token is refused, another would be too. */
   let hasWorked = false;
   for (let failures = 0; !stop.aborted; failures++) {
     const origin = client.origin;
     // The timeout grows with each failure, in case this client is the slow one.
-    const timeoutMs = () => (complete === undefined ? OPENING_MS : silenceMs * 2 ** Math.min(failures, 4));
+    const timeoutMs = () => (position === undefined ? OPENING_MS : silenceMs * 2 ** Math.min(failures, 4));
     let changes: Changes[] = [];
     let columns: Column[] = [];
     let isReporting = false;
     try {
       options ??= await optionsOf(target);
-      const after = complete === undefined ? "" : `&after=${complete}`;
-      for await (const line of lines(client, `/v1/subscribe?bigint=string&${options}${after}`, stop, timeoutMs)) {
+      const after = position === undefined ? "" : `&after=${position}`;
+      const path = `/v1/subscribe?bigint=string&positions=true&${options}${after}`;
+      for await (const line of lines(client, path, stop, timeoutMs)) {
         hasWorked = true;
         if ("error" in line) {
           throw new Failure(line.error, ["overloaded", "unavailable"].includes(line.error.code) ? 503 : 409);
@@ -54,9 +59,9 @@ export async function follow(client: Client, target: Target, stop: AbortSignal, 
           changes.push(line);
         } else {
           isReporting = true;
-          onProgress({ ...line, isOpening: complete === undefined, changes, columns });
+          onProgress({ ...line, isOpening: position === undefined, changes, columns });
           isReporting = false;
-          complete = line.complete;
+          position = line.position;
           changes = [];
           failures = 0;
         }
@@ -66,7 +71,7 @@ export async function follow(client: Client, target: Target, stop: AbortSignal, 
       if (isReporting) throw error;
       const failure = asFailure(error);
       if (failure.problem.code === "history_gone") {
-        complete = undefined;
+        position = undefined;
       } else if (failure.problem.code === "unauthorized" && "signedToken" in target && (hasWorked || failures > 0)) {
         options = undefined;
         hasWorked = false;

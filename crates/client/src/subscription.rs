@@ -3,12 +3,12 @@
 //! Invariant: changes are returned only together with the `complete` line that covers them. Changes that arrived after
 //! the last such line are dropped with their connection, and requested again from the next gateway.
 
-use std::mem;
 use std::time::Duration;
+use std::{fmt, mem};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::{Bytes, BytesMut};
-use reqwest::{Method, Response, Url};
+use reqwest::{Method, Response, StatusCode, Url};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
@@ -25,6 +25,9 @@ pub struct ViewSubscription {
     target: String,
     connection: Option<SubscriptionConnection>,
     complete: Option<u64>,
+    /// The position of that time, which a gateway accepts only for the same answer.
+    position: Option<String>,
+    starts_again: bool,
     /// How long a gateway may send no progress. The timeout doubles while resuming fails, since resuming takes time
     /// too.
     timeout: Duration,
@@ -40,6 +43,9 @@ pub struct CompletedTime {
     pub sealed: Option<u64>,
     /// The changes after the previous completed time, in the order in which they arrived.
     pub changes: Vec<ViewChanges>,
+    /// Whether the changes are the whole content, which takes the place of any that came before.
+    pub is_opening: bool,
+    position: Option<String>,
 }
 
 /// One view's changes at one time. They are parsed only on request, since most readers want few of them.
@@ -69,6 +75,17 @@ struct SubscriptionLine {
     view: Option<String>,
     complete: Option<u64>,
     sealed: Option<u64>,
+    position: Option<String>,
+}
+
+/// Marks the error of a subscription that cannot go on without a gap.
+#[derive(Debug)]
+struct LostHistory;
+
+impl fmt::Display for LostHistory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the subscription cannot be resumed")
+    }
 }
 
 impl ViewSubscription {
@@ -81,6 +98,8 @@ impl ViewSubscription {
             target,
             connection: None,
             complete: None,
+            position: None,
+            starts_again: false,
             timeout: MAX_SILENCE,
             hedges: Some(HedgeBudget::default()),
         }
@@ -93,8 +112,28 @@ impl ViewSubscription {
         Self { target: encoded.query().unwrap_or_default().into(), hedges: None, ..Self::new(client, "") }
     }
 
+    /// Makes the subscription deliver the whole content again where it would fail because it cannot resume.
+    pub fn starting_again(self) -> Self {
+        Self { starts_again: true, ..self }
+    }
+
     /// Waits, through any outage, until a later time is complete. Cancelling the call loses no changes.
     pub async fn next(&mut self) -> Result<CompletedTime> {
+        loop {
+            match self.next_in_history().await {
+                Err(error) if self.starts_again && error.is::<LostHistory>() => {
+                    self.connection = None;
+                    self.complete = None;
+                    self.position = None;
+                    self.timeout = MAX_SILENCE;
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn next_in_history(&mut self) -> Result<CompletedTime> {
         loop {
             let Some(connection) = self.connection.as_mut().filter(|connection| !connection.is_silent) else {
                 self.resume().await?;
@@ -111,6 +150,7 @@ impl ViewSubscription {
                     hedges.note_answer(began, now);
                 }
                 (self.complete, self.timeout) = (Some(progress.complete), gateways.timeout());
+                self.position.clone_from(&progress.position);
                 return Ok(progress);
             }
             connection.is_silent = connection.last_progress.elapsed() >= timeout;
@@ -141,14 +181,17 @@ impl ViewSubscription {
 
     async fn connect(&self) -> Result<Option<SubscriptionConnection>> {
         let address = self.client.gateways.pick();
-        let after = self.complete.map(|time| format!("&after={time}")).unwrap_or_default();
-        let request = self.client.request(Method::GET, address, &format!("/v1/subscribe?{}{after}", self.target));
+        let after = self.position.as_ref().map(|position| format!("&after={position}")).unwrap_or_default();
+        let request =
+            self.client.request(Method::GET, address, &format!("/v1/subscribe?{}&positions=true{after}", self.target));
         match tokio::time::timeout(self.timeout, request.send()).await {
             Ok(Ok(response)) if response.status().is_success() => {
                 Ok(Some(SubscriptionConnection::new(address, response)))
             }
             Ok(Ok(response)) if !is_transient(response.status()) => {
-                Err(refusal(response.status(), &response.bytes().await?).context("subscribing"))
+                let status = response.status();
+                let error = refusal(status, &response.bytes().await?);
+                Err(if status == StatusCode::GONE { error.context(LostHistory) } else { error.context("subscribing") })
             }
             _ => {
                 self.client.gateways.avoid(address);
@@ -187,7 +230,12 @@ impl SubscriptionLine {
         if let Some(rest) = text.strip_prefix(br#"{"view":""#)
             && let Some(end) = memchr::memchr2(b'"', b'\\', rest).filter(|&end| rest[end] == b'"')
         {
-            return Ok(Self { view: Some(String::from_utf8_lossy(&rest[..end]).into()), complete: None, sealed: None });
+            return Ok(Self {
+                view: Some(String::from_utf8_lossy(&rest[..end]).into()),
+                complete: None,
+                sealed: None,
+                position: None,
+            });
         }
         serde_json::from_slice(text)
     }
@@ -219,16 +267,32 @@ impl SubscriptionConnection {
                     self.last_progress = Instant::now();
                     self.undeclared.push(ViewChanges { view, line: text });
                 }
-                SubscriptionLine { complete: Some(complete), sealed, .. } if Some(complete) > known => {
+                SubscriptionLine { complete: Some(complete), sealed, position, .. } if Some(complete) > known => {
                     self.last_progress = Instant::now();
-                    return Ok(Some(CompletedTime { complete, sealed, changes: mem::take(&mut self.undeclared) }));
+                    let changes = mem::take(&mut self.undeclared);
+                    return Ok(Some(CompletedTime {
+                        complete,
+                        sealed,
+                        changes,
+                        is_opening: known.is_none(),
+                        position,
+                    }));
                 }
                 SubscriptionLine { complete: Some(complete), .. } => {
                     ensure!(Some(complete) == known, "{} went back to declaring {complete} complete", self.address);
                 }
                 _ if text.starts_with(br#"{"columns""#) => {}
-                _ if is_worth_resuming(&text) => break,
-                _ => bail!("the engine ended the subscription: {}", String::from_utf8_lossy(&text).trim_end()),
+                _ => {
+                    let line: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
+                    let error =
+                        anyhow!("the engine ended the subscription: {}", String::from_utf8_lossy(&text).trim_end());
+                    match line["error"]["code"].as_str() {
+                        // These are failures of the gateway or the connection, rather than of a view.
+                        Some("unavailable" | "overloaded") => break,
+                        Some("history_gone") => return Err(error.context(LostHistory)),
+                        _ => return Err(error),
+                    }
+                }
             }
         }
         Ok(None)
@@ -244,12 +308,6 @@ impl SubscriptionConnection {
             self.unread.extend_from_slice(&chunk);
         }
     }
-}
-
-/// Returns whether an error line reports a failure of the gateway or the connection, rather than of a view.
-fn is_worth_resuming(line: &[u8]) -> bool {
-    let line: serde_json::Value = serde_json::from_slice(line).unwrap_or_default();
-    matches!(line["error"]["code"].as_str(), Some("unavailable" | "overloaded"))
 }
 
 #[cfg(test)]

@@ -48,7 +48,7 @@ pub async fn run(WatchOptions { view, target }: WatchOptions) -> Result<()> {
 
 /// Keeps `shown` up to date, until the subscription ends.
 async fn follow(client: &ApiClient, view: &str, shown: watch::Sender<Option<WatchedTable>>) -> Result<()> {
-    let mut subscription = ViewSubscription::new(client.clone(), view);
+    let mut subscription = ViewSubscription::new(client.clone(), view).starting_again();
     let mut complete = subscription.next().await?.complete;
     let mut confirmed_at = Instant::now();
     let mut table = None;

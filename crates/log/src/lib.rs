@@ -25,6 +25,7 @@ mod expiry_holds;
 pub mod flow_control;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod history;
 mod lateness;
 mod ledger;
 mod link;
@@ -52,6 +53,7 @@ pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use expiry_holds::ExpiryHold;
+pub use history::{LogHistory, QueryOutline};
 pub use link::SequencerLink;
 pub use log::Log;
 pub use plain::PlainTables;
@@ -65,7 +67,7 @@ pub use tasks::{offload, simulate_on_this_thread};
 pub use tick_store::{Appended, TickIndex, TickStore};
 pub use view_names::ViewNames;
 pub use watermark::Watermark;
-pub use writer::{Batch, Divert, NotApplied, Reading, ReadingExpiry, Receipt, Refusal, TableLease, Writer};
+pub use writer::{Batch, Divert, NotApplied, Premises, Reading, ReadingExpiry, Receipt, Refusal, TableLease, Writer};
 
 #[cfg(test)]
 mod tests;

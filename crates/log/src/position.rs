@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
 use crate::segment::{Header, Write};
-use crate::{ConnectorRecords, ExpiryHold, TickIndex, ViewNames};
+use crate::{ConnectorRecords, ExpiryHold, LogHistory, TickIndex, ViewNames};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
 const MAX_GAP: Duration = Duration::from_millis(250);
@@ -29,6 +29,8 @@ pub struct Position {
     pub connector_records: ConnectorRecords,
     /// When views took their names and when they were lost, if any has done either.
     pub view_names: Option<Arc<ViewNames>>,
+    /// Which log this is, if that is known, and what has lately happened to it.
+    pub history: Option<Arc<LogHistory>>,
     /// The expired rows that the log keeps for sinks of final windows.
     pub expiry_holds: Arc<Vec<ExpiryHold>>,
 }
@@ -51,6 +53,7 @@ impl Position {
         if self.expiry_holds.is_empty() && entry.time.since(self.time) > MAX_GAP {
             self.follow_sinks(&self.catalog.clone());
         }
+        self.note_tick(entry);
         self.next += 1;
         self.running += entry.time.since(self.time).min(MAX_GAP);
         self.time = entry.time;
@@ -67,6 +70,7 @@ impl Position {
             if self.catalog.version() != before.version() {
                 self.note_view_names(&before, change, changing.is_some_and(Header::is_mixed));
                 self.follow_sinks(&before);
+                self.note_ended_queries(&before);
             }
         }
     }

@@ -88,6 +88,10 @@ pub(crate) struct Guard {
     pub expires: Option<CommitTime>,
     /// The time as of which the transaction has read, if that was yet to come. The segment waits for this stamp.
     pub not_before: Option<CommitTime>,
+    /// The names that no table or view may have.
+    pub free_names: Vec<String>,
+    /// The version that the catalog must have, if the transaction has read all of it.
+    pub catalog_version: Option<u64>,
 }
 
 /// A request for a lease that keeps other writers' rows out of these tables, for at most `length` from the tick that

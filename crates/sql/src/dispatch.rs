@@ -226,16 +226,16 @@ impl Syntax {
             Syntax::ResumeView(name) => define::resume_view(catalog, name),
             Syntax::ReplanView(name) => define::replan_view(catalog, name),
             Syntax::View(view) => define::create_view(catalog, view),
-            Syntax::Subscribe { views, after, copy } => Ok(Statement::Subscribe {
+            Syntax::Subscribe { views, resuming, copy } => Ok(Statement::Subscribe {
                 to: Subscribed::Views { ids: subscribed(catalog, views)?, is_all: views.is_empty() },
-                after: *after,
+                resuming: *resuming,
                 copy: *copy,
             }),
-            Syntax::SubscribeToQuery { query, text, after, copy } => {
+            Syntax::SubscribeToQuery { query, text, resuming, copy } => {
                 let declared = Vec::from_iter(parameters.iter().map(|&(_, ty)| Some(ty)));
                 let fields = live_query::describe(query, catalog, &declared)?.fields.unwrap_or_default();
                 let to = Subscribed::Query { text: text.clone(), search_path: settings.search_path(), fields };
-                Ok(Statement::Subscribe { to, after: *after, copy: *copy })
+                Ok(Statement::Subscribe { to, resuming: *resuming, copy: *copy })
             }
             Syntax::ExplainQuery { query, verbose, analyze } => Ok(Statement::Explain {
                 relation: limit_drift(catalog, &binder.query(query)?.relation),

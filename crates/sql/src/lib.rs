@@ -27,11 +27,12 @@ mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
 pub use define::{Rebinding, bind_stored_text, rebind};
-pub use live_query::bind_live_query;
+pub use live_query::{bind_live_query, widths_read};
 pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
 pub use parse::{Parsed, parse, parse_within};
 pub use settings::{MAX_STALENESS, Settings, parse_staleness};
 pub use statement::{
-    Control, CursorCommand, CursorDeclaration, Description, Invocation, Issue, SelectSource, Statement, Subscribed,
+    Control, CursorCommand, CursorDeclaration, Description, Invocation, Issue, Resuming, SelectSource, Statement,
+    Subscribed,
 };
 pub use write::{Verb, WriteEffect, WriteStatement};

@@ -49,6 +49,15 @@ pub fn bind_live_query(text: &str, declared: &[Option<Type>], role: &str, catalo
     })
 }
 
+/// For the id of each table or view that `query` reads, a number of leading columns beyond which its answer depends on none.
+pub fn widths_read(query: &LiveQuery) -> Vec<(u64, usize)> {
+    let width = |part: &Relation| match part.operator() {
+        Operator::View { id, types } => Some((id.0, types.len())),
+        _ => None,
+    };
+    meaning_of(&query.view.relation).parts().into_iter().filter_map(width).collect()
+}
+
 /// Infers the types of the query's parameters and columns. Like a view, it may not read the session's settings.
 pub(crate) fn describe(query: &ast::Query, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
     let mut binder = Binder::new(catalog, QueryParameters::Open(declared.to_vec()));

@@ -2,7 +2,7 @@
 
 use deltaflow_catalog::{ConnectorKind, Edit};
 use deltaflow_ir::Relation;
-use deltaflow_model::{Chunk, CommitTime, Field, SortKey, Type, ViewId};
+use deltaflow_model::{Chunk, CommitTime, Field, ResumePoint, SortKey, Type, ViewId};
 
 use crate::{CopyIn, OperatorCommand, Spelling, WriteStatement};
 
@@ -45,8 +45,8 @@ pub enum Statement {
     Subscribe {
         /// What is subscribed to.
         to: Subscribed,
-        /// The time to resume after. Without one, the subscription starts with a snapshot.
-        after: Option<CommitTime>,
+        /// Where it resumes, and whether it says where it could.
+        resuming: Resuming,
         /// Whether the statement was wrapped in `COPY (...) TO STDOUT`.
         copy: bool,
     },
@@ -122,6 +122,15 @@ pub enum Subscribed {
         /// The query's columns.
         fields: Vec<Field>,
     },
+}
+
+/// The clauses `AFTER` and `WITH POSITION` of a `SUBSCRIBE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resuming {
+    /// The point to resume after. Without one, the subscription starts with a snapshot.
+    pub after: Option<ResumePoint>,
+    /// Whether each complete time comes with its position.
+    pub with_position: bool,
 }
 
 /// A bound `CREATE TOKEN`. Binding must be deterministic, so the gateway generates the secrets.

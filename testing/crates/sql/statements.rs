@@ -75,13 +75,15 @@ fn a_dataflow_is_the_last_resort() {
 
 #[test]
 fn subscriptions_are_read_in_both_forms() {
-    let Ok(Statement::Subscribe { to: Subscribed::Views { ids: views, .. }, after, copy }) =
+    let Ok(Statement::Subscribe { to: Subscribed::Views { ids: views, .. }, resuming, copy }) =
         bind("COPY (SUBSCRIBE TO v, v AFTER 5) TO STDOUT", &[])
     else {
         panic!()
     };
-    assert_eq!((views.len(), after, copy), (1, Some(CommitTime(5)), true));
-    assert!(matches!(bind("subscribe *", &[]), Ok(Statement::Subscribe { after: None, copy: false, .. })));
+    assert_eq!((views.len(), resuming.after.map(|after| after.time), copy), (1, Some(CommitTime(5)), true));
+    assert!(
+        matches!(bind("subscribe *", &[]), Ok(Statement::Subscribe { resuming, copy: false, .. }) if resuming.after.is_none())
+    );
 }
 
 #[test]

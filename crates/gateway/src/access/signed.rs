@@ -43,6 +43,9 @@ pub(crate) struct SignedClaims {
     pub(crate) parameters: Vec<Box<RawValue>>,
     /// When the token expires, in seconds since the Unix epoch.
     pub(crate) exp: u64,
+    /// When the token was signed, in seconds since the Unix epoch. A backend that signs for itself may leave it out.
+    #[serde(default)]
+    pub(crate) iat: serde_json::Value,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +74,12 @@ impl SignedClaims {
         let message = format!("{}.{}", encode(&header), encode(self));
         let signature = secret::signing_key(secret).sign(message.as_bytes());
         format!("{message}.{}", URL_SAFE_NO_PAD.encode(signature))
+    }
+
+    /// The latest time at which the token may have been signed. A whole number of seconds may have been rounded down.
+    pub(crate) fn signed_at(&self) -> CommitTime {
+        let seconds = self.iat.as_f64().map(|seconds| if self.iat.is_f64() { seconds } else { seconds + 1.0 });
+        seconds.map_or(CommitTime::END, |seconds| CommitTime((seconds * 1000.0).round() as u64))
     }
 
     pub(crate) fn expires_at(&self) -> CommitTime {

@@ -2,7 +2,7 @@
 
 use deltaflow_catalog::View;
 use deltaflow_cluster::ChangeSet;
-use deltaflow_model::{Chunk, CommitTime, Diff, Error};
+use deltaflow_model::{Chunk, CommitTime, Diff, Error, ResumePoint};
 
 /// Encodes a subscription for one protocol. A *line* is one view's changes at one time, or one complete time.
 pub(crate) trait LineEncoding: Send + Sync + 'static {
@@ -15,8 +15,8 @@ pub(crate) trait LineEncoding: Send + Sync + 'static {
     fn rows(&self, view: &View, time: CommitTime, rows: &Chunk, is_first: bool, out: &mut Vec<u8>);
     /// Writes the errors, and whatever else comes after the rows.
     fn end(&self, view: &View, time: CommitTime, errors: &[(Diff, Error)], out: &mut Vec<u8>);
-    /// Writes the line that declares `time` complete. `sealed` is in Unix milliseconds.
-    fn complete(&self, time: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>);
+    /// Writes the line that declares a time complete.
+    fn complete(&self, line: CompleteLine, out: &mut Vec<u8>);
 
     /// Whether JSON's null is written as SQL's is.
     fn conflates_nulls(&self) -> bool {
@@ -33,6 +33,15 @@ pub(crate) trait LineEncoding: Send + Sync + 'static {
             self.end(view, time, &changes.errors, out);
         }
     }
+}
+
+/// What a subscriber is told when a time is complete.
+pub(crate) struct CompleteLine {
+    pub position: ResumePoint,
+    /// The watermark, in Unix milliseconds.
+    pub sealed: Option<i64>,
+    /// In the first such line of a subscription to all views, those that it leaves out.
+    pub suspended: Vec<String>,
 }
 
 /// The encodings that subscribers share.

@@ -12,6 +12,7 @@ mod lag_tracker;
 mod long_line;
 mod memory;
 mod new_views;
+mod resuming;
 mod rights_watch;
 mod succession;
 
@@ -25,15 +26,18 @@ use deltaflow_catalog::View;
 use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, RowStore, Update, ViewFeed, unreadable};
 use deltaflow_log::{Position, Watermark};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, ResumePoint, ViewId};
 use futures::FutureExt;
 use tokio::sync::watch;
 
-pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
+pub(crate) use self::encoding::{CompleteLine, LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
 pub(crate) use self::memory::{ReaderAccount, ReaderMemory, ReaderRoom};
 use self::new_views::NewViews;
+pub(crate) use self::new_views::suspended_views;
+pub(crate) use self::resuming::answer_id;
+use self::resuming::time_in;
 use self::rights_watch::{FollowedViews, RightsWatch};
 use self::succession::{check_name, feeds_of, successors};
 pub(crate) use self::succession::{have_same_columns, start_again};
@@ -41,7 +45,6 @@ use crate::Gateway;
 use crate::access::Principal;
 use crate::live::{LiveCursor, LiveRequest, LiveStep};
 use crate::offload::{QUICK_ROWS, offload_if};
-use crate::read::declared;
 
 /// An update that is larger than this when unpacked is sent in pieces. A smaller one is encoded once for all subscribers.
 const LARGE_UPDATE_BYTES: usize = 2 << 20;
@@ -66,6 +69,9 @@ pub(crate) struct ViewFollower {
     origins: Vec<ViewId>,
     /// Whether the subscriber asked for all views, and not for these by name.
     is_all: bool,
+    /// The views that were left out of those, until the subscriber has been told.
+    suspended: Vec<String>,
+    history_id: u64,
     /// The version of the catalog in which the views' names were last checked.
     names_checked_in: u64,
     new_views: NewViews,
@@ -111,10 +117,11 @@ impl ViewFollower {
         head: &Position,
         views: Vec<Arc<View>>,
         is_all: bool,
-        after: Option<CommitTime>,
+        after: Option<ResumePoint>,
         encoding: Arc<dyn LineEncoding>,
     ) -> Result<Self> {
-        let after = after.map(|time| declared(time, head)).transpose()?;
+        let history_id = head.history_id();
+        let after = after.map(|after| time_in(history_id, after, head)).transpose()?;
         let account = gateway.reader_account(caller);
         account.admit(0)?;
         let access_changes = gateway.access_changes();
@@ -124,6 +131,7 @@ impl ViewFollower {
             // The views were chosen by rights that may be later than `head`.
             gateway.writer.latest().check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
         }
+        let suspended = if is_all { suspended_views(&head.catalog, &rights) } else { Vec::new() };
         let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
         let names_checked_in = head.catalog.version();
         let mut head = head.clone();
@@ -166,6 +174,8 @@ impl ViewFollower {
             views,
             origins,
             is_all,
+            suspended,
+            history_id,
             names_checked_in,
             new_views: NewViews::default(),
             feeds,
@@ -183,12 +193,18 @@ impl ViewFollower {
         caller: &Principal,
         head: &Position,
         request: LiveRequest,
-        after: Option<CommitTime>,
+        after: Option<ResumePoint>,
         encoding: Arc<dyn LineEncoding>,
     ) -> Result<Self> {
-        let after = after.map(|time| declared(time, head)).transpose()?;
+        let history_id = head.history_id();
+        let is_bare = after.is_some_and(|after| after.answer.is_none());
+        let answer = answer_id(history_id, &request.query, &request.values);
+        let after = after.map(|after| time_in(answer, after, head)).transpose()?;
         let account = gateway.reader_account(caller);
         account.admit(0)?;
+        if let Some(time) = after.filter(|_| is_bare) {
+            gateway.check_only_answer(caller, head, &request, time).await?;
+        }
         let mut access_changes = gateway.access_changes();
         access_changes.mark_changed();
         let followed = FollowedViews::Query(request.query.view.clone());
@@ -210,6 +226,8 @@ impl ViewFollower {
             views,
             origins: Vec::new(),
             is_all: false,
+            suspended: Vec::new(),
+            history_id,
             names_checked_in: 0,
             new_views: NewViews::default(),
             feeds: Vec::new(),
@@ -514,7 +532,10 @@ impl ViewFollower {
     async fn complete(&mut self, time: CommitTime) -> Result<Bytes> {
         let sealed = self.watermark.at(time).await?;
         let mut out = Vec::with_capacity(LINE_BYTES);
-        self.encoding.complete(time, sealed, &mut out);
+        let answer = self.live.as_ref().map_or(self.history_id, |cursor| cursor.answer_id());
+        let position = ResumePoint { time, answer: Some(answer) };
+        self.encoding
+            .complete(CompleteLine { position, sealed, suspended: std::mem::take(&mut self.suspended) }, &mut out);
         Ok(out.into())
     }
 }

@@ -10,6 +10,13 @@ use deltaflow_model::{Code, Error, Result, ViewId};
 
 use crate::access::Rights;
 
+/// The names of the views that a subscription to all views leaves out, although the caller may read them.
+pub(crate) fn suspended_views(catalog: &Catalog, rights: &Rights) -> Vec<String> {
+    let suspended =
+        catalog.materialized_views().filter(|view| !view.is_shadow() && catalog.suspension(view.id).is_some());
+    suspended.map(|view| view.name.clone()).filter(|name| rights.may(Privilege::Select, name)).collect()
+}
+
 /// The views that have appeared since a subscription to all views was opened.
 #[derive(Default)]
 pub(super) struct NewViews {

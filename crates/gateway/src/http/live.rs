@@ -64,7 +64,8 @@ pub(super) async fn sign(
     let text = QueryText { sql: query, ..QueryText::default() };
     let bound = gateway.bind_live(&caller, &head, &text).await.map_err(HttpFailure::of_statement)?;
     values(&parameters, &bound)?;
-    let claims = SignedClaims { query: text.sql, parameters, exp: head.time.saturating_add(lifetime).0.div_ceil(1000) };
+    let exp = head.time.saturating_add(lifetime).0.div_ceil(1000);
+    let claims = SignedClaims { query: text.sql, parameters, exp, iat: (head.time.0 as f64 / 1000.0).into() };
     Ok(Json(SigningResponse { token: claims.sign(signer, &secret), expires_at: claims.expires_at().0 }))
 }
 

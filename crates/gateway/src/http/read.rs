@@ -22,6 +22,7 @@ use crate::access::{Principal, Rights};
 use crate::operations::SessionActivity;
 use crate::page::{PageCursor, PageQuery, PageRequest, RowsPage};
 use crate::read::{Freshness, declared};
+use crate::session::changes_with_time;
 
 /// The prefix of the options that filter by a column, which keeps the columns' names apart from the other options.
 const FILTER_PREFIX: &str = "where.";
@@ -67,10 +68,17 @@ pub(super) async fn view(
             Some(options.query(&gateway, &caller, resolve).await?)
         };
         let read = async {
+            // A view takes account of the passing of time only at ticks, so the answer is that of a tick, and says so.
+            let as_of = match options.as_of {
+                Some(time) if changes_with_time(&head.catalog, &view.relation) => {
+                    Some(freshness.bound(gateway.writer.log().last_tick_by(declared(time, &head)?, &head)).await?)
+                }
+                other => other,
+            };
             match query {
-                Some(query) => gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of).await,
+                Some(query) => gateway.read_page_of_view(&caller, &head, view, query, freshness, as_of).await,
                 None => {
-                    let answer = gateway.read_view(&head, view, freshness, options.as_of).await?;
+                    let answer = gateway.read_view(&head, view, freshness, as_of).await?;
                     Ok(RowsPage { answer, next: None })
                 }
             }

@@ -13,7 +13,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, Privilege, View};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result};
+use deltaflow_log::Position;
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result, ResumePoint};
 use futures::StreamExt;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ use super::failure::{ErrorEnvelope, HttpFailure};
 use super::{answer, live};
 use crate::Gateway;
 use crate::access::{Principal, Rights, SignedClaims, SignedToken};
-use crate::follow::{LineEncoding, SharedAs, ViewFollower};
+use crate::follow::{CompleteLine, LineEncoding, SharedAs, ViewFollower};
 use crate::live::{LiveRequest, QueryText};
 
 const EVENT_STREAM: &str = "text/event-stream";
@@ -40,7 +41,9 @@ pub(super) struct SubscribeOptions {
     /// A signed token. The guard has checked it, and only its result is used here.
     #[serde(rename = "token")]
     _token: Option<IgnoredAny>,
-    after: Option<CommitTime>,
+    after: Option<String>,
+    #[serde(default)]
+    positions: bool,
     #[serde(default)]
     bigint: Bigints,
 }
@@ -56,17 +59,18 @@ pub(super) async fn open(
     let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
     let events = accepts_events(&headers);
     // A browser that reconnects by itself sends the id of the last `complete` event, and the same address as before.
-    let after = header(LAST_EVENT_ID).and_then(|id| id.parse().ok()).map(CommitTime).or(options.after);
-    let lines = JsonLines { events, bigints: options.bigint };
+    let after = options.after.as_deref().map(str::parse::<ResumePoint>).transpose()?;
+    let after = header(LAST_EVENT_ID).and_then(|id| id.parse().ok()).or(after);
+    let lines = JsonLines { events, bigints: options.bigint, positions: options.positions };
 
     let signed = signed.map(|Extension(signed)| signed);
     let conceal = if signed.is_some() { live::concealed } else { std::convert::identity };
     let follower = match (&signed, caller, options.views, options.query, options.parameters) {
         (Some(signed), _, None, None, None) => {
             let SignedClaims { query, parameters, .. } = &signed.claims;
-            let expires_at = Some(signed.claims.expires_at());
             let follower =
-                follow_query(&gateway, &signed.principal(), query, parameters, expires_at, after, lines).await;
+                follow_query(&gateway, &signed.principal(), query, parameters, Some(&signed.claims), after, lines)
+                    .await;
             follower.map_err(|error| HttpFailure::of_statement(conceal(error)))?
         }
         (None, Some(caller), None, Some(query), parameters) => {
@@ -78,7 +82,11 @@ pub(super) async fn open(
             let (head, rights) = gateway.head_for(&caller).await?;
             let is_all = views == "*";
             let views = select(&rights.visible(&head.catalog), &views, &rights)?;
-            (ViewFollower::open(&gateway, &caller, &head, views, is_all, after, Arc::new(lines)).await?, Bytes::new())
+            (
+                ViewFollower::open(&gateway, &caller, &head, views, is_all, after, Arc::new(lines.in_log(&head)))
+                    .await?,
+                Bytes::new(),
+            )
         }
         _ => {
             let error = Error::new(Code::BadRequest, "a subscription needs exactly one of views, query and token");
@@ -124,15 +132,18 @@ async fn follow_query(
     caller: &Principal,
     sql: &str,
     parameters: &[Box<RawValue>],
-    expires_at: Option<CommitTime>,
-    after: Option<CommitTime>,
+    claims: Option<&SignedClaims>,
+    after: Option<ResumePoint>,
     lines: JsonLines,
 ) -> Result<(ViewFollower, Bytes)> {
     let head = gateway.writer.head().await?;
     let text = QueryText { sql: sql.into(), ..QueryText::default() };
     let query = gateway.bind_live(caller, &head, &text).await?;
-    let request = LiveRequest { values: live::values(parameters, &query)?, text, query, expires_at };
-    let follower = ViewFollower::open_query(gateway, caller, &head, request, after, Arc::new(lines)).await?;
+    let expires_at = claims.map(SignedClaims::expires_at);
+    let signed_at = claims.map(SignedClaims::signed_at);
+    let request = LiveRequest { values: live::values(parameters, &query)?, text, query, expires_at, signed_at };
+    let follower =
+        ViewFollower::open_query(gateway, caller, &head, request, after, Arc::new(lines.in_log(&head))).await?;
     let mut opening = Vec::new();
     let columns = serde_json::json!({ "columns": answer::columns(&follower.views()[0].fields) });
     lines.line(&mut opening, |out| json::any(&columns, out));
@@ -162,9 +173,16 @@ fn select(catalog: &Catalog, names: &str, rights: &Rights) -> Result<Vec<Arc<Vie
 struct JsonLines {
     events: bool,
     bigints: Bigints,
+    /// Whether each complete time comes with its position.
+    positions: bool,
 }
 
 impl JsonLines {
+    /// A restored log takes no bare time, so it gives positions unasked, and a browser resumes by those.
+    fn in_log(self, head: &Position) -> Self {
+        Self { positions: self.positions || head.is_restored(), ..self }
+    }
+
     fn begin_line(self, out: &mut Vec<u8>) {
         out.extend_from_slice(if self.events { b"data: " } else { b"" });
     }
@@ -223,15 +241,21 @@ impl LineEncoding for JsonLines {
         self.end_line(out);
     }
 
-    fn complete(&self, complete: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>) {
+    fn complete(&self, CompleteLine { position, sealed, suspended }: CompleteLine, out: &mut Vec<u8>) {
         #[derive(Serialize)]
         struct Complete {
             complete: CommitTime,
             sealed: Option<i64>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            position: Option<String>,
+            #[serde(skip_serializing_if = "Vec::is_empty")]
+            suspended: Vec<String>,
         }
+        let id = ResumePoint { answer: position.answer.filter(|_| self.positions), ..position };
         if self.events {
-            writeln!(out, "id: {complete}").expect("a vector takes any bytes");
+            writeln!(out, "id: {id}").expect("a vector takes any bytes");
         }
-        self.line(out, |out| json::any(&Complete { complete, sealed }, out));
+        let position = self.positions.then(|| id.to_string());
+        self.line(out, |out| json::any(&Complete { complete: id.time, sealed, position, suspended }, out));
     }
 }

@@ -19,7 +19,7 @@ use super::{QueryText, value_bytes};
 use crate::Gateway;
 use crate::access::{Principal, signed_token_expired};
 use crate::budget::Allowance;
-use crate::follow::{PIECE_BYTES, have_same_columns, start_again};
+use crate::follow::{PIECE_BYTES, answer_id, have_same_columns, start_again};
 use crate::offload::{QUICK_ROWS, offload_if};
 
 /// How often an answer that does not change is declared complete. Each line is a write to a socket, so 20,000
@@ -38,6 +38,8 @@ pub(crate) struct LiveRequest {
     pub(crate) values: Vec<Value>,
     /// When the subscriber's signed token expires, if it has one. It then sees no later time, and no error's message.
     pub(crate) expires_at: Option<CommitTime>,
+    /// The latest time at which that token may have been signed.
+    pub(crate) signed_at: Option<CommitTime>,
 }
 
 /// A subscription to a query with values for its parameters, from which [`Self::next`] steps forward.
@@ -63,6 +65,7 @@ struct LiveSource {
     view: Arc<View>,
     router: Arc<LiveRouter>,
     answer: Arc<LiveAnswer>,
+    answer_id: u64,
 }
 
 /// The changes of an answer at each time at which it changed, and the time up to which that is all.
@@ -78,7 +81,7 @@ impl LiveCursor {
         gateway: &Gateway,
         caller: &Principal,
         head: &Position,
-        LiveRequest { text, query, values, expires_at }: LiveRequest,
+        LiveRequest { text, query, values, expires_at, .. }: LiveRequest,
         after: Option<CommitTime>,
     ) -> Result<(Self, Option<LiveStep>)> {
         if values.len() != query.parameters().len() {
@@ -115,6 +118,11 @@ impl LiveCursor {
     /// The query's columns, and the tables and views that it names.
     pub(crate) fn view(&self) -> &Arc<View> {
         &self.source.view
+    }
+
+    /// What names the answer in a position.
+    pub(crate) fn answer_id(&self) -> u64 {
+        self.source.answer_id
     }
 
     /// The last time that was declared complete.
@@ -227,7 +235,8 @@ impl LiveCursor {
 impl LiveSource {
     fn new(gateway: &Gateway, head: &Position, bound: &LiveQuery, values: &[Value]) -> Option<Self> {
         let router = gateway.live_router(head.catalog.live_query_like(bound)?, head.time);
-        Some(Self { view: bound.view.clone(), answer: router.answer(values), router })
+        let answer_id = answer_id(head.history_id(), bound, values);
+        Some(Self { view: bound.view.clone(), answer: router.answer(values), router, answer_id })
     }
 
     /// Has the answer maintained, and returns a complete time at which it is, no earlier than `head`. A subscription that

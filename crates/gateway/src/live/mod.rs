@@ -195,6 +195,23 @@ impl Gateway {
         self.writer.change_catalog(CatalogChange { version, edits }).await.map(drop)
     }
 
+    /// Whether the role may have had another answer maintained at `time` than the one that `request` asks for. The routers
+    /// of its other queries may lag, so any such query counts.
+    pub(crate) async fn had_other_answer(
+        &self,
+        head: &Position,
+        request: &LiveRequest,
+        time: CommitTime,
+    ) -> Result<bool> {
+        let Some(own) = head.catalog.live_query_like(&request.query) else { return Ok(true) };
+        let router = self.live_router(own, head.time);
+        match self.replicas.while_live(router.reach(time)).await {
+            Err(error) if error.code == Code::UndefinedTable => return Ok(true),
+            reached => reached?,
+        };
+        Ok(router.had_other_answer_at(time, &request.values) || head.live_queries_since(&own.role, time).len() > 1)
+    }
+
     /// Returns the router of `query`, which the catalog had at `listed_at`, and starts it if need be.
     fn live_router(&self, query: &Arc<LiveQuery>, listed_at: CommitTime) -> Arc<LiveRouter> {
         let start = || {

@@ -106,6 +106,12 @@ impl LiveRouter {
         reached.expect("we hold the sender").clone().map(|complete| complete.unwrap_or(time))
     }
 
+    /// Whether an answer was maintained at `time`, other than that for the values `except`.
+    pub(super) fn had_other_answer_at(&self, time: CommitTime, except: &[Value]) -> bool {
+        let answers = self.answers.lock();
+        answers.iter().any(|(values, answer)| values != except && answer.log.lock().is_maintained_at(time))
+    }
+
     /// Fails if the router has stopped.
     pub(super) fn check_running(&self) -> Result<()> {
         self.progress.borrow().clone().map(drop)

@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use deltaflow_catalog::View;
 use deltaflow_codec::json::{Bigints, RowWriter};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Field, Type, ValueRef};
-use deltaflow_sql::Spelling;
+use deltaflow_sql::{Resuming, Spelling};
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::extendedquery::PortalSuspended;
 
@@ -15,7 +15,7 @@ use super::copy::{copy_out_response, copy_row};
 use super::portal::Following;
 use super::rows::Formats;
 use super::socket::{Stop, hang_up};
-use crate::follow::{LineEncoding, SharedAs, ViewFollower, start_again};
+use crate::follow::{CompleteLine, LineEncoding, SharedAs, ViewFollower, start_again};
 use crate::live::LiveRequest;
 use crate::operations::SessionPhase;
 use crate::session::{Subscribe, SubscribeTarget};
@@ -29,31 +29,34 @@ const LEADING: [(&str, Type); 5] = [
     ("diff", Type::Int8),
     ("error", Type::Text),
 ];
+/// The column that `WITH POSITION` adds to those.
+const POSITION: (&str, Type) = ("position", Type::Text);
 /// The last columns of a subscription to several views. The row is a JSON array, as over HTTP.
 const MIXED: [(&str, Type); 2] = [("view", Type::Text), ("row", Type::Text)];
 
 /// Returns the columns of a subscription, or `None` for a `COPY`, which has no row description.
 pub(super) fn columns(subscribe: &Subscribe) -> Option<Vec<Field>> {
-    (!subscribe.copy).then(|| fields(&subscribe.target))
+    (!subscribe.copy).then(|| fields(subscribe))
 }
 
-fn fields(target: &SubscribeTarget) -> Vec<Field> {
+fn fields(Subscribe { target, resuming, .. }: &Subscribe) -> Vec<Field> {
     let field = |(name, ty): (&str, Type)| Field { name: name.into(), ty, nullable: true };
     let own = match target {
         SubscribeTarget::Query { fields, .. } => fields.clone(),
         SubscribeTarget::Views { views, .. } if let [view] = &views[..] => view.fields.clone(),
         SubscribeTarget::Views { .. } => MIXED.map(field).into(),
     };
-    LEADING.map(field).into_iter().chain(own).collect()
+    LEADING.map(field).into_iter().chain(resuming.with_position.then(|| field(POSITION))).chain(own).collect()
 }
 
 impl Connection {
     pub(super) async fn subscribe(&mut self, subscribe: Subscribe, formats: Formats) -> Result<Following, Stop> {
-        let Subscribe { head, target, after, copy } = subscribe;
-        let types: Vec<Type> = fields(&target).iter().map(|field| field.ty).collect();
+        let types: Vec<Type> = fields(&subscribe).iter().map(|field| field.ty).collect();
+        let Subscribe { head, target, resuming: Resuming { after, with_position }, copy } = subscribe;
         let copy_header = copy_out_response(types.len(), false);
         let rows = SubscriptionRows {
             types,
+            with_position,
             is_mixed: matches!(&target, SubscribeTarget::Views { views, .. } if views.len() != 1),
             formats: (!copy).then_some(formats),
             spelling: Spelling::default(),
@@ -68,7 +71,7 @@ impl Connection {
                 }
                 SubscribeTarget::Query { text, values, fields } => {
                     let query = gateway.bind_live(caller, &head, &text).await?;
-                    let request = LiveRequest { text, query, values, expires_at: None };
+                    let request = LiveRequest { text, query, values, expires_at: None, signed_at: None };
                     let follower =
                         ViewFollower::open_query(gateway, caller, &head, request, after, Arc::new(rows)).await?;
                     // The query is bound again if what it reads is replaced while it opens.
@@ -135,12 +138,21 @@ fn length_of_first(wanted: &mut usize, messages: &[u8]) -> usize {
 struct SubscriptionRows {
     types: Vec<Type>,
     is_mixed: bool,
+    with_position: bool,
     /// The formats of the data rows, or `None` for a `COPY`.
     formats: Option<Formats>,
     spelling: Spelling,
 }
 
 impl SubscriptionRows {
+    /// The values of the [`LEADING`] columns and the [`POSITION`] for a change or an error.
+    fn leading<'a>(&self, time: CommitTime, diff: Diff, error: ValueRef<'a>) -> impl Iterator<Item = ValueRef<'a>> {
+        use ValueRef::{Null, Word};
+        [Word(time.0.cast_signed()), Word(0), Null, Word(diff), error]
+            .into_iter()
+            .chain(self.with_position.then_some(Null))
+    }
+
     /// Writes one row. The columns beyond `values` are null.
     fn write<'a>(&self, values: impl IntoIterator<Item = ValueRef<'a>>, out: &mut Vec<u8>) {
         let values = values.into_iter().chain(std::iter::repeat(ValueRef::Null)).zip(self.types.iter().copied());
@@ -154,7 +166,7 @@ impl SubscriptionRows {
 impl LineEncoding for SubscriptionRows {
     fn key(&self) -> Option<SharedAs> {
         match self.formats {
-            _ if self.is_mixed => None,
+            _ if self.is_mixed || self.with_position => None,
             None => Some(SharedAs::CopyRows),
             Some(Formats::All { is_binary: false }) => Some(SharedAs::TextRows),
             Some(Formats::All { is_binary: true }) => Some(SharedAs::BinaryRows),
@@ -167,13 +179,12 @@ impl LineEncoding for SubscriptionRows {
     fn rows(&self, view: &View, time: CommitTime, rows: &Chunk, _: bool, out: &mut Vec<u8>) {
         use ValueRef::{Bytes, Null};
         for (row, &diff) in rows.diffs().iter().enumerate() {
-            let leading = leading(time, diff, Null).into_iter();
             if self.is_mixed {
                 let mut json = Vec::new();
                 RowWriter { fields: &view.fields, bigints: Bigints::Number }.row(rows, row, &mut json);
-                self.write(leading.chain([Bytes(view.name.as_bytes()), Bytes(&json)]), out);
+                self.write(self.leading(time, diff, Null).chain([Bytes(view.name.as_bytes()), Bytes(&json)]), out);
             } else {
-                self.write(leading.chain(rows.row(row)), out);
+                self.write(self.leading(time, diff, Null).chain(rows.row(row)), out);
             }
         }
     }
@@ -181,17 +192,14 @@ impl LineEncoding for SubscriptionRows {
     fn end(&self, view: &View, time: CommitTime, errors: &[(Diff, Error)], out: &mut Vec<u8>) {
         let name = self.is_mixed.then_some(ValueRef::Bytes(view.name.as_bytes()));
         for (diff, error) in errors {
-            self.write(leading(time, *diff, ValueRef::Bytes(error.message.as_bytes())).into_iter().chain(name), out);
+            self.write(self.leading(time, *diff, ValueRef::Bytes(error.message.as_bytes())).chain(name), out);
         }
     }
 
-    fn complete(&self, time: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>) {
-        use ValueRef::{Null, Word};
-        self.write([Word(time.0.cast_signed()), Word(1), sealed.map_or(Null, Word)], out);
+    fn complete(&self, CompleteLine { position, sealed, .. }: CompleteLine, out: &mut Vec<u8>) {
+        use ValueRef::{Bytes, Null, Word};
+        let text = self.with_position.then(|| position.to_string());
+        let text = text.as_ref().map_or(Null, |text| Bytes(text.as_bytes()));
+        self.write([Word(position.time.0.cast_signed()), Word(1), sealed.map_or(Null, Word), Null, Null, text], out);
     }
-}
-
-/// The values of the [`LEADING`] columns for a change or an error.
-fn leading(time: CommitTime, diff: Diff, error: ValueRef<'_>) -> [ValueRef<'_>; 5] {
-    [ValueRef::Word(time.0.cast_signed()), ValueRef::Word(0), ValueRef::Null, ValueRef::Word(diff), error]
 }

@@ -146,6 +146,13 @@ pub(super) fn expired_at_stamp(table: &Table, stamp: CommitTime) -> Option<Event
     table.expired_through(stamp)
 }
 
+/// Whether the answer of `query` may change, or may have changed, although nobody writes.
+pub(crate) fn changes_with_time(catalog: &Catalog, query: &Relation) -> bool {
+    let expires = |table: &Arc<Table>| table.retention.is_some() || table.formerly_expired_through().is_some();
+    ids_under(catalog, query).into_iter().filter_map(|id| catalog.table(id)).any(expires)
+        || catalog.views_under(query).into_values().chain([query]).any(|query| clocked_tables(catalog, query).is_some())
+}
+
 /// If `query` itself uses `now()`, and not only a view that it reads, the tables whose rows it uses that on.
 pub(super) fn clocked_tables(catalog: &Catalog, query: &Relation) -> Option<BTreeSet<TableId>> {
     let reads_clock = |part: &&Relation| part.operator().clone().exprs_mut().iter().any(|expr| expr.mentions_now());

@@ -45,7 +45,7 @@ impl SqlSession {
         // The definition is bound again whenever the catalog changes, and must go on meaning this table.
         mentions.iter().chain([&table.name]).for_each(|name| self.transaction.rely_on_definition(name));
         self.transaction.note_basis(mentions.iter().chain([&table.name]).cloned().collect(), &lookups);
-        self.note_read(&source, &mentions, locks, true);
+        self.note_read(&source, &mentions, &lookups, locks, true);
         if let SelectSource::View(id) = source {
             let relation = Operator::View { id, types: self.view(id).relation.types().to_vec() }.into();
             source = SelectSource::Query { relation, order: Vec::new() };

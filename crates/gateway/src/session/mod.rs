@@ -33,12 +33,13 @@ use std::sync::Arc;
 use deltaflow_catalog::{Edit, Item, Privilege};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, Value};
-use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, Subscribed, WriteStatement};
+use deltaflow_sql::{Control, Description, Parsed, Resuming, SelectSource, Statement, Subscribed, WriteStatement};
 use prometheus::HistogramTimer;
 
 use self::call::BoundCall;
 use self::transaction::Step;
 use crate::access::RateUnit;
+use crate::follow::suspended_views;
 use crate::live::QueryText;
 use crate::operations::ClientProtocol;
 use crate::read::Answer;
@@ -48,6 +49,7 @@ pub(crate) use deltaflow_sql::Settings;
 pub(crate) use self::call::{MAX_SCRIPT_BYTES, StatementCall};
 pub(crate) use self::commit::MAX_RETIMINGS;
 pub(crate) use self::committed::CommittedWork;
+pub(crate) use self::expiry::changes_with_time;
 pub(crate) use self::state::{Block, SqlNotice, SqlSession, StatementOutcome, Subscribe, SubscribeTarget, check_name};
 
 impl SqlSession {
@@ -188,8 +190,15 @@ impl SqlSession {
                 self.interruptible(self.gateway.verify(head, view, &self.activity)).await.map(StatementOutcome::Rows)
             }
             Statement::CopyIn(copy) => Ok(StatementOutcome::CopyIn(copy)),
-            Statement::Subscribe { to, after, copy } => {
-                self.subscribe(call, to, after, copy).map(StatementOutcome::Subscribe)
+            Statement::Subscribe { to, resuming, copy } => {
+                if let Subscribed::Views { is_all: true, .. } = to {
+                    let suspended = suspended_views(self.transaction.catalog(), &self.gateway.rights(&self.caller)?);
+                    self.notices.extend(suspended.iter().map(|view| SqlNotice {
+                        message: format!("view \"{view}\" is suspended, and is left out of the subscription"),
+                        hint: "Resume it, and subscribe again.",
+                    }));
+                }
+                self.subscribe(call, to, resuming, copy).map(StatementOutcome::Subscribe)
             }
             Statement::Issue(issue) => self.issue(call, issue).await.map(StatementOutcome::Rows),
             Statement::ListConnectors { kind, fields } => {
@@ -264,10 +273,10 @@ impl SqlSession {
             return Ok(None);
         }
         let call = &StatementCall { parameters: types.iter().map(|&ty| (Value::Null, ty)).collect(), ..call.clone() };
-        let Statement::Subscribe { to, after, copy } = self.transaction.bind(call, false).await?.statement else {
+        let Statement::Subscribe { to, resuming, copy } = self.transaction.bind(call, false).await?.statement else {
             return Ok(None);
         };
-        self.subscribe(call, to, after, copy).map(Some)
+        self.subscribe(call, to, resuming, copy).map(Some)
     }
 
     /// Ends a client's request, and commits the transaction unless a transaction block is open.
@@ -337,24 +346,19 @@ impl SqlSession {
         self.transaction.bind(call, is_in_block || self.transaction.now.is_some()).await
     }
 
-    fn subscribe(
-        &self,
-        call: &StatementCall,
-        to: Subscribed,
-        after: Option<CommitTime>,
-        copy: bool,
-    ) -> Result<Subscribe> {
+    fn subscribe(&self, call: &StatementCall, to: Subscribed, resuming: Resuming, copy: bool) -> Result<Subscribe> {
         let head = self.committed_head("subscribe")?;
         let target = match to {
             Subscribed::Views { ids, is_all } => {
-                SubscribeTarget::Views { views: ids.iter().map(|&id| self.view(id)).collect(), is_all }
+                let ids = ids.into_iter().filter(|&id| !is_all || head.catalog.suspension(id).is_none());
+                SubscribeTarget::Views { views: ids.map(|id| self.view(id)).collect(), is_all }
             }
             Subscribed::Query { text, search_path, fields } => {
                 let (values, declared) = call.parameters.iter().map(|(value, ty)| (value.clone(), Some(*ty))).unzip();
                 SubscribeTarget::Query { text: QueryText { sql: text, declared, search_path }, values, fields }
             }
         };
-        Ok(Subscribe { head, target, after, copy })
+        Ok(Subscribe { head, target, resuming, copy })
     }
 
     /// Returns the head of the log for a statement that sees only committed data, and fails if the transaction has

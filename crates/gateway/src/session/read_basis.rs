@@ -1,4 +1,4 @@
-//! Decides whether the reads of a transaction that defines something outlast others' changes to the catalog.
+//! Decides whether the reads of a transaction outlast others' changes to the catalog.
 //!
 //! Invariant: the reads are kept only if each statement would be bound in the same way again, and if no change to the
 //! catalog has removed rows that it read. Rows that were written meanwhile are left to the log's guard. In doubt, the
@@ -9,7 +9,11 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Connector, Edit, Item};
+use deltaflow_log::Premises;
 use deltaflow_model::Table;
+
+/// The most names that a guard lists, which keeps its notice to the sequencers under some tens of kilobytes.
+const MAX_FREE_NAMES: usize = 256;
 
 /// The parts of the committed catalog that a transaction's reads depend on.
 #[derive(Default)]
@@ -33,6 +37,15 @@ impl ReadBasis {
     /// Notes that the reads so far, if there are any, may depend on anything in the catalog.
     pub(super) fn require_same_version(&mut self) {
         self.needs_same_version |= self.catalog.is_some();
+    }
+
+    /// What the log must check for a transaction that defines nothing, and whose reads hold in the `committed` catalog.
+    pub(super) fn premises(&self, committed: &Catalog) -> Premises {
+        let free_names = Vec::from_iter(self.names.iter().filter(|name| committed.get(name).is_none()).cloned());
+        if self.needs_same_version || free_names.len() > MAX_FREE_NAMES {
+            return Premises { catalog_version: Some(committed.version()), ..Premises::default() };
+        }
+        Premises { free_names, ..Premises::default() }
     }
 
     /// Whether the reads of `role` hold in the `committed` catalog, although its version is a later one.

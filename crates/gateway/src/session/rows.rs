@@ -12,7 +12,7 @@ use deltaflow_plan::{check_heights, check_union_branches};
 use deltaflow_scalar::rules;
 use deltaflow_sql::{Invocation, SelectSource, Statement, WriteEffect, WriteStatement};
 
-use super::call::{BoundCall, StatementCall};
+use super::call::{BoundCall, CatalogLookups, StatementCall};
 use super::changes::{RowOrigin, gather_within_limits};
 use super::commit::conflict;
 use super::overlay;
@@ -67,7 +67,7 @@ impl SqlSession {
         let began = Instant::now();
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks, assignments } => {
-                let matters = self.note_read(&source, &mentions, locks, false);
+                let matters = self.note_read(&source, &mentions, &lookups, locks, false);
                 let reads_rows = !matches!(source, SelectSource::Rows(_));
                 let answer = self.read(fields, source, matters).await?;
                 self.check_names_held(&mentions, answer.time).await?;
@@ -80,7 +80,7 @@ impl SqlSession {
                 (StatementOutcome::Rows(answer), matters)
             }
             Statement::CopyOut { fields, source, spelling } => {
-                let matters = self.note_read(&source, &mentions, false, false);
+                let matters = self.note_read(&source, &mentions, &lookups, false, false);
                 let answer = self.read(fields, source, matters).await?;
                 self.check_names_held(&mentions, answer.time).await?;
                 self.seen = self.seen.max(answer.time);
@@ -92,7 +92,7 @@ impl SqlSession {
                     check_unchanged(call.described.as_deref(), write.returning.as_deref())?;
                 }
                 self.transaction.note_write_target(&write.table.name);
-                let matters = self.note_read(&write.source, &mentions, write.locks, true);
+                let matters = self.note_read(&write.source, &mentions, &lookups, write.locks, true);
                 let unseen = (!is_told).then(|| Box::new((call.clone(), invocation)));
                 (self.write(write, matters, unseen).await?, matters)
             }
@@ -118,6 +118,7 @@ impl SqlSession {
         &mut self,
         source: &SelectSource,
         mentions: &BTreeSet<String>,
+        lookups: &CatalogLookups,
         locks: bool,
         writes: bool,
     ) -> bool {
@@ -125,7 +126,7 @@ impl SqlSession {
         let mut locks = locks || self.settings.is_serializable();
         let is_plain = !(locks || writes);
         let names: BTreeSet<String> = match source {
-            SelectSource::Rows(_) if mentions.is_empty() => return false,
+            SelectSource::Rows(_) if mentions.is_empty() && !(locks && lookups.reads_catalog) => return false,
             // A plain view may consist of constants.
             SelectSource::Rows(_) => BTreeSet::new(),
             _ if is_plain && self.transaction.steps.is_empty() => BTreeSet::new(),

@@ -7,8 +7,9 @@
 //! Invariant: until the transaction changes something, an answer that the client sees holds at the snapshot's time.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Item};
+use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_cluster::RowSet;
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Reading;
@@ -18,6 +19,7 @@ use foldhash::HashMap;
 
 use super::call::{BoundCall, StatementCall};
 use super::commit::conflict;
+use super::expiry::changes_with_time;
 use super::overlay::constant_of;
 use super::state::{Block, SqlSession, StatementOutcome};
 use super::transaction::Step;
@@ -66,11 +68,21 @@ impl SqlSession {
         if answer.time == time || matches!(source, SelectSource::Rows(_)) {
             return Ok(outcome);
         }
-        let tables = items.iter().filter_map(Item::as_table).map(|table| table.id).collect();
+        let tables = Vec::from_iter(items.iter().filter_map(Item::as_table).map(|table| table.id));
+        let has_expired = self.transaction.read_set.deadlines.first_expiry(&tables).is_some_and(|at| at <= answer.time);
+        let is_timed =
+            |view: &Arc<View>| view.materialized && changes_with_time(self.transaction.catalog(), &view.relation);
+        let may_have_changed = items.iter().filter_map(Item::as_view).any(is_timed);
         let reading = Some(Reading { tables, time, expires: None });
-        if self.gateway.writer.transact_if(Vec::new(), items, reading, None).await?.is_none() {
-            let earlier = self.read_history(answer, source, time).await;
-            *answer = earlier.map_err(|error| if error.code == Code::HistoryGone { changed() } else { error })?;
+        let has_changed =
+            has_expired || self.gateway.writer.transact_if(Vec::new(), items, reading, None).await?.is_none();
+        if has_changed || may_have_changed {
+            *answer = match self.read_history(answer, source, time).await {
+                Err(error) if matches!(error.code, Code::HistoryGone | Code::Conflict) => {
+                    return if has_changed { Err(changed()) } else { Ok(outcome) };
+                }
+                earlier => earlier?,
+            };
             // A commit that runs the statement again must compare with the answer that the client gets.
             if let Some(Step::Read { told: Some(told), .. }) = self.transaction.steps.last_mut() {
                 *told = outcome.digest().await?;

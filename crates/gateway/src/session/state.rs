@@ -7,7 +7,7 @@ use std::time::Duration;
 use deltaflow_catalog::View;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result, Value, ViewId};
-use deltaflow_sql::{CopyIn, CursorCommand, Settings, Spelling};
+use deltaflow_sql::{CopyIn, CursorCommand, Resuming, Settings, Spelling};
 use serde::Serialize;
 
 use super::committed::CommittedWork;
@@ -80,7 +80,7 @@ pub(crate) enum StatementOutcome {
 pub(crate) struct Subscribe {
     pub head: Position,
     pub target: SubscribeTarget,
-    pub after: Option<CommitTime>,
+    pub resuming: Resuming,
     pub copy: bool,
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege, PurgeMethod, full_name, split_name};
 use deltaflow_ir::Statistics;
-use deltaflow_log::{NotApplied, Position, TableLease, Write};
+use deltaflow_log::{NotApplied, Position, Premises, TableLease, Write};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
@@ -403,8 +403,9 @@ impl Transaction {
                 let definitions = self.read_set.definitions();
                 let as_of =
                     self.now.filter(|_| self.steps.iter().all(Step::is_unseen)).map(|now| (now, self.now_read.0));
+                let premises = Premises { as_of, ..self.read_basis.premises(&self.head.catalog) };
                 let stamp =
-                    self.gateway.writer.transact_as_of(writes, definitions, reading, table_lease, as_of).await?;
+                    self.gateway.writer.transact_given(writes, definitions, reading, table_lease, premises).await?;
                 self.head.time = stamp.unwrap_or(self.head.time);
                 return Ok(stamp.is_some());
             }

@@ -119,6 +119,8 @@ impl ConflictTracker {
         let tables = guard.tables.iter().chain(header.tables()).map(|table| table.0);
         let is_changed = |id| !exists(catalog, id) || self.last_change_of(id) > header.judged_at;
         definitions.iter().copied().chain(tables).any(is_changed)
+            || guard.free_names.iter().any(|name| catalog.get(name).is_some())
+            || guard.catalog_version.is_some_and(|version| version != catalog.version())
     }
 
     /// The latest time at which the definition of the table or view with this id may have changed.

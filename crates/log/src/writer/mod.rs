@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::former_catalogs::FormerCatalogs;
 use self::head::Head;
 use self::shell::{SILENCE_LIMIT, WriterShell};
-pub use self::table_lease::{NotApplied, Reading, ReadingExpiry, TableLease};
+pub use self::table_lease::{NotApplied, Premises, Reading, ReadingExpiry, TableLease};
 use crate::answer::BatchAnswer;
 use crate::entry::Stamp;
 use crate::flow_control::batcher::{Caller, Outcome};

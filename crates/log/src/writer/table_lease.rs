@@ -50,13 +50,25 @@ impl Reading {
     /// The guard of rows that depend on this reading, and with which the lease of the claim `ends` is given up.
     fn into_guard(self, ends: Option<u64>) -> Guard {
         let expires = self.expires.map(ReadingExpiry::deadline);
-        Guard { not_before: self.stamp(), tables: self.tables, since: self.time, ends, definitions: None, expires }
+        Guard { not_before: self.stamp(), tables: self.tables, since: self.time, ends, expires, ..Guard::default() }
     }
 
     /// The only stamp at which the reading holds, if there is just one.
     fn stamp(&self) -> Option<CommitTime> {
         if let Some(ReadingExpiry::UnlessAt(stamp)) = self.expires { Some(stamp) } else { None }
     }
+}
+
+/// What a transaction takes for granted, besides its reads and the definitions that it names.
+#[derive(Default)]
+pub struct Premises {
+    /// The commit time as of which the rows were computed, and when that was read. If the commit time has leapt since, the
+    /// transaction fails with `Conflict`.
+    pub as_of: Option<(CommitTime, Instant)>,
+    /// The names whose use by a table or a view would outdate the reading.
+    pub free_names: Vec<String>,
+    /// The version of the catalog, if any other would outdate the reading.
+    pub catalog_version: Option<u64>,
 }
 
 /// A lease that keeps other writers' rows out of some tables. It ends when it is used or dropped, or when it expires.
@@ -86,22 +98,21 @@ impl Writer {
         reading: Option<Reading>,
         lease: Option<TableLease>,
     ) -> Result<Option<CommitTime>> {
-        self.transact_as_of(writes, bound_to, reading, lease, None).await
+        self.transact_given(writes, bound_to, reading, lease, Premises::default()).await
     }
 
-    /// Like [`Self::transact_if`], for rows that were computed `as_of` a commit time, which was read at some instant. It
-    /// fails with `Conflict`, and applies nothing, if the commit time has leapt since.
-    pub async fn transact_as_of(
+    /// Like [`Self::transact_if`], with further premises.
+    pub async fn transact_given(
         &self,
         writes: Vec<Write>,
         bound_to: Vec<Item>,
         reading: Option<Reading>,
         mut lease: Option<TableLease>,
-        as_of: Option<(CommitTime, Instant)>,
+        Premises { as_of, free_names, catalog_version }: Premises,
     ) -> Result<Option<CommitTime>> {
         self.approach_stamp(reading.as_ref()).await;
         let ends = lease.as_ref().and_then(|lease| lease.claim);
-        let guard = reading.map(|reading| reading.into_guard(ends));
+        let guard = reading.map(|reading| Guard { free_names, catalog_version, ..reading.into_guard(ends) });
         let guard = guard.or_else(|| ends.map(|_| Guard { ends, ..Guard::default() }));
         let stamp = self.all_or_nothing(writes, bound_to, guard, as_of).await?;
         // Rows that are outdated may not have reached the sequencer, so their lease is left to be ended when it is dropped.

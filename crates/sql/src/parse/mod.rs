@@ -22,7 +22,7 @@ mod unsupported;
 use std::sync::Arc;
 
 use deltaflow_catalog::{ConnectorKind, PurgeMethod};
-use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_model::{Code, Error, Result, ViewId};
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
@@ -37,6 +37,7 @@ use self::excerpt::ScriptCursor;
 pub(crate) use self::objects::{DropList, NameChange, ObjectSyntax};
 pub(crate) use self::respell::TYPE_OF_QUERY;
 use self::stack::StackSize;
+use crate::Resuming;
 use crate::errors::too_deep;
 use crate::{Control, CursorCommand, CursorDeclaration, OperatorCommand, budget, names};
 
@@ -65,13 +66,13 @@ pub(crate) enum Syntax {
         query: Box<ast::Query>,
         /// The query as the client wrote it.
         text: String,
-        after: Option<CommitTime>,
+        resuming: Resuming,
         copy: bool,
     },
     /// `SUBSCRIBE`. An empty list of views means `*`.
     Subscribe {
         views: Vec<ast::ObjectName>,
-        after: Option<CommitTime>,
+        resuming: Resuming,
         copy: bool,
     },
     ExplainQuery {
@@ -437,18 +438,25 @@ fn subscribe(parser: &mut Parser<'_>, copy: bool) -> Result<Syntax, ParserError>
     if parser.consume_token(&Token::LParen) {
         let query = parser.parse_query()?;
         parser.expect_token(&Token::RParen)?;
-        return Ok(Syntax::SubscribeToQuery { query, text: String::new(), after: after(parser)?, copy });
+        return Ok(Syntax::SubscribeToQuery { query, text: String::new(), resuming: resuming(parser)?, copy });
     }
     let views = if parser.consume_token(&Token::Mul) {
         Vec::new()
     } else {
         parser.parse_comma_separated(|parser| parser.parse_object_name(false))?
     };
-    Ok(Syntax::Subscribe { views, after: after(parser)?, copy })
+    Ok(Syntax::Subscribe { views, resuming: resuming(parser)?, copy })
 }
 
-fn after(parser: &mut Parser<'_>) -> Result<Option<CommitTime>, ParserError> {
-    take_words(parser, &["after"]).then(|| parser.parse_literal_uint().map(CommitTime)).transpose()
+fn resuming(parser: &mut Parser<'_>) -> Result<Resuming, ParserError> {
+    let after = take_words(parser, &["after"]).then(|| {
+        let token = parser.next_token();
+        match &token.token {
+            Token::Number(text, _) | Token::SingleQuotedString(text) if let Ok(point) = text.parse() => Ok(point),
+            _ => parser.expected("a time, or a position in quotes", token),
+        }
+    });
+    Ok(Resuming { after: after.transpose()?, with_position: take_words(parser, &["with", "position"]) })
 }
 
 fn explain(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {

@@ -83,6 +83,21 @@ fn do_nothing_replaces_no_row_of_a_table_that_gains_its_key_meanwhile() {
 }
 
 #[test]
+fn a_serializable_transaction_does_not_outlast_the_absence_of_a_table() {
+    let mut race = Race::new();
+    ask(&mut race.second, "CREATE SCHEMA dev; CREATE TABLE t (n int)").unwrap();
+    ask(&mut race.first, "SET search_path = dev, public").unwrap();
+    for query in
+        ["SELECT count(*) FROM pg_tables WHERE schemaname = 'dev'", "SELECT to_regclass('dev.stock')", "TABLE stock"]
+    {
+        let statements = format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {query}; INSERT INTO t VALUES (1)");
+        assert_eq!(race.commit(&statements, "CREATE TABLE other (n int)"), Ok(()), "{query}");
+        assert_eq!(race.commit(&statements, "CREATE TABLE dev.stock (n int)"), Err(CONFLICT.into()), "{query}");
+        ask(&mut race.second, "DROP TABLE other, dev.stock").unwrap();
+    }
+}
+
+#[test]
 fn a_write_that_races_a_truncate_is_not_told_that_the_table_is_gone() {
     let race = Race::new();
     let write = |number| match number % 2 {

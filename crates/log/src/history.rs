@@ -1,0 +1,146 @@
+//! Tells the times of this log from those of another, and remembers what else a recent time may have stood for.
+//!
+//! A log that is restored from a backup begins another history. The original may go on for any length of time, so the two
+//! declare the same times complete, with other rows.
+//!
+//! Invariant: all of this is a function of the ticks. See `journal/a-position-names-its-answer.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_catalog::{Catalog, LiveQuery};
+use deltaflow_ir::Operator;
+use deltaflow_model::{Code, CommitTime, Error, Result, TableId};
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+
+use crate::entry::TickEntry;
+use crate::{Log, Position};
+
+/// How much running time an event is remembered for, which is more than a subscriber can resume across.
+const REMEMBERED_FOR: Duration = Duration::from_secs(90);
+/// Two ticks that are further apart than this may have a restart between them.
+const MIN_OUTAGE: Duration = Duration::from_millis(500);
+
+/// The identity of a log, and its recent events that bear on resuming.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogHistory {
+    /// The random author of the first tick, or zero if an earlier release has compacted that tick away.
+    id: u64,
+    is_restored: bool,
+    /// The times of the ticks before and after each outage. Each event comes with its running time.
+    outages: Vec<(Duration, CommitTime, CommitTime)>,
+    ended_queries: Vec<(Duration, CommitTime, Arc<QueryOutline>)>,
+}
+
+/// What the text of a live query was bound against.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct QueryOutline {
+    /// The role whose subscribers share the query.
+    pub role: String,
+    /// The number of its parameters.
+    pub parameters: usize,
+    /// The full names of the tables and views that it mentions.
+    pub names: BTreeSet<String>,
+    /// How many columns each of its tables had.
+    pub widths: BTreeMap<TableId, usize>,
+}
+
+impl QueryOutline {
+    fn of(query: &LiveQuery) -> Self {
+        let mut widths = BTreeMap::new();
+        for part in query.view.relation.parts() {
+            if let Operator::Table(table) = part.operator()
+                && table.id != query.leases.id
+            {
+                let width = widths.entry(table.id).or_default();
+                *width = part.width().max(*width);
+            }
+        }
+        let names = query.view.dependencies.clone();
+        Self { role: query.role.clone(), parameters: query.parameters().len(), names, widths }
+    }
+}
+
+impl Position {
+    /// A number that tells this log from any other, and from one that is restored from it. Zero means that it is not known.
+    pub fn history_id(&self) -> u64 {
+        self.history.as_ref().map_or(0, |history| history.id)
+    }
+
+    /// Whether this log began from a backup of another.
+    pub fn is_restored(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.is_restored)
+    }
+
+    /// Whether this log stood still at a recent `time`, so that only a copy of it can have declared that time.
+    pub fn stood_still_at(&self, time: CommitTime) -> bool {
+        self.history.iter().flat_map(|history| &history.outages).any(|&(_, from, to)| from < time && time < to)
+    }
+
+    /// The live queries of `role` that there are, and those that have ended later than `time`.
+    pub fn live_queries_since(&self, role: &str, time: CommitTime) -> Vec<Arc<QueryOutline>> {
+        let running = self.catalog.live_queries().values().filter(|query| query.role == role);
+        let ended = self.history.iter().flat_map(|history| &history.ended_queries);
+        let ended = ended.filter(|(_, at, query)| time <= *at && query.role == role).map(|(.., query)| query.clone());
+        running.map(|query| Arc::new(QueryOutline::of(query))).chain(ended).collect()
+    }
+
+    /// Takes note of the tick that comes next.
+    pub(crate) fn note_tick(&mut self, entry: &TickEntry) {
+        if entry.index == 0 {
+            let is_restored = entry.compaction.manifest.is_some();
+            self.history = Some(Arc::new(LogHistory { id: entry.author, is_restored, ..LogHistory::default() }));
+        } else if entry.time.since(self.time) > MIN_OUTAGE {
+            let outage = (self.running, self.time, entry.time);
+            self.recent_history().outages.push(outage);
+        }
+    }
+
+    /// Takes note of the live queries that the last tick has dropped from the catalog `before`.
+    pub(crate) fn note_ended_queries(&mut self, before: &Catalog) {
+        for (id, query) in before.live_queries() {
+            if !self.catalog.live_queries().contains_key(id) {
+                let ended = (self.running, self.time, Arc::new(QueryOutline::of(query)));
+                self.recent_history().ended_queries.push(ended);
+            }
+        }
+    }
+
+    /// The history, without the events that need no longer be remembered.
+    fn recent_history(&mut self) -> &mut LogHistory {
+        let since = self.running.saturating_sub(REMEMBERED_FOR);
+        let history = Arc::make_mut(self.history.get_or_insert_default());
+        history.outages.retain(|&(running, ..)| running >= since);
+        history.ended_queries.retain(|&(running, ..)| running >= since);
+        history
+    }
+}
+
+impl Log {
+    /// The time of the last tick that is no later than `time`, among those up to `head`.
+    pub async fn last_tick_by(&self, time: CommitTime, head: &Position) -> Result<CommitTime> {
+        if time >= head.time {
+            return Ok(head.time);
+        }
+        // Ticks are at least a millisecond apart, which bounds the search.
+        let mut candidates = head.next.saturating_sub(head.time.0 - time.0 + 1)..head.next;
+        let mut found = None;
+        while !candidates.is_empty() && found != Some(time) {
+            let middle = candidates.start.midpoint(candidates.end);
+            match self.entries(middle).try_next().await {
+                Ok(Some(tick)) if tick.time <= time => {
+                    found = Some(tick.time);
+                    candidates.start = middle + 1;
+                }
+                Err(error) if error.code == Code::HistoryGone => {
+                    found = None;
+                    candidates.start = middle + 1;
+                }
+                later => candidates.end = later.map(|_| middle)?,
+            }
+        }
+        found.ok_or_else(|| Error::new(Code::HistoryGone, format!("time {time} is too long ago")))
+    }
+}
