@@ -82,6 +82,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
+        async { Log::open(&options.data)?.check_no_later_snapshot().await }.await.map_err(process::explain)?;
         let steady = Arc::new(SteadyClock::resume(&options.data).await.map_err(process::explain)?);
         let clock = local::CopyingClock::after_outage(&options.data, steady.clone()).await;
         let clock = Arc::new(clock.map_err(process::explain)?);

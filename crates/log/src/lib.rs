@@ -20,6 +20,7 @@ mod clock;
 mod compaction;
 mod compaction_lease;
 mod connector_record;
+mod continuity;
 mod entry;
 mod expiry_holds;
 pub mod flow_control;

@@ -33,8 +33,10 @@ pub trait TickStore: Send + Sync + 'static {
     async fn trim(&self, before: TickIndex) -> Result<()>;
 
     /// Tells the store that it lacks a tick which it has shown. A store that outlasts its process then stops until an
-    /// operator has dealt with the loss.
-    async fn report_loss(&self) {}
+    /// operator has dealt with the loss, and may return the error that it stops with.
+    async fn report_loss(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// The [cluster version](deltaflow_wire::release) of the latest tick that this process has heard of. A log that only
     /// one process uses has that process's version.

@@ -45,6 +45,12 @@ impl Engine {
         self.process = serve(&self.folder, &self.sql.0.addresses()[0], &self.trusted_hosts, self.flags);
     }
 
+    pub(crate) async fn while_stopped(&mut self, act: impl FnOnce()) {
+        self.process.kill().await.unwrap();
+        act();
+        self.process = serve(&self.folder, &self.sql.0.addresses()[0], &self.trusted_hosts, self.flags);
+    }
+
     /// The most memory that the process has had.
     pub(crate) fn peak_memory_mib(&self) -> u64 {
         peak_memory_mib(self.process.id().unwrap())

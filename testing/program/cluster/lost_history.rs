@@ -4,9 +4,10 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::engine::{Engine, Sql, until};
-use crate::rig::{Cluster, Ports};
+use crate::rig::{Cluster, Ports, TIMEOUT, deltaflow};
 
 const SCHEMA: &str =
     "CREATE TABLE t (id int); CREATE MATERIALIZED VIEW ids AS SELECT id FROM t; INSERT INTO t VALUES (1)";
@@ -80,4 +81,36 @@ async fn a_server_stops_if_its_ticks_are_rolled_back_while_it_runs() {
     rustix::fs::renameat_with(rustix::fs::CWD, old, rustix::fs::CWD, ticks, rustix::fs::RenameFlags::EXCHANGE).unwrap();
     let log = || std::fs::read_to_string(engine.folder.path().join("log")).unwrap();
     until("the server has stopped", async || log().contains(LOST).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_server_does_not_start_on_ticks_that_are_older_than_its_checkpoints_or_its_snapshots() {
+    let ports = Ports::reserve();
+    let mut engine = Engine::start(ports.first, String::new(), &[]);
+    let folder = engine.folder.path().to_owned();
+    let copy = |from: &str, to: &str| {
+        assert!(Command::new("cp").args(["-r", from, to]).current_dir(&folder).status().unwrap().success());
+    };
+    engine.sql.run(SCHEMA).await;
+    engine.while_stopped(|| copy("data", "old")).await;
+    let stamp = engine.sql.run("INSERT INTO t VALUES (2)").await;
+    engine.sql.0.fetch("/v1/backup").await.expect("a snapshot has the row");
+    until("a checkpoint has the row", async || {
+        let names = std::fs::read_dir(folder.join("data/checkpoints")).ok()?.flatten().map(|file| file.file_name());
+        names
+            .filter_map(|name| name.to_str()?.strip_suffix(".manifest")?.split('-').next()?.parse().ok())
+            .find(|&time: &u64| time > stamp)
+    })
+    .await;
+    engine.while_stopped(|| copy("data", "new")).await;
+
+    for later in ["checkpoints", "snapshots"] {
+        copy("old", later);
+        copy(&format!("new/{later}"), later);
+        let mut serve = deltaflow();
+        serve.args(["serve", "--workers", "2", "--http", "127.0.0.1:0", "--pg", "127.0.0.1:0", "--data", later]);
+        let output = timeout(TIMEOUT, serve.current_dir(&folder).output()).await.expect("it stops").unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(LOST), "{said}");
+    }
 }

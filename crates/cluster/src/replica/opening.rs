@@ -93,15 +93,14 @@ async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result
 /// Checks that the checkpoint at `position` belongs to this log and its latest build, and retains the ticks that follow
 /// it.
 async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<Progress> {
-    if build::latest(&Writer::start(host.log.clone(), host.link.clone()), host.pool()).await != build {
-        return Err(io::Error::other("the replicas have started again since it was taken"));
+    let head = build::head(&Writer::start(host.log.clone(), host.link.clone())).await;
+    let progress =
+        (head.catalog.build(host.pool()) == build).then(|| Progress::start(host.link.clone(), host.place.shard));
+    progress.iter().for_each(|progress| keep_log_for(&position, progress));
+    if !host.log.vouches_for(&position, &head).await.map_err(io::Error::other)? {
+        return Err(io::Error::other("it was taken from another log"));
     }
-    let progress = Progress::start(host.link.clone(), host.place.shard);
-    keep_log_for(&position, &progress);
-    match host.log.contains(&position).await.map_err(io::Error::other)? {
-        true => Ok(progress),
-        false => Err(io::Error::other("it was taken from another log")),
-    }
+    progress.ok_or_else(|| io::Error::other("the replicas have started again since it was taken"))
 }
 
 /// Installs the views in the engine, starting from the checkpoint's `head`, or without one from the log's tables.

@@ -159,7 +159,7 @@ impl Manifest {
         self.tables.values().flat_map(TableFiles::range_starts).collect()
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         FORMAT.decode(bytes)
     }
 

@@ -16,7 +16,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -42,6 +42,7 @@ const TICKS_PER_READ: usize = 1024;
 pub(super) struct TickFiles {
     disk: Arc<Mutex<Disk>>,
     held: watch::Receiver<RetainedTicks>,
+    failure: Arc<OnceLock<Error>>,
 }
 
 /// The durable ticks that have not been trimmed. There are few enough to keep in memory.
@@ -60,8 +61,8 @@ struct Disk {
     count: File,
     /// What was last written to `count`.
     counted: TickIndex,
-    /// Why nothing more may be written.
-    failure: Option<Error>,
+    /// Why the log may no longer be used.
+    failure: Arc<OnceLock<Error>>,
     held: watch::Sender<RetainedTicks>,
     _lock: Lock,
 }
@@ -92,9 +93,17 @@ impl TickFiles {
         let count = open_count(folder, held.head()).map_err(failed("write", folder))?;
         let counted = held.head();
         let (publish, held) = watch::channel(held);
-        let disk =
-            Disk { folder: folder.into(), files, tail, count, counted, failure: None, held: publish, _lock: lock };
-        Ok(Self { disk: Arc::new(Mutex::new(disk)), held })
+        let disk = Disk {
+            folder: folder.into(),
+            files,
+            tail,
+            count,
+            counted,
+            failure: Arc::default(),
+            held: publish,
+            _lock: lock,
+        };
+        Ok(Self { failure: disk.failure.clone(), disk: Arc::new(Mutex::new(disk)), held })
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -126,19 +135,15 @@ impl TickStore for TickFiles {
     }
 
     async fn head(&self) -> Result<TickIndex> {
-        Ok(self.held.borrow().head())
+        self.failure.get().map_or_else(|| Ok(self.held.borrow().head()), |failure| Err(failure.clone()))
     }
 
     async fn trim(&self, before: TickIndex) -> Result<()> {
         self.on_disk(move |disk| disk.trim(before)).await
     }
 
-    async fn report_loss(&self) {
-        let stop = |disk: &mut Disk| {
-            disk.failure = Some(mark_history_lost(&disk.folder));
-            Ok(())
-        };
-        self.on_disk(stop).await.ok();
+    async fn report_loss(&self) -> Result<()> {
+        Err(self.on_disk(|disk| Ok(disk.failure.get_or_init(|| mark_history_lost(&disk.folder)).clone())).await?)
     }
 }
 
@@ -169,10 +174,10 @@ impl Disk {
             Ok(bytes) => COUNT_FORMAT.decode(&bytes).is_ok_and(|count| u64::from_le_bytes(count) < self.counted),
             Err(error) => error.kind() == io::ErrorKind::NotFound && self.folder.try_exists().is_ok_and(|it| !it),
         };
-        if is_replaced && self.failure.is_none() {
-            self.failure = Some(mark_history_lost(&self.folder));
+        if is_replaced {
+            self.failure.get_or_init(|| mark_history_lost(&self.folder));
         }
-        self.failure.clone().map_or(Ok(()), Err)
+        self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
     fn append(&mut self, index: TickIndex, tick: Bytes) -> io::Result<Appended> {

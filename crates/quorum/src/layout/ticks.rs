@@ -108,7 +108,7 @@ impl ClusterLayout {
 
 impl<T: TickStore> TicksWithLayout<T> {
     async fn lost(&self, index: TickIndex) -> Error {
-        self.ticks.report_loss().await;
+        self.ticks.report_loss().await.ok();
         Error::new(Code::Damaged, format!("the log has lost tick {index}, which this node has read"))
             .with_hint("The witnesses stop, and their messages say what to do.")
     }
@@ -181,8 +181,8 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
         self.ticks.trim(before).await
     }
 
-    async fn report_loss(&self) {
-        self.ticks.report_loss().await;
+    async fn report_loss(&self) -> Result<()> {
+        self.ticks.report_loss().await
     }
 
     fn cluster_version(&self) -> u32 {

@@ -101,7 +101,8 @@ impl TickStore for Ticks {
         self.etcd.trim(before).await
     }
 
-    async fn report_loss(&self) {
+    async fn report_loss(&self) -> Result<()> {
         self.witnesses.report_loss().await;
+        Ok(())
     }
 }
