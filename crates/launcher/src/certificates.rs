@@ -159,14 +159,14 @@ impl Certificates<'_> {
         self.renew(|_| Some(validity))
     }
 
-    /// Renews the certificates that have a third of their validity left, for as long again. It does nothing where the
-    /// authority's key is missing.
+    /// Renews the certificates that have a third of their validity left, for as long again, and those that a wrong
+    /// clock has dated in the future. It does nothing where the authority's key is missing.
     pub(crate) fn renew_due(&self) -> Result<()> {
         let if_due = |certificate: &Certificate| {
             let period = certificate.tbs_certificate().validity();
-            let expiry = period.not_after.to_system_time();
-            let validity = expiry.duration_since(period.not_before.to_system_time() + BACKDATING).ok()?;
-            (SystemTime::now() + validity / 3 > expiry).then_some(validity)
+            let (start, expiry) = (period.not_before.to_system_time(), period.not_after.to_system_time());
+            let validity = expiry.duration_since(start + BACKDATING).ok()?;
+            (!(start..=expiry - validity / 3).contains(&SystemTime::now())).then_some(validity)
         };
         if self.authority_key().exists() {
             self.renew(if_due)?;
@@ -379,6 +379,25 @@ mod tests {
         fs::remove_file(certificates.pem(host)).unwrap();
         certificates.certify_host(host, Duration::from_millis(1)).unwrap();
         std::thread::sleep(Duration::from_millis(2100));
+    }
+
+    #[test]
+    fn a_certificate_that_is_dated_in_the_future_is_renewed() {
+        let folder = certified();
+        let certificates = Certificates(folder.path());
+        let mut future = CertificateParams::new(["10.0.0.1".to_owned()]).unwrap();
+        future.extended_key_usages = vec![ServerAuth, ClientAuth];
+        future.not_before = (SystemTime::now() + USUAL_VALIDITY).into();
+        future.not_after = (SystemTime::now() + 2 * USUAL_VALIDITY).into();
+        let (key, issuer) = (new_key().unwrap(), Issuer::new(authority(), certificates.trusted_key().unwrap()));
+        let pem = future.signed_by(&key, &issuer).unwrap().pem() + &key.serialize_pem();
+        fs::write(certificates.pem("10.0.0.1"), pem).unwrap();
+        certificates.check_host("10.0.0.1").unwrap_err();
+        let sound = fs::read(certificates.pem("10.0.0.2")).unwrap();
+
+        certificates.renew_due().unwrap();
+        certificates.check_host("10.0.0.1").unwrap();
+        assert_eq!(fs::read(certificates.pem("10.0.0.2")).unwrap(), sound);
     }
 
     #[test]
