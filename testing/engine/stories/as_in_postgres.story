@@ -34,8 +34,8 @@ HINT:   Put the units inside the quotes: INTERVAL '1.5 hours'.
 
 SELECT 2 ^ -1 ^ 2
 ---
-ERROR:  a sign between two powers is not supported [not_supported]
-HINT:   Add parentheses.
+?column? double precision
+(0.25)
 
 SELECT U&"\0061" FROM (SELECT 1 a, 2 u, 3 "\0061") s
 ---

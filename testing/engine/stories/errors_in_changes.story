@@ -98,7 +98,7 @@ HINT:   Name the timestamp column that it is measured by: event_time = 'column'.
 CREATE TABLE t (a timestamptz) WITH (event_time = 'a', lateness = '-1 hour')
 ---
 ERROR:  option "lateness" must be an interval from zero to 1000 years, not "-1 hour" [invalid_definition]
-HINT:   For example: lateness = '6 hours'.
+HINT:   Give each number its unit, as in lateness = '6 hours'.
 
 # Rows.
 INSERT INTO codes VALUES ('a')

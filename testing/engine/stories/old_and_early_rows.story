@@ -28,9 +28,10 @@ INSERT INTO scans SELECT * FROM given WHERE id > 3; INSERT INTO parcels SELECT *
 
 INSERT INTO hubs SELECT * FROM given WHERE id > 3; INSERT INTO pings SELECT * FROM given WHERE id > 3
 ---
-
-VERIFY held
----
+09:31 held -1 (4, 07:20, 2)
+09:31 held -1 (5, 01:00, 1)
+09:31 held +1 (4, 07:20, 4)
+09:31 held +1 (5, 01:00, 2)
 
 restart
 ---
@@ -39,19 +40,23 @@ ok
 at 09:50
 SELECT * FROM held ORDER BY id
 ---
+id integer, at timestamp with time zone, count bigint
+(2, 08:30, 4)
+(4, 07:20, 4)
+(5, 01:00, 2)
 
 restart
 ---
 ok
-
-VERIFY held
----
 
 # A row that was stored before its table had an earliness can be corrected or deleted.
 INSERT INTO pings VALUES (6, '20:00'), (7, '21:00'), (8, '22:00');
 CREATE TABLE legs (id int, at timestamptz, PRIMARY KEY (id, at)) WITH (event_time = 'at');
 INSERT INTO legs VALUES (1, '20:00')
 ---
+09:50 held +1 (6, 20:00, 1)
+09:50 held +1 (7, 21:00, 1)
+09:50 held +1 (8, 22:00, 1)
 
 ALTER TABLE pings SET (earliness = '5 minutes'); ALTER TABLE legs SET (earliness = '5 minutes')
 ---
@@ -59,11 +64,16 @@ ok
 
 UPDATE pings SET at = '09:00' WHERE id = 6; DELETE FROM pings WHERE id = 7; DELETE FROM legs
 ---
+09:50 held -1 (6, 20:00, 1)
+09:50 held -1 (7, 21:00, 1)
+09:50 held +1 (6, 09:00, 1)
 
 send pings?op=delete
 id,at
 8,22:00
 ---
+09:50 held -1 (8, 22:00, 1)
 
 UPDATE pings SET at = '20:00' WHERE id = 6
 ---
+ERROR:  event time 20:00 is after 09:55, the cutoff set by the earliness of "pings" [too_early]

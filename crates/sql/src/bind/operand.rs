@@ -115,7 +115,7 @@ impl Binder<'_> {
 
     /// Builds `value IN (items)`. The items that read no column share a type with the value, if there are several. Any
     /// other item has a comparison of its own, and so lends its type to none.
-    pub(super) fn among(&mut self, value: BoundOperand, items: Vec<BoundOperand>) -> Result<Expr> {
+    pub(super) fn among(&mut self, mut value: BoundOperand, items: Vec<BoundOperand>) -> Result<Expr> {
         let varies = |item: &BoundOperand| matches!(item, BoundOperand::Typed(item) if !item.columns().is_empty());
         let is_typed = |item: &BoundOperand| item.ty().is_some();
         if is_typed(&value) && items.iter().all(is_typed) || !items.iter().any(varies) {
@@ -124,8 +124,13 @@ impl Binder<'_> {
         let (varying, constant): (Vec<_>, Vec<_>) = items.into_iter().partition(varies);
         let lists = [constant].into_iter().chain(varying.into_iter().map(|item| vec![item]));
         let tests = lists.filter(|list| !list.is_empty()).map(|mut list| {
+            let shares_type = list.len() > 1;
             list.insert(0, self.copy(&value)?);
-            self.apply("in", list)
+            let test = self.apply("in", list);
+            if shares_type {
+                value = self.used_again(value.clone());
+            }
+            test
         });
         tests.collect::<Result<Vec<_>>>().map(Expr::or)
     }

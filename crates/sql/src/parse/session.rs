@@ -72,7 +72,7 @@ fn set(parser: &mut Parser<'_>) -> Result<Control, ParserError> {
         }
         // Only these two settings are lists. A schema's name keeps its case by being quoted in the text.
         "search_path" => Some(parser.parse_comma_separated(|parser| Ok(quoted(&constant(parser)?)))?.join(", ")),
-        "datestyle" => Some(parser.parse_comma_separated(constant)?.join(", ")),
+        "datestyle" => Some(parser.parse_comma_separated(constant)?.join(", ").to_uppercase()),
         _ => Some(constant(parser)?),
     };
     let local = local || name.starts_with("transaction_");

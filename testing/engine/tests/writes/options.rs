@@ -87,3 +87,20 @@ fn an_option_of_copy_may_be_in_any_quotes() {
     assert_eq!(ask(&mut client, "SELECT count(*), count(note) FROM t").unwrap()[0], "3,0");
     assert!(client.prepare("COPY t FROM STDIN (NULL $1)").is_err());
 }
+
+#[test]
+fn verify_agrees_with_a_table_that_has_taken_old_rows_again() {
+    let server = server();
+    let mut client = server.connect().unwrap();
+    for statement in [
+        SCANS,
+        "CREATE MATERIALIZED VIEW days AS SELECT at::date FROM scans",
+        "INSERT INTO scans VALUES ('2001-01-01')",
+        "ALTER TABLE scans RESET (retention)",
+        "INSERT INTO scans VALUES ('2000-01-01')",
+    ] {
+        ask(&mut client, statement).unwrap();
+    }
+    assert_eq!(ask(&mut client, "TABLE days").unwrap(), ["2000-01-01", "~1"]);
+    assert!(ask(&mut client, "VERIFY days").unwrap()[0].ends_with(",1,0,"));
+}
