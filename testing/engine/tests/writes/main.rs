@@ -19,3 +19,4 @@ mod rewritten;
 mod schemas;
 mod transaction_time;
 mod untyped;
+mod whole_windows;
