@@ -113,9 +113,14 @@ impl KeptWindows {
         expired.map_or(EventTime(i64::MIN), |expired| self.first_after(expired.saturating_add(self.gap)))
     }
 
+    /// No window with this start or a later one has entered the view by `time`.
+    pub fn first_unsealed(&self, time: CommitTime) -> EventTime {
+        self.first_after(time.as_event_time().saturating_sub(self.wait + self.size))
+    }
+
     /// The start of the first window that may enter the view after `time`.
     pub fn first_open(&self, time: CommitTime) -> EventTime {
-        let of_least_size = self.first_after(time.as_event_time().saturating_sub(self.wait + self.size));
+        let of_least_size = self.first_unsealed(time);
         if self.gap.is_zero() {
             of_least_size
         } else {

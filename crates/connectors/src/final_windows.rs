@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Connector, ConnectorId, KeptWindows, View};
+use deltaflow_catalog::{Connector, ConnectorId, KeptWindows, View, WindowBound};
 use deltaflow_cluster::{Advance, FeedSubscription, RowSet, RowSorter, recompute_final_windows};
 use deltaflow_log::{ConnectorRecord, ConnectorRecordId};
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Type, ValueRef};
@@ -123,7 +123,17 @@ impl SinkWindows<'_> {
         place: usize,
         subscription: &mut FeedSubscription,
     ) -> Result<Advance> {
-        self.reporter.leaves_windows(&self.view.name, self.windows.first_kept(from));
+        // A session may begin before any that the sink has had, and the coverage must then reach back to it.
+        let first_kept = self.windows.first_kept(from);
+        if let Some((mut coverage, bound)) = self.reporter.coverage(&self.view.name).zip(self.windows.bound) {
+            let updates = Vec::from_iter(step.updates.iter().filter(|(view, _)| *view == place).cloned());
+            if coverage.first > first_kept && !updates.is_empty() {
+                let oldest = move || oldest_start(bound, updates.iter().map(|(_, update)| update.changes().rows));
+                coverage.first = coverage.first.min(offload(oldest).await?);
+            }
+            coverage.first = coverage.first.max(first_kept);
+            self.reporter.covers(&self.view.name, coverage);
+        }
         if self.windows.first_kept(step.complete) <= self.windows.first_open(from) {
             return Ok(step);
         }
@@ -150,18 +160,21 @@ impl SinkWindows<'_> {
     /// purged is. One that a former sink left, or that expired from a former view, is not, unless the contents begin earlier.
     pub(crate) async fn scope(&self, first: EventTime, time: CommitTime, contents: Vec<RowSet>) -> Result<WindowScope> {
         let bound = self.windows.bound.expect("a sink keeps only windows that it can tell apart");
-        let least = move || {
-            let pieces = contents.iter().flat_map(|rows| rows.stream_leading(bound.column + 1));
-            pieces.filter_map(|rows| rows.column(bound.column).words().iter().copied().min()).min()
-        };
-        let oldest = offload(least).await?.map_or(EventTime(i64::MAX), |it| EventTime(it).saturating_sub(bound.offset));
+        let oldest = offload(move || oldest_start(bound, contents)).await?;
         let column = self.view.fields[bound.column].name.clone();
         let report = self.reporter.read();
         let reported = report.coverage.get(&self.view.name);
         // Release 0.3.0 reported no coverage.
         let unreported = EventTime(if report.delivered.is_some() { i64::MIN } else { i64::MAX });
-        let kept_equal = reported.map_or(unreported, |it| it.first).min(oldest).min(self.windows.first_open(time));
+        let kept_equal = reported.map_or(unreported, |it| it.first).min(oldest).min(self.windows.first_unsealed(time));
         let coverage = WindowCoverage { first: first.max(kept_equal), column, offset: bound.offset };
         Ok(WindowScope { former: reported.unwrap_or(&coverage).clone(), coverage, oldest })
     }
+}
+
+/// The start of the first window among these `sets` of rows, or the end of time if they have none.
+fn oldest_start(bound: WindowBound, sets: impl IntoIterator<Item = RowSet>) -> EventTime {
+    let pieces = sets.into_iter().flat_map(|rows| rows.stream_leading(bound.column + 1));
+    let least = pieces.filter_map(|rows| rows.column(bound.column).words().iter().copied().min()).min();
+    least.map_or(EventTime(i64::MAX), |least| EventTime(least).saturating_sub(bound.offset))
 }

@@ -132,11 +132,8 @@ impl StatusReporter {
         self.report.lock().coverage.insert(view.into(), coverage);
     }
 
-    /// Reports that the windows of `view` which start before `first` have been delivered, and have expired.
-    pub(crate) fn leaves_windows(&self, view: &str, first: EventTime) {
-        if let Some(coverage) = self.report.lock().coverage.get_mut(view) {
-            coverage.first = coverage.first.max(first);
-        }
+    pub(crate) fn coverage(&self, view: &str) -> Option<WindowCoverage> {
+        self.report.lock().coverage.get(view).cloned()
     }
 
     /// Reports that the connector has reached the external system but has a long recovery ahead. It stops counting as

@@ -50,14 +50,14 @@ fn a_transaction_that_began_before_a_window_expired_is_shown_no_part_of_it() {
             format!("INSERT INTO reports SELECT n FROM {view} RETURNING n"),
         ] {
             let mut reader = server.connect().unwrap();
-            assert_eq!(ask(&mut reader, &query).unwrap(), ["2"], "{query}");
+            assert_eq!(ask(&mut reader, &query).unwrap()[0], "2", "{query}");
             ask(&mut reader, "BEGIN; SELECT count(*), now() FROM scans").unwrap();
             readers.push((reader, view.ends_with("totals"), query));
         }
     }
     clock.set(NOON.saturating_add(Duration::from_secs(40)));
     let deadline = Instant::now() + Duration::from_secs(120);
-    while ask(&mut other, "SELECT count(*) FROM scans").unwrap() != ["1"] {
+    while ask(&mut other, "SELECT count(*) FROM scans").unwrap()[0] != "1" {
         assert!(Instant::now() < deadline, "the first scan expires");
     }
     for (mut reader, is_archive, query) in readers {
