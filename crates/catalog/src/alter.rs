@@ -34,14 +34,8 @@ impl Catalog {
     pub fn known_to(&self, view: &View) -> Self {
         let resolution = Arc::new(view.resolution.clone());
         let mut known = Self { resolution, suspensions: Arc::default(), ..self.clone() };
-        known.restore_types_of(view);
-        for name in view.resolution.columns.keys().map(|(relation, _)| relation).collect::<BTreeSet<_>>() {
-            let item = self.ids.get(name.as_str()).and_then(|id| Arc::make_mut(&mut known.items).get_mut(id));
-            for field in item.into_iter().flat_map(Item::fields_mut) {
-                if let Some(written) = view.resolution.columns.get(&(name.clone(), field.name.clone())) {
-                    field.name.clone_from(written);
-                }
-            }
+        if !view.bound_by.records_names() {
+            known.restore_types_of(view);
         }
         for (id, &width) in &view.table_widths {
             // Changing an item copies the whole map, which is too slow to do for each of thousands of views.

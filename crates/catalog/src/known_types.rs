@@ -1,7 +1,7 @@
 //! Keeps the names of enum types meaning what they meant, for a text that is bound again.
 //!
-//! A definition does not record how the names of its types were resolved. But its bound form holds the types themselves,
-//! and a type's id tells when it was created.
+//! A definition from before 0.4.0 does not record how the names of its types were resolved. But its bound form holds the
+//! types themselves, and a type's id tells when it was created.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +12,19 @@ use deltaflow_scalar::Expr;
 use crate::{Catalog, View, split_name};
 
 impl Catalog {
+    /// A copy in which these names stand for these `types`, or for their later versions.
+    pub fn with_named_types(&self, types: &BTreeMap<Vec<String>, &'static EnumType>) -> Self {
+        let mut known = self.clone();
+        Arc::make_mut(&mut known.resolution).types.clone_from(types);
+        known
+    }
+
+    /// The latest version of the type that the text which is being bound again knows by this `name`. It may have been dropped.
+    pub fn known_type(&self, name: &[String]) -> Option<&'static EnumType> {
+        let known = *self.resolution.types.get(name)?;
+        Some(self.namespace.types.get(known.name()).copied().filter(|it| it.id() == known.id()).unwrap_or(known))
+    }
+
     /// A copy for binding the text of a default or a constraint again, whose bound form is `rule`.
     pub fn with_types_of_rule(&self, rule: &Expr) -> Self {
         let mut known = self.clone();

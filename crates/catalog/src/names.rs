@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_ir::Operator;
-use deltaflow_model::{Code, EnumType, Error, Field, Result, Table, Type};
+use deltaflow_model::{Code, CommitTime, EnumType, Error, Field, Result, Table, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Item, View};
+use crate::{Catalog, Item, KnownColumn, View};
 
 /// The schema that always exists.
 pub const PUBLIC: &str = "public";
@@ -79,6 +79,12 @@ pub struct NameResolution {
     /// For each column that has been renamed since, the full name of its relation and its present name, and then the
     /// name that the text knows it by.
     pub columns: BTreeMap<(String, String), String>,
+    /// The columns that the text knows of each view, by the view's present full name. Those are not among `columns`.
+    pub view_columns: BTreeMap<String, Vec<KnownColumn>>,
+    /// Each enum type that the text names, by the parts of its name there.
+    pub types: BTreeMap<Vec<String>, &'static EnumType>,
+    /// For `EMIT FINAL`, a time at which the tables had the lateness that the text was written for.
+    pub lateness_as_of: Option<CommitTime>,
 }
 
 /// The full name of the object `name` in `schema`. A schema's own name contains no dot.
@@ -190,12 +196,16 @@ impl Catalog {
         let fields = items.get_mut(&self.ids[relation]).expect("it was bound against this catalog").fields_mut();
         let from = std::mem::replace(&mut fields[column].name, to.into());
         for item in items.values_mut() {
-            if let Item::View(view) = item
-                && view.dependencies.contains(relation)
-            {
-                let known = &mut Arc::make_mut(view).resolution.columns;
-                let written = known.remove(&(relation.into(), from.clone())).unwrap_or_else(|| from.clone());
-                known.insert((relation.into(), to.into()), written);
+            match item {
+                Item::View(view) if view.dependencies.contains(relation) => {
+                    Arc::make_mut(view).resolution.rename_column(relation, &from, to);
+                }
+                Item::Table(table) if table.name == relation => {
+                    for names in Arc::make_mut(table).checks.values_mut().flat_map(|check| &mut check.names) {
+                        names.renamed.entry(column).or_insert_with(|| from.clone());
+                    }
+                }
+                _ => {}
             }
         }
         self.move_comments(|name, column| {
@@ -234,7 +244,8 @@ fn rename_in_view(view: &mut Arc<View>, id: u64, renamed: impl Fn(String) -> Str
     let view = Arc::make_mut(view);
     view.name = renamed(std::mem::take(&mut view.name));
     view.dependencies = std::mem::take(&mut view.dependencies).into_iter().map(&renamed).collect();
-    let NameResolution { relations, columns, .. } = &mut view.resolution;
+    let NameResolution { relations, columns, view_columns, .. } = &mut view.resolution;
+    *view_columns = std::mem::take(view_columns).into_iter().map(|(name, known)| (renamed(name), known)).collect();
     relations.values_mut().for_each(|name| *name = renamed(std::mem::take(name)));
     *columns = std::mem::take(columns)
         .into_iter()

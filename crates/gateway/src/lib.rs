@@ -45,6 +45,7 @@ mod transaction_memory;
 mod unauthenticated;
 mod verify;
 mod view_limit;
+mod violations;
 
 pub use gateway::{Gateway, GatewayPlace, Neighbours, NodeProbe, ZoneCheck};
 pub use listener::Listener;

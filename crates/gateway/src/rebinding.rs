@@ -37,12 +37,13 @@ impl Gateway {
         }
         tracing::info!("binding and planning the definitions of an earlier release again");
         let version = catalog.version();
-        let Rebinding { edits, warnings, .. } = offload(move || rebind_and_plan(&catalog)).await;
+        let Rebinding { edits, warnings, draft } = offload(move || rebind_and_plan(&catalog)).await;
         let outcome = self.writer.change_catalog(CatalogChange { version, edits }).await;
         let committed =
             outcome.inspect_err(|error| tracing::warn!("cannot commit the new definitions yet: {error}"))?;
         if committed.is_some() {
             warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+            self.report_violations(&draft).await;
         }
         Ok(committed.is_some())
     }

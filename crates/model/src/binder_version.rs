@@ -12,6 +12,16 @@ impl BinderVersion {
     /// raise `OLDEST_PEER_VERSION` with it. See `journal/a-views-text-is-its-definition.md`.
     pub const CURRENT: Self = Self(2);
 
+    /// Whether a view with this stamp may have the parser's print for its text, and not what was written.
+    pub fn may_have_printed(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Whether a view with this stamp has a record of its types, and of the limits that it was bound with.
+    pub fn records_names(self) -> bool {
+        self.0 >= 2
+    }
+
     /// Whether a form with this stamp must be derived again before it is used.
     pub fn is_outdated(self) -> bool {
         self < Self::CURRENT

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BinderVersion, Chunk, Code, Column, CommitTime, Error, Field, Layout, Result, TimeLimits, Type, ValueRef,
-    round_time,
+    BinderVersion, Chunk, Code, Column, CommitTime, Error, Field, Layout, Result, RuleNames, TimeLimits, Type,
+    ValueRef, round_time,
 };
 
 /// The permanent id of a table. A table that is dropped and created again gets a new id.
@@ -79,6 +79,8 @@ pub struct StoredExpr {
     pub encoded: Vec<u8>,
     /// The binder that made `encoded` from `sql`.
     pub bound_by: BinderVersion,
+    /// What the names in `sql` mean. Releases before 0.4.0 did not record that, and a rule that is in doubt has none.
+    pub names: Option<RuleNames>,
 }
 
 /// What a batch does to a table.

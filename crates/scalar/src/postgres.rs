@@ -103,6 +103,20 @@ pub fn modifier(ty: Type) -> i32 {
     }
 }
 
+/// Whether clients are told of the two as one type. They are not told of an inferred scale, nor of an enum's version.
+pub fn is_same_type(this: Type, that: Type) -> bool {
+    match (this, that, this.element().zip(that.element())) {
+        (Enum(this), Enum(that), _) => this.id() == that.id(),
+        (_, _, Some((this, that))) => is_same_type(this, that),
+        _ => unconstrained(this) == unconstrained(that) && modifier(this) == modifier(that),
+    }
+}
+
+/// Whether the `new` columns have the names of the `old` ones, and [the same types](is_same_type).
+pub fn have_same_columns(old: &[deltaflow_model::Field], new: &[deltaflow_model::Field]) -> bool {
+    old.len() == new.len() && old.iter().zip(new).all(|(old, new)| old.name == new.name && is_same_type(old.ty, new.ty))
+}
+
 const fn row(ty: Type, name: &'static str, oid: u32, size: i16, category: &'static str) -> About {
     About { ty, name, oid, size, category }
 }

@@ -34,7 +34,7 @@ impl Expr {
             let message = format!("a default or a constraint may take at most {} KiB", MAX_BYTES >> 10);
             return Err(Error::new(Code::TooLarge, message));
         }
-        Ok(StoredExpr { sql, encoded, bound_by: BinderVersion::CURRENT })
+        Ok(StoredExpr { sql, encoded, bound_by: BinderVersion::CURRENT, names: None })
     }
 
     /// The expression that [`Self::stored`] serialized.

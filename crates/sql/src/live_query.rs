@@ -23,7 +23,7 @@ use crate::algebra::{LogicalRows, check_size, decorrelate, limit_drift, meaning_
 use crate::bind::{Binder, QueryParameters};
 use crate::errors::{refuse_any, syntax};
 use crate::parse::Syntax;
-use crate::{Description, parse};
+use crate::{Description, names, parse};
 
 /// The longest text of a live query. It is kept in the catalog of every node, and must fit in a URL.
 const MAX_TEXT_BYTES: usize = 32 << 10;
@@ -52,6 +52,7 @@ pub fn bind_live_query(text: &str, declared: &[Option<Type>], role: &str, catalo
 /// Infers the types of the query's parameters and columns. Like a view, it may not read the session's settings.
 pub(crate) fn describe(query: &ast::Query, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
     let mut binder = Binder::new(catalog, QueryParameters::Open(declared.to_vec()));
+    binder.subscriber = Some(names::DATABASE);
     let fields = binder.query(query)?.fields;
     Ok(Description { parameters: binder.parameter_types()?, fields: Some(fields) })
 }
@@ -62,6 +63,7 @@ fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog
         return Err(Error::new(Code::TooLarge, message).with_hint("Pass several values as one array."));
     }
     let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
+    binder.subscriber = Some(role);
     let (bound, variables) = binder.query_over_parameters(query, parameters)?;
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a subscription")])?;
     if bound.fields.iter().map(|field| field.name.len()).sum::<usize>() > MAX_NAMES_BYTES {

@@ -84,12 +84,26 @@ pub(crate) fn time_precision(name: &DataType) -> Option<u8> {
 
 /// The current version of an enum type.
 pub(crate) fn enum_named(catalog: &Catalog, name: &ObjectName) -> Result<&'static EnumType> {
+    if let Some(known) = catalog.known_type(&names::parts(name)) {
+        return Ok(known);
+    }
     let types = &catalog.namespace().types;
     let found = names::search(catalog, &names::parts(name), |name| types.contains_key(name));
     found.ok().and_then(|found| types.get(&found).copied()).ok_or_else(|| match names::relation(catalog, name) {
         Ok(relation) if catalog.get(&relation).is_some() => unsupported(format_args!("the row type of \"{relation}\"")),
         _ => unknown(&names::builtin(name)),
     })
+}
+
+/// The name in `ty` or in its element, unless the parser knows that type.
+pub(crate) fn custom_name(ty: &DataType) -> Option<&ObjectName> {
+    match ty {
+        DataType::Custom(name, _) => Some(name),
+        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _)) => {
+            custom_name(element)
+        }
+        _ => None,
+    }
 }
 
 /// As in PostgreSQL, the size and the number of dimensions in the name of an array type mean nothing.

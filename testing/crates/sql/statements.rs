@@ -140,6 +140,47 @@ fn a_rule_is_bound_again_by_the_names_that_it_was_written_with() {
 }
 
 #[test]
+fn the_names_of_a_rule_from_an_earlier_release_are_inferred_however_many_have_changed() {
+    let months = Vec::from_iter((0..40).map(|month| format!("m{month}")));
+    let each = |text: &str, separator| Vec::from_iter(months.iter().map(|it| text.replace('#', it))).join(separator);
+    let table = format!(
+        "CREATE TABLE r ({}, a text, b text, CHECK ({}), CHECK (position(r.b IN a) > m3), CHECK (r IS NOT NULL),
+            CHECK (pg_typeof(m1) <> a))",
+        each("# int", ", "),
+        each("# >= 0", " AND ")
+    );
+    for changes in [
+        "ALTER TABLE r ADD COLUMN later int".into(),
+        "ALTER TABLE r RENAME a TO x; ALTER TABLE r RENAME b TO a; ALTER TABLE r RENAME x TO b".into(),
+        each("ALTER TABLE r RENAME # TO total_#;", "") + "ALTER TABLE r RENAME a TO m0; ALTER TABLE r RENAME TO s",
+    ] {
+        let mut catalog = catalog_of(&format!("{table}; {changes}"));
+        let mut table = catalog.tables().next().unwrap().clone();
+        Arc::make_mut(&mut table).checks.values_mut().for_each(|check| check.names = None);
+        catalog.edit(&Edit::SetRules(table.clone())).unwrap();
+        // The second time, the names that were inferred are used.
+        for _ in 0..2 {
+            let rebinding = rebind(&catalog);
+            assert_eq!(rebinding.warnings, [""; 0], "{changes}");
+            catalog = rebinding.draft;
+            let rebound = &catalog.tables().next().unwrap().checks;
+            assert!(table.checks.iter().all(|(name, check)| rebound[name].encoded == check.encoded), "{changes}");
+        }
+    }
+}
+
+#[test]
+fn a_view_with_an_apostrophe_outlasts_the_correction_of_another_constant() {
+    let stored = view_of("CREATE VIEW w AS SELECT 'it''s' AS s, id + 1 AS n FROM v");
+    for bound_by in [Default::default(), stored.bound_by] {
+        let view = View { sql: stored.sql.replace('1', "2"), bound_by, ..View::clone(&stored) };
+        let mut catalog = catalog();
+        catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
+        assert_eq!(rebind(&catalog).warnings, [""; 0]);
+    }
+}
+
+#[test]
 fn the_name_of_a_type_keeps_its_meaning_when_a_text_is_bound_again() {
     let definitions = "CREATE SCHEMA dev; CREATE TYPE mood AS ENUM ('a', 'b');
         CREATE TABLE notes (s text CHECK (s::mood < 'b')); CREATE VIEW w AS SELECT s::mood < 'b' AS low FROM notes";

@@ -192,3 +192,13 @@ matviewname name
 (jammed)
 (sized)
 (waiting)
+
+# A scale that is only inferred is no part of a column's type, so the subscriber carries on.
+CREATE MATERIALIZED VIEW mean AS SELECT round(avg(doors), 1) AS doors FROM docks
+---
+09:00 mean +1 (4.0)
+
+CREATE OR REPLACE MATERIALIZED VIEW mean AS SELECT round(avg(doors), 2) AS doors FROM docks
+---
+09:00 mean -1 (4.0)
+09:00 mean +1 (4.00)

@@ -1,12 +1,16 @@
-//! Restores backups of release 0.1.0, whose views are bound again from their text.
+//! Restores backups of earlier releases, whose views are bound again from their text.
 //!
 //! `testing/program/cluster/releases` opens all else that each release has stored.
 
 use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
+use tokio::time::timeout;
 
 use crate::client::Client;
 use crate::restart::launch_with;
@@ -86,6 +90,38 @@ async fn a_rule_that_the_first_release_misread_is_corrected_or_refuses_rows() {
     assert_eq!(sorted(&client, "TABLE doubtful").await, [json!([1, "given"]), json!([2, "a''b"])]);
 }
 
+#[tokio::test]
+async fn definitions_keep_their_meanings_although_what_they_read_was_altered_before_the_upgrade() {
+    let (_folder, _server, client) = restore("altered").await;
+    for (view, windows) in [("final", 0), ("prompt", 1), ("minutes", 1)] {
+        assert_eq!(client.rows(&format!("SELECT count(*) FROM {view}")).await, json!([[windows]]), "{view}");
+    }
+    assert_eq!(sorted(&client, "TABLE documents").await, [json!(["010", "010"]), json!(["020", "020"])]);
+    assert_eq!(client.rows("INSERT INTO parcels VALUES ('3') RETURNING s").await, json!([["booked"]]));
+    for (view, _) in definitions(&client).await {
+        assert_eq!(client.rows(&format!("VERIFY {view}")).await[0][2], 0, "{view}");
+    }
+}
+
+#[tokio::test]
+async fn stored_rows_that_a_corrected_constraint_refuses_are_reported() {
+    let (folder, restore) = unpack("altered").await;
+    let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    command.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", &restore, "--data=restored"]);
+    command.current_dir(&folder).env_remove("DELTAFLOW_LOG").stderr(Stdio::piped());
+    let mut server = command.kill_on_drop(true).spawn().unwrap();
+    let mut log = BufReader::new(server.stderr.take().unwrap()).lines();
+    let mut reports = Vec::new();
+    loop {
+        let line = timeout(Duration::from_secs(300), log.next_line()).await.unwrap().unwrap().unwrap();
+        if line.contains("the stored rows have been checked") {
+            break;
+        }
+        reports.extend(line.find("constraint").map(|at| line[at..].to_owned()));
+    }
+    assert_eq!(reports, [r#"constraint "open" of table "parcels" is violated by 1 of its stored rows"#]);
+}
+
 async fn is_suspended(client: &Client, statement: &str, words: &str) {
     let error = client.sql(statement).await.fails(409, "view_suspended").to_string();
     assert!(error.contains(words), "{statement}: {error}");
@@ -102,11 +138,17 @@ async fn sorted(client: &Client, query: &str) -> Vec<Value> {
     rows
 }
 
-async fn restore(name: &str) -> (TempDir, Child, Client) {
+/// Returns the folder of a backup, and the flag that restores it.
+async fn unpack(name: &str) -> (TempDir, String) {
     let folder = TempDir::new().unwrap();
     let archive = Path::new(FIXTURES).join(name).with_extension("tar.gz");
     assert!(Command::new("tar").arg("-xzmf").arg(archive).current_dir(&folder).status().await.unwrap().success());
     let restore = format!("--restore={}", folder.path().join("backup").display());
+    (folder, restore)
+}
+
+async fn restore(name: &str) -> (TempDir, Child, Client) {
+    let (folder, restore) = unpack(name).await;
     let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
     let (server, client) = launch_with(program, &folder.path().join("restored"), &[&restore]).await;
     (folder, server, client)

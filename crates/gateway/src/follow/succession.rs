@@ -5,7 +5,8 @@ use std::sync::Arc;
 use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_cluster::ViewFeed;
 use deltaflow_log::Position;
-use deltaflow_model::{Code, Error, Field, Result, Type, ViewId};
+use deltaflow_model::{Code, Error, Result, ViewId};
+pub(crate) use deltaflow_scalar::postgres::have_same_columns;
 
 use crate::Gateway;
 
@@ -41,21 +42,6 @@ pub(super) async fn successors(
         successors.push(if successor.name == view.name { successor.clone() } else { under_old_name() });
     }
     if successors.iter().zip(views).all(|(new, old)| new.id == old.id) { Err(ending) } else { Ok((head, successors)) }
-}
-
-/// Whether rows of the `new` columns can be sent to a subscriber that was told of the `old` ones.
-pub(crate) fn have_same_columns(old: &[Field], new: &[Field]) -> bool {
-    let is_same = |(old, new): (&Field, &Field)| old.name == new.name && is_same_type(old.ty, new.ty);
-    old.len() == new.len() && old.iter().zip(new).all(is_same)
-}
-
-/// An enum is the same type after it has gained labels.
-fn is_same_type(old: Type, new: Type) -> bool {
-    match (old, new, old.element().zip(new.element())) {
-        (Type::Enum(old), Type::Enum(new), _) => old.id() == new.id(),
-        (_, _, Some((old, new))) => is_same_type(old, new),
-        _ => old == new,
-    }
 }
 
 /// Fails if `name` no longer leads a subscriber that resumes to the view with this `origin`, nor to an error. One that

@@ -26,6 +26,8 @@ use crate::session::{Block, SqlSession, StatementCall, aborted, check_name};
 
 /// The most prepared statements that one connection may hold, and also the most portals.
 const MAX_NAMES: usize = 10_000;
+/// The error of a prepared statement whose columns have changed.
+pub(super) const CHANGED_RESULT: &str = "cached plan must not change result type";
 
 impl Connection {
     pub(super) async fn prepare(&mut self, message: Parse) -> Result<(), Stop> {
@@ -194,14 +196,16 @@ async fn decode(
     gateway.decode(&session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await
 }
 
-/// Fails if the result's types differ from the description by which the client will decode it, as they can after a
-/// table is recreated.
+/// Fails if the result's names or types differ from the description by which the client will read it, as they can after a
+/// view is replaced.
 pub(crate) fn check_unchanged(described: Option<&[Field]>, actual: Option<&[Field]>) -> Result<()> {
-    let oids = |fields: &[Field]| fields.iter().map(|field| types::oid(field.ty)).collect::<Vec<_>>();
-    if described.map(oids) == actual.map(oids) {
+    let is_same = |(old, new): (&Field, &Field)| old.name == new.name && types::oid(old.ty) == types::oid(new.ty);
+    if described.map(<[_]>::len) == actual.map(<[_]>::len)
+        && described.into_iter().flatten().zip(actual.into_iter().flatten()).all(is_same)
+    {
         return Ok(());
     }
-    Err(Error::new(Code::NotSupported, "cached plan must not change result type").with_hint("Prepare it again."))
+    Err(Error::new(Code::NotSupported, CHANGED_RESULT).with_hint("Prepare it again."))
 }
 
 pub(super) fn keep<T>(named: &mut HashMap<String, T>, name: Option<String>, item: T) -> Result<()> {

@@ -159,7 +159,10 @@ async fn refuse<T>(socket: &mut PostgresSocket, error: Error) -> PgWireResult<Op
 
 pub(super) fn error_info(severity: &str, Error { code, message, detail, hint }: Error) -> ErrorInfo {
     let sent = |text: String| error_text(&text).to_owned();
+    // JDBC and asyncpg prepare a statement again only if its error comes from this routine of PostgreSQL.
+    let routine = (message == super::extended::CHANGED_RESULT).then(|| "RevalidateCachedQuery".into());
     let mut info = ErrorInfo::new(severity.into(), code.sqlstate().into(), sent(message));
+    info.routine = routine;
     info.detail = detail.map(sent);
     info.hint = hint.map(sent);
     info

@@ -186,13 +186,27 @@ impl Binder<'_> {
             "version" => text(VERSION),
             "pg_backend_pid" => self.process_id(),
             "localtime" => self.now.clone().cast(Type::Time, Coercion::Explicit),
+            "current_database" | "current_catalog" => text(names::DATABASE),
+            "current_schema" | "current_user" | "current_role" | "session_user" | "user"
+                if self.settings.is_none() && self.subscriber.is_none() =>
+            {
+                Err(unsupported(format_args!("{name} in a view, a default or a constraint"))
+                    .with_detail("It would have one value for all who read or write.")
+                    .with_hint("Put it in the statement that reads or writes, or write its value out."))
+            }
             "current_schema" => {
                 self.reads_catalog = true;
                 self.catalog.searched_schemas().next().map_or(Ok(Expr::null(Type::Text)), text)
             }
-            "current_database" | "current_catalog" => text(names::DATABASE),
+            // All administrators share their live queries, whether they have a role's token or the server's own.
+            "current_user" | "current_role" | "session_user" | "user"
+                if self.subscriber == Some(deltaflow_catalog::ADMIN) =>
+            {
+                Err(unsupported(format_args!("{name} in an administrator's subscription")))
+            }
             "current_user" | "current_role" | "session_user" | "user" => {
-                text(self.settings.and_then(|settings| settings.role.as_deref()).unwrap_or(names::DATABASE))
+                let role = self.settings.and_then(|settings| settings.role.as_deref());
+                text(role.or(self.subscriber).unwrap_or(names::DATABASE))
             }
             _ => return None,
         })

@@ -122,7 +122,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn cast_to(&mut self, value: BoundOperand, to: &ast::DataType) -> Result<Expr> {
-        let cast = self.coerce(value, types::of_value(self.catalog, to)?, Coercion::Explicit)?;
+        let ty = self.type_named(to)?;
+        let cast = self.coerce(value, ty, Coercion::Explicit)?;
         Ok(types::time_precision(to).into_iter().fold(cast, Expr::round_time))
     }
 

@@ -117,6 +117,7 @@ impl Binder<'_> {
                 let (query, key) = self.named(name)?;
                 let (rows, mut scope) = self.name_with_order(&query, names::parts(name).pop(), alias.as_ref())?;
                 scope.ranges[0].key = key;
+                scope.ranges[0].present_names = self.present_names(name);
                 Ok((rows, scope))
             }
             TableFactor::Table {

@@ -35,6 +35,7 @@ mod select;
 mod series;
 mod sets;
 mod spread;
+mod stored;
 mod subquery;
 mod system;
 mod time_windows;
@@ -45,10 +46,11 @@ mod write;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
-use deltaflow_catalog::{ArchivedWindows, Catalog};
+use deltaflow_catalog::{ArchivedWindows, Catalog, KnownColumn};
 use deltaflow_ir::Aggregate;
-use deltaflow_model::{Result, Type, Value, ViewId};
+use deltaflow_model::{CommitTime, EnumType, Result, Table, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
@@ -82,6 +84,18 @@ pub(crate) struct Binder<'a> {
     pub seed: Cell<u128>,
     /// The full name of each table and view that has been mentioned, by the parts of the name that was written.
     pub mentions: BTreeMap<Vec<String>, String>,
+    /// The columns of each of those views, by its full name.
+    pub view_columns: BTreeMap<String, Vec<KnownColumn>>,
+    /// Each enum type that has been named, by the parts of the name that was written.
+    pub named_types: BTreeMap<Vec<String>, &'static EnumType>,
+    /// The time since which the tables of `EMIT FINAL` have had their limits.
+    pub limits_since: Option<CommitTime>,
+    /// If this is set, the columns that views have lost are read from made-up tables, which are listed here.
+    pub lost_columns: Option<Vec<Arc<Table>>>,
+    /// The last name that was taken for a column's, and that no column has.
+    pub missing_column: Cell<Option<String>>,
+    /// The role that a live query is bound for.
+    pub subscriber: Option<&'a str>,
     /// Whether the statement's result depends on the system catalog, as a cast to `regclass` does.
     pub reads_catalog: bool,
     /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
@@ -195,6 +209,12 @@ impl<'a> Binder<'a> {
             statement_time: Expr::Now,
             seed: Cell::default(),
             mentions: BTreeMap::new(),
+            view_columns: BTreeMap::new(),
+            named_types: BTreeMap::new(),
+            limits_since: None,
+            lost_columns: None,
+            missing_column: Cell::default(),
+            subscriber: None,
             reads_catalog: false,
             locks: false,
             settings: None,

@@ -1,7 +1,6 @@
 //! A whole query, with its `WITH` and its limits, and the tables and views that it names.
 
-use deltaflow_catalog::Item;
-use deltaflow_ir::{Operator, Relation};
+use deltaflow_ir::Relation;
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Type};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SetExpr};
@@ -11,7 +10,7 @@ use super::from::renamed;
 use super::{Binder, Clause, QueryParameters};
 use crate::algebra::{Variable, check_size, project};
 use crate::errors::unsupported;
-use crate::{budget, names, system};
+use crate::{names, system};
 
 #[derive(Clone)]
 pub(crate) struct Query {
@@ -113,21 +112,7 @@ impl Binder<'_> {
         }
         let item = names::look_up(self.catalog, &names::relation_at(self.catalog, &path)?)?;
         self.mentions.insert(path, item.name().into());
-        let fields = item.fields().to_vec();
-        Ok(match item {
-            Item::Table(table) => (Query::unordered(Operator::Table(table.clone()).into(), fields), table.key.clone()),
-            Item::View(view) => {
-                let relation = match view.materialized {
-                    true => Operator::View { id: view.id, types: view.relation.types().to_vec() }.into(),
-                    false => {
-                        crate::define::check_may_inline(self.catalog, view)?;
-                        budget::add_view(self.catalog, view, &mut self.inlined_views);
-                        view.relation.clone()
-                    }
-                };
-                (Query { relation, fields, order: view.order.clone(), declared_keys: 0 }, Vec::new())
-            }
-        })
+        Ok((self.known_rows(item)?, item.as_table().map_or_else(Vec::new, |table| table.key.clone())))
     }
 
     pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {

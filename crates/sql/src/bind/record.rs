@@ -90,7 +90,9 @@ impl Binder<'_> {
 
     fn whole_row(&mut self, path: &[String]) -> Result<WrittenRow> {
         let range = self.range(path)?;
-        let columns = range.columns.iter().map(|column| (column.name.clone(), column.expr.clone())).collect();
+        let own_names = range.columns.iter().map(|column| &column.name).skip(range.present_names.len());
+        let names = range.present_names.iter().chain(own_names).cloned();
+        let columns = names.zip(range.columns.iter().map(|column| column.expr.clone())).collect();
         match range.presence.clone() {
             Presence::Always => Ok(WrittenRow { columns, marker: None }),
             Presence::Marked(marker) => Ok(WrittenRow { columns, marker: Some(marker) }),

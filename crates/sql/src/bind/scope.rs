@@ -28,6 +28,8 @@ pub(super) struct Range {
     /// The positions of the primary key in `columns`. It is empty unless this is a table that has one.
     pub key: Vec<usize>,
     pub presence: Presence,
+    /// For a table or a view, the present names of its columns. A whole row has those, whatever the query calls them.
+    pub present_names: Vec<String>,
     /// Whether this is a function whose rows are single values, so that its name stands for the value and not for a row.
     pub is_scalar: bool,
 }
@@ -59,7 +61,14 @@ impl Scope {
     pub(super) fn of(name: Option<String>, columns: Vec<ScopeColumn>, key: Vec<usize>) -> Self {
         Self {
             ranges: name
-                .map(|name| Range { name, columns: columns.clone(), key, presence: Presence::Always, is_scalar: false })
+                .map(|name| Range {
+                    name,
+                    columns: columns.clone(),
+                    key,
+                    presence: Presence::Always,
+                    present_names: Vec::new(),
+                    is_scalar: false,
+                })
                 .into_iter()
                 .collect(),
             columns,
@@ -108,6 +117,7 @@ impl Binder<'_> {
                 return Ok(column.expr.clone());
             }
         }
+        self.missing_column.set(Some(name.into()));
         let error = Error::new(Code::UndefinedColumn, format!("column \"{name}\" does not exist"));
         Err(names::suggest(error, name, self.scopes().flat_map(|scope| &scope.columns).map(|column| &*column.name)))
     }
@@ -121,6 +131,7 @@ impl Binder<'_> {
     pub(super) fn qualified_column(&self, qualifier: &[String], name: &str) -> Result<Expr> {
         let range = self.range(qualifier)?;
         find(&range.columns, name)?.map(|column| column.expr.clone()).ok_or_else(|| {
+            self.missing_column.set(Some(name.into()));
             let error = Error::new(Code::UndefinedColumn, format!("column {}.{name} does not exist", range.name));
             names::suggest(error, name, range.columns.iter().map(|column| &*column.name))
         })

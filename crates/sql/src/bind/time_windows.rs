@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{ArchivedWindows, FinalWindows};
-use deltaflow_ir::Operator;
-use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, Result, Table, Type, Value};
+use deltaflow_ir::{Operator, Relation};
+use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, Result, Table, TableId, Type, Value};
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -71,13 +71,10 @@ impl Binder<'_> {
         {
             return Err(misuse(name));
         }
-        let table = match query.relation.operator() {
-            Operator::Table(table) if table.event_time == Variable::of(&time).and_then(|time| rows.position(time)) => {
-                // A plain view's copy of the table has the limits from when that view was created.
-                self.catalog.table(table.id).cloned()
-            }
-            _ => None,
-        };
+        let column = Variable::of(&time).and_then(|time| rows.position(time));
+        // A plain view's copy of the table has the limits from when that view was created.
+        let table = column.and_then(|column| self.catalog.table(table_timed_by(&query.relation, column)?));
+        let table = table.map(|table| with_lateness_as_of(table, self.catalog.resolution().lateness_as_of));
         let slide = self.length(lengths[0])?;
         let size = self.length(lengths[1])?;
         let stand_in = slide.or(size).unwrap_or(1);
@@ -97,7 +94,9 @@ impl Binder<'_> {
         let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| ScopeColumn { name: name.into(), expr });
         self.level().time_windows.push(TimeWindows { bounds, table, slide, size, gap, is_tied: false });
         let name = scope.ranges[0].name.clone();
-        Ok((rows, Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new())))
+        let mut scope = Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new());
+        scope.ranges[0].present_names = self.present_names(&source);
+        Ok((rows, scope))
     }
 
     /// Records whether `on`, which joins the latest item of `FROM`, equates its windows with earlier ones.
@@ -152,6 +151,7 @@ impl Binder<'_> {
         let end_column = outputs.iter().position(|output| output.expr == bounds[1]);
         let [slide, size, gap] = [sources[0].slide, sources[0].size, sources[0].gap].map(span);
         let wait = lateness + ADMISSION_WINDOW;
+        self.limits_since = sources.iter().filter_map(|source| Some(source.table.as_ref()?.limits_since())).max();
         self.windows = Some(FinalWindows { start_column, end_column, slide, size, gap, wait });
         self.final_windows =
             start_column.filter(|_| sources.iter().all(|source| source.gap == 0)).map(|start_column| ArchivedWindows {
@@ -209,6 +209,30 @@ impl TimeWindows {
         }
         Ok(terms)
     }
+}
+
+/// The table whose event time is this `column` of `relation`, if the relation has just that table's rows. A plain view of
+/// a whole table comes to select from it once either has gained or lost a column.
+fn table_timed_by(relation: &Relation, column: usize) -> Option<TableId> {
+    let is_plain = |expr: &Expr| matches!(expr, Expr::Column(..) | Expr::Literal(..));
+    match relation.operator() {
+        Operator::Table(table) => (table.event_time == Some(column)).then_some(table.id),
+        Operator::Project { input, exprs } if let Expr::Column(source, _) = exprs[column] => {
+            table_timed_by(input, source).filter(|_| exprs.iter().all(is_plain))
+        }
+        _ => None,
+    }
+}
+
+/// The `table` as if it had kept the lateness that it had at `time`. That can only have been shortened under a final view.
+fn with_lateness_as_of(table: &Arc<Table>, time: Option<CommitTime>) -> Arc<Table> {
+    let mut table = table.clone();
+    if let Some(first) = time.and_then(|time| table.former_limits.iter().position(|limits| limits.until > time)) {
+        let Table { lateness, former_limits, .. } = Arc::make_mut(&mut table);
+        *lateness = former_limits[first].lateness;
+        former_limits[first..].iter_mut().for_each(|limits| limits.lateness = *lateness);
+    }
+    table
 }
 
 /// The time at which `table` has sealed a window with this `end`. A former, shorter lateness has sealed the windows that

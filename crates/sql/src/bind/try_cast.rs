@@ -12,7 +12,6 @@ use super::operand::BoundOperand;
 use super::system::Registry;
 use crate::errors::unsupported;
 use crate::parse::phrase;
-use crate::types;
 
 impl Binder<'_> {
     /// A cast that is null where it would fail.
@@ -41,8 +40,8 @@ impl Binder<'_> {
         self.unless_null(text, is_valid)
     }
 
-    fn convertible_type(&self, name: &ast::DataType) -> Result<Type> {
-        let ty = Registry::named(name).is_none().then(|| types::of_value(self.catalog, name)).transpose()?;
+    fn convertible_type(&mut self, name: &ast::DataType) -> Result<Type> {
+        let ty = Registry::named(name).is_none().then(|| self.type_named(name)).transpose()?;
         ty.filter(|ty| !ty.element().unwrap_or(*ty).is_of_catalog())
             .ok_or_else(|| unsupported("trying a cast to a type of the system catalog"))
     }

@@ -12,6 +12,7 @@ use deltaflow_catalog::{
     split_name,
 };
 use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, EventTime, Field, Result, Table, TableId, Type};
+use deltaflow_scalar::postgres::have_same_columns;
 use itertools::Itertools;
 
 use super::replace::replace;
@@ -129,9 +130,8 @@ fn superseded_retention(catalog: &Catalog, archive: &Archive, table: &Table) -> 
 /// Fails if `view`, which is about to replace the view of its name in `catalog`, has an archive that could not go on.
 pub(super) fn check_replacement(catalog: &Catalog, view: &View) -> Result<()> {
     for (sink, archive) in catalog.archives().filter(|(_, archive)| archive.view == view.name) {
-        let columns = |fields: &[Field]| Vec::from_iter(fields.iter().map(|field| (field.name.clone(), field.ty)));
         let old = catalog.get(&view.name).expect("it is being replaced");
-        if columns(old.fields()) != columns(&view.fields) || windows_of(catalog, view)? != archive.windows {
+        if !have_same_columns(old.fields(), &view.fields) || windows_of(catalog, view)? != archive.windows {
             let message = format!("cannot replace \"{}\" because sink \"{}\" archives it", view.name, sink.name);
             return Err(
                 Error::new(Code::DependentObjects, message).with_hint("Keep its columns, its windows and its tables.")

@@ -11,6 +11,7 @@ mod options;
 mod rebind;
 mod recovery;
 mod replace;
+mod rules;
 mod suspension;
 mod table;
 mod time_limits;

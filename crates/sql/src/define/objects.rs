@@ -10,7 +10,7 @@ use sqlparser::ast::ObjectName;
 
 use super::drop::drop_all;
 use super::index::move_indexes;
-use super::replace::redefine_enum;
+use super::replace::{redefine_enum, rename_column};
 use super::time_limits::alter_limits;
 use super::{check_not_system, invalid};
 use crate::errors::{refuse_any, syntax};
@@ -186,13 +186,7 @@ fn rename(catalog: &Catalog, item: &Item, change: &NameChange) -> Result<Vec<Edi
             let message = format!("column \"{to}\" of relation \"{}\" already exists", item.name());
             return Err(Error::new(Code::DuplicateColumn, message));
         }
-        NameChange::Column { from, to } => {
-            return Ok(vec![Edit::Names(NameEdit::RenameColumn {
-                relation: item.name().into(),
-                column: position(item, from)?,
-                to: to.clone(),
-            })]);
-        }
+        NameChange::Column { from, to } => return rename_column(catalog, item, position(item, from)?, to),
     };
     check_not_system(&to)?;
     if catalog.get(&to).is_some() {

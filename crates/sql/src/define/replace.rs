@@ -9,15 +9,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Doubt, Edit, Item, NameEdit, SuspensionCause, View};
+use deltaflow_catalog::{Catalog, Doubt, Edit, Item, KnownColumn, NameEdit, SuspensionCause, View};
 use deltaflow_ir::Relation;
-use deltaflow_model::{Code, EnumType, Error, Result, ViewId};
+use deltaflow_model::{Code, EnumType, Error, Result, Table, ViewId};
 use deltaflow_scalar::{Expr, Function};
 
 use super::archive::check_replacement;
 use super::invalid;
+use super::rules::{RulePlace, follow_change};
 use super::view::{bind_query, bind_text};
+use crate::bind::{Binder, QueryParameters};
 use crate::parse::{ViewSyntax, with_view_syntax};
+use crate::system::read_columns::read_columns;
 
 /// The edits that put `view` in the place of the one with its name.
 pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
@@ -30,11 +33,45 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     with_dependents(catalog, Edit::Replace(Arc::new(view)), dependents, &refusal)
 }
 
-/// The edits that give an enum type a new `definition`, and that replace each view whose query has the old labels in it.
+/// The edits that give an enum type a new `definition`, and that bind again each view and rule with the old labels in it.
 pub(super) fn redefine_enum(catalog: &Catalog, definition: &'static EnumType) -> Result<Vec<Edit>> {
+    let change = Edit::Names(NameEdit::DefineType(definition));
+    let mut after = catalog.clone();
+    after.edit(&change)?;
     let (_, dependents) = affected_views(catalog, |view| !view.is_shadow() && lists_labels(view, definition));
     let refusal = format!("cannot alter type \"{}\" because other objects depend on it", definition.name());
-    with_dependents(catalog, Edit::Names(NameEdit::DefineType(definition)), dependents, &refusal)
+    let mut edits = with_dependents(catalog, change, dependents, &refusal)?;
+    let has_type = |table: &&Arc<Table>| {
+        let named = RulePlace::all_in(table).flat_map(|(_, rule)| &rule.names).flat_map(|names| names.types.values());
+        let of_columns = table.fields.iter().filter_map(|field| field.ty.enum_type());
+        of_columns.chain(named.copied()).any(|ty| ty.id() == definition.id())
+    };
+    for table in catalog.tables().filter(has_type) {
+        edits.extend(follow_change(catalog, &after, table)?);
+    }
+    Ok(edits)
+}
+
+/// The edits that rename a column of `item`, and that bind again each view and rule with that name in its values, as
+/// `to_jsonb` of a whole row has.
+pub(super) fn rename_column(catalog: &Catalog, item: &Item, column: usize, to: &str) -> Result<Vec<Edit>> {
+    let change = Edit::Names(NameEdit::RenameColumn { relation: item.name().into(), column, to: to.into() });
+    let mut after = catalog.clone();
+    after.edit(&change)?;
+    let meaning = |catalog: &Catalog, id| {
+        let view = catalog.view(id)?;
+        let bound = with_view_syntax(&view.sql, view.materialized, |text| bind_query(&catalog.known_to(view), text));
+        Some(bound.ok()?.query.relation)
+    };
+    let (_, dependents) = affected_views(catalog, |view| {
+        view.dependencies.contains(item.name()) && meaning(catalog, view.id) != meaning(&after, view.id)
+    });
+    let refusal = format!("cannot rename a column of \"{}\" because other objects depend on it", item.name());
+    let mut edits = with_dependents(catalog, change, dependents, &refusal)?;
+    if let Some(table) = item.as_table() {
+        edits.extend(follow_change(catalog, &after, table)?);
+    }
+    Ok(edits)
 }
 
 /// The views for which `is_stale` holds and those that depend on them, as a set of names and in the catalog's order.
@@ -78,7 +115,8 @@ fn with_dependents(
             edits.push(Edit::Replace(Arc::new(view)));
             continue;
         }
-        let bind = |syntax: &_| bind_again(dependent, syntax, catalog, &draft);
+        // The draft's copy has followed any renaming.
+        let bind = |syntax: &_| bind_again(draft.view(dependent.id).unwrap_or(dependent), syntax, &draft);
         let view = with_view_syntax(&dependent.sql, dependent.materialized, bind).map_err(|error| {
             Error::new(Code::DependentObjects, refusal)
                 .with_detail(format!("View \"{}\" would fail: {error}.", dependent.name))
@@ -99,13 +137,15 @@ fn lists_labels(view: &View, definition: &EnumType) -> bool {
     let is_it = |expr: &Expr| expr.ty().enum_type().is_some_and(|known| known.id() == definition.id());
     let parses = |expr: &Expr| matches!(expr, Expr::Call(Function::Cast, from, _) if is_it(expr) && from[0].ty().enum_type().is_none());
     let sql = view.sql.to_lowercase();
+    let names_it = view.resolution.types.values().any(|named| named.id() == definition.id());
     ["enum_range", "enum_first", "enum_last"].iter().any(|function| sql.contains(function))
+        || names_it && ["try_cast", "pg_input_is_valid"].iter().any(|function| sql.contains(function))
         || view.relation.parts().into_iter().flat_map(|part| part.operator().exprs()).any(|expr| expr.any(&parses))
 }
 
 /// Binds the stored text of `view` again. Fails if the text no longer gives the view's columns.
 pub fn bind_stored_text(catalog: &Catalog, view: &View) -> Result<Relation> {
-    let bound = with_view_syntax(&view.sql, view.materialized, |syntax| bind_again(view, syntax, catalog, catalog));
+    let bound = with_view_syntax(&view.sql, view.materialized, |syntax| bind_again(view, syntax, catalog));
     let layouts = |view: &View| Vec::from_iter(view.relation.types().iter().map(|ty| ty.layout()));
     let differs = || invalid(Doubt::OtherColumns.cause());
     let bound = bound.and_then(|bound| (layouts(&bound) == layouts(view)).then_some(bound).ok_or_else(differs));
@@ -114,20 +154,30 @@ pub fn bind_stored_text(catalog: &Catalog, view: &View) -> Result<Relation> {
     bound.map(|bound| bound.relation).map_err(explain)
 }
 
-/// Binds a dependent view against the catalog `after` the replacement. A view's text lacks its list of column names, so
-/// that list is recovered by comparing the view's names with those of its query.
-fn bind_again(view: &View, syntax: &ViewSyntax, before: &Catalog, after: &Catalog) -> Result<View> {
-    let fields_in = |catalog: &Catalog| {
-        let (query, relations) = bind_query(&catalog.known_to(view), syntax)?;
-        let reads_no_more = relations.values().all(|name| view.dependencies.contains(name));
-        reads_no_more.then_some(query.fields).ok_or_else(|| invalid("it would read what it has not read so far"))
+/// Binds the text of `view` against a `catalog` in which what it reads may have been replaced.
+fn bind_again(view: &View, syntax: &ViewSyntax, catalog: &Catalog) -> Result<View> {
+    check_lost_columns(view, syntax, catalog)?;
+    let bound = bind_text(catalog, view, syntax)?;
+    let reads_no_more = bound.dependencies.is_subset(&view.dependencies);
+    reads_no_more.then_some(bound).ok_or_else(|| invalid("it would read what it has not read so far"))
+}
+
+/// Fails if the answer of `view` depends on a column that a view in `catalog` has just lost, even if only by way of `*`.
+fn check_lost_columns(view: &View, syntax: &ViewSyntax, catalog: &Catalog) -> Result<()> {
+    let has_lost = |(name, known): (&String, &Vec<KnownColumn>)| {
+        let located = catalog.get(name).into_iter().flat_map(|read| view.resolution.known_columns(read));
+        located.zip(known).any(|((_, position), known)| position.is_none() && known.present.is_some())
     };
-    let own = fields_in(before)?;
-    let new = fields_in(after)?;
-    let renamed =
-        view.fields.iter().zip(&own).rposition(|(given, own)| given.name != own.name).map_or(0, |last| last + 1);
-    if !own[..renamed].iter().map(|field| &field.name).eq(new.iter().take(renamed).map(|field| &field.name)) {
-        return Err(invalid("the names that it gives to its columns would go to others"));
+    if !view.resolution.view_columns.iter().any(has_lost) {
+        return Ok(());
     }
-    bind_text(after, view, syntax, &view.fields[..renamed])
+    let known = catalog.known_to(view);
+    let mut binder = Binder::new(&known, QueryParameters::Given(&[]));
+    binder.lost_columns = Some(Vec::new());
+    let read = read_columns(&binder.query(&syntax.statement.query)?.relation);
+    let first_read = |lost: &Arc<Table>| {
+        read.iter().find(|(table, _)| *table == lost.id).map(|&(_, column)| lost.fields[column].name.clone())
+    };
+    let missing = binder.lost_columns.iter().flatten().find_map(first_read);
+    missing.map_or(Ok(()), |name| Err(Error::new(Code::UndefinedColumn, format!("column \"{name}\" does not exist"))))
 }

@@ -10,9 +10,10 @@ use itertools::Itertools;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
+use super::rules::RulePlace;
 use super::{create, invalid, options};
 use crate::algebra::equality::is_canonical;
-use crate::bind::{Binder, QueryParameters};
+use crate::bind::Binder;
 use crate::errors::{no_sequences, refuse_any, unsupported};
 use crate::parse::TYPE_OF_QUERY;
 use crate::{Statement, names, types};
@@ -101,8 +102,8 @@ pub(super) fn add_column(catalog: &Catalog, table: &mut Table, column: &ast::Col
 }
 
 pub(super) fn set_default(catalog: &Catalog, table: &mut Table, column: usize, syntax: &ast::Expr) -> Result<()> {
-    let default = Binder::new(catalog, QueryParameters::Given(&[])).column_default(table, column, syntax)?;
-    match default {
+    let default = RulePlace::Default(column).bind(catalog, table, syntax)?;
+    match default.expr {
         Expr::Literal(Value::Null, _) => table.defaults.remove(&column),
         _ => table.defaults.insert(column, default.stored(syntax.to_string())?),
     };
@@ -131,10 +132,9 @@ fn add_check(
     check: &ast::CheckConstraint,
 ) -> Result<()> {
     refuse_any(&[(check.enforced == Some(false), "NOT ENFORCED")])?;
-    let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
-    let condition = binder.row_condition(&Arc::new(table.clone()), &check.expr, "CHECK")?.fold();
+    let condition = RulePlace::Check("").bind(catalog, table, &check.expr)?;
     let name = name.map(names::folded).unwrap_or_else(|| {
-        let column = condition.columns().into_iter().exactly_one().ok().map(|at| &*table.fields[at].name);
+        let column = condition.expr.columns().into_iter().exactly_one().ok().map(|at| &*table.fields[at].name);
         let stem = [split_name(&table.name).1].into_iter().chain(column).chain(["check"]).join("_");
         let mut candidates = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
         candidates.find(|name| !table.checks.contains_key(name)).expect("the candidates never end")

@@ -1,10 +1,10 @@
 //! `CREATE VIEW` and `CREATE MATERIALIZED VIEW`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Item, NameResolution, View};
-use deltaflow_model::{BinderVersion, Code, Error, Field, Result, ViewId};
+use deltaflow_catalog::{Catalog, FinalWindows, Item, NameResolution, View};
+use deltaflow_model::{BinderVersion, Code, Error, Result, ViewId};
 use deltaflow_plan::{check_cost, check_heights};
 use sqlparser::ast::{self, Ident, ViewColumnDef};
 
@@ -42,32 +42,44 @@ pub(crate) fn create_view(catalog: &Catalog, written: &ViewSyntax) -> Result<Sta
     }
 }
 
-/// Binds a view's query, and also returns the full name of each table and view by the name that it is mentioned by.
+/// A view's query, with what the binder has learned of it.
+pub(super) struct BoundViewQuery {
+    pub query: Query,
+    pub resolution: NameResolution,
+    pub windows: Option<FinalWindows>,
+}
+
 pub(super) fn bind_query(
     catalog: &Catalog,
     ViewSyntax { statement, is_final, .. }: &ViewSyntax,
-) -> Result<(Query, BTreeMap<Vec<String>, String>)> {
+) -> Result<BoundViewQuery> {
     let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
     let query = if *is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
-    Ok((query, binder.mentions))
+    let resolution = NameResolution {
+        relations: binder.mentions,
+        view_columns: binder.view_columns,
+        types: binder.named_types,
+        lateness_as_of: catalog.resolution().lateness_as_of.or(binder.limits_since),
+        ..catalog.resolution().clone()
+    };
+    Ok(BoundViewQuery { query, resolution, windows: binder.windows })
 }
 
-/// Binds the text of `view` against `catalog`, and gives its first columns the names of these `fields`.
-pub(super) fn bind_text(catalog: &Catalog, view: &View, written: &ViewSyntax, fields: &[Field]) -> Result<View> {
+/// Binds the text of `view` against `catalog`, so that its names mean what they meant. Its columns keep theirs.
+pub(super) fn bind_text(catalog: &Catalog, view: &View, written: &ViewSyntax) -> Result<View> {
     let column = |name: &str| ViewColumnDef { name: Ident::with_quote('"', name), data_type: None, options: None };
     let mut written = written.clone();
-    written.statement.columns = fields.iter().map(|field| column(&field.name)).collect();
+    written.statement.columns = view.fields.iter().map(|field| column(&field.name)).collect();
     bind_view(&catalog.known_to(view), &view.name, &written).map(|view| catalog.on_whole_tables(view))
 }
 
 pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> Result<View> {
     let ViewSyntax { statement, text, is_final } = written;
-    let (Query { relation, mut fields, order, .. }, relations) = bind_query(catalog, written)?;
-    let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
-    is_final.then(|| binder.final_query(&statement.query)).transpose()?;
+    let BoundViewQuery { query: Query { relation, mut fields, order, .. }, resolution, windows } =
+        bind_query(catalog, written)?;
     let relation = limit_drift(catalog, &relation);
-    let dependencies: BTreeSet<String> = relations.values().cloned().collect();
+    let dependencies: BTreeSet<String> = resolution.relations.values().cloned().collect();
     if statement.columns.len() > fields.len() {
         return Err(syntax("CREATE VIEW specifies more column names than columns"));
     }
@@ -90,10 +102,10 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> 
         order,
         table_widths: tables.map(|table| (table.id, table.fields.len())).collect(),
         dependencies,
-        resolution: NameResolution { relations, ..catalog.resolution().clone() },
+        resolution,
         emits_final: *is_final,
         bound_by: BinderVersion::CURRENT,
         doubt: None,
-        windows: binder.windows,
+        windows,
     })
 }

@@ -9,7 +9,7 @@
 
 mod indexes;
 mod keywords;
-mod read_columns;
+pub(crate) mod read_columns;
 mod rows;
 
 use std::sync::LazyLock;

@@ -6,7 +6,7 @@ use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::TableId;
 
 /// Each column that `query` reads, as its table and its position there. A column that only breaks ties is left out.
-pub(super) fn read_columns(query: &Relation) -> BTreeSet<(TableId, usize)> {
+pub(crate) fn read_columns(query: &Relation) -> BTreeSet<(TableId, usize)> {
     let all = |relation: &Relation| BTreeSet::from_iter(0..relation.width());
     let mut read = BTreeSet::new();
     let mut visited = HashSet::new();

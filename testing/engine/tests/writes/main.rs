@@ -9,6 +9,7 @@ mod definition_races;
 mod expiry;
 mod grammar;
 mod isolation;
+mod kept_meanings;
 mod large_writes;
 mod options;
 mod pair;

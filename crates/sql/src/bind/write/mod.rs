@@ -66,7 +66,9 @@ impl Binder<'_> {
     pub(crate) fn row_condition(&mut self, table: &Arc<Table>, condition: &ast::Expr, construct: &str) -> Result<Expr> {
         let target = Target { table: table.clone(), name: split_name(&table.name).1.into() };
         let condition = self.in_new_level(Clause::From, |binder| {
-            let (rows, scope) = binder.rows_named(&target, &target.name, Operator::Table(table.clone()).into())?;
+            let (rows, mut scope) = binder.rows_named(&target, &target.name, Operator::Table(table.clone()).into())?;
+            let present = binder.catalog.table(table.id).into_iter().flat_map(|table| &table.fields);
+            scope.ranges[0].present_names = present.map(|field| field.name.clone()).collect();
             binder.level().scope = scope;
             Ok(rows.place(Expr::and(binder.optional_condition(Some(condition), Clause::Where)?)))
         })?;

@@ -9,11 +9,14 @@
 mod prints;
 mod rules;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Doubt, Edit, Item, SuspensionCause, View};
+use deltaflow_catalog::{Catalog, Doubt, Edit, Item, NameResolution, SuspensionCause, View};
+use deltaflow_ir::Relation;
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Error, ViewId};
+use deltaflow_model::{CommitTime, Error, ViewId};
+use deltaflow_scalar::postgres::have_same_columns;
 
 use self::prints::{LostQuotes, constants_of_query};
 use super::archive::check_replacement;
@@ -85,28 +88,53 @@ fn rebind_view(old: &View, before: &Catalog, draft: &Catalog) -> Result<View, Ob
         return Err(doubt.into());
     }
     let bind = |syntax: &ViewSyntax| {
-        if let Some(lost) = LostQuotes::possible_in(&old.sql) {
-            // The views beneath must have their former forms, since a plain one is part of this one's.
-            let relation = limit_drift(before, &bind_query(&before.known_to(old), syntax)?.0.relation);
+        let old = &with_lateness_recovered(old, syntax, before);
+        if let Some(lost) = LostQuotes::possible_in(&old.sql).filter(|_| old.bound_by.may_have_printed()) {
+            let relation = bind_as_before(old, syntax, before)?;
             let is_faithful = match lost {
-                LostQuotes::OfConstant => constants_of_query(&old.relation).are_among(&constants_of_query(&relation)),
+                LostQuotes::OfConstant => {
+                    constants_of_query(&old.relation).agree_with(&old.sql, &constants_of_query(&relation))
+                }
                 LostQuotes::OfName => meaning_of(&old.relation) == meaning_of(&relation),
             };
             if !is_faithful {
                 return Ok(None);
             }
         }
-        bind_text(draft, old, syntax, &old.fields).map(Some)
+        bind_text(draft, old, syntax).map(Some)
     };
     let view = with_view_syntax(&old.sql, old.materialized, bind)?.ok_or(Doubt::Misprinted)?;
     if !view.dependencies.is_subset(&old.dependencies) {
         return Err(Doubt::Misprinted.into());
     }
-    if !view.fields.iter().map(|field| field.ty).eq(old.fields.iter().map(|field| field.ty)) {
+    if !have_same_columns(&old.fields, &view.fields) {
         return Err(Doubt::OtherColumns.into());
     }
     check_replacement(draft, &view)?;
     Ok(view)
+}
+
+/// The views beneath `old` have their former forms in the catalog `before`, and a plain one is part of its stored form.
+fn bind_as_before(old: &View, syntax: &ViewSyntax, before: &Catalog) -> Result<Relation, Error> {
+    Ok(limit_drift(before, &bind_query(&before.known_to(old), syntax)?.query.relation))
+}
+
+/// Releases before 0.4.0 did not record which lateness a final view waits for. It is the latest that gives the constants of
+/// the stored form, or else the present one.
+fn with_lateness_recovered(old: &View, syntax: &ViewSyntax, before: &Catalog) -> View {
+    let tables = before.tables_read_by(old).into_iter().filter(|_| old.is_final() && !old.bound_by.records_names());
+    let longer = tables.flat_map(|table| table.former_limits.iter().filter(|limits| limits.lateness > table.lateness));
+    let times = BTreeSet::from_iter(longer.map(|limits| Some(CommitTime(limits.until.0 - 1))));
+    let as_of = |&lateness_as_of: &Option<CommitTime>| View {
+        resolution: NameResolution { lateness_as_of, ..old.resolution.clone() },
+        ..old.clone()
+    };
+    let is_as_stored = |view: &View| {
+        let bound = bind_as_before(view, syntax, before);
+        bound.is_ok_and(|bound| constants_of_query(&old.relation).are_among(&constants_of_query(&bound)))
+    };
+    let candidates = [&None].into_iter().filter(|_| !times.is_empty()).chain(times.iter().rev());
+    candidates.map(as_of).find(is_as_stored).unwrap_or_else(|| old.clone())
 }
 
 /// Runs `bind`, and treats a bug that it meets as a refusal of the text.

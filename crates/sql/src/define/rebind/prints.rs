@@ -24,7 +24,6 @@ pub(super) enum LostQuotes {
 impl LostQuotes {
     /// What `sql` may have lost. `None` means that it says what was written, or else cannot be parsed at all.
     pub(super) fn possible_in(sql: &str) -> Option<Self> {
-        let is_doubtful = |text: &str, quote| text.contains(quote) || text.ends_with('\\');
         let mut lost = None;
         for token in tokens(sql) {
             lost = lost.max(match token {
@@ -42,6 +41,11 @@ impl LostQuotes {
     }
 }
 
+/// Whether a print of this `text`, between two of this `quote`, may stand for another.
+fn is_doubtful(text: &str, quote: char) -> bool {
+    text.contains(quote) || text.ends_with('\\')
+}
+
 /// How often each constant occurs in a bound form.
 #[derive(Default)]
 pub(super) struct ConstantCounts(BTreeMap<Value, usize>);
@@ -50,6 +54,25 @@ impl ConstantCounts {
     /// Whether `others` has each of these at least as often. A later binder may add constants, but a misprint loses one.
     pub(super) fn are_among(&self, others: &Self) -> bool {
         self.0.iter().all(|(value, count)| others.0.get(value) >= Some(count))
+    }
+
+    /// Whether `sql`, which is now bound to the constants `bound`, can be trusted to have given these. A corrected binder may
+    /// change any constant, so it is enough that each text which a print could have damaged is here as `sql` has it.
+    pub(super) fn agree_with(&self, sql: &str, bound: &Self) -> bool {
+        let mut doubtful = Self::default();
+        for token in tokens(sql) {
+            match token {
+                Token::Whitespace(Whitespace::SingleLineComment { .. }) => return self.are_among(bound),
+                Token::SingleQuotedString(text) | Token::NationalStringLiteral(text) if is_doubtful(&text, '\'') => {
+                    doubtful.add(&Value::from(&*text));
+                }
+                _ => {}
+            }
+        }
+        let has_quote = |value: &Value| matches!(value, Value::Bytes(bytes) if bytes.contains(&b'\''));
+        let quoted =
+            Self(self.0.iter().filter(|(it, _)| has_quote(it)).map(|(it, &count)| (it.clone(), count)).collect());
+        self.are_among(bound) || doubtful.are_among(self) && quoted.are_among(bound)
     }
 
     fn add(&mut self, value: &Value) {
