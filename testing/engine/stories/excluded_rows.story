@@ -19,6 +19,7 @@ CREATE MATERIALIZED VIEW padded AS
 SELECT id, desk FROM answers a LEFT JOIN agents ON agent = answer::int JOIN fields f ON f.field = a.field WHERE holds = 'agent'
 ---
 09:00 fenced +1 (1, billing)
+09:00 fenced +1 error: invalid input syntax for type integer: "call back"
 09:00 listed +1 (1, billing)
 09:00 padded +1 (1, billing)
 09:00 two_casts +1 (1, billing)
@@ -46,30 +47,22 @@ SELECT field, (SELECT sum(6 / (f.field - 2 * a.id)) FROM answers a WHERE a.field
 UPDATE fields SET holds = 'agent' WHERE field = 2
 ---
 09:00 best +1 error: invalid input syntax for type integer: "call back"
-09:00 fenced +1 error: invalid input syntax for type integer: "call back"
 09:00 found +1 error: invalid input syntax for type integer: "call back"
 09:00 listed +1 error: invalid input syntax for type integer: "call back"
-09:00 missed +1 (2)
 09:00 missed +1 error: invalid input syntax for type integer: "call back"
 09:00 padded +1 error: invalid input syntax for type integer: "call back"
-09:00 shares +1 (2, -3)
 09:00 shares +1 error: division by zero
-09:00 summed +1 (2, null)
 09:00 summed +1 error: invalid input syntax for type integer: "call back"
 09:00 two_casts +1 error: invalid input syntax for type integer: "call back"
 
 UPDATE fields SET holds = 'prose' WHERE field = 2
 ---
 09:00 best -1 error: invalid input syntax for type integer: "call back"
-09:00 fenced -1 error: invalid input syntax for type integer: "call back"
 09:00 found -1 error: invalid input syntax for type integer: "call back"
 09:00 listed -1 error: invalid input syntax for type integer: "call back"
-09:00 missed -1 (2)
 09:00 missed -1 error: invalid input syntax for type integer: "call back"
 09:00 padded -1 error: invalid input syntax for type integer: "call back"
-09:00 shares -1 (2, -3)
 09:00 shares -1 error: division by zero
-09:00 summed -1 (2, null)
 09:00 summed -1 error: invalid input syntax for type integer: "call back"
 09:00 two_casts -1 error: invalid input syntax for type integer: "call back"
 

@@ -7,8 +7,15 @@ use std::ops::RangeInclusive;
 use deltaflow_model::{Type, word_to_float};
 use deltaflow_scalar::{Expr, Function, MathFunction};
 
+use crate::exprs::fails_itself;
+
 /// Results within this range are far from underflow and overflow, however they are rounded.
 const ORDINARY: RangeInclusive<f64> = 1e-200..=1e200;
+
+/// Like [`Expr::can_fail`], without the parts that [stay in range](stays_in_range).
+pub(super) fn may_really_fail(expr: &Expr) -> bool {
+    expr.can_fail() && (expr.children().any(may_really_fail) || fails_itself(expr) && !stays_in_range(expr))
+}
 
 /// Whether `expr` is a division of floats, or a cast of one to an integer, that succeeds whenever its operands do.
 pub(super) fn stays_in_range(expr: &Expr) -> bool {

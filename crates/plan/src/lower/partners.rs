@@ -1,19 +1,19 @@
 //! Keeps a row that a join would remove from making the query fail before that join is made.
 //!
-//! Lowering leaves an expression that can fail above the joins where it can. But a join's key, an aggregate's argument
-//! or the length of a series is computed *early*, whatever joins follow. This pass runs before lowering. It finds the
+//! Most errors travel with their rows (`carried/`). But a key of a join, a grouping or an order, and the argument of a
+//! window function, are computed *early*, whatever joins follow. This pass runs before lowering. It finds the
 //! *partners* of the rows that such an expression reads, which are the relations that they must match to reach the
 //! answer. A row on which the expression fails is then let through only if it has a match in each partner:
 //!
 //! ```text
-//! stars LEFT JOIN (SELECT question, sum(reply::int) FROM replies GROUP BY 1) USING (question)
+//! stars JOIN replies USING (question) JOIN grades ON grade = reply::int
 //!
 //! replies   becomes   (replies WHERE reply::int does not fail)
 //!                     UNION ALL (replies WHERE reply::int fails) SEMI JOIN stars USING (question)
 //! ```
 //!
-//! Only the failing rows and the partners' keys are stored for this. Arithmetic that can only overflow is left alone,
-//! since nearly every query has some. See `journal/errors-of-excluded-rows.md`.
+//! Only the failing rows and the partners' keys are stored for this. A join's condition that can only overflow is guarded
+//! only within a subquery, since many joins have one. See `journal/errors-of-excluded-rows.md`.
 //!
 //! Invariant: a partner has at least the rows of the relation that it stands for, and nothing in it can fail. So only
 //! rows that cannot affect the answer are dropped, and two failing rows never hide each other.
@@ -26,7 +26,7 @@ use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Function};
 
 use super::barriers;
-use super::magnitudes::stays_in_range;
+use super::magnitudes::{may_really_fail, stays_in_range};
 use super::request::guards;
 use crate::exprs::{as_equality, can_fail, columns_of, conjuncts, fails_itself};
 
@@ -45,7 +45,7 @@ pub(super) fn drop_failing_strays(relation: &Relation) -> Relation {
     let mut at_risk = HashSet::new();
     for part in parts {
         let is_below = part.operator().inputs().into_iter().any(|input| at_risk.contains(input));
-        if is_below || part.operator().exprs().into_iter().any(can_fail_beyond_overflow) {
+        if is_below || part.operator().exprs().into_iter().any(may_really_fail) {
             at_risk.insert(part.clone());
         }
     }
@@ -61,7 +61,7 @@ pub(super) fn drop_failing_strays(relation: &Relation) -> Relation {
 struct StraySearch {
     /// The parts that are rewritten once for all their readers, and so without regard to them.
     barriers: HashSet<Relation>,
-    /// The parts that have, or read a part that has, an expression that can fail other than by overflow.
+    /// The parts that have, or read a part that has, an expression that can fail.
     at_risk: HashSet<Relation>,
     done: HashMap<Relation, Relation>,
 }
@@ -264,9 +264,9 @@ fn computed_by(operator: &Operator, input: &Relation) -> Vec<Expr> {
 }
 
 impl Computation {
-    /// Whether some row may make the computation fail, at any time and other than by overflow.
+    /// Whether some row may make the computation fail, whatever the time.
     fn can_fail(&self) -> bool {
-        self.expr.as_ref().is_none_or(|expr| can_fail_beyond_overflow(expr) && !expr.mentions_now())
+        self.expr.as_ref().is_none_or(|expr| !timeless_risks(expr).is_empty())
     }
 
     /// Adds to `parts` what this computation asks of the side of a join whose columns pass `is_own`. So many `partners`
@@ -281,11 +281,18 @@ impl Computation {
             return parts.push(self);
         }
         // An expression of both sides waits for the join, unless it is the join's key.
-        let late_partners = if as_equality(expr).is_some() { usize::MAX } else { self.late_partners.min(partners) };
+        let is_key = as_equality(expr).is_some();
+        let outside = self.late_partners.min(partners);
         if fails_itself_beyond_overflow(expr) {
-            return parts.push(Self { expr: None, late_partners });
+            return parts.push(Self { expr: None, late_partners: if is_key { usize::MAX } else { outside } });
         }
         for operand in expr.children() {
+            let is_early = (is_key || self.late_partners == usize::MAX) && can_fail_beyond_overflow(operand);
+            let late_partners = match is_early {
+                true => usize::MAX,
+                false if is_key || can_fail_beyond_overflow(operand) => outside,
+                false => continue,
+            };
             Self { expr: Some(operand.clone()), late_partners }.divide(is_own, partners, parts);
         }
     }
@@ -344,7 +351,8 @@ impl Surroundings {
         let Some(late_partners) = self.at_risk().map(|computation| computation.late_partners).max() else {
             return rows;
         };
-        let at_risk: Option<BTreeSet<&Expr>> = self.at_risk().map(|computation| computation.expr.as_ref()).collect();
+        let at_risk: Option<Vec<&Expr>> = self.at_risk().map(|computation| computation.expr.as_ref()).collect();
+        let at_risk = at_risk.map(|exprs| BTreeSet::from_iter(exprs.into_iter().flat_map(timeless_risks)));
         let only_risk = at_risk.as_ref().filter(|exprs| exprs.len() == 1).and_then(|exprs| exprs.first().copied());
         let is_failing = match &at_risk {
             Some(exprs) => Expr::or(exprs.iter().map(|&expr| fails(expr))),
@@ -445,6 +453,15 @@ impl Partner {
 
     fn has_all(&self, expr: &Expr) -> bool {
         expr.columns().into_iter().all(|column| self.has(column))
+    }
+}
+
+/// The largest parts of `expr` that can fail, and that do not mention `now()`.
+fn timeless_risks(expr: &Expr) -> Vec<&Expr> {
+    match expr.mentions_now() {
+        _ if !may_really_fail(expr) => Vec::new(),
+        true => expr.children().flat_map(timeless_risks).collect(),
+        false => vec![expr],
     }
 }
 

@@ -2,8 +2,7 @@
 //!
 //! Each module has one rule, and states the conditions under which it is exact. See `journal/quadratic-plans.md`.
 //!
-//! Invariant: a rule changes neither the rows of a query nor how its ties are broken. Nor does it make a row without a match fail,
-//! other than where a time plus an interval of the row leaves the calendar.
+//! Invariant: a rule changes neither the rows of a query nor how its ties are broken. Nor does it make a row without a match fail.
 
 mod ages;
 mod arrays;

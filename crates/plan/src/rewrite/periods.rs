@@ -13,7 +13,7 @@ use super::differences::bounds_of_difference;
 use super::prefixes::bounds_of_prefix;
 use super::sides::{SideSplit, are_alike, is_integer, is_less};
 use crate::clock::is_instant;
-use crate::exprs::{as_column, call, conjuncts, simplify};
+use crate::exprs::{as_column, call, case, conjuncts, simplify};
 use crate::ties::{MAX_TERMS, terms as size};
 
 /// Some of the pairs of a join.
@@ -34,7 +34,7 @@ pub(crate) fn implied_bounds(terms: &[Expr], split: usize, nullable: &[bool]) ->
 }
 
 /// Restates the bounds among `terms` so that a row without a match cannot make them overflow, or else leaves them out.
-/// Integers saturate, which changes a bound only where the original term fails. Times are left as they are.
+/// Integers saturate, and a time that fails leaves its end open. That changes a bound only where the original term fails.
 pub(crate) fn without_overflow(terms: Vec<Expr>, split: usize) -> Vec<Expr> {
     let saturate = |part: &mut Expr| {
         let Expr::Call(function @ (Function::Add | Function::Subtract), operands, ty) = &*part else { return };
@@ -49,8 +49,13 @@ pub(crate) fn without_overflow(terms: Vec<Expr>, split: usize) -> Vec<Expr> {
             return Some(term);
         }
         term.children_mut().for_each(saturate);
-        let is_safe = term.children().all(|operand| !operand.can_fail() || is_instant(operand.ty()));
-        is_safe.then_some(term)
+        let Expr::Call(Function::Compare(how), operands, _) = &mut term else { return None };
+        let ends = if is_less(*how) { [i64::MIN, i64::MAX] } else { [i64::MAX, i64::MIN] };
+        for (time, end) in operands.iter_mut().zip(ends).filter(|(it, _)| it.can_fail() && is_instant(it.ty())) {
+            *time =
+                case(time.clone().failure().test_null(), time.clone().or_null(), Expr::Literal(end.into(), time.ty()));
+        }
+        (!term.can_fail()).then_some(term)
     };
     terms.into_iter().filter_map(restated).collect()
 }

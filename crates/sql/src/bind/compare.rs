@@ -234,7 +234,9 @@ impl Binder<'_> {
         let low = self.row(low)?;
         let high = self.row(high)?;
         let copy = self.copy_row(&value)?;
-        Ok(Expr::and([self.compare_rows(copy, Comparison::Ge, low)?, self.compare_rows(value, Comparison::Le, high)?]))
+        let tests = [self.compare_rows(copy, Comparison::Ge, low)?, self.compare_rows(value, Comparison::Le, high)?];
+        // To PostgreSQL this is only a short way to write the two comparisons.
+        Ok(Expr::and(tests.map(|test| self.marked_as_written(test))))
     }
 
     fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {

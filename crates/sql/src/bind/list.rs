@@ -2,7 +2,9 @@
 //! `ORDER BY` of their own they take the order of their input, and where that leaves a choice, the order of their
 //! values.
 //!
-//! Invariant: the lists of one group break ties in the same way, so their elements pair up as the rows do.
+//! Invariant: the lists of one group and one order break ties alike, so their elements pair up as the rows do.
+
+use std::collections::BTreeMap;
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Layout, Result, Type};
@@ -134,35 +136,42 @@ impl Binder<'_> {
             .cast(json_type, Coercion::Explicit)
     }
 
-    /// If the query has lists of different values, makes each of them break its ties by all those values.
+    /// Makes the lists that ask for the same order break its ties in the same way, by all their values.
     pub(super) fn align_lists(&mut self) -> Result<()> {
         let Level { lists, aggregates, .. } = self.level();
-        if lists.values().map(|list| &list.written).all_equal() {
-            return Ok(());
-        }
-        let mut shared = Vec::new();
-        let mut digests = Vec::new();
-        for (call, list) in aggregates.iter().filter_map(|(variable, call)| Some((call, lists.get(variable)?))) {
-            // A value is computed only for the rows that its own list takes, and only that list reports its errors.
-            let [value, written] = [&list.value, &list.written]
-                .map(|argument| Aggregate { argument: argument.clone(), ..call.clone() }.filtered_argument().or_null());
-            if value.ty().layout() == Layout::Word {
-                shared.push(value.list_key(false, false));
-            } else {
-                shared.push(Expr::call(
-                    "left",
-                    vec![value.list_key(false, false), Expr::number(SHARED_KEY_CHARACTERS)?],
-                )?);
-                digests.push(Expr::call("md5", vec![written])?.list_key(false, false));
-            }
-        }
-        if !digests.is_empty() {
-            shared.push(Expr::call("md5", vec![Expr::parse("", Type::Text)?.list_entry(digests)])?);
-        }
+        let mut by_order: BTreeMap<&[Expr], Vec<(&mut Aggregate, &ListCall)>> = BTreeMap::new();
         for (call, list) in aggregates.iter_mut().filter_map(|(variable, call)| Some((call, lists.get(variable)?))) {
-            call.argument =
-                list.written.clone().list_entry(list.keys.iter().chain(&shared).unique().cloned().collect());
+            by_order.entry(&list.keys).or_default().push((call, list));
+        }
+        for (keys, alike) in by_order {
+            if !alike.iter().map(|(_, list)| &list.written).all_equal() {
+                let keys = Vec::from_iter(keys.iter().cloned().chain(shared_keys(&alike)?).unique());
+                alike
+                    .into_iter()
+                    .for_each(|(call, list)| call.argument = list.written.clone().list_entry(keys.clone()));
+            }
         }
         Ok(())
     }
+}
+
+/// Sort keys that tell apart any two rows that differ in one of the `lists`.
+fn shared_keys(lists: &[(&mut Aggregate, &ListCall)]) -> Result<Vec<Expr>> {
+    let mut keys = Vec::new();
+    let mut digests = Vec::new();
+    for (call, list) in lists {
+        // A value is computed only for the rows that its own list takes, and only that list reports its errors.
+        let [value, written] = [&list.value, &list.written]
+            .map(|argument| Aggregate { argument: argument.clone(), ..(*call).clone() }.filtered_argument().or_null());
+        if value.ty().layout() == Layout::Word {
+            keys.push(value.list_key(false, false));
+        } else {
+            keys.push(Expr::call("left", vec![value.list_key(false, false), Expr::number(SHARED_KEY_CHARACTERS)?])?);
+            digests.push(Expr::call("md5", vec![written])?.list_key(false, false));
+        }
+    }
+    if !digests.is_empty() {
+        keys.push(Expr::call("md5", vec![Expr::parse("", Type::Text)?.list_entry(digests)])?);
+    }
+    Ok(keys)
 }

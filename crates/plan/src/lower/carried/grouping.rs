@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 
 use deltaflow_ir::{Aggregate, AggregateFunction, Edge, Fold, Framed, Framing, Operator, Relation, Window};
-use deltaflow_model::{Code, Type};
+use deltaflow_model::{Code, SortKey, Type};
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 
 use super::rows::{CarriedRows, DeferredRows, can_travel};
-use super::{ErrorCarrier, InPlace};
+use super::{ErrorCarrier, InPlace, excludes_rows};
 use crate::exprs::{call, columns_of, fails_itself, inline, intern};
+use crate::lower::magnitudes::stays_in_range;
 use crate::lower::partners::can_fail_beyond_overflow;
 
 impl ErrorCarrier {
@@ -70,15 +71,23 @@ impl ErrorCarrier {
     }
 
     pub(super) fn defer_distinct(&mut self, input: &Relation) -> Option<DeferredRows> {
-        let carried = self.carried(input, &(0..input.width()).collect(), true);
-        let rows = distinct_with_doubt(carried.rows.clone(), input.width(), carried.error_of(None)?);
-        let mut distinct = DeferredRows::of(rows, true);
-        let doubt = remaining_doubt(distinct.columns.pop()?);
-        distinct.doubt(doubt);
+        let input = self.deferred_input(input, &(0..input.width()).collect());
+        let (rows, doubt) = input.with_doubt(true);
+        // A constant is no key, so that the `true` of an `EXISTS` does not hide that the others are unique.
+        let mut keys = Vec::new();
+        let key = |expr: Expr| match expr {
+            Expr::Literal(..) => expr,
+            _ => Expr::Column(intern(&mut keys, expr.clone()), expr.ty()),
+        };
+        let columns = input.columns.into_iter().map(key).collect();
+        let rows = distinct_with_doubt(rows, keys, doubt?);
+        let mut distinct = DeferredRows { columns, ..DeferredRows::of(rows.clone(), true) };
+        distinct.doubt(remaining_doubt(rows.column(rows.width() - 1)));
         Some(distinct)
     }
 
-    /// A doubtful row competes like any other. It does not matter if it loses, unless an offset counts it.
+    /// A doubtful row competes like any other. It does not matter if it loses, unless an offset counts it. A row whose
+    /// sort key fails might have won, so it comes first and is doubtful.
     pub(super) fn defer_top(
         &mut self,
         input: &Relation,
@@ -89,11 +98,21 @@ impl ErrorCarrier {
     ) -> Option<DeferredRows> {
         let differing = Vec::from_iter((0..input.width()).filter(|column| !window.group.contains(column)));
         let takes_doubts = offset == 0 && !differing.iter().any(|column| in_place.contains(column));
-        let carried = self.carried(input, &(in_place | &window.keys()), takes_doubts).if_any_error()?;
-        let doubt = carried.error_of(None);
-        let rows = Operator::Top { input: carried.rows, window: window.clone(), offset, limit }.into();
+        let waits_for_order = takes_doubts && !window.group.is_empty() && !excludes_rows(input);
+        let keys = if waits_for_order { window.group.iter().copied().collect() } else { window.keys() };
+        let carried = self.carried(input, &(in_place | &keys), takes_doubts).if_any_error()?;
+        let of_order = window.order.iter().filter_map(|key| carried.errors.get(&Some(key.column)).copied());
+        let of_order = of_order.unique().collect_vec();
+        let doubts = of_order.iter().chain(carried.errors.get(&None)).map(|&it| carried.rows.column(it)).collect_vec();
+
+        let order = of_order.into_iter().map(SortKey::ascending).chain(window.order.iter().copied()).collect();
+        let rows =
+            Operator::Top { input: carried.rows, window: Window { order, ..window.clone() }, offset, limit }.into();
         let mut top = CarriedRows { rows, ..carried }.deferred();
-        doubt.inspect(|doubt| top.spoil(differing, doubt));
+        for doubt in doubts {
+            top.spoil(differing.iter().copied(), &doubt);
+            top.doubt(doubt);
+        }
         Some(top)
     }
 
@@ -145,11 +164,16 @@ fn picked(fold: &mut Fold) -> Option<&mut usize> {
     if let Fold::Nth { column, .. } | Fold::Last { column, .. } = fold { Some(column) } else { None }
 }
 
-/// The distinct values of the first `keys` columns of `rows`, each followed by a text for [`remaining_doubt`].
-pub(super) fn distinct_with_doubt(rows: Relation, keys: usize, doubt: Expr) -> Relation {
-    let least =
-        Aggregate::new(AggregateFunction::Min, Expr::Coalesce(vec![doubt, Expr::Literal("".into(), Type::Text)]));
-    rows.aggregate((0..keys).collect(), vec![least])
+/// The distinct values of the `keys` of `rows`, and last a text for [`remaining_doubt`].
+pub(super) fn distinct_with_doubt(rows: Relation, mut keys: Vec<Expr>, doubt: Expr) -> Relation {
+    // An aggregate without keys would have a row even for no input.
+    if keys.is_empty() {
+        keys.push(Expr::boolean(true));
+    }
+    let count = keys.len();
+    keys.push(Expr::Coalesce(vec![doubt, Expr::Literal("".into(), Type::Text)]));
+    let least = Aggregate::new(AggregateFunction::Min, Expr::Column(count, Type::Text));
+    rows.project(keys).aggregate((0..count).collect(), vec![least])
 }
 
 /// The error of a distinct value that only doubtful rows have. One sure row is enough to settle it.
@@ -163,7 +187,7 @@ fn overflow_message(expr: &Expr) -> Option<String> {
         return None;
     }
     let mut types = BTreeSet::new();
-    expr.visit(&mut |part| types.extend(fails_itself(part).then(|| part.ty())));
+    expr.visit(&mut |part| types.extend((fails_itself(part) && !stays_in_range(part)).then(|| part.ty())));
     let is_number =
         |ty: &Type| matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_));
     match types.iter().exactly_one() {

@@ -130,18 +130,19 @@ impl ErrorCarrier {
         let right = self.deferred_input(&right, in_place);
         let (rows, doubt) = right.with_doubt(true);
 
-        let rows = rows.project(keys.iter().map(|key| inline(&key.right, &right.columns)).chain([doubt?]).collect());
-        let found = distinct_with_doubt(rows.clone(), keys.len(), rows.column(keys.len()));
+        let found =
+            distinct_with_doubt(rows, keys.iter().map(|key| inline(&key.right, &right.columns)).collect(), doubt?);
         let column = |at: usize| found.column(at).remap(|column| left.rows.width() + column);
         let equality = |(at, key): (usize, &Key)| {
             let function = if key.nulls_match { Function::Same } else { Function::Compare(Comparison::Eq) };
             Expr::Call(function, vec![inline(&key.left, &left.columns), column(at)], Type::Bool)
         };
         let on = keys.iter().enumerate().map(equality).chain(terms.iter().map(|term| inline(term, &left.columns)));
-        let doubt = remaining_doubt(column(keys.len()));
+        let least = column(found.width() - 1);
+        let doubt = remaining_doubt(least.clone());
         let is_kept = match kind {
-            JoinType::Semi => !column(keys.len()).test_null(),
-            _ => Expr::or([column(keys.len()).test_null(), !doubt.clone().test_null()]),
+            JoinType::Semi => !least.test_null(),
+            _ => Expr::or([least.test_null(), !doubt.clone().test_null()]),
         };
         let rows = left.guarded().join(found.clone(), JoinType::Left, Expr::and(on)).filter(is_kept);
         let mut kept = DeferredRows { rows, is_changed: true, ..left.clone() };

@@ -115,7 +115,7 @@ impl ErrorCarrier {
             Operator::Distinct { input } => self.defer_distinct(input),
             Operator::Top { input, window, offset, limit } => self.defer_top(input, window, *offset, *limit, in_place),
             Operator::Frames { input, framing } => self.defer_frames(input, framing, in_place),
-            Operator::Union { inputs } => self.defer_union(inputs, in_place),
+            Operator::Union { .. } => Some(self.carried(relation, in_place, true).deferred()),
             Operator::Series { input, count } => self.defer_series(input, *count, in_place),
             Operator::Recursion { seed, edges, on, next, all } => self.defer_edges([seed, edges], on, next, *all),
             _ => None,
@@ -129,22 +129,31 @@ impl ErrorCarrier {
     }
 
     /// The rows of `input` with their errors as data. They include the doubtful rows if the reader `takes_doubts`.
+    ///
+    /// A union stays a union of projections, which is how lowering knows an as-of join and breaks its ties.
     fn carried(&mut self, input: &Relation, in_place: &InPlace, takes_doubts: bool) -> CarriedRows {
-        self.deferred_input(input, in_place).carried(input, in_place, takes_doubts)
-    }
-
-    fn defer_union(&mut self, inputs: &[Relation], in_place: &InPlace) -> Option<DeferredRows> {
-        let branches = Vec::from_iter(inputs.iter().map(|input| self.carried(input, in_place, true)));
-        let slots = BTreeSet::from_iter(branches.iter().flat_map(|branch| branch.errors.keys().copied()));
-        slots.first()?;
-        let width = inputs[0].width();
-        let aligned = |CarriedRows { rows, errors, .. }: CarriedRows| {
-            let hidden =
-                slots.iter().map(|slot| errors.get(slot).map_or(Expr::null(Type::Text), |&at| rows.column(at)));
-            rows.clone().project(rows.columns().into_iter().take(width).chain(hidden).collect())
+        let Operator::Union { inputs } = input.operator() else {
+            return self.deferred_input(input, in_place).carried(input, in_place, takes_doubts);
         };
-        let rows = Operator::Union { inputs: branches.into_iter().map(aligned).collect() }.into();
-        Some(CarriedRows { rows, width, errors: slots.into_iter().zip(width..).collect(), is_changed: true }.deferred())
+        let branch = |branch| self.deferred_input(branch, in_place).carried(branch, in_place, takes_doubts);
+        let branches = Vec::from_iter(inputs.iter().map(branch));
+        let slots = BTreeSet::from_iter(branches.iter().flat_map(|branch| branch.errors.keys().copied()));
+        let is_changed = branches.iter().any(|branch| branch.is_changed);
+        let width = input.width();
+        let aligned = |CarriedRows { rows, errors, .. }: CarriedRows| {
+            let (rows, columns) = match rows.operator() {
+                Operator::Project { input, exprs } => (input.clone(), exprs.clone()),
+                _ => (rows.clone(), rows.columns()),
+            };
+            let hidden =
+                slots.iter().map(|slot| errors.get(slot).map_or(Expr::null(Type::Text), |&at| columns[at].clone()));
+            rows.project(columns[..width].iter().cloned().chain(hidden).collect())
+        };
+        let rows = match is_changed {
+            true => Operator::Union { inputs: branches.into_iter().map(aligned).collect() }.into(),
+            false => input.clone(),
+        };
+        CarriedRows { rows, width, errors: slots.into_iter().zip(width..).collect(), is_changed }
     }
 
     /// A row whose count fails makes one doubtful row, whose number has the error.

@@ -7,6 +7,7 @@ use deltaflow_scalar::Expr;
 
 use super::InPlace;
 use crate::exprs::intern;
+use crate::lower::magnitudes::may_really_fail;
 use crate::lower::request::guards;
 
 /// A relation, restated as `rows.filter(pending).project(columns)`.
@@ -112,7 +113,7 @@ impl CarriedRows {
 
 /// Whether `expr` has errors that can become data. The planner must see through an expression of `now()` to schedule it.
 pub(super) fn can_travel(expr: &Expr) -> bool {
-    expr.can_fail() && !expr.mentions_now()
+    may_really_fail(expr) && !expr.mentions_now()
 }
 
 pub(super) fn filtered(rows: Relation, terms: Vec<Expr>) -> Relation {

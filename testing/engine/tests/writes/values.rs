@@ -1,0 +1,147 @@
+//! Queries whose values must be PostgreSQL's, where the binder or the planner restates what was written.
+
+use deltaflow_tests::postgres::Postgres;
+
+use crate::pair::{Pair, ask, server};
+
+/// Runs each line of `script` on both, and fails with all the lines on which they differ or PostgreSQL fails.
+fn same(script: &str) {
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    let mut wrong = Vec::new();
+    for sql in script.lines().map(str::trim) {
+        let [ours, theirs] = [&mut pair.ours, &mut pair.theirs].map(|client| ask(client, sql));
+        wrong.extend((ours != theirs || theirs.is_err()).then(|| format!("{sql}\n  {ours:?}\n  {theirs:?}")));
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn equal_ages_tie_whatever_their_scale() {
+    same(
+        "CREATE TABLE jobs (id int, priority int, queued numeric)
+         INSERT INTO jobs VALUES (1, 1, 17), (2, 9, 17.0), (3, 5, 17.000), (4, 9, 18)
+         SELECT id, rank() OVER (ORDER BY extract(epoch FROM now()) - queued DESC) FROM jobs
+         SELECT id FROM jobs ORDER BY extract(epoch FROM now()) - queued DESC FETCH FIRST 1 ROW WITH TIES
+         SELECT id FROM jobs ORDER BY extract(epoch FROM now()) - queued DESC, priority DESC LIMIT 1",
+    );
+}
+
+#[test]
+fn the_lists_of_a_group_pair_up_as_its_rows_do() {
+    same("CREATE TABLE t (g int, n int, a text, b text, at int)
+         INSERT INTO t VALUES (1, 3, 'p', '9', 5), (1, 2, 'q', '1', 5), (1, 1, 'q', 'x', 5), (1, 4, NULL, '5', 4), (2, 7, 'r', '2', 1)
+         INSERT INTO t SELECT 3, 0, repeat('a', 99) || n, repeat('b', 99) || 9 - n, 1 FROM generate_series(1, 8) n
+         SELECT g, unnest(x), unnest(y), unnest(z) FROM (SELECT g, array_agg(a) x, array_agg(b) y, array_agg(n) z FROM t GROUP BY g) s
+         SELECT string_to_table(x, ','), jsonb_array_elements(y) FROM (SELECT string_agg(b, ',') x, jsonb_agg(n) y FROM t) s
+         SELECT unnest(x), unnest(y) FROM (SELECT array_agg(a ORDER BY at) x, array_agg(b ORDER BY at) y FROM t GROUP BY ROLLUP (g)) s
+         SELECT unnest(x), unnest(y), z FROM (SELECT array_agg(a) x, array_agg(n) y, array_agg(n ORDER BY n) z FROM t) s
+         SELECT g FROM t GROUP BY g HAVING ((array_agg(a ORDER BY at DESC))[1], (array_agg(b ORDER BY at DESC))[1]) IN (SELECT a, b FROM t)
+         SELECT unnest(x), cardinality(y) FROM (SELECT array_agg(b::int) FILTER (WHERE b < 'a') x, array_agg(a) y FROM t) s");
+}
+
+#[test]
+fn a_key_of_grouping_sets_is_read_only_where_it_is_written() {
+    same("CREATE TABLE t (hub int, code text, tags int[])
+         INSERT INTO t VALUES (1, 'X1', '{1}'), (3, 'S1', '{}'), (NULL, 'S1', '{3}')
+         SELECT code NOT LIKE 'X%', code LIKE 'X%' FROM t GROUP BY ROLLUP (code, code LIKE 'X%')
+         SELECT CASE hub WHEN 1 THEN 'a' ELSE 'b' END, CASE WHEN hub = 1 THEN 'a' END FROM t GROUP BY ROLLUP (hub, hub = 1)
+         SELECT hub IS NOT NULL, hub IS NULL, grouping(hub IS NULL) FROM t GROUP BY ROLLUP (hub, 2)
+         SELECT hub NOT IN (1, 2), count(hub IN (1, 2)) FROM t GROUP BY ROLLUP (hub, hub IN (1, 2))
+         SELECT hub FROM t GROUP BY ROLLUP (hub, hub >= 1) HAVING hub BETWEEN 1 AND 2 OR hub IS NULL
+         SELECT hub = ANY (tags) FROM t GROUP BY ROLLUP ((hub, tags), cardinality(tags))
+         SELECT hub IS DISTINCT FROM 1 FROM t GROUP BY ROLLUP (hub, hub IS NOT DISTINCT FROM 1)
+         SELECT DISTINCT (hub + 1) * 2, hub + 1 IN (SELECT 2), (hub + 1)::text FROM t GROUP BY CUBE (hub + 1, code) ORDER BY (hub + 1) * 2
+         SELECT x, y FROM (SELECT hub AS x, hub AS y FROM t) s GROUP BY GROUPING SETS ((x), (y))");
+}
+
+#[test]
+fn one_expression_is_refused_as_two_keys_of_grouping_sets() {
+    let server = server();
+    let sql = "SELECT a AS x, a AS y FROM (VALUES (1)) v (a) GROUP BY GROUPING SETS ((x), (y))";
+    assert_eq!(ask(&mut server.connect().unwrap(), sql), Err("0A000".into()));
+}
+
+#[test]
+fn rows_with_nulls_are_tested_as_in_postgresql() {
+    same("CREATE TABLE t (id int, a int, b text)
+         INSERT INTO t VALUES (1, 1, NULL), (2, 2, 'z'), (3, NULL, NULL), (NULL, NULL, NULL), (4, 0, '')
+         SELECT id, p IS NULL, p IS NOT NULL FROM (SELECT id, CASE WHEN id > 0 THEN (a, b) END AS p FROM t) s
+         SELECT id, coalesce((a, b), (0, 'x'::text)) IS NULL, ((a, b), a) IS NULL, ROW((a, b)) IS NOT NULL FROM t
+         SELECT id, p IS NULL, p IS NOT NULL FROM (SELECT id, ((a, b), a) AS p FROM t) s
+         SELECT id, (SELECT u FROM t u WHERE u.id = t.id) IS NOT NULL, t IS NULL FROM t
+         SELECT id, (a, b) = ANY (ARRAY[(1, NULL::text), (2, 'z'::text)]), (a, b) <> ALL (ARRAY[(1, NULL::text)]) FROM t
+         SELECT id, ROW(a) IN (ROW(a)), ROW(a) NOT IN (ROW(1), ROW(2)), (a, b) IN ((1, NULL), (2, 'z')) FROM t
+         SELECT id, ROW(t.*) = ROW(t.*), t = t, t.* = t.*, ROW(t.*) = t, t IN ((id, a, b)), ROW(t.*) IN (SELECT * FROM t) FROM t
+         SELECT id, p = ROW(a), ROW(a) IS DISTINCT FROM p, ROW(a) IN (p) FROM (SELECT id, a, ROW(a) AS p FROM t) s");
+}
+
+#[test]
+fn statistics_of_floats_take_any_magnitude() {
+    same("CREATE TABLE t (g int, x float8, y float8)
+         INSERT INTO t VALUES (1, 1e-174, 1), (1, 3e-174, 2), (2, 'inf', 1), (2, 2, 1), (3, 1, 1), (3, 2, -1), (3, 3, -3)
+         SELECT g, variance(x), stddev(x) < 1e-100, regr_sxx(y, x), covar_pop(x, x) < 1e-100 FROM t GROUP BY g
+         SELECT g, corr(x, y), regr_slope(x, y), regr_r2(x, y), regr_intercept(x, y), covar_samp(x, y) FROM t WHERE g > 1 GROUP BY g
+         SELECT g, corr(y, x), regr_slope(y, x), regr_r2(y, x), regr_sxy(y, x) FROM t WHERE g > 1 GROUP BY g
+         SELECT regr_r2(x, y), regr_slope(x, y) > 0 FROM t WHERE g = 1
+         SELECT regr_intercept(y * 1e120, x * 1e120) > 0 FROM t WHERE g = 3
+         SELECT variance('1'), stddev_pop('1')");
+}
+
+#[test]
+fn functions_of_doubles_give_the_nearest_double() {
+    same(
+        "SELECT n, power(10::float8, n), exp(n::float8), ln(n + 23::float8), sin(n::float8), atan2(n, 0.1) FROM generate_series(-22, 22) n",
+    );
+}
+
+#[test]
+fn a_table_made_by_a_query_keeps_only_the_limits_that_were_written() {
+    same("CREATE TABLE a (v varchar(3), n numeric(4, 1), at timestamp(1), c char(2))
+         INSERT INTO a VALUES ('abc', 1, '2020-01-01', 'x')
+         CREATE VIEW w AS SELECT at::timestamp(0) AS at, v::varchar(9) AS v FROM a
+         CREATE TABLE cast_ AS SELECT '2020-01-01'::timestamp(0) AS a, s.*, 1::numeric(5, 2) AS c, w.at FROM (SELECT n::numeric(6, 3) AS b FROM a) s, w
+         INSERT INTO cast_ VALUES ('2027-01-01 10:00:00.66', 1.23456, 1.23456, '2027-01-01 10:00:00.66')
+         SELECT * FROM cast_
+         CREATE TABLE made AS SELECT lag(v) OVER () AS a, max(c) AS b, array_agg(v) AS c, n::numeric AS d, max(at) AS e FROM a GROUP BY v, n
+         INSERT INTO made VALUES ('abcdef', 'abcdef', '{abcdef}', 1.2345, '2027-01-01 10:00:00.66')
+         SELECT * FROM made
+         CREATE TABLE kept AS SELECT coalesce(n, n) AS a, at, n AS b FROM a UNION ALL SELECT n, at, 2.55 FROM a
+         INSERT INTO kept VALUES (1.2345, '2027-01-01 10:00:00.66', 1.2345)
+         SELECT * FROM kept");
+}
+
+#[test]
+fn json_has_the_values_that_postgresql_gives_it() {
+    same(
+        r#"SELECT to_jsonb(g.*), to_jsonb(h), h, to_jsonb(o) FROM generate_series(1, 1) g, unnest('{2}'::int[]) h (x), unnest('{3}'::int[]) WITH ORDINALITY o
+         SELECT to_jsonb(e), to_jsonb(e.*), ROW(e.*), json_agg(e.*) FROM jsonb_array_elements('[1]') e GROUP BY e.value
+         SELECT to_jsonb(7::oid), json_build_object('a', 7::oid), to_json(ARRAY[7::oid]), jsonb_agg(7::oid)
+         SELECT j -> 'a', j ->> 'a', j #> '{a,y}', j #>> '{a}', json_object_keys(j) FROM (SELECT '{"z": 1, "a": {"y":1e1,  "b":2}}'::json) s (j)
+         SELECT string_agg(key || value::text, ' ') FROM json_each('{"z": 1, "aa": {"y":1,  "b":2}, "z": [1,2]}')
+         SELECT json_array_elements('[{"y":1,  "b":2}, 1.0e1]'), json_array_elements_text('[{"y":1,  "b":2}, "\u0041"]')"#,
+    );
+}
+
+#[test]
+fn an_inner_join_shows_the_using_column_that_needs_no_conversion() {
+    same(
+        "CREATE TABLE a (k int, c varchar(3)); CREATE TABLE b (k numeric, c text); CREATE TABLE c (k numeric(4, 1))
+         INSERT INTO a VALUES (1, 'x'); INSERT INTO b VALUES (1.00, 'x'); INSERT INTO c VALUES (1)
+         SELECT k, c FROM a NATURAL JOIN b
+         SELECT k FROM b JOIN a USING (k)
+         SELECT k FROM a LEFT JOIN b USING (k)
+         SELECT k FROM a JOIN c USING (k)
+         SELECT k FROM c JOIN a USING (k)
+         SELECT k FROM c JOIN b USING (k)
+         SELECT k FROM b JOIN c USING (k)",
+    );
+}
+
+#[test]
+fn distinct_intervals_keep_their_months_and_days_in_a_sum() {
+    same("CREATE TABLE t (g int, stay interval)
+         INSERT INTO t VALUES (1, '1 month'), (1, '2 months'), (1, '1 month'), (1, '25 hours'), (1, NULL), (2, '1 day'), (2, '24 hours'), (3, NULL)
+         SELECT g, sum(DISTINCT stay), avg(DISTINCT stay), count(DISTINCT stay) FROM t WHERE g <> 2 GROUP BY g
+         SELECT sum(DISTINCT stay) = '1 day', count(DISTINCT stay) FROM t WHERE g = 2");
+}
