@@ -111,6 +111,8 @@ pub enum ArrayFunction {
     ArrayOverlaps,
     /// `array_fill`: so many copies of a value.
     ArrayFill,
+    /// The first of each set of equal elements. Only the planner uses it.
+    ArrayDistinct,
 }
 
 /// The functions of `bytea`. Positions count bytes from 1, except in those that get or set a byte or a bit.

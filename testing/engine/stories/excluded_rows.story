@@ -19,7 +19,6 @@ CREATE MATERIALIZED VIEW padded AS
 SELECT id, desk FROM answers a LEFT JOIN agents ON agent = answer::int JOIN fields f ON f.field = a.field WHERE holds = 'agent'
 ---
 09:00 fenced +1 (1, billing)
-09:00 fenced +1 error: invalid input syntax for type integer: "call back"
 09:00 listed +1 (1, billing)
 09:00 padded +1 (1, billing)
 09:00 two_casts +1 (1, billing)
@@ -47,6 +46,7 @@ SELECT field, (SELECT sum(6 / (f.field - 2 * a.id)) FROM answers a WHERE a.field
 UPDATE fields SET holds = 'agent' WHERE field = 2
 ---
 09:00 best +1 error: invalid input syntax for type integer: "call back"
+09:00 fenced +1 error: invalid input syntax for type integer: "call back"
 09:00 found +1 error: invalid input syntax for type integer: "call back"
 09:00 listed +1 error: invalid input syntax for type integer: "call back"
 09:00 missed +1 error: invalid input syntax for type integer: "call back"
@@ -58,6 +58,7 @@ UPDATE fields SET holds = 'agent' WHERE field = 2
 UPDATE fields SET holds = 'prose' WHERE field = 2
 ---
 09:00 best -1 error: invalid input syntax for type integer: "call back"
+09:00 fenced -1 error: invalid input syntax for type integer: "call back"
 09:00 found -1 error: invalid input syntax for type integer: "call back"
 09:00 listed -1 error: invalid input syntax for type integer: "call back"
 09:00 missed -1 error: invalid input syntax for type integer: "call back"

@@ -94,6 +94,8 @@ struct Computation {
     expr: Option<Expr>,
     /// How many of the first partners may be joined only after the expression has been computed.
     late_partners: usize,
+    /// How many of those count if the expression can only overflow.
+    late_for_overflow: usize,
 }
 
 impl StraySearch {
@@ -166,7 +168,7 @@ impl StraySearch {
         // Any join but an inner one has to know which rows match, so it computes its condition at once.
         if kind != JoinType::Inner {
             let late_partners = if side == 1 { usize::MAX } else { around.partners.len() };
-            around.computed.extend(on.iter().map(|term| Computation { expr: Some(term.clone()), late_partners }));
+            around.computed.extend(on.iter().map(|term| Computation::new(Some(term.clone()), late_partners)));
         }
         let partners = around.partners.len();
         for computation in std::mem::take(&mut around.computed) {
@@ -264,6 +266,19 @@ fn computed_by(operator: &Operator, input: &Relation) -> Vec<Expr> {
 }
 
 impl Computation {
+    fn new(expr: Option<Expr>, late_partners: usize) -> Self {
+        Self { expr, late_partners, late_for_overflow: late_partners }
+    }
+
+    /// How many of the first partners are to guard the computation.
+    fn guards(&self) -> usize {
+        if self.expr.as_ref().is_none_or(can_fail_beyond_overflow) {
+            self.late_partners
+        } else {
+            self.late_for_overflow
+        }
+    }
+
     /// Whether some row may make the computation fail, whatever the time.
     fn can_fail(&self) -> bool {
         self.expr.as_ref().is_none_or(|expr| !timeless_risks(expr).is_empty())
@@ -280,20 +295,18 @@ impl Computation {
         if columns.into_iter().all(is_own) {
             return parts.push(self);
         }
-        // An expression of both sides waits for the join, unless it is the join's key.
+        // An expression of both sides waits for the join. An operand does not if the join finds its pairs by it, as it
+        // may by any key, and by any bound that is not seen to fail.
         let is_key = as_equality(expr).is_some();
         let outside = self.late_partners.min(partners);
         if fails_itself_beyond_overflow(expr) {
-            return parts.push(Self { expr: None, late_partners: if is_key { usize::MAX } else { outside } });
+            return parts.push(Self::new(None, if is_key { usize::MAX } else { outside }));
         }
         for operand in expr.children() {
-            let is_early = (is_key || self.late_partners == usize::MAX) && can_fail_beyond_overflow(operand);
-            let late_partners = match is_early {
-                true => usize::MAX,
-                false if is_key || can_fail_beyond_overflow(operand) => outside,
-                false => continue,
-            };
-            Self { expr: Some(operand.clone()), late_partners }.divide(is_own, partners, parts);
+            let is_bound = matches!(expr, Expr::Call(Function::Compare(_), ..)) && !operand.can_fail();
+            let late_partners = if is_key || is_bound { usize::MAX } else { outside };
+            let late_for_overflow = if is_key { self.late_for_overflow.min(partners) } else { 0 };
+            Self { expr: Some(operand.clone()), late_partners, late_for_overflow }.divide(is_own, partners, parts);
         }
     }
 }
@@ -301,12 +314,12 @@ impl Computation {
 impl Surroundings {
     fn compute(&mut self, exprs: Vec<Expr>) {
         let late_partners = self.late_partners;
-        self.computed.extend(exprs.into_iter().map(|expr| Computation { expr: Some(expr), late_partners }));
+        self.computed.extend(exprs.into_iter().map(|expr| Computation::new(Some(expr), late_partners)));
     }
 
     /// The computations that come before some join, and can fail.
     fn at_risk(&self) -> impl Iterator<Item = &Computation> {
-        self.computed.iter().filter(|computation| computation.late_partners > 0 && computation.can_fail())
+        self.computed.iter().filter(|computation| computation.guards() > 0 && computation.can_fail())
     }
 
     /// Sets aside numbers for the `width` columns of a partner, and returns the first.
@@ -348,7 +361,7 @@ impl Surroundings {
 
     /// `rows` without those that make a computation fail and that lack a partner.
     fn without_strays(&self, rows: Relation) -> Relation {
-        let Some(late_partners) = self.at_risk().map(|computation| computation.late_partners).max() else {
+        let Some(late_partners) = self.at_risk().map(Computation::guards).max() else {
             return rows;
         };
         let at_risk: Option<Vec<&Expr>> = self.at_risk().map(|computation| computation.expr.as_ref()).collect();

@@ -19,12 +19,17 @@ use crate::clock::{
     Bound, ClockDoubt, doubts, instant, is_in_odd_zone, next_tick, offset_from_column, read_clock, solve_for_now,
     solve_within_range, turning_points,
 };
-use crate::exprs::{call, case, conjuncts, inline, intern, opaque_columns};
+use crate::exprs::{call, case, columns_of, conjuncts, inline, intern, opaque_columns};
 use crate::rewrite::ElapsedUnits;
 
 /// Rows in doubt take a clock rather than more turning points than this, since a plan grows with their square. It is enough
 /// for one comparison with a quotient. A clock costs nothing without rows, but keeps a view from sharing a plan.
 const MAX_POINTS_IN_DOUBT: usize = 40;
+
+/// The most turning points that one union of stretches has, since it grows with their square. It has room for all those of
+/// rows in doubt. More points are taken [`POINTS_PER_BATCH`] at a time.
+const MAX_POINTS_AT_ONCE: usize = 1 + MAX_POINTS_IN_DOUBT;
+const POINTS_PER_BATCH: usize = 8;
 
 impl Lowering<'_> {
     /// Applies a `request` that mentions `now()`.
@@ -243,7 +248,6 @@ impl Lowering<'_> {
             points.extend(replace_solvable_now(expr, &latest));
             *expr = solve_for_now(expr.clone());
         }
-        let if_passed = |point: Expr| case(Expr::Now.compare(Comparison::Ge, point.clone()), point, instant(0));
         let latest = extreme("greatest", points.into_iter().map(within_time).sorted().dedup().map(if_passed), 0);
         let rows = rows.select(needed.0.iter().copied());
         let project = rows.columns().into_iter().chain([latest]).collect();
@@ -261,6 +265,9 @@ impl Lowering<'_> {
         points.push(instant(0));
         points.sort();
         points.dedup();
+        if points.len() > MAX_POINTS_AT_ONCE {
+            return self.apply_by_batches(&rows, request, &points);
+        }
 
         // Append the turning points to each row.
         let needed = Needed::new(columns_read(request));
@@ -284,6 +291,28 @@ impl Lowering<'_> {
         request.filter.iter_mut().chain(&mut request.project).for_each(|expr| expr.replace_now(&from));
         request.filter.extend([Expr::Now.compare(Comparison::Ge, from), Expr::Now.compare(Comparison::Lt, until)]);
         self.apply(stretches, request)
+    }
+
+    /// Like [`Self::apply_by_stretches`], for many `points`. A column holds the latest point that has passed. Each batch of
+    /// points advances it, and then it stands for `now()`.
+    fn apply_by_batches(&mut self, rows: &Stream, request: &Map, points: &[Expr]) -> Stream {
+        let needed = Needed::new(columns_read(request).into_iter().chain(columns_of(points)).collect());
+        let own = Vec::from_iter(needed.0.iter().map(|&column| rows.column(column)));
+        let mut rows = self.project(rows.clone(), [own, vec![instant(0)]].concat());
+        let latest = Expr::Column(needed.0.len(), Type::TimestampTz);
+        for batch in points.chunks(POINTS_PER_BATCH) {
+            let mut columns = rows.columns();
+            let with_points =
+                self.project(rows, columns.iter().cloned().chain(batch.iter().map(|it| needed.relocate(it))).collect());
+            let with_points = self.settle(&with_points);
+            let passed = with_points.columns().split_off(columns.len()).into_iter().map(if_passed);
+            columns[needed.0.len()] = extreme("greatest", passed.chain([latest.clone()]), 0);
+            let advanced = self.project(with_points, columns);
+            rows = self.settle(&advanced);
+        }
+        let mut request = needed.relocate_map(request);
+        request.filter.iter_mut().chain(&mut request.project).for_each(|expr| expr.replace_now(&latest));
+        self.apply(rows, request)
     }
 }
 
@@ -358,6 +387,11 @@ fn stretch(points: &[Expr], at: usize) -> [Expr; 2] {
     let if_later =
         |point: &Expr| case(point.clone().compare(Comparison::Gt, from.clone()), point.clone(), instant(i64::MAX));
     [from.clone(), extreme("least", points.iter().filter(|point| *point != from).map(if_later), i64::MAX)]
+}
+
+/// The `point` once it has passed, and the epoch until then.
+fn if_passed(point: Expr) -> Expr {
+    case(Expr::Now.compare(Comparison::Ge, point.clone()), point, instant(0))
 }
 
 /// Moves a point that fails, is null or is before the epoch to the epoch. A comparison never changes at such a point.

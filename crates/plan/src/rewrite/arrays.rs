@@ -3,14 +3,16 @@
 //! For a search of one value, the row that has the array is repeated for each of its distinct elements. A value equals
 //! at most one of those, so each pair still comes once. A join that must keep each left row once cannot repeat it, and
 //! two arrays may share several elements. These cases go through *links*: the distinct pairs of operands that pass the
-//! original test, which are found by their elements. Each row is then matched with the links of its own operand.
+//! original test, which are found by their elements and the join's keys. Each row is then matched with its own links.
 
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::Type;
-use deltaflow_scalar::ArrayFunction::{ArrayContains, ArrayOverlaps, ArrayPosition, MakeArray, Subscript};
-use deltaflow_scalar::{Coercion, Comparison, Expr, Function, TextFunction};
+use deltaflow_scalar::ArrayFunction::{
+    ArrayContains, ArrayDistinct, ArrayOverlaps, ArrayPosition, MakeArray, Slice, Subscript,
+};
+use deltaflow_scalar::{Coercion, Expr, Function, TextFunction};
 
-use super::sides::{JoinedSides, SideSplit};
+use super::sides::{JoinedSides, SideSplit, inline_small, is_harmless};
 use crate::exprs::{call, can_fail, conjuncts, is_never_true, same};
 
 /// A test of an `array` of one side against an operand of the other. Each reads its own side's columns.
@@ -76,12 +78,17 @@ fn by_elements(mut join: JoinedSides) -> Option<Relation> {
             Expr::canonical_together(vec![element, search.sought]).try_into().ok()?
         }
         _ => {
-            let links = search.links(&join)?;
+            let keys = join.keys().into_iter().filter(|key| is_harmless(&key.left) && is_harmless(&key.right));
+            let (left_keys, right_keys): (Vec<_>, Vec<_>) = keys.map(|key| (key.left, key.right)).unzip();
+            let links = search.links([(&join.left, left_keys), (&join.right, right_keys.clone())])?;
             let linked = |column| SideSplit(join.right.width()).on_pair(&links.column(column));
-            let mut operands = [(search.array, linked(0)), (search.sought, linked(1))];
+            let mut operands =
+                [(search.identity(&search.array), linked(0)), (search.identity(&search.sought), linked(1))];
             operands.rotate_left(usize::from(search.is_array_on_right));
             let [(left, linked_left), (right, linked_right)] = operands;
-            join.right = join.right.join(links, JoinType::Inner, same(right, linked_right));
+            let keys = right_keys.into_iter().zip(2..).map(|(key, column)| same(key, linked(column)));
+            let on = Expr::and(keys.chain([same(right, linked_right)]));
+            join.right = join.right.join(links, JoinType::Inner, on);
             [left, linked_left]
         }
     };
@@ -139,13 +146,29 @@ impl ArraySearch {
         })
     }
 
-    /// Each distinct array, followed by each distinct operand of the other side with which it passes the test.
-    fn links(&self, join: &JoinedSides) -> Option<Relation> {
-        let mut sides = [join.left.clone(), join.right.clone()];
+    /// What stands for an `operand` in a link. An array is repeated for each of its elements, so a digest takes its place
+    /// unless the test has to read it.
+    fn identity(&self, operand: &Expr) -> Expr {
+        match operand.ty() {
+            Type::Array(_) if self.kind != ArraySearchKind::All => {
+                call("sha256", [operand.clone().relabel(Type::Bytea)])
+            }
+            _ => operand.clone(),
+        }
+    }
+
+    /// The distinct combinations of an array, an operand of the other side with which it passes the test, and the keys
+    /// that both have. The left and the right of the `sides` each come with their keys.
+    fn links(&self, mut sides: [(&Relation, Vec<Expr>); 2]) -> Option<Relation> {
         sides.rotate_left(usize::from(self.is_array_on_right));
-        let [arrays, others] = sides;
-        let arrays = arrays.project(vec![self.array.clone()]).distinct();
-        let others = others.project(vec![self.sought.clone()]).distinct();
+        let [(arrays, array_keys), (others, other_keys)] = sides;
+        let keys = 1..=array_keys.len();
+        let [arrays, others] =
+            [(arrays, &self.array, array_keys), (others, &self.sought, other_keys)].map(|(side, operand, keys)| {
+                let values = values_in(side, [vec![operand.clone()], keys].concat()).distinct();
+                values.clone().extend([self.identity(&values.column(0))])
+            });
+        let identity = arrays.width() - 1;
         let array = arrays.column(0);
         let other = others.column(0);
 
@@ -158,35 +181,65 @@ impl ArraySearch {
             ArraySearchKind::Any => elements(&others, &other, 0),
         };
         let split = SideSplit(arrays.width());
-        let operands = vec![array, split.on_pair(&other)];
         let passes = match self.kind {
             ArraySearchKind::Value => Expr::boolean(true),
-            ArraySearchKind::All => Expr::Call(Function::Array(ArrayContains), operands.clone(), Type::Bool),
+            ArraySearchKind::All => {
+                Expr::Call(Function::Array(ArrayContains), vec![array, split.on_pair(&other)], Type::Bool)
+            }
             ArraySearchKind::Any => !element.clone().test_null(),
         };
         let [element, sought] = Expr::canonical_together(vec![element, split.on_pair(&sought)]).try_into().ok()?;
-        Some(
-            arrays
-                .join(others, JoinType::Inner, Expr::and([same(element, sought), passes]))
-                .project(operands)
-                .distinct(),
-        )
+        let same_keys = keys.clone().map(|key| same(arrays.column(key), split.on_pair(&others.column(key))));
+        let on = Expr::and(same_keys.chain([same(element, sought), passes]));
+        let identities = [arrays.column(identity), split.on_pair(&others.column(identity))];
+        let columns = identities.into_iter().chain(keys.map(|key| arrays.column(key))).collect();
+        Some(arrays.join(others, JoinType::Inner, on).project(columns).distinct())
+    }
+}
+
+/// The values that `exprs` have in `side`, without the left joins that they do not read. In a chain of such joins, the
+/// links of each would otherwise repeat all those before it.
+fn values_in(side: &Relation, exprs: Vec<Expr>) -> Relation {
+    match side.operator() {
+        Operator::Project { input, exprs: columns } if let Some(exprs) = inline_small(&exprs, columns) => {
+            values_in(input, exprs)
+        }
+        Operator::Join { left, kind: JoinType::Left, .. }
+            if exprs.iter().all(|expr| SideSplit(left.width()).is_left(expr)) =>
+        {
+            values_in(left, exprs)
+        }
+        _ => side.clone().project(exprs),
     }
 }
 
 /// Repeats each of `rows` for each element of `array`, and for `extra` nulls. Also returns the element.
+///
+/// A subscript reads the array from its start, so a row is first repeated for each block of elements.
 fn elements(rows: &Relation, array: &Expr, extra: i64) -> (Relation, Expr) {
-    let count = call("cardinality", [array.clone()]).shift_count(extra);
-    let repeated = Relation::from(Operator::Series { input: rows.clone().extend([count]), count: rows.width() });
-    let element = subscript(array, repeated.column(rows.width() + 1));
-    (repeated, element)
+    /// A block has 256 elements, which is near the square root of the most that a row can hold.
+    const BLOCK_BITS: i64 = 8;
+    let bits = || Expr::Literal(BLOCK_BITS.into(), Type::Int4);
+    let series = |input: Relation| Relation::from(Operator::Series { count: input.width() - 1, input });
+    let last_columns = |rows: &Relation| [3, 2, 1].map(|back| rows.column(rows.width() - back));
+
+    let length = |array: &Expr| call("cardinality", [array.clone()]).shift_count(extra);
+    let count = call(">>", [length(array).shift_count((1 << BLOCK_BITS) - 1), bits()]);
+    let blocks = series(rows.clone().extend([array.clone(), count]));
+    let [array, _, number] = last_columns(&blocks);
+    let last = call("<<", [number, bits()]);
+    let ty = array.ty();
+    let block =
+        Expr::Call(Function::Array(Slice), vec![array, last.clone().shift_count(1 - (1 << BLOCK_BITS)), last], ty);
+    let count = call("least", [length(&block), Expr::bigint(1 << BLOCK_BITS)]);
+    let repeated = series(blocks.extend([block, count]));
+    let [block, _, number] = last_columns(&repeated);
+    (repeated, subscript(&block, number))
 }
 
 /// Like [`elements`], for only the first of each set of equal elements.
 fn distinct_elements(rows: &Relation, array: &Expr) -> (Relation, Expr) {
-    let (repeated, element) = elements(rows, array, 0);
-    let is_first = position(array, &element).compare(Comparison::Eq, repeated.column(rows.width() + 1));
-    (repeated.filter(is_first), element)
+    elements(rows, &Expr::Call(Function::Array(ArrayDistinct), vec![array.clone()], array.ty()), 0)
 }
 
 fn subscript(array: &Expr, at: Expr) -> Expr {

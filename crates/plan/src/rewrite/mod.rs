@@ -20,6 +20,7 @@ mod sweep;
 mod witnesses;
 
 use deltaflow_ir::{JoinType, Operator, Relation};
+use deltaflow_scalar::{Function, TextFunction};
 
 pub(crate) use self::ages::order_without_clock;
 pub(crate) use self::elapsed::ElapsedUnits;
@@ -51,6 +52,14 @@ pub(crate) fn avoid_pairs(relation: &Relation) -> Relation {
         }
         _ => None,
     })
+}
+
+/// Whether some rule finds the pairs of a join by a call of `function` on its two sides, even if that call can fail.
+pub(crate) fn may_narrow_join(function: Function) -> bool {
+    matches!(
+        function,
+        Function::Subtract | Function::Array(_) | Function::Text(TextFunction::Like | TextFunction::StartsWith)
+    )
 }
 
 /// Applies the rule of `means.rs`, which has to see the query before its failing rows are set apart.

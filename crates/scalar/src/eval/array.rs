@@ -56,6 +56,12 @@ pub(super) fn apply(function: ArrayFunction, call: &Call<'_>) -> Evaluated {
             let before = |subscript: i64| (subscript - array::first_subscript(ty)).max(0) as usize;
             array::of(array::elements(array, ty).take(before(last + 1)).skip(before(first)))
         }),
+        ArrayFunction::ArrayDistinct => call.map(|array| {
+            let mut seen = BTreeSet::new();
+            array::of(
+                array::elements(array, ty).filter(|&element| seen.insert(comparable(element, array::element_type(ty)))),
+            )
+        }),
         ArrayFunction::ArrayPosition => call.leniently(|row| {
             let first = call.present(2, row).unwrap_or(i64::MIN);
             let mut found = search(call, row)?.zip(array::first_subscript(ty)..);

@@ -17,6 +17,7 @@ use crate::lower::is_unique_on;
 use crate::lower::join::Key;
 use crate::lower::partners::can_fail_beyond_overflow;
 use crate::lower::request::guards;
+use crate::rewrite::may_narrow_join;
 
 impl ErrorCarrier {
     pub(super) fn defer_filter(&mut self, input: &Relation, predicate: &Expr, in_place: &InPlace) -> DeferredRows {
@@ -44,13 +45,17 @@ impl ErrorCarrier {
         let split = left.width();
         let pairs = left.clone().join(right.clone(), JoinType::Inner, Expr::boolean(true));
         let mut terms = conjuncts([on.clone()]);
-        if kind == JoinType::Full {
-            return None;
-        } else if kind == JoinType::Inner && !terms.is_empty() {
+        if kind == JoinType::Inner && !terms.is_empty() {
             return Some(self.defer_filter(&pairs, on, in_place));
         }
         let mut of_left = in_place | &self.sources.columns_that_find_rows(&pairs, &terms);
         let of_right = of_left.split_off(&split).into_iter().map(|column| column - split).collect();
+        if kind == JoinType::Full {
+            let [left, right] = [(left, &of_left), (right, &of_right)]
+                .map(|(side, in_place)| self.deferred(side, in_place).carried(side, in_place, false).deferred());
+            let both = side_by_side(&left, &right);
+            return Some(DeferredRows { rows: left.rows.join(right.rows, kind, inline(on, &both.columns)), ..both });
+        }
         let left = self.deferred(left, &of_left);
         if kind == JoinType::Inner {
             let right = self.deferred(right, &of_right);
@@ -205,14 +210,19 @@ impl ColumnSources {
         }
     }
 
-    /// Whether `term` can fail, and is neither the key of a join nor a bound that can only overflow.
+    /// Whether `term` can fail, and no join may find its pairs by it.
     fn can_wait(&mut self, relation: &Relation, term: &Expr) -> bool {
         if !can_travel(term) || self.of_expr(relation, term).len() < 2 {
             return can_travel(term);
         }
         let sides = as_equality(term).map(|(this, that, _)| [this, that].map(|side| self.of_expr(relation, side)));
         let is_key = sides.is_some_and(|[this, that]| !this.is_empty() && !that.is_empty() && this.is_disjoint(&that));
-        !is_key && can_fail_beyond_overflow(term)
+        let mut may_narrow = false;
+        term.visit(&mut |part| {
+            may_narrow |= matches!(part, Expr::Call(function, ..) if may_narrow_join(*function))
+                && self.of_expr(relation, part).len() > 1;
+        });
+        !is_key && !may_narrow && can_fail_beyond_overflow(term)
     }
 
     fn of_expr(&mut self, relation: &Relation, expr: &Expr) -> BTreeSet<usize> {
