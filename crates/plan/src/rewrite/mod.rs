@@ -2,8 +2,7 @@
 //!
 //! Each module has one rule, and states the conditions under which it is exact. See `journal/quadratic-plans.md`.
 //!
-//! Invariant: a rule changes neither the rows of a query nor how its ties are broken. Nor does it make a row without a match fail,
-//! other than where a time plus an interval of the row leaves the calendar.
+//! Invariant: a rule changes neither the rows of a query nor how its ties are broken. Nor does it make a row without a match fail.
 
 mod ages;
 mod arrays;
@@ -21,6 +20,7 @@ mod sweep;
 mod witnesses;
 
 use deltaflow_ir::{JoinType, Operator, Relation};
+use deltaflow_scalar::{Function, TextFunction};
 
 pub(crate) use self::ages::order_without_clock;
 pub(crate) use self::elapsed::ElapsedUnits;
@@ -52,6 +52,14 @@ pub(crate) fn avoid_pairs(relation: &Relation) -> Relation {
         }
         _ => None,
     })
+}
+
+/// Whether some rule finds the pairs of a join by a call of `function` on its two sides, even if that call can fail.
+pub(crate) fn may_narrow_join(function: Function) -> bool {
+    matches!(
+        function,
+        Function::Subtract | Function::Array(_) | Function::Text(TextFunction::Like | TextFunction::StartsWith)
+    )
 }
 
 /// Applies the rule of `means.rs`, which has to see the query before its failing rows are set apart.
