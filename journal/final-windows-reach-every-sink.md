@@ -1,0 +1,37 @@
+# Every final window reaches every sink
+
+**Problem.** A sink of a view with `EMIT FINAL` saw only the view's changes. A window that was sealed and expired within one tick, as after an outage, was in none of them. One that came and went
+while the sink was away was in none that the view remembered. A check guessed at such windows from the length of the gap, on one path of several, and with a stay that it got by binding
+the view's text again. Five reproductions lost a window in silence, while archives stayed exact.
+
+**Options.**
+
+| option | what speaks against it |
+| --- | --- |
+| Run the check on every path | The sink stops after an ordinary outage, and the bill is still lost. |
+| Expiry itself waits for the sink | It changes what every other view shows. [Archives](archives.md) declined it too. |
+| Give each such sink a hidden archive | Every window is written twice, a purge must find it there, and sessions cannot be archived. |
+| The log keeps the rows from the sink's next window on, as for an archive | Sessions have no next window: one that is still open may have begun almost a retention ago. |
+| The log keeps the rows that had not expired at the time that the sink has delivered | It keeps more than a fixed window needs. |
+
+**Choice.** The last. Windows of every kind leave a view in the order of their starts. So whatever a sink at time *c* lacks at time *t* is in the view at *t*, or starts between the view's first starts at *c* and at *t*.
+The latter are computed from the log by the engine that archives use, from the view's stored relation, in which `now() >= sealed AND now() < expiry` becomes `sealed < expiry`. The sink's offset is only a time,
+and means the same after the view has been replaced.
+
+- **A step** that is long enough to hide a window gains the departed windows that it does not retract, as rows that come and go. All three kinds of sink then treat them as any others.
+- **A reload** replaces the windows from the first start at *c* on, and no longer those that the view happens to have. A purged window leaves, and so does one that a new view has yet to seal.
+- **The bound** is running time: the retention, or an hour if that is more. A table so takes at most twice its room, or an hour's more. An outage brings no rows, and does not count.
+
+**What was wrong at first.**
+
+- A hold that slid forward past its bound would lose fewer windows. But after a month's outage it would trail by a month for good, so it ends at once.
+- To delete every window from the first start on is wrong for a new sink over a former one's table: a table that was made again, empty, would erase the bills. So a sink reports from which window on it
+  has kept its target equal, and goes further back only if the view does.
+- After a restore, the target may be the only record of rows. Leaving its windows alone for good would need a second, lasting scope, which sessions without `window_end` cannot express. The sink stops instead, if they differ.
+
+**Erasure and finality.** No input changes a final window, but `PURGE` and `TRUNCATE` do, in the view and in its sinks alike. A purge that left a customer's session in place would not be one. A window that had
+expired and been delivered cannot be computed again without its other rows, so it is the user's to delete.
+
+**Cost.** None of it is measured. Such a sink writes up to two small records a second to the log. A reload reads the whole table from the log if a window has expired since the sink last wrote, which for sessions is always,
+and so does a step of over 4 s for sessions. A session that would stay in its view for less than those 4 s is looked for only then. While a sink is behind, its tables take no new constraint, since the copy would lack the expired rows.
+The records that release 0.3.0 sent to a keyed topic state no start, so a purge that empties such a window still leaves it there.
