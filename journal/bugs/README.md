@@ -520,6 +520,31 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [core-02](bug-core-02-now-from-before-an-outage.md): `now()` was the time at which an outage began
 - [Old files](bug-load-forgets-files.md): `load` repeated a file that it had not met for a week
 - [Final windows](bug-sink-deletes-final-windows.md): A sink deleted final windows when they expired
+- [connect-10](bug-connect-10-outage-loses-windows.md): An outage of the engine lost final windows
+- [connect-03](bug-connect-03-new-column-skips-windows.md): A sink that created a table or a column skipped final windows
+- [connect-12](bug-connect-12-replacement-doubles-windows.md): A replaced view wrote a final window twice
+- [connect-11](bug-connect-11-purged-windows-stay.md): A purged window stayed in sinks
+- [review-08](bug-review-08-shorter-lateness-hides-windows.md): A shorter lateness hid missed windows from a PostgreSQL sink
+- [follow-01](bug-follow-01-keyed-sink-skips-windows.md): A shorter lateness hid missed windows from a keyed sink
+- [K9](bug-K9-absent-sink-misses-windows.md): A sink that was away missed final windows for good
+- [K26](bug-K26-purge-changes-final-windows.md): Erasure and finality contradicted each other
+- [connect-06](bug-connect-06-cascade-empties-a-table.md): A change to a row deleted the rows that referred to it
+- [follow-02](bug-follow-02-child-tables-multiply-rows.md): A table with children gained a copy of its view at each change
+- [user-09](bug-user-09-open-transaction-reads-a-gap.md): An open transaction read a gap in an archive
+- [edge-06](bug-edge-06-final-window-shrinks.md): A final window shrank in an open transaction
+- [user-10](bug-user-10-purged-progress.md): A purge of an archive's progress doubled its totals
+- [user-11](bug-user-11-dropped-sink-leaves-gaps.md): The view of a dropped archive showed gaps
+- [edge-07](bug-edge-07-retention-undoes-a-replacement.md): A new retention undid the replacement of an archive's view
+- [K10](bug-K10-restored-source-drops-the-slot.md): A restored source dropped the original's replication slot
+- [tools-03](bug-tools-03-restored-sink-overwrites-windows.md): A restored sink overwrote final windows with short totals
+- [edge-10](bug-edge-10-sink-drops-leading-zeros.md): A sink stored the text '01067' as 1067
+- [edge-11](bug-edge-11-keyed-sink-in-another-format.md): A keyed sink took records of the other format for its own
+- [edge-09](bug-edge-09-narrower-key-merges-rows.md): A narrower key merged replicated rows
+- [connect-01](bug-connect-01-standby-hides-a-truncation.md): A synchronous standby hid the truncation of a partition
+- [connect-02](bug-connect-02-partition-attached-in-a-snapshot.md): A snapshot had a partition that was attached after it began
+- [connect-07](bug-connect-07-expired-row-lifts-the-guard.md): The delete of an expired row let a table answer without a refused one
+- [connect-15](bug-connect-15-publication-made-again.md): A source never recovered once its publication was made again
+- [connect-13](bug-connect-13-returning-row-is-refused.md): A sound row was refused when it returned to a row filter
 - [Purged values](bug-access-purged-values-in-logs.md): A purged value lived on in the audit log and the server's log
 - [The console's scripts](bug-console-scripts.md): The console ran more than was asked for, and did not say what it had committed
 - [The console's pages](bug-console-stale-state.md): The console's pages showed what was no longer so, or only a part

@@ -16,7 +16,9 @@ An expiry sends nothing, but changes the view's checksum. The difference goes in
 
 **Sessions.** A session's stay shrinks with its length, so no span is safe for all of them, and to stop at every reload would make such sinks useless.
 But within the stay of the shortest, a missed session's last row is still in the table. So the sink computes the table's sessions once, and stops if one that was sealed
-in the skipped times starts within a gap of the retention (`crates/connectors/src/missed_windows.rs`, tested by `testing/program/cluster/long_sessions.rs`).
+in the skipped times starts within a gap of the retention (tested by `testing/program/cluster/long_sessions.rs`).
 To record the oldest open session at each commit would need a second standing view.
+
+Sinks have since come to [get the windows that they miss](../final-windows-reach-every-sink.md).
 
 **Tests.** `a_final_window_stays_in_its_table_after_it_has_expired` in `testing/program/cluster/postgres/sinks.rs`, and `testing/program/cluster/kafka/final_windows.rs`.

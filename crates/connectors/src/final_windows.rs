@@ -114,6 +114,23 @@ impl SinkWindows<'_> {
         Ok(DepartedWindows { first, rows: Some(content.rows) })
     }
 
+    /// Whether a target that is at this time was last written before this log was restored from a backup. Its windows
+    /// may then count rows that the backup lacks, and be the only record of them.
+    pub(crate) fn is_from_before_restore(&self, complete: Option<CommitTime>) -> bool {
+        let restored_at = self.context.writer.latest().restored_at;
+        complete.is_some_and(|complete| self.reporter.read().delivered.unwrap_or(complete) <= restored_at)
+    }
+
+    /// The error of a sink that would change such windows.
+    pub(crate) fn disagreement(&self) -> Error {
+        let message = format!(
+            "final windows that were delivered before the backup was restored differ from those of \"{}\", and may count rows \
+             that it has lost. Copy them elsewhere. Then, to have them replaced, {}",
+            self.view.name, self.cure
+        );
+        Error::new(Code::HistoryGone, message)
+    }
+
     /// Adds to a step `from` a delivered time the windows that came and went within one of its ticks, as after an outage.
     /// The view has this `place` in the `subscription`.
     pub(crate) async fn complete_step(

@@ -1,5 +1,5 @@
 //! Commits the rows of a source or an archive together with its offsets, and finds the committed offsets in the log. Their format is the
-//! connector's own, but it is always one line of JSON. A second line may follow, which users are not shown.
+//! connector's own, but it is always one line of JSON. More lines may follow, which users are not shown.
 //!
 //! Invariant: each commit is the next revision of one connector record, so an instance that another has overtaken
 //! commits nothing.
@@ -88,7 +88,7 @@ pub(crate) fn committed_offsets(position: &Position, source: ConnectorId) -> Opt
     committed_note(position, source)?.lines().next()
 }
 
-/// Like [`committed_offsets`], but with the line that may follow them.
+/// Like [`committed_offsets`], but with the lines that may follow them.
 pub(crate) fn committed_note(position: &Position, source: ConnectorId) -> Option<&str> {
     let (record, _) = position.connector_records.get(ConnectorRecordId::offsets(source))?;
     Some(str::from_utf8(&record.note).expect("a source writes its offsets as text"))

@@ -31,6 +31,8 @@ pub struct Position {
     pub view_names: Option<Arc<ViewNames>>,
     /// The expired rows that the log keeps for sinks of final windows.
     pub expiry_holds: Arc<Vec<ExpiryHold>>,
+    /// The time at which the log began again from a backup, or zero if it never did.
+    pub restored_at: CommitTime,
 }
 
 impl Position {
@@ -50,6 +52,9 @@ impl Position {
         // A position of release 0.3.0 has no holds. Its sinks get theirs before the outage of the upgrade passes.
         if self.expiry_holds.is_empty() && entry.time.since(self.time) > MAX_GAP {
             self.follow_sinks(&self.catalog.clone());
+        }
+        if entry.index == 0 {
+            self.restored_at = self.time;
         }
         self.next += 1;
         self.running += entry.time.since(self.time).min(MAX_GAP);

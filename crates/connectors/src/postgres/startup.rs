@@ -39,7 +39,8 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(45);
 /// off, a policy causes an error where it would have hidden rows.
 const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; \
     SET extra_float_digits = 3; SET bytea_output = hex; SET standard_conforming_strings = on; SET row_security = off; \
-    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET jit = off";
+    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET jit = off; \
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('transaction_timeout', 'idle_session_timeout')";
 
 /// What a connection will be used for.
 #[derive(Clone, Copy, PartialEq, Eq)]

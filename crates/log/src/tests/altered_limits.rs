@@ -1,7 +1,8 @@
-//! A table's limits may be altered while rows are on their way, and an archive keeps expired rows in the log's files.
+//! A table's limits may be altered while rows are on their way, and a sink keeps expired rows in the log's files.
 
-use deltaflow_catalog::{Archive, ArchivedWindows, Connector, ConnectorId, Flow};
-use deltaflow_model::EventTime;
+use deltaflow_catalog::{Archive, ArchivedWindows, Connector, ConnectorId, Flow, PostgresOutflow, View};
+use deltaflow_ir::Operator;
+use deltaflow_model::{EventTime, ViewId};
 use tokio::time::sleep;
 
 use super::*;
@@ -111,4 +112,44 @@ async fn cleared_rows_leave_the_files_and_older_ones_that_arrive_later_stay() {
     server.alter(lift).await;
     server.writer.submit(batch(rows([(3, START.saturating_sub(2 * hour))]))).await.unwrap();
     assert_eq!(server.ids_in_files().await, [2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_after_it_last_delivered() {
+    let minute = Duration::from_secs(60);
+    let table = Arc::new(Table { retention: Some(minute), ..scans() });
+    let server = Server::with(Table::clone(&table)).await;
+    let view = View {
+        id: ViewId(1),
+        name: "v".into(),
+        materialized: true,
+        sql: String::new(),
+        relation: Operator::Table(table.clone()).into(),
+        fields: table.fields.clone(),
+        order: Vec::new(),
+        dependencies: [table.name.clone()].into(),
+        table_widths: Default::default(),
+        resolution: Default::default(),
+        emits_final: true,
+        windows: None,
+        bound_by: deltaflow_model::BinderVersion::CURRENT,
+        doubt: None,
+    };
+    server.edit(Edit::Create(Item::View(Arc::new(view)))).await;
+    let id = ConnectorId(2);
+    let flow = Flow::PostgresSink(PostgresOutflow { views: vec!["v".into()], schema: "public".into() });
+    let sink =
+        Connector { id, name: "s".into(), resource: "d".into(), endpoint: Default::default(), flow, paused: false };
+    server.edit(Edit::Connect(Arc::new(sink))).await;
+    server.writer.submit(batch(rows([(1, START), (2, START.saturating_add(minute))]))).await.unwrap();
+    sleep(3 * minute).await;
+    assert_eq!(server.ids_in_files().await, [1, 2]);
+
+    let note = START.saturating_add(minute).to_string().into();
+    let offset = ConnectorRecord { id: ConnectorRecordId::offsets(id), revision: 1, note, read_from: None };
+    server.writer.put_record(offset).await.unwrap().unwrap();
+    sleep(58 * minute).await;
+    assert_eq!(server.ids_in_files().await, [2]);
+    sleep(2 * minute).await;
+    assert_eq!(server.ids_in_files().await, [0; 0]);
 }

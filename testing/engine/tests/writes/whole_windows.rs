@@ -74,6 +74,7 @@ fn nothing_may_mislead_the_view_of_an_archive_even_once_its_sink_is_dropped() {
     let mut client = server.connect().unwrap();
     let mut outcome = |statement: &str| format!("{:?}", client.batch_execute(statement));
     assert!(outcome("PURGE FROM totals_progress WHERE true").contains("read-only"));
+    assert!(outcome("CREATE OR REPLACE VIEW totals AS TABLE totals_archive").contains("defines it"));
     assert_eq!(outcome("DROP SINK totals"), "Ok(())");
     for statement in ["PURGE FROM totals_progress WHERE true", "TRUNCATE totals_progress"] {
         assert!(outcome(statement).contains("read-only"), "{statement}");

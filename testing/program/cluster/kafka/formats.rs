@@ -370,3 +370,18 @@ async fn a_header_whose_name_is_not_utf8_is_passed_over() {
     engine.sql.comes_to("SELECT count(*) FROM s_refused", json!([[1]])).await;
     engine.sql.fails_with("k", "give the sink a topic of its own").await;
 }
+
+#[tokio::test]
+async fn a_keyed_sink_sends_again_the_rows_that_a_former_one_wrote_in_the_other_format() {
+    let broker = Broker::with(&["hubs"]).await;
+    let engine = broker.engine();
+    let sql = &engine.sql;
+    sql.run("CREATE TABLE t (hub int); INSERT INTO t VALUES (7); CREATE MATERIALIZED VIEW hubs AS TABLE t").await;
+    for (format, place) in [("debezium", "/after/hub"), ("upsert", "/hub"), ("debezium", "/after/hub")] {
+        let target = format!("KAFKA ({}, format = '{format}', key = 'hub')", broker.topic("hubs"));
+        sql.has_delivered("s", sql.run(&format!("DROP SINK IF EXISTS s; CREATE SINK s FROM hubs INTO {target}")).await)
+            .await;
+        let is_sent = async || broker.records("hubs").pop().filter(|(_, last)| last.pointer(place) == Some(&json!(7)));
+        super::until("the row is in the new format", is_sent).await;
+    }
+}

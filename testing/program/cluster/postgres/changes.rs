@@ -406,3 +406,77 @@ async fn a_row_that_is_spoilt_again_before_its_snapshot_still_arrives_once_it_fi
     database.run("UPDATE t SET n = '2027-01-02'").await;
     database.is_replicated(sql, "t", "id body").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_awaits_a_standby_is_not_applied_in_part() {
+    let (database, Engine { sql, .. }) = &replicating(PARTITIONED, WHOLE).await;
+    let name_standbys = async |names: &str| {
+        database.run(&format!("ALTER SYSTEM SET synchronous_standby_names = '{names}'")).await;
+        database.run("SELECT pg_reload_conf()").await;
+        database.comes_to("SHOW synchronous_standby_names", &json!([[names]])).await;
+    };
+    name_standbys("absent").await;
+    let load = database.run("SET synchronous_commit = on; BEGIN; TRUNCATE t_0; INSERT INTO t VALUES (2, 2); COMMIT");
+    let watch = async {
+        for _ in 0..30 {
+            assert_eq!(sql.rows("SELECT count(*)::int FROM t").await, json!([[2]]));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        name_standbys("").await;
+    };
+    tokio::join!(load, watch);
+    database.is_replicated(sql, "t", "id n").await;
+
+    println!("a source that is taken for the standby lets a commit go on");
+    slot(sql).await;
+    name_standbys("*").await;
+    let insert = database.run("SET synchronous_commit = on; INSERT INTO t VALUES (3, 3)");
+    timeout(crate::rig::TIMEOUT, insert).await.unwrap();
+    database.is_replicated(sql, "t", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_leaves_out_a_partition_that_is_attached_meanwhile() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let schema = format!(
+        "CREATE TABLE large AS SELECT generate_series(1, 500000) AS n; CREATE TABLE loads (n int); {PARTITIONED};
+         CREATE TABLE t_2 (LIKE t); INSERT INTO t_2 VALUES (21, 21);
+         CREATE PUBLICATION erp FOR TABLE large, loads, t WITH (publish_via_partition_root)"
+    );
+    database.run(&schema).await;
+    // This has no transaction id until the copy has begun, so the slot does not wait for it.
+    let attach = "
+        SET statement_timeout = '180 s';
+        DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_stat_activity WHERE query ~ ''^(COPY|START_REPLICATION)'') LOOP
+            PERFORM pg_stat_clear_snapshot(), pg_sleep(0.002); END LOOP; END';
+        ALTER TABLE t ATTACH PARTITION t_2 FOR VALUES FROM (20) TO (30); INSERT INTO loads VALUES (21)";
+    let source = database.source();
+    tokio::join!(database.run(attach), sql.run(&source));
+    let counts = "SELECT (SELECT count(*)::int FROM loads), (SELECT count(*)::int FROM t WHERE id = 21)";
+    let is_empty = |rows: &serde_json::Value| *rows == json!([[0, 0]]);
+    let first = until("the load arrives", async || Some(sql.rows(counts).await).filter(|rows| !is_empty(rows))).await;
+    assert_eq!(first, json!([[1, 1]]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_source_recovers_from_a_row_that_was_written_while_its_publication_was_missing() {
+    let (database, Engine { sql, .. }) = &replicating(PLAIN, "TABLE t").await;
+    pause(database, sql).await;
+    for statement in ["DROP PUBLICATION erp", "INSERT INTO t VALUES (2, 2)", "CREATE PUBLICATION erp FOR TABLE t"] {
+        database.run(statement).await;
+    }
+    sql.run("ALTER SOURCE erp RESUME").await;
+    database.is_replicated(sql, "t", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_with_a_large_value_may_return_to_a_filter_again_and_again() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int, body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL;
+        INSERT INTO t VALUES (2, 0, repeat('x', 10000))";
+    let (database, Engine { sql, .. }) = &replicating(schema, "TABLE t WHERE (id = 1)").await;
+    for _ in 0..2 {
+        database.run("UPDATE t SET id = 2; UPDATE t SET id = 1, n = n + 1").await;
+        database.is_replicated(sql, "t", "id n body").await;
+    }
+}

@@ -137,3 +137,52 @@ async fn the_count_of_refused_rows_follows_snapshots_truncations_and_options() {
     sql.run("DROP SOURCE erp").await;
     assert_eq!(sql.rows("TABLE counted").await, json!([[2]]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_that_has_expired_is_not_taken_for_a_refused_one() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let table = "CREATE TABLE orders (id int PRIMARY KEY, at timestamptz NOT NULL, due date)";
+    let old = "INSERT INTO orders SELECT -n, now() - interval '2 days' FROM generate_series(1, 2) AS n";
+    let publication = "CREATE TABLE marks (n int); CREATE PUBLICATION erp FOR TABLE orders, marks";
+    database.run(&format!("{table}; {old}; {publication}")).await;
+    sql.run(&format!("{table} WITH (event_time = 'at', retention = '1 day'); {}", database.source())).await;
+    // The keys of the second lot are too many to list.
+    for (expired, rows) in [(-1, 1), (-2, 300)] {
+        let first_slot = slot(sql).await;
+        database.run(&format!("INSERT INTO orders SELECT generate_series(1, {rows}), now(), 'infinity'")).await;
+        lacks(sql, "TABLE orders", "orders", rows).await;
+        database.run(&format!("DELETE FROM orders WHERE id = {expired}; INSERT INTO marks VALUES (1)")).await;
+        database.is_replicated(sql, "marks", "n").await;
+        lacks(sql, "TABLE orders", "orders", rows).await;
+        assert_eq!(slot(sql).await == first_slot, rows == 1);
+        database.run("DELETE FROM orders WHERE id > 0").await;
+        until("it can be read", async || sql.0.sql("TABLE orders").await.ok()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_is_refused_if_the_type_here_would_change_its_key() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let cases = [
+        ("timestamptz", "date", "'2027-01-04'", "'2027-01-04 06:00'"),
+        ("timestamp", "timestamp(0)", "'2027-01-04'", "'2027-01-04 00:00:00.1'"),
+        ("numeric", "numeric(9, 1)", "10", "10.01"),
+        ("bigint", "real", "16777216", "16777217"),
+        ("text", "int", "'7'", "'07'"),
+    ];
+    database.run("CREATE PUBLICATION erp").await;
+    for (n, (upstream, here, fit, unfit)) in cases.into_iter().enumerate() {
+        let table = |ty| format!("CREATE TABLE t{n} (id {ty} PRIMARY KEY, n int)");
+        let rows = format!("SET TimeZone = 'UTC'; INSERT INTO t{n} VALUES ({fit}, 1), ({unfit}, 2)");
+        database.run(&format!("{}; {rows}; ALTER PUBLICATION erp ADD TABLE t{n}", table(upstream))).await;
+        sql.run(&table(here)).await;
+    }
+    sql.run(&database.source()).await;
+    for table in (0..cases.len()).map(|n| format!("t{n}")) {
+        lacks(sql, &format!("TABLE {table}"), &table, 1).await;
+        database.run(&format!("DELETE FROM {table} WHERE n = 2")).await;
+        database.is_replicated(sql, &table, "n").await;
+    }
+}

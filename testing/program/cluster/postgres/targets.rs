@@ -80,3 +80,13 @@ async fn a_table_that_would_not_hold_what_is_written_stops_its_sink() {
     }
     database.is_delivered(sql, "routes", "hub route").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_text_is_not_written_to_a_column_that_would_spell_it_otherwise() {
+    let (database, Engine { sql, .. }) = &start("").await;
+    database.is_delivered(sql, "routes", "hub route").await;
+    sql.run("CREATE OR REPLACE MATERIALIZED VIEW routes AS SELECT hub, '0' || route AS route FROM scans").await;
+    sql.fails_with("boards", "column \"route\" has the type integer").await;
+    database.run("ALTER TABLE live.routes ALTER route TYPE text").await;
+    database.is_delivered(sql, "routes", "hub route").await;
+}

@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde_json::json;
 
 use super::{KINDS, SALES, Sinks, final_view};
+use crate::engine::Engine;
+use crate::rig::{Ports, deltaflow};
 
 const SECONDS: &str = "TUMBLE(sales, at, '1 second') AS sale";
 const SESSIONS: &str = "SESSION(sales, at, '2 seconds', shop) AS sale";
@@ -80,4 +82,33 @@ async fn a_window_that_has_not_expired_follows_its_view_through_a_purge_and_a_re
     sinks.sql().run(&format!("{sales}; {}", views.join("; "))).await;
     sinks.create().await;
     check(&[2], &[1, 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_sink_replaces_no_window_that_counts_rows_which_the_backup_lacks() {
+    let sales = SALES.replace("16 seconds", "1 day");
+    let mut sinks = Sinks::start(&[&sales, &final_view("seconds", START, SECONDS)], &["seconds"]).await;
+    let place = tempfile::TempDir::new().unwrap();
+    let mut backup = deltaflow();
+    backup.arg("backup").arg(place.path()).args(["--http", &sinks.sql().0.addresses()[0]]);
+    assert!(backup.status().await.unwrap().success());
+    sinks.sell("sales", 1).await;
+    sinks.sql().comes_to("SELECT count(*) = 2 FROM seconds", json!([[true]])).await;
+    sinks.catch_up().await;
+
+    let ports = Ports::reserve();
+    let flags = vec!["--restore", place.path().display().to_string().leak()].leak();
+    sinks.engine = Engine::start(ports.first, String::new(), flags);
+    sinks.for_each("ALTER SINK * RESUME").await;
+    for sink in ["seconds_table", "seconds_upsert"] {
+        sinks.sql().fails_with(sink, "Copy them elsewhere").await;
+    }
+    sinks.check("seconds", &KINDS[..2], &[1], &[1, 2]).await;
+
+    println!("each carries on once it is told to");
+    sinks.database.run("UPDATE deltaflow_sink_progress SET complete = NULL").await;
+    sinks.sql().has_delivered("seconds_table", sinks.sql().run("TABLE sales").await).await;
+    sinks.for_each("DROP SINK *").await;
+    sinks.create().await;
+    sinks.catch_up().await;
 }

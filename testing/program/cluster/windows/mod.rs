@@ -1,8 +1,10 @@
 //! Views with `EMIT FINAL`, each with a sink of every kind, between a real engine, PostgreSQL and Kafka.
 
 mod absences;
+mod crossing;
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use serde_json::{Value, json};
@@ -10,6 +12,7 @@ use serde_json::{Value, json};
 use crate::engine::{Engine, Sql};
 use crate::kafka::Broker;
 use crate::postgres::Database;
+use crate::rig::TIMEOUT;
 
 /// A window of a second is in its view for 9 s.
 const SALES: &str = "CREATE TABLE sales (shop int, price int, at timestamptz NOT NULL)
@@ -121,6 +124,11 @@ impl Sinks {
     async fn check(&self, view: &str, kinds: &[&str], shops: &[i64], totals: &[i64]) {
         let expected: Totals = shops.iter().copied().cartesian_product(totals.iter().copied()).sorted().collect();
         for kind in kinds {
+            // A broker shows a transaction a moment after it has committed.
+            let began = Instant::now();
+            while self.totals(view, kind).await != expected && began.elapsed() < TIMEOUT / 6 {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
             assert_eq!(self.totals(view, kind).await, expected, "the {kind} of {view}");
         }
     }

@@ -207,6 +207,12 @@ impl PostgresSink<'_> {
                     rows = offload(add_up).await?;
                 }
                 scope = Some(windows.scope(first, time, vec![rows.clone()]).await?);
+                if windows.is_from_before_restore(table.complete)
+                    && table.count(&mut self.connection, &table.condition_of(scope.as_ref())).await?
+                        > table.count_among(&mut self.connection, &rows).await?
+                {
+                    return Err(windows.disagreement());
+                }
             }
             writes.push(Some(TableWrite { rows, replacing: Some(table.condition_of(scope.as_ref())) }));
             scopes.push(scope);

@@ -52,7 +52,7 @@ impl ProgressTable {
             SELECT pg_terminate_backend(pid) FROM pg_stat_activity
             WHERE application_name = current_setting('application_name') AND usename = session_user
               AND datname = current_database() AND pid <> pg_backend_pid();
-            SET enable_seqscan = off; SET jit = off; SET lock_timeout = '30 s'; BEGIN ISOLATION LEVEL READ COMMITTED";
+            SET enable_seqscan = off; SET lock_timeout = '30 s'; BEGIN ISOLATION LEVEL READ COMMITTED";
         connection.query(preparation).await?;
         if connection.query_value(&format!("SELECT to_regclass({})", literal(&relation))).await?.is_none() {
             connection.query(&format!("CREATE TABLE {relation} ({COLUMNS})")).await?;

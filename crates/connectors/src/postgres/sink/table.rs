@@ -249,22 +249,21 @@ impl SinkTable {
     pub(super) async fn delete(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<u64> {
         let mut deleted = 0;
         let mut unread = SignedRows::of(changes, &self.view, -1);
-        while let Some((arrays, _)) = unread.next(as_arrays).await? {
+        while let Some(arrays) = unread.next(as_arrays).await? {
             deleted += self.delete_where(connection, &format!("ctid = ANY ({})", self.places_of(&arrays))).await?;
         }
         Ok(deleted)
     }
 
-    /// Whether the table has the rows that have positive diffs.
-    pub(super) async fn has_rows(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<bool> {
-        let mut unread = SignedRows::of(changes, &self.view, 1);
-        while let Some((arrays, copies)) = unread.next(as_arrays).await? {
-            let found = connection.query_value(&format!("SELECT cardinality({})", self.places_of(&arrays))).await?;
-            if found != Some(copies.to_string()) {
-                return Ok(false);
-            }
+    /// How many the table has of the `rows` that have positive diffs.
+    pub(super) async fn count_among(&self, connection: &mut PostgresConnection, rows: &RowSet) -> Result<u64> {
+        let mut found = 0;
+        let mut unread = SignedRows::of(rows, &self.view, 1);
+        while let Some(arrays) = unread.next(as_arrays).await? {
+            let count = connection.query_value(&format!("SELECT cardinality({})", self.places_of(&arrays))).await?;
+            found += count.and_then(|count| count.parse::<u64>().ok()).ok_or_else(malformed)?;
         }
-        Ok(true)
+        Ok(found)
     }
 
     /// The SQL array of the places of the table's rows that are in the [`arrays`](as_arrays).
@@ -328,8 +327,14 @@ impl SinkTable {
         {
             for &(column, (Field { name, ty, .. }, declared)) in &doubtful {
                 let wanted = postgres_type(*ty);
+                // The type `json` has no equality.
+                let compared = if ty.element().unwrap_or(*ty) == Type::Json {
+                    wanted.replace("json", "jsonb")
+                } else {
+                    wanted.clone()
+                };
                 let changed = format!(
-                    "SELECT 1 FROM unnest({}) AS given WHERE given::{declared}::text::{wanted} <> given::{wanted} LIMIT 1",
+                    "SELECT 1 FROM unnest({}) AS given WHERE given::{declared}::text::{compared} <> given::{compared} LIMIT 1",
                     arrays[column]
                 );
                 if connection.query_value(&changed).await?.is_some() {
@@ -415,12 +420,10 @@ impl SignedRows {
     }
 }
 
-/// Writes rows as SQL arrays: one of how many copies each has, and one of the texts of each column. Also
-/// returns how many copies there are in all.
-fn as_arrays(rows: &Chunk, fields: &[Field]) -> (String, u64) {
-    let copies = || rows.diffs().iter().map(|diff| diff.unsigned_abs());
-    let arrays = format!("'{{{}}}'::bigint[], {}", copies().join(","), as_text_arrays(rows, fields).join(", "));
-    (arrays, copies().sum())
+/// Writes rows as SQL arrays: one of how many copies each has, and one of the texts of each column.
+fn as_arrays(rows: &Chunk, fields: &[Field]) -> String {
+    let copies = rows.diffs().iter().map(|diff| diff.unsigned_abs()).join(",");
+    format!("'{{{copies}}}'::bigint[], {}", as_text_arrays(rows, fields).join(", "))
 }
 
 /// Writes each column as an SQL array of the texts of its values.
@@ -464,10 +467,11 @@ fn as_copy_lines(rows: &Chunk, fields: &[Field]) -> Vec<(Vec<u8>, Diff)> {
 
 /// Whether a column of the `declared` type might take a value of the type `ty` without an error, and yet hold another.
 fn may_change_values(ty: Type, declared: &str) -> bool {
-    // The first two of these hold any text as it is, and the others refuse what they cannot hold.
-    let is_exact = matches!(declared, "text" | "json" | "jsonb" | "uuid" | "smallint" | "integer" | "bigint");
-    let is_json = ty.element().unwrap_or(ty) == Type::Json;
-    !is_exact && !is_json && declared != postgres_type(ty)
+    let is_integer = matches!(ty, Type::Int2 | Type::Int4 | Type::Int8);
+    // The first two hold any text as it is, and an integer refuses another that it cannot hold.
+    let is_exact =
+        matches!(declared, "text" | "json") || is_integer && matches!(declared, "smallint" | "integer" | "bigint");
+    !is_exact && declared != postgres_type(ty)
 }
 
 /// The type that a new column gets in PostgreSQL. A computed numeric has the highest precision, and is a plain

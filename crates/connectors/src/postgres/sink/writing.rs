@@ -81,7 +81,7 @@ pub(super) async fn write(
         }
     }
     for &(table, write) in steps.iter().filter(|(table, _)| table.has_row_triggers) {
-        if !table.has_rows(connection, &write.rows).await? {
+        if table.count_among(connection, &write.rows).await? != table.copies(&write.rows, 1).await? {
             return Err(table.unfit("a trigger changes the view's rows as they are written"));
         }
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_log::Write;
-use deltaflow_model::{Chunk, Code, Field, Op, Result, Table, Value, ValueRef, round_time};
+use deltaflow_model::{Chunk, Code, CommitTime, Field, Op, Result, Table, Value, ValueRef, round_time};
 use deltaflow_scalar::{Comparison, Expr, text};
 
 use super::PostgresSource;
@@ -53,15 +53,19 @@ impl PostgresSource<'_> {
         let mut still_missing = Vec::new();
         for (target, net) in targets.iter().zip(&mut nets) {
             let mut lacked = if net.is_truncated { 0 } else { missing.of(target) };
-            if lacked > 0 {
+            if net.is_truncated {
+                missing.forget_keys(target);
+            } else if let Some(changed) = missing.count_among(target, &net.former_keys) {
+                lacked -= changed;
+            } else if lacked > 0 {
                 let Some(absent) = self.count_absent(target, &net.former_keys, &mut left_bytes).await? else {
                     return Ok(None);
                 };
-                // A row that was purged here is absent too, and only a snapshot tells it from one that was refused.
+                // A row that has expired or been purged is absent too, and only a snapshot tells it from a refused one.
                 if absent > 0 {
                     let catalog = self.context.writer.head().await?.catalog;
-                    writes.lacks_values |=
-                        catalog.purges_since(&Catalog::default()).any(|it| it.table.id == target.table.id);
+                    writes.lacks_values |= target.table.expired_through(CommitTime::END).is_some()
+                        || catalog.purges_since(&Catalog::default()).any(|it| it.table.id == target.table.id);
                 }
                 lacked = lacked.saturating_sub(absent);
             }
@@ -87,6 +91,7 @@ impl PostgresSource<'_> {
                 }
                 let refused_before = writes.refused;
                 net.write(target, &mut writes)?;
+                missing.note_keys(target, &net.former_keys, std::mem::take(&mut writes.refused_keys));
                 lacked += (writes.refused - refused_before) as u64;
                 writes.writes.extend(missing.set(target, lacked, &source, &refused.name));
 
@@ -196,7 +201,7 @@ impl PostgresSource<'_> {
 fn parse_key(table: &Table, key: &[TupleValue]) -> Option<Vec<Value>> {
     let parse = |(value, column): (&TupleValue, &usize)| {
         let ty = table.fields[*column].ty;
-        let value = text::parse(str::from_utf8(value.bytes()?).ok()?, ty, &mut Vec::new()).ok()?.to_value();
+        let value = text::parse(value.text(table).ok()??, ty, &mut Vec::new()).ok()?.to_value();
         Some(match (value, table.precisions.get(column)) {
             (Value::Word(micros), Some(&decimals)) => Value::Word(round_time(micros, ty, decimals)),
             (value, _) => value,

@@ -1,43 +1,82 @@
 //! Counts the rows that PostgreSQL has and a table here lacks, and keeps the table's guard in step with the count.
 //!
-//! No list of those rows is needed. Every row that PostgreSQL updates or deletes is either in the table or missing, so
-//! the count falls by one for each that the table does not have, and rises by one for each row that is refused.
+//! Every row that PostgreSQL updates or deletes is either in the table or missing, so
+//! the count falls by one for each that the table does not have, and rises by one for each row that is refused. But a row
+//! that has expired or been purged is absent too. So the keys of the missing rows are listed, if they are few.
 //!
 //! Invariant: the counts are committed with the offsets, at the stamp of the rows and of the guards' errors. A snapshot
 //! counts from zero, for new tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_catalog::ConnectorId;
 use deltaflow_log::{Position, Write};
-use serde::{Deserialize, Serialize};
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::rows::TargetTable;
+use super::rows::{TargetTable, TupleValue};
 use crate::offsets::committed_note;
 
+/// The list is part of every commit, and takes about 4 kB at this length.
+const MAX_LISTED_KEYS: usize = 200;
+
 /// How many rows each guarded table lacks, by its id. A table that lacks none is not listed.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct MissingRows(BTreeMap<u64, u64>);
+#[derive(Clone, Default)]
+pub(super) struct MissingRows {
+    counts: BTreeMap<u64, u64>,
+    /// The hashes of the keys of some or all of those rows.
+    keys: BTreeMap<u64, BTreeSet<u64>>,
+}
 
 impl MissingRows {
     /// The counts that `source` had committed at `position`.
     pub(super) fn at(position: &Position, source: ConnectorId) -> Self {
-        let line = committed_note(position, source).and_then(|note| note.lines().nth(1));
-        line.map(|line| serde_json::from_str(line).expect("the source wrote it")).unwrap_or_default()
+        let line = |number| committed_note(position, source).and_then(|note| note.lines().nth(number)).unwrap_or("{}");
+        let counts = serde_json::from_str(line(1)).expect("the source wrote it");
+        Self { counts, keys: serde_json::from_str(line(2)).expect("the source wrote it") }
     }
 
     /// The note that commits these counts with `offsets`.
     pub(super) fn noted_with(&self, offsets: &str) -> String {
-        format!("{offsets}\n{}", serde_json::to_string(self).expect("it is plain data"))
+        format!("{offsets}\n{}\n{}", json!(self.counts), json!(self.keys))
+    }
+
+    /// How many of these `keys` are those of missing rows, if all of those are listed.
+    pub(super) fn count_among(&self, target: &TargetTable, keys: &[Vec<TupleValue>]) -> Option<u64> {
+        let listed = self.keys.get(&target.table.id.0).filter(|listed| listed.len() as u64 == self.of(target))?;
+        Some(keys.iter().filter_map(|key| hash(key)).filter(|hash| listed.contains(hash)).count() as u64)
+    }
+
+    /// Takes the `changed` keys off the list, and then puts the `refused` ones on it while there is room.
+    pub(super) fn note_keys<'a>(
+        &mut self,
+        target: &TargetTable,
+        changed: impl IntoIterator<Item = &'a Vec<TupleValue>>,
+        refused: Vec<Vec<TupleValue>>,
+    ) {
+        let mut listed = self.keys.remove(&target.table.id.0).unwrap_or_default();
+        if !listed.is_empty() {
+            changed.into_iter().filter_map(|key| hash(key)).for_each(|hash| _ = listed.remove(&hash));
+        }
+        let room = MAX_LISTED_KEYS - listed.len() - self.keys.values().map(BTreeSet::len).sum::<usize>();
+        listed.extend(refused.iter().filter_map(|key| hash(key)).take(room));
+        if target.guard.is_some() && !listed.is_empty() {
+            self.keys.insert(target.table.id.0, listed);
+        }
+    }
+
+    /// Empties the list of a table that has been truncated.
+    pub(super) fn forget_keys(&mut self, target: &TargetTable) {
+        self.keys.remove(&target.table.id.0);
     }
 
     /// Whether any table lacks a row.
     pub(super) fn any(&self) -> bool {
-        !self.0.is_empty()
+        !self.counts.is_empty()
     }
 
     pub(super) fn of(&self, target: &TargetTable) -> u64 {
-        self.0.get(&target.table.id.0).copied().unwrap_or(0)
+        self.counts.get(&target.table.id.0).copied().unwrap_or(0)
     }
 
     /// Records that `target` lacks so many `rows`, and returns the write to its guard if that is news. The rows are
@@ -45,10 +84,10 @@ impl MissingRows {
     pub(super) fn set(&mut self, target: &TargetTable, rows: u64, source: &str, refused: &str) -> Option<Write> {
         let guard = target.guard.as_ref().filter(|_| rows != self.of(target))?;
         if rows == 0 {
-            self.0.remove(&target.table.id.0);
+            self.counts.remove(&target.table.id.0);
             return Some(guard.write(None));
         }
-        self.0.insert(target.table.id.0, rows);
+        self.counts.insert(target.table.id.0, rows);
         let name = &target.replicated.name;
         let (noun, pronoun) = if rows == 1 { ("row", "it") } else { ("rows", "them") };
         Some(guard.write(Some(&format!(
@@ -56,4 +95,9 @@ impl MissingRows {
              mend or delete {pronoun} in PostgreSQL"
         ))))
     }
+}
+
+/// The hash of a key, unless its row was too large to receive.
+fn hash(key: &[TupleValue]) -> Option<u64> {
+    key.iter().try_fold(0, |seed, value| Some(xxh3_64_with_seed(value.bytes()?, seed)))
 }

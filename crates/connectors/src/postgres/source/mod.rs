@@ -27,6 +27,7 @@ mod snapshot;
 mod stream;
 mod text_columns;
 mod types;
+mod visibility;
 
 use std::collections::HashMap;
 use std::convert::Infallible;

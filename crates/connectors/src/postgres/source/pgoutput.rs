@@ -25,6 +25,8 @@ pub(super) struct UpstreamTransaction {
     /// The position just after the commit.
     pub end: Lsn,
     pub commit: AppliedCommit,
+    /// The id that it has in PostgreSQL.
+    pub id: u32,
 }
 
 /// One change to a table.
@@ -84,7 +86,7 @@ impl<'a> TransactionAssembler<'a> {
         match message.u8()? {
             b'B' => {
                 let commit = AppliedCommit { start: Lsn(message.u64()?), time: Some(message.u64()?) };
-                self.open = Some(UpstreamTransaction { commit, ..UpstreamTransaction::default() });
+                self.open = Some(UpstreamTransaction { commit, id: message.u32()?, ..UpstreamTransaction::default() });
             }
             b'C' => {
                 // The end of the commit follows its flags and its start.

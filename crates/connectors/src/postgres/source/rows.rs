@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_catalog::{Catalog, ReplicatedTable, TableGuard};
+use deltaflow_catalog::{Catalog, ReplicatedTable, TableGuard, UpstreamColumn};
 use deltaflow_codec::decode::{Decoded, TextRows};
 use deltaflow_log::Write;
-use deltaflow_model::{CommitTime, Error, Op, Result, Table, Value, ranges_within};
+use deltaflow_model::{CommitTime, Error, Op, Result, Table, Type, Value, ranges_within, round_time};
+use deltaflow_scalar::text;
 
 use super::slot::Lsn;
+use super::types::local_type;
 use crate::context::required_table;
 use crate::refused::{self, RefusedRecord, bad};
 
@@ -32,6 +34,8 @@ pub(super) enum TupleValue {
     Unchanged,
     /// A value of a row that is too large to receive.
     TooLarge,
+    /// A value of a key that its column here would round or cut, so that two rows could come to share the key.
+    Inexact(Bytes),
 }
 
 /// A value for each column of a table here, in that table's order.
@@ -42,6 +46,8 @@ pub(super) struct TargetTable {
     pub table: Arc<Table>,
     pub replicated: ReplicatedTable,
     pub guard: Option<TableGuard>,
+    /// The key's columns whose types here are not those that they have upstream, each with the latter.
+    retyped_keys: Vec<(usize, Type)>,
 }
 
 /// The writes of one commit.
@@ -49,6 +55,8 @@ pub(super) struct SourceWrites {
     pub writes: Vec<Write>,
     pub accepted: usize,
     pub refused: usize,
+    /// The keys of the refused rows that have one.
+    pub refused_keys: Vec<Vec<TupleValue>>,
     /// Whether only a snapshot can say what has become of a row that the table does not have.
     pub lacks_values: bool,
     refused_table: Arc<Table>,
@@ -59,7 +67,14 @@ impl TargetTable {
     /// The table called `name`, which is that of `replicated` or its staging table.
     pub(super) fn new(catalog: &Catalog, name: &str, replicated: &ReplicatedTable) -> Result<Self> {
         let table = required_table(catalog, name)?;
-        Ok(Self { guard: catalog.guard(table.id), table, replicated: replicated.clone() })
+        let retyped = |(upstream, target): (&UpstreamColumn, &Option<usize>)| {
+            let column =
+                target.filter(|column| table.key.contains(column) && table.fields[*column].ty != Type::Text)?;
+            let ty = local_type(catalog, upstream).unwrap_or(Type::Text);
+            (ty != table.fields[column].ty || table.precisions.contains_key(&column)).then_some((column, ty))
+        };
+        let retyped_keys = replicated.upstream.columns.iter().zip(&replicated.targets).filter_map(retyped).collect();
+        Ok(Self { retyped_keys, guard: catalog.guard(table.id), table, replicated: replicated.clone() })
     }
 
     /// Arranges the values of the published columns as a row of the table. Other columns are null.
@@ -71,7 +86,36 @@ impl TargetTable {
                 tuple[target] = value;
             }
         }
+        for &(column, upstream) in &self.retyped_keys {
+            if let TupleValue::Text(bytes) = &tuple[column]
+                && self.would_change(column, upstream, bytes) == Some(true)
+            {
+                tuple[column] = TupleValue::Inexact(bytes.clone());
+            }
+        }
         Ok(tuple)
+    }
+
+    /// Whether `column` would hold another value of the type `upstream` than the one `given`. It is `None` if either type
+    /// cannot hold it at all.
+    fn would_change(&self, column: usize, upstream: Type, given: &[u8]) -> Option<bool> {
+        let parse = |text: &str, ty| text::parse(text, ty, &mut Vec::new()).ok().map(|value| value.to_value());
+        let given = str::from_utf8(given).ok()?;
+        let ty = self.table.fields[column].ty;
+        let stored = match (parse(given, ty)?, self.table.precisions.get(&column)) {
+            (Value::Word(micros), Some(&decimals)) => Value::Word(round_time(micros, ty, decimals)),
+            (value, _) => value,
+        };
+        let stored = text::to_string(stored.as_ref(), ty);
+        let stored = if matches!(ty, Type::Char(_)) { stored.trim_end_matches(' ') } else { &stored };
+        let is_exact_number = matches!(upstream, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric(_));
+        let common = if is_exact_number { Type::Numeric(None) } else { upstream };
+        let spelling = |text| {
+            let text = text::to_string(parse(text, common)?.as_ref(), common);
+            let has_fraction = is_exact_number && text.contains('.');
+            Some(if has_fraction { text.trim_end_matches('0').trim_end_matches('.').into() } else { text })
+        };
+        Some(spelling(stored) != Some(spelling(given)?))
     }
 
     /// Returns a row that has only the key of `tuple`, and null elsewhere, as a delete needs.
@@ -105,10 +149,10 @@ impl TargetTable {
 
 impl TupleValue {
     pub(super) fn bytes(&self) -> Option<&[u8]> {
-        if let Self::Text(bytes) = self { Some(bytes) } else { None }
+        if let Self::Text(bytes) | Self::Inexact(bytes) = self { Some(bytes) } else { None }
     }
 
-    fn text(&self, table: &Table) -> Result<Option<&str>> {
+    pub(super) fn text(&self, table: &Table) -> Result<Option<&str>> {
         match self {
             Self::Null => Ok(None),
             Self::Text(bytes) => str::from_utf8(bytes)
@@ -116,6 +160,9 @@ impl TupleValue {
                 .map_err(|_| bad("the value is not in UTF-8, and has no equivalent in it")),
             Self::Unchanged => {
                 Err(bad("the update leaves this value out, and the row that has it is not in the table"))
+            }
+            Self::Inexact(_) => {
+                Err(bad("the key's type here would change this value; create the table with PostgreSQL's"))
             }
             Self::TooLarge => Err(table.row_too_large()),
         }
@@ -133,7 +180,15 @@ fn text_bytes(tuple: &Tuple) -> usize {
 
 impl SourceWrites {
     pub(super) fn new(refused_table: Arc<Table>, now: CommitTime) -> Self {
-        Self { writes: Vec::new(), accepted: 0, refused: 0, lacks_values: false, refused_table, now }
+        Self {
+            writes: Vec::new(),
+            accepted: 0,
+            refused: 0,
+            refused_keys: Vec::new(),
+            lacks_values: false,
+            refused_table,
+            now,
+        }
     }
 
     /// Adds deletes. One that cannot be decoded is left out, because its row was refused and so is not in the table.
@@ -158,6 +213,7 @@ impl SourceWrites {
         for (row, why) in &faults {
             let (tuple, lsn) = rows[*row];
             let key = (!table.key.is_empty()).then(|| target.json(tuple, table.key.iter().copied()));
+            self.refused_keys.extend(key.is_some().then(|| table.key.iter().map(|&it| tuple[it].clone()).collect()));
             stale_keys.extend(key.is_some().then(|| target.key_of(tuple)));
             described.push((lsn.to_string(), key, target.json(tuple, 0..tuple.len()), why));
         }

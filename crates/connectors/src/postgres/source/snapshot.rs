@@ -79,8 +79,11 @@ impl PostgresSource<'_> {
         let (hand_over_decoded, mut decoded) = mpsc::channel(1);
         let commit_bytes = MAX_COMMIT_BYTES.min(self.max_stamp_bytes / 4);
         let reading = async move {
-            for target in targets.into_iter().map(Arc::new) {
-                copy_table(&mut connection, &self.encoding, target, commit_bytes, &hand_over_read).await?;
+            // No lock keeps a schema from being renamed, so that another table comes to have the name.
+            for (target, table) in targets.into_iter().map(Arc::new).zip(published) {
+                check_has_name(&mut connection, &table.definition).await?;
+                copy_table(&mut connection, &self.encoding, table, target, commit_bytes, &hand_over_read).await?;
+                check_has_name(&mut connection, &table.definition).await?;
             }
             connection.query("COMMIT").await
         };
@@ -90,11 +93,12 @@ impl PostgresSource<'_> {
                 let mut writes = SourceWrites::new(refused.clone(), self.context.writer.latest().time);
                 let reloaded = self.reloaded_rows.clone();
                 let decode = move || {
-                    forget_spoilt_rows(&mut reloaded.lock(), &target, &tuples);
+                    forget_blameless_values(&mut reloaded.lock(), &target, &tuples, &writes)?;
                     let rows = Vec::from_iter(tuples.iter().map(|tuple| (tuple, lsn)));
                     writes.upsert(&target, &rows).map(|()| (target, writes))
                 };
                 let (target, mut writes) = offload(decode).await??;
+                missing.note_keys(&target, [], std::mem::take(&mut writes.refused_keys));
                 let lacked = missing.of(&target) + writes.refused as u64;
                 writes.writes.extend(missing.set(&target, lacked, &self.connector.name, &refused.name));
                 _ = hand_over_decoded.send((missing.noted_with(&offsets), writes)).await;
@@ -113,11 +117,16 @@ impl PostgresSource<'_> {
     }
 }
 
-/// Forgets the `reloaded` rows among `tuples` that do not fit even without their large values. Those values have not been
-/// tried, so such a row deserves another snapshot once it is corrected.
-fn forget_spoilt_rows(reloaded: &mut ReloadedRows, target: &TargetTable, tuples: &[Tuple]) {
+/// Forgets the `reloaded` rows among `tuples` unless it is their large values that do not fit. A row that fits, or that
+/// would not without them either, deserves another snapshot when it next lacks them.
+fn forget_blameless_values(
+    reloaded: &mut ReloadedRows,
+    target: &TargetTable,
+    tuples: &[Tuple],
+    writes: &SourceWrites,
+) -> Result<()> {
     if reloaded.is_empty() {
-        return;
+        return Ok(());
     }
     for tuple in tuples {
         let key = target.table.key.iter().map(|&column| tuple[column].clone()).collect();
@@ -125,37 +134,53 @@ fn forget_spoilt_rows(reloaded: &mut ReloadedRows, target: &TargetTable, tuples:
         let Some(left_out) = reloaded.get(&row) else { continue };
         let mut rest = tuple.clone();
         left_out.iter().for_each(|&column| rest[column] = TupleValue::Unchanged);
-        if !target.may_fit(&rest) {
+        if !target.may_fit(&rest) || writes.count_unfit(target, &[tuple])? == 0 {
             reloaded.remove(&row);
         }
     }
+    Ok(())
+}
+
+async fn check_has_name(connection: &mut PostgresConnection, table: &UpstreamTable) -> Result<()> {
+    let name = literal(&format!("{}.{}", identifier(&table.schema), identifier(&table.name)));
+    if connection.query_value(&format!("SELECT to_regclass({name})::oid")).await? != Some(table.oid.to_string()) {
+        return Err(Error::new(Code::Unavailable, "a published table was renamed during the snapshot"));
+    }
+    Ok(())
 }
 
 /// Reads no rows from each table, which needs the right to read it, and locks it until the transaction ends.
 async fn lock_tables(connection: &mut PostgresConnection, published: &[PublishedTable]) -> Result<()> {
     for table in published {
-        connection.query(&format!("{} LIMIT 0", selection(&table.definition))).await?;
+        connection.query(&format!("{} LIMIT 0", selection(table))).await?;
     }
     Ok(())
 }
 
 /// The query for a table's published rows. The children of a table are published separately, unless it is partitioned.
-fn selection(table: &UpstreamTable) -> String {
+/// A partition that is attached during the snapshot is left out, since no lock prevents that and its rows are older.
+fn selection(PublishedTable { definition: table, partitions, .. }: &PublishedTable) -> String {
     let columns = table.columns.iter().map(|column| identifier(&column.name)).join(", ");
     let only = if table.file.is_some() { "ONLY" } else { "" };
     let filter = table.filter.as_deref().unwrap_or("true");
-    format!("SELECT {columns} FROM {only} {}.{} WHERE {filter}", identifier(&table.schema), identifier(&table.name))
+    let parts = partitions.iter().map(|(oid, _)| oid).chain([&table.oid]).join(",");
+    format!(
+        "SELECT {columns} FROM {only} {}.{} WHERE ({filter}) AND tableoid = ANY ('{{{parts}}}')",
+        identifier(&table.schema),
+        identifier(&table.name)
+    )
 }
 
 /// Reads a table, and hands its rows over in groups of about `commit_bytes`.
 async fn copy_table(
     connection: &mut PostgresConnection,
     encoding: &DatabaseEncoding,
+    table: &PublishedTable,
     target: Arc<TargetTable>,
     commit_bytes: usize,
     hand_over: &mpsc::Sender<(Arc<TargetTable>, Vec<Tuple>)>,
 ) -> Result<()> {
-    let rows = selection(&target.replicated.upstream);
+    let rows = selection(table);
     connection.begin_copy(&format!("COPY ({rows}) TO STDOUT (ENCODING {})", literal(&encoding.name))).await?;
     let mut tuples = Vec::new();
     let mut bytes = 0;

@@ -27,6 +27,7 @@ use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamTransaction};
 use super::publication::{self, PublicationChange};
 use super::rows::{SourceWrites, TargetTable};
 use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
+use super::visibility::await_visible;
 use super::{PostgresSource, StreamEnd};
 use crate::context::required_table;
 use crate::offsets::{SourceCommitter, committed_offsets};
@@ -75,7 +76,11 @@ impl PostgresSource<'_> {
         let ResumptionPoint { head, slot, .. } = &start;
         let inflow = self.inflow(head)?;
         let published = publication::describe(control, inflow).await?;
-        if publication::compare(&inflow.state, &published) != PublicationChange::None {
+        // The stream itself would fail at a change that was logged while the publication was missing.
+        let recorded = UpstreamIdentity::at(head, self.connector.id, slot);
+        if publication::compare(&inflow.state, &published) != PublicationChange::None
+            || recorded.is_some_and(|recorded| !recorded.leads_to(&UpstreamIdentity::of(slot, &published)))
+        {
             return Ok(StreamEnd::Redefined);
         }
         slot::take_over(control, slot).await?;
@@ -149,6 +154,7 @@ impl PostgresSource<'_> {
         let mut reached = start.confirmed;
         let mut awaits_last_commit = start.last_commit.time.is_some() && start.confirmed <= start.last_commit.start;
         let gone_back = || slot::lost(&self.connector.name, &start.slot, slot::GONE_BACK);
+        let mut confirmed = start.lsn;
         let mut heard_at = Instant::now();
         let mut status_due = interval(STATUS_EVERY);
         status_due.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -156,6 +162,11 @@ impl PostgresSource<'_> {
         loop {
             // Reading pauses while the transactions that await their commit leave the open one no room.
             let waiting_bytes = handed_over.bytes - progress.borrow_and_update().bytes;
+            // A commit is confirmed at once, in case the server has taken the source for a synchronous standby.
+            let durable = progress.borrow().lsn;
+            if durable > std::mem::replace(&mut confirmed, durable) {
+                connection.send_copy_data(&standby_status(durable)).await?;
+            }
             let open_bytes = assembler.open_bytes().unwrap_or(0);
             if open_bytes > self.max_stamp_bytes {
                 return Ok(Some(StreamEnd::TooLarge));
@@ -180,7 +191,7 @@ impl PostgresSource<'_> {
                     connection.send_copy_data(&standby_status(durable)).await?;
                     continue;
                 }
-                Ok(()) = progress.changed(), if !has_room => continue,
+                Ok(()) = progress.changed() => continue,
                 message = connection.receive_copy_data(), if has_room => message?,
             };
             let message = message.ok_or_else(|| broken("the server ended the stream"))?;
@@ -260,7 +271,9 @@ impl PostgresSource<'_> {
 
             // A check covers only the transactions that were received before it.
             let is_due = Instant::now() >= check_at;
-            if is_due || waiting.iter().any(|transaction| !transaction.changes.is_empty()) {
+            let ids = Vec::from_iter(waiting.iter().filter(|it| !it.changes.is_empty()).map(|it| it.id));
+            if is_due || !ids.is_empty() {
+                self.reporter.stalls().watch(await_visible(*control.lock().await, &ids)).await?;
                 let (now, upstream) = tokio::try_join!(
                     self.context.writer.head(),
                     self.check_upstream(start, control, identity.as_ref())

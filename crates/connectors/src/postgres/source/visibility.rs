@@ -23,7 +23,8 @@ pub(super) async fn await_visible(control: &mut PostgresConnection, ids: &[u32])
     let mut hidden = ids.to_vec();
     while !hidden.is_empty() {
         let snapshot = control.query_value("SELECT pg_current_snapshot()").await?.ok_or_else(malformed)?;
-        let numbers: Vec<u64> = snapshot.split_terminator([':', ',']).map(str::parse).try_collect().map_err(|_| malformed())?;
+        let numbers: Vec<u64> =
+            snapshot.split_terminator([':', ',']).map(str::parse).try_collect().map_err(|_| malformed())?;
         let [_, next, running @ ..] = &numbers[..] else { return Err(malformed()) };
         // The stream gives only the lower half of an id, which wraps around.
         hidden.retain(|&id| id.wrapping_sub(*next as u32) as i32 >= 0 || running.iter().any(|&it| it as u32 == id));

@@ -45,6 +45,7 @@ pub(super) struct ViewScope {
 }
 
 /// Rows by key, within a limit on their size.
+#[derive(Clone)]
 pub(super) struct KeyedRows {
     rows: HashMap<Vec<u8>, Vec<u8>>,
     bytes: usize,

@@ -103,6 +103,14 @@ impl KeyedEncoder {
         })
     }
 
+    /// The row that a record's `value` has in this place. If the record is in the other format, a byte is put before the
+    /// row, so that it equals none of the view's.
+    pub(super) fn row_in(&self, value: &[u8], (frame, rest): RowPlace) -> Option<Vec<u8>> {
+        let has_envelope = rest.start > frame;
+        let mark: &[u8] = if has_envelope == (self.format == SinkFormat::Debezium) { &[] } else { &[u8::MAX] };
+        Some([mark, value.get(..frame)?, value.get(rest)?].concat())
+    }
+
     /// Returns the value of the record for `change`, and where that holds the new row. It is `None` for a tombstone.
     pub(super) fn value(
         &self,

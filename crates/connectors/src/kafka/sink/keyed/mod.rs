@@ -24,7 +24,7 @@ use deltaflow_catalog::{Connector, KeptWindows, Outflow};
 use deltaflow_cluster::{FeedSubscription, RowSet, RowSorter, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result, SortKey};
 
-use self::difference::{KeyedView, ViewScope};
+use self::difference::{KeyedChange, KeyedView, ViewScope};
 use self::format::KeyedEncoder;
 use self::topic::KeyedTopic;
 use super::CURE;
@@ -116,8 +116,8 @@ impl KeyedSink<'_> {
         }
         let report = self.reporter.read();
         let time = written.max(report.delivered.unwrap_or_default());
-        // A new sink owes nothing for the times since a former one's last record, which the log may not have kept rows for.
-        if self.windows.is_some() && report.delivered.is_none() {
+        // A former sink may have had another format, and the log has kept no rows for the windows since its last record.
+        if report.delivered.is_none() {
             return Ok(None);
         }
         let unsent_checksum = if report.delivered == Some(time) { report.unsent_checksum } else { 0 };
@@ -194,12 +194,21 @@ impl KeyedSink<'_> {
         };
         let time = subscription.position();
         let sink = self.connector.clone();
+        let restored = self.windows.as_ref().filter(|it| it.is_from_before_restore(self.reporter.read().delivered));
+        let disagreement = restored.map(SinkWindows::disagreement);
         let deliver = move |(topic, view): &mut (KeyedTopic, KeyedView)| {
             topic.check_no_row_has_expired(&sink, &held)?;
             topic.correct_checksum(held.rows.checksum());
             let passing = view.take_departed(&mut held.rows, departed.as_ref())?;
             let changes = view.difference_from(held.rows, &rows, time)?;
             topic.check_keys_keep_their_bytes(&changes, held.has_former_key)?;
+            if let Some(error) = disagreement {
+                let replaces = |change: &KeyedChange| change.before.is_some() && !change.is_expiry;
+                let mut passing = view.passing_changes(passing.clone(), departed.as_ref(), time);
+                if changes.iter().any(replaces) || passing.any(|change| replaces(&change)) {
+                    return Err(error);
+                }
+            }
             topic.deliver(view.passing_changes(passing, departed.as_ref(), time).chain(changes))
         };
         self.state.call(deliver).await?;

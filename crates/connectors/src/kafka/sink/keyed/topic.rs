@@ -201,7 +201,7 @@ pub(super) async fn read_rows(
             return Err(Error::new(Code::InvalidDefinition, message));
         };
         let value = record.payload().unwrap_or_default();
-        let row = headers.place.and_then(|(frame, rest)| Some([value.get(..frame)?, value.get(rest)?].concat()));
+        let row = headers.place.and_then(|place| encoder.row_in(value, place));
         *has_former_key |= record.payload().is_none() && encoder.writes_key_otherwise(key);
         first_times.entry(record.partition() as usize).or_insert(headers.time);
         rows.set(key.into(), row.filter(|_| scope.as_ref().is_none_or(|scope| scope.covers(key, headers.window))))
