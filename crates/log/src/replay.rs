@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Purge};
-use deltaflow_model::{CommitTime, Result, TableId};
+use deltaflow_model::{CommitTime, EventTime, Result, Table, TableId};
 
 use crate::tasks::offload;
 use crate::{Base, Log, LogReader, Progress, SequencerLink, Write};
@@ -31,13 +31,19 @@ impl Replay {
         Ok(Self { log, tables, time: base.position.time, catalog, base, ticks: None, _pin: pin })
     }
 
+    /// The replay has every row of `table` with a later event time than this, even if it has expired.
+    pub fn discarded_through(&self, table: &Table) -> Option<EventTime> {
+        self.base.position.discardable_through(self.base.position.catalog.table(table.id)?)
+    }
+
     /// Returns the next batches, or `None` at the end. All of the batches, applied in order to empty tables, give their
     /// content at the tick `until`, and some expired rows. `latest` is a catalog that has had every purge of these
     /// tables up to that tick, and no later one.
     pub async fn next(&mut self, until: CommitTime, latest: &Arc<Catalog>) -> Result<Option<Vec<Write>>> {
         let Some((earlier, batches)) = self.next_as_written(until).await? else { return Ok(None) };
         let latest = latest.clone();
-        Ok(Some(offload(move || Purge::leave_out(latest.purges_since(&earlier), batches)).await))
+        let clearings = latest.clearings_since(&earlier);
+        Ok(Some(offload(move || Purge::leave_out(latest.purges_since(&earlier).chain(&clearings), batches)).await))
     }
 
     /// The next batches, and the catalog that they were written under.
