@@ -90,7 +90,7 @@ async fn ingest(writer: &Writer, options: &Options) -> Result<Vec<Duration>> {
         }
         let producer = format!("scanner-{}", number % options.producers);
         let sequence = (number / options.producers).into();
-        let origin = Some(Origin { producer, sequence, digest: random.u64(..) });
+        let origin = Some(Origin { producer, sequence, digest: random.u64(..), note: None });
         let batch = Batch {
             decoded_by: None,
             defaults_as_of: None,

@@ -104,6 +104,10 @@ paths:
           in: query
           description: A JSON object of strings and nulls, which are the values of columns that a row leaves out.
           schema: { type: string }
+        - name: load
+          in: query
+          description: For `deltaflow load`. The origin that the table must have, a colon, and a note of how far the file has got.
+          schema: { type: string }
         - { name: Deltaflow-Producer, in: header, schema: { type: string, maxLength: 256 } }
         - { name: Deltaflow-Sequence, in: header, schema: { type: integer, format: int64 } }
       requestBody:
@@ -337,6 +341,23 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/History" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/tables/{name}/loads:
+    get:
+      tags: [inspect]
+      operationId: getLoads
+      summary: What `deltaflow load` has loaded into a table
+      description: It needs the right to insert. It is for that command alone, and may change with any release.
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: The table's columns, and the sequences and the last note of each file.
+          content:
+            application/json: {}
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Trouble" }

@@ -52,6 +52,7 @@ pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use expiry_holds::ExpiryHold;
+pub use ledger::{LoadNote, RememberedLoad};
 pub use link::SequencerLink;
 pub use log::Log;
 pub use plain::PlainTables;

@@ -1,20 +1,26 @@
 //! Carries messages from writers and replicas to all the sequencers. Delivery is one-way and not guaranteed.
 //!
 //! Every message is repeated until it no longer matters, and every answer comes as a tick. So a full queue simply drops
-//! what it is given, and nobody needs to know which sequencer is leading.
+//! what it is given, and nobody needs to know which sequencer is leading. The one exception is a question about loaded
+//! files, which any sequencer answers that has followed the log far enough.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use deltaflow_model::TableId;
 use deltaflow_wire::{Accept, Client, ClusterId, Format, Protocol};
-use futures::StreamExt;
+use futures::future::select_all;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::progress::Report;
 use crate::segment::Notice;
+use crate::{RememberedLoad, TickIndex};
 
 const QUEUE_LENGTH: usize = 4096;
 const CALLS_IN_FLIGHT: usize = 64;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// A connection to every sequencer. It is cheap to clone.
 #[derive(Clone)]
@@ -22,13 +28,28 @@ pub struct SequencerLink {
     queues: Arc<[mpsc::Sender<Message>]>,
     /// A client for each sequencer that is in another process.
     clients: Arc<[Client<Notices>]>,
+    /// Takes the questions for a sequencer in this process.
+    questions: Option<mpsc::Sender<OpenQuestion>>,
 }
+
+/// Asks which files have been loaded into a table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LoadsQuestion {
+    /// The table's origin.
+    pub table: TableId,
+    /// The answer must take in all the ticks before this one.
+    pub before: TickIndex,
+}
+
+/// A question, and where its answer goes.
+pub(crate) type OpenQuestion = (LoadsQuestion, oneshot::Sender<Vec<RememberedLoad>>);
 
 /// What a sequencer can be told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Written(Notice),
     Progress(Report),
+    Loads(LoadsQuestion),
 }
 
 /// The wire protocol that carries a [`Message`].
@@ -37,7 +58,7 @@ pub(crate) struct Notices;
 impl Protocol for Notices {
     const FORMAT: Format = Format::tagged("notice");
     type Request = Message;
-    type Response = ();
+    type Response = Option<Vec<RememberedLoad>>;
 }
 
 impl SequencerLink {
@@ -49,7 +70,7 @@ impl SequencerLink {
             tokio::spawn(forward(receiver, client.clone()));
             sender
         };
-        Self { queues: clients.iter().map(queue).collect(), clients }
+        Self { queues: clients.iter().map(queue).collect(), clients, questions: None }
     }
 
     /// Whether the connection to every sequencer has failed. That shows only while messages are being sent.
@@ -60,16 +81,47 @@ impl SequencerLink {
     /// Passes on whatever other processes send to `listener`. Never returns.
     pub async fn serve(self, listener: impl Accept, cluster: ClusterId) {
         deltaflow_wire::serve::<Notices, _, _>(listener, cluster, move |message, _| {
-            self.send(&message);
-            async {}
+            let answer = if let Message::Loads(question) = message {
+                Some(self.ask_here(question))
+            } else {
+                self.send(&message);
+                None
+            };
+            async { answer?.await.ok() }
         })
         .await;
     }
 
-    /// A link within this process, and the receiver for its sequencer.
-    pub(crate) fn local() -> (Self, mpsc::Receiver<Message>) {
+    /// A link within this process, and the receivers for its sequencer.
+    pub(crate) fn local() -> (Self, mpsc::Receiver<Message>, mpsc::Receiver<OpenQuestion>) {
         let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
-        (Self { queues: Arc::new([sender]), clients: Arc::new([]) }, receiver)
+        let (asker, questions) = mpsc::channel(CALLS_IN_FLIGHT);
+        (Self { queues: Arc::new([sender]), clients: Arc::new([]), questions: Some(asker) }, receiver, questions)
+    }
+
+    /// Asks every sequencer, again and again, until one answers.
+    pub(crate) async fn ask(&self, question: LoadsQuestion) -> Vec<RememberedLoad> {
+        let insist = |sequencer: usize| async move {
+            loop {
+                let answer = match self.clients.get(sequencer) {
+                    Some(client) => client.call(&Message::Loads(question)).await.ok().flatten(),
+                    None => self.ask_here(question).await.ok(),
+                };
+                match answer {
+                    Some(loads) => return loads,
+                    None => tokio::time::sleep(ASK_AGAIN_AFTER).await,
+                }
+            }
+        };
+        select_all((0..self.clients.len().max(1)).map(|sequencer| insist(sequencer).boxed())).await.0
+    }
+
+    fn ask_here(&self, question: LoadsQuestion) -> oneshot::Receiver<Vec<RememberedLoad>> {
+        let (reply, answer) = oneshot::channel();
+        if let Some(questions) = &self.questions {
+            questions.try_send((question, reply)).ok();
+        }
+        answer
     }
 
     pub(crate) fn send(&self, message: &Message) {

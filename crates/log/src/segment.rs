@@ -109,6 +109,8 @@ pub struct Origin {
     /// A quick hash of the request's body. The writer mixes in the operation and the table's origin. It alone identifies
     /// a batch only where there is no [fingerprint](crate::BatchFingerprint).
     pub digest: u64,
+    /// How far a file has been loaded once this batch is applied. Only the producers of `deltaflow load` have this kept.
+    pub note: Option<Arc<crate::LoadNote>>,
 }
 
 /// Tells the sequencers that a segment is durable and may be admitted.

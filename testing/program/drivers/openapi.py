@@ -97,6 +97,7 @@ def answers():
     batch(409, [good, good], **pair)
     batch(207, [good, late])
     batch(422, [late])
+    check(200, "GET", "/v1/tables/events/loads")
     batch(413, [good] * 100_001)
     batch(404, [good], "/v1/tables/nothing/rows")
     batch(400, [good], "/v1/tables/events/rows?op=merge")

@@ -112,7 +112,8 @@ impl Clients {
         let mut in_flight = Vec::new();
         for sequence in (0..).take_while(|_| Instant::now() < self.until) {
             let rows = self.some_scans();
-            let origin = name.map(|name| Origin { producer: name.into(), sequence, digest: rows.checksum() });
+            let origin =
+                name.map(|name| Origin { producer: name.into(), sequence, digest: rows.checksum(), note: None });
             in_flight.push(tokio::spawn(self.clone().deliver(rows, origin)));
             sleep(millis(..self.pause_ms)).await;
         }

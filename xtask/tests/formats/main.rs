@@ -32,7 +32,8 @@ const TAGGED: [&str; 17] = [
     "HealthResponse",
 ];
 /// The types that are encoded by position, and that cannot be computed again. `Packed` is made of the last two.
-const POSITIONAL: [&str; 5] = ["Share", "DedupState", "DetailedDedupState", "PackedColumn", "BitRows"];
+const POSITIONAL: [&str; 6] =
+    ["Share", "DedupState", "DetailedDedupState", "NotedDedupState", "PackedColumn", "BitRows"];
 /// Begins the tag under which a positional type is recorded as a whole.
 const WHOLE: &str = "positional/";
 

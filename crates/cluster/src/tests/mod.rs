@@ -164,7 +164,7 @@ impl TestWorld {
         let table = self.writer.latest().catalog.get("parcels").unwrap().as_table().unwrap().id;
         // The batch has an identity, so that it is applied only once however often it is sent.
         let rows = Chunk::from_rows(&[Layout::Word; 2], rows);
-        let origin = Some(Origin { producer: "churn".into(), sequence: round, digest: 0 });
+        let origin = Some(Origin { producer: "churn".into(), sequence: round, digest: 0, note: None });
         let stamp = self
             .writer
             .submit(Batch {

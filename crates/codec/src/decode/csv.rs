@@ -40,8 +40,12 @@ fn read_header(fields: &mut CsvFields<'_>, builder: &BatchBuilder<'_>) -> Result
     let columns = builder.match_names(std::iter::from_fn(|| {
         let field = if ended { None } else { fields.next().map_err(|error| fault = Some(error)).ok()? }?;
         ended = field.ends_record;
-        // No column has so long a name, and a byte that is not UTF-8 would become three.
-        Some(String::from_utf8_lossy(&field.content[..field.content.len().min(MAX_NAME_BYTES)]).into_owned())
+        let name = field
+            .checked_text()
+            .map_err(|error| fault = Some(Error { message: format!("in the header: {}", error.message), ..error }))
+            .ok()?;
+        // No column has so long a name.
+        Some(name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned())
     }));
     fault.map_or(columns, Err)
 }
@@ -112,14 +116,26 @@ impl<'a> CsvField<'a> {
 
     /// Returns the field's text, or `None` for a null.
     fn text(&self, null: Option<&str>) -> Result<Option<&'a str>> {
-        let invalid = |message| Error::new(Code::InvalidText, message);
-        let quoted = self.is_quoted();
-        if quoted && self.has_odd_quotes() {
-            return Err(invalid("a quote is never closed"));
-        }
-        if !quoted && (self.content.is_empty() || null.map(str::as_bytes) == Some(self.content)) {
+        if (self.content.is_empty() || null.map(str::as_bytes) == Some(self.content)) && !self.is_quoted() {
             return Ok(None);
         }
-        str::from_utf8(self.content).map(Some).map_err(|_| invalid("not valid UTF-8"))
+        self.checked_text().map(Some)
+    }
+
+    /// Fails unless the field is UTF-8, and is quoted either as RFC 4180 says or not at all. The parser has no strict mode.
+    fn checked_text(&self) -> Result<&'a str> {
+        let invalid = |message| Error::new(Code::InvalidText, message);
+        if self.is_quoted() {
+            if self.has_odd_quotes() {
+                return Err(invalid("a quote is never closed"));
+            }
+            // Every other piece lies outside the quotes. In `"a""b"` those are empty, and in `"a"b"c"` one is `b`.
+            let raw = self.raw.strip_suffix(b",").unwrap_or(self.raw);
+            let mut outside = raw.split(|&byte| byte == b'"').step_by(2).flatten();
+            if outside.any(|byte| !matches!(byte, b'\r' | b'\n')) {
+                return Err(invalid("text follows a closing quote; write each quote within a field twice"));
+            }
+        }
+        str::from_utf8(self.content).map_err(|_| invalid("not valid UTF-8"))
     }
 }

@@ -273,7 +273,11 @@ impl ConnectionGuard {
 fn audience(method: &Method, path: &str) -> Audience {
     let is_one_name = |name: Option<&str>| name.is_some_and(|name| !name.contains('/'));
     match path {
-        _ if is_one_name(path.strip_prefix("/v1/tables/").and_then(|rest| rest.strip_suffix("/rows"))) => {
+        _ if is_one_name(
+            path.strip_prefix("/v1/tables/")
+                .and_then(|rest| rest.strip_suffix("/rows").or(rest.strip_suffix("/loads"))),
+        ) =>
+        {
             Audience::Roles
         }
         "/healthz" | "/readyz" => Audience::Public,

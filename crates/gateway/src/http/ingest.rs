@@ -18,8 +18,8 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, Item, Privilege};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
-use deltaflow_log::{Batch, BatchFingerprint, Origin, Receipt, Refusal};
-use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
+use deltaflow_log::{Batch, BatchFingerprint, LoadNote, Origin, Receipt, Refusal};
+use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::text::TimeFormat;
 use futures::stream;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ const PRODUCER: &str = "Deltaflow-Producer";
 const SEQUENCE: &str = "Deltaflow-Sequence";
 /// The longest producer name. It is limited because the log remembers each name for a week.
 const MAX_PRODUCER_BYTES: usize = 256;
+/// The longest note of a load. Those of `deltaflow load` take about a quarter of this.
+const MAX_NOTE_BYTES: usize = 2 << 10;
 /// How often a batch is decoded while its table keeps changing, before its producer is told to resend it.
 const MAX_DECODINGS: usize = 10;
 /// A body of up to this size is hashed in well under a millisecond.
@@ -58,6 +60,7 @@ pub(super) struct IngestOptions {
     date_order: Option<String>,
     epoch_unit: Option<String>,
     defaults: Option<String>,
+    load: Option<String>,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
@@ -96,6 +99,7 @@ struct BatchHeaders {
     on_error: OnError,
     /// The producer's name and the batch's sequence number, which make a resend idempotent.
     identity: Option<(String, i64)>,
+    note: Option<Arc<LoadNote>>,
 }
 
 /// A batch as it was sent.
@@ -162,7 +166,7 @@ pub(super) async fn accept(
 }
 
 /// Counts a long `response` as input until it has been sent, since a client may leave one unread on every connection.
-async fn charged(response: Response, mut allowance: Allowance) -> Response {
+pub(super) async fn charged(response: Response, mut allowance: Allowance) -> Response {
     if response.body().size_hint().lower() <= PIECE_BYTES as u64 {
         return response;
     }
@@ -187,7 +191,8 @@ impl BatchHeaders {
         options: Options<IngestOptions>,
         headers: &HeaderMap,
     ) -> Result<Self, HttpFailure> {
-        let Query(IngestOptions { op, on_error, extra_columns, null, date_order, epoch_unit, defaults }) = options?;
+        let Query(IngestOptions { op, on_error, extra_columns, null, date_order, epoch_unit, defaults, load }) =
+            options?;
         let dialect = BatchDialect {
             null,
             ignores_extra_columns: extra_columns == ExtraColumns::Ignore,
@@ -203,8 +208,9 @@ impl BatchHeaders {
             Operation::Upsert | Operation::Mark => Op::Upsert,
             Operation::Delete => Op::Delete,
         };
+        let note = load.as_deref().map(parse_note).transpose()?;
         let batch_headers =
-            Self { format: format(headers)?, dialect, op, is_mark, on_error, identity: identity(headers)? };
+            Self { format: format(headers)?, dialect, op, is_mark, on_error, identity: identity(headers)?, note };
         // The privilege may have been granted a moment ago at another gateway, so check again at the head of the log.
         if batch_headers.authorize(gateway, caller, table).is_err() {
             gateway.writer.head().await?;
@@ -231,21 +237,34 @@ impl BatchHeaders {
             let further = serde_json::to_vec(&(times.date_order, times.epoch_unit, defaults));
             options.extend(further.expect("the options have a form in JSON"));
         }
+        let note = self.note.clone();
+        options.extend(note.iter().flat_map(|note| note.text.bytes()));
         let null = self.dialect.null.clone().filter(|_| self.format == BatchFormat::Csv).unwrap_or_default();
         let is_large = body.len() > QUICK_HASH_BYTES;
         let hash = move || {
             let content = sha256(&[&options, &(null.len() as u64).to_le_bytes(), null.as_bytes(), &body]);
             let digest = xxhash_rust::xxh3::xxh3_64(&body);
-            (Origin { producer, sequence, digest }, BatchFingerprint { content, table_name })
+            (Origin { producer, sequence, digest, note }, BatchFingerprint { content, table_name })
         };
         Some(if is_large { offload_decoding(hash).await } else { hash() })
+    }
+
+    /// Fails if the batch belongs to a load that began on another table than the one that has this `name` now.
+    fn check_target(&self, catalog: &Catalog, name: &str) -> Result<()> {
+        match &self.note {
+            Some(note) if catalog.table_origin(table(catalog, name)?.id) != note.table => {
+                let message = format!("table \"{name}\" has been truncated or replaced since this load began");
+                Err(Error::new(Code::UndefinedTable, message).with_hint("Run the command again to load the new table."))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn authorize(&self, gateway: &Gateway, caller: &Principal, table: &str) -> Result<()> {
         let rights = gateway.rights(caller)?;
         let verdict = rights.check(if self.op == Op::Upsert { Privilege::Insert } else { Privilege::Delete }, table);
         // A mark may stand in for a batch of either kind.
-        if !(self.is_mark && rights.check(Privilege::Delete, table).is_ok()) {
+        if !(self.is_mark && self.note.is_none() && rights.check(Privilege::Delete, table).is_ok()) {
             verdict?;
         }
         self.identity.iter().try_for_each(|(producer, _)| rights.check_producer(caller, producer))
@@ -290,7 +309,9 @@ impl Upload {
         let Some((origin, fingerprint)) = self.recognition.filter(|_| self.body.is_empty()) else {
             return Err(Error::new(Code::BadRequest, format!("a mark needs {PRODUCER}, {SEQUENCE} and no body")).into());
         };
-        let table = table(&gateway.writer.head().await?.catalog, name).ok().map(|table| table.id);
+        let catalog = gateway.writer.head().await?.catalog;
+        self.batch_headers.check_target(&catalog, name)?;
+        let table = table(&catalog, name).ok().map(|table| table.id);
         Ok(gateway.writer.mark(table, origin, fingerprint).await?)
     }
 
@@ -342,6 +363,7 @@ impl Upload {
         name: &str,
     ) -> Result<Receipt, HttpFailure> {
         let table = table(catalog, name)?;
+        self.batch_headers.check_target(catalog, name)?;
         if table.append_only && self.batch_headers.op == Op::Delete {
             let message = format!("table \"{name}\" is append-only, so rows can't be deleted from it");
             return Err(Error::new(Code::WrongObjectType, message).into());
@@ -459,7 +481,7 @@ fn summary(refusals: &[Refusal], fate: &str) -> Error {
     Error { message, ..error.clone() }
 }
 
-fn table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Arc<Table>> {
+pub(super) fn table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Arc<Table>> {
     match catalog.get(name) {
         Some(Item::Table(table)) => Ok(table),
         Some(Item::View(_)) => Err(Error::new(Code::WrongObjectType, format!("\"{name}\" is a view, not a table"))),
@@ -474,6 +496,14 @@ fn one_of<T, const N: usize>(option: &str, word: Option<String>, choices: [(&str
     let choice =
         choices.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(&word)).map(|(_, choice)| Some(choice));
     choice.ok_or_else(|| Error::new(Code::BadRequest, format!("{option} must be one of {words}")))
+}
+
+fn parse_note(option: &str) -> Result<Arc<LoadNote>> {
+    let parts = option.split_once(':').filter(|(_, text)| text.len() <= MAX_NOTE_BYTES);
+    let note =
+        parts.and_then(|(origin, text)| Some(LoadNote { table: TableId(origin.parse().ok()?), text: text.into() }));
+    let fault = || format!("load must be a table's origin, a colon, and at most {MAX_NOTE_BYTES} bytes");
+    note.map(Arc::new).ok_or_else(|| Error::new(Code::BadRequest, fault()))
 }
 
 fn parse_defaults(json: &str) -> Result<BTreeMap<String, Option<String>>> {

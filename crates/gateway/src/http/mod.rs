@@ -11,6 +11,7 @@ mod guard;
 mod ingest;
 mod inspect;
 mod live;
+mod loads;
 mod metered_stream;
 mod metrics;
 mod origins;
@@ -191,6 +192,7 @@ fn router(gateway: Gateway) -> Router {
         .route("/v1/sql", post(sql::run))
         .route("/v1/views/{name}", get(read::view))
         .route("/v1/tables/{name}/rows", get(read::table))
+        .route("/v1/tables/{name}/loads", get(loads::list))
         .route("/v1/subscribe", get(subscribe::open))
         .route("/v1/signed-tokens", post(live::sign))
         .route("/v1/backup", get(backup::inventory))

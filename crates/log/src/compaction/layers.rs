@@ -6,6 +6,7 @@
 //! Invariant: a manifest's layers cover all time up to its position, without overlap. See `journal/saving-receipts.md`.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_model::{CommitTime, Result};
@@ -20,13 +21,15 @@ use crate::ledger::DedupState;
 use crate::ledger::{LazySequence, Ledger, Receipts};
 use crate::log::unreadable;
 use crate::tasks::offload;
-use crate::{BlobName, Log};
+use crate::{BlobName, LoadNote, Log};
 
 /// A receipt takes about 20 bytes by position, and took 117 with tags.
 const FORMAT: Format = Format::new("receipts", 2);
 /// The same, and then the detail of each receipt, which takes about 30 bytes more. A layer has this format only if some
 /// receipt has a detail, which none has at cluster version 1.
 const DETAILED_FORMAT: Format = Format::new("receipts", 3);
+/// The same, and then the notes of loads. A layer has this format only if it has a note.
+const NOTED_FORMAT: Format = Format::new("receipts", 4);
 /// Layers that still hold only this many receipts are always merged, since rewriting them costs little.
 const FEW_RECEIPTS: usize = 100;
 /// At this many layers, all are merged. Producers that send seldom keep their receipts for hours, in layers that would
@@ -51,6 +54,13 @@ pub(super) struct Layer {
 struct DetailedDedupState {
     state: DedupState,
     details: Vec<Option<ReceiptDetail>>,
+}
+
+/// A layer in [`NOTED_FORMAT`].
+#[derive(Serialize, Deserialize)]
+struct NotedDedupState {
+    detailed: DetailedDedupState,
+    notes: Vec<(String, Arc<LoadNote>)>,
 }
 
 impl Log {
@@ -136,7 +146,10 @@ fn divide(span: Range<CommitTime>, receipts: &Receipts, max_receipts: usize) -> 
 fn encode(DedupState { receipts, admitted }: &DedupState, span: Range<CommitTime>, count: usize) -> Bytes {
     let slice = receipts.slice(span);
     let state = (&slice, admitted);
-    if slice.details().any(|detail| detail.is_some()) {
+    let notes = slice.notes();
+    if !notes.is_empty() {
+        NOTED_FORMAT.encode(&((state, LazySequence(count, || slice.details())), notes))
+    } else if slice.details().any(|detail| detail.is_some()) {
         DETAILED_FORMAT.encode(&(state, LazySequence(count, || slice.details())))
     } else {
         FORMAT.encode(&state)
@@ -144,10 +157,15 @@ fn encode(DedupState { receipts, admitted }: &DedupState, span: Range<CommitTime
 }
 
 fn decode(bytes: &[u8]) -> Result<DedupState, FormatError> {
-    let DetailedDedupState { mut state, details } = match DETAILED_FORMAT.decode(bytes) {
-        Err(FormatError::UnknownVersion { .. }) => return FORMAT.decode(bytes),
-        detailed => detailed?,
-    };
+    let NotedDedupState { detailed: DetailedDedupState { mut state, details }, notes } =
+        match NOTED_FORMAT.decode(bytes) {
+            Err(FormatError::UnknownVersion { .. }) => match DETAILED_FORMAT.decode(bytes) {
+                Err(FormatError::UnknownVersion { .. }) => return FORMAT.decode(bytes),
+                detailed => NotedDedupState { detailed: detailed?, notes: Vec::new() },
+            },
+            noted => noted?,
+        };
+    state.receipts.restore_notes(notes);
     state.receipts.details().zip(details).for_each(|(place, detail)| *place = detail);
     Ok(state)
 }

@@ -13,6 +13,7 @@ use deltaflow_model::CommitTime;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::conflicts::ConflictTracker;
+pub use self::loads::{LoadNote, RememberedLoad};
 pub(crate) use self::receipts::{LazySequence, Receipts};
 use crate::compaction_lease::CompactionLease;
 use crate::entry::{CompactionState, PassedOver, Stamp, TickEntry};

@@ -7,14 +7,15 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, TableId};
 use itertools::Itertools;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::loads::{self, load_of};
+use super::loads::{self, LoadNote, RememberedLoad, load_of};
 use super::receipt_list::{Kept, ReceiptList};
 use crate::Position;
 use crate::answer::ReceiptDetail;
@@ -137,6 +138,9 @@ struct Producer {
     /// no memory is reserved for further receipts.
     #[serde(skip)]
     is_dormant: bool,
+    /// The latest note of a load. It is [saved apart](ReceiptSlice::notes).
+    #[serde(skip)]
+    note: Option<Arc<LoadNote>>,
 }
 
 impl Receipts {
@@ -258,7 +262,7 @@ impl Receipts {
 
     /// Records a batch to which there was no [`objection`](Self::objection).
     pub(crate) fn record(&mut self, batch: &BatchHeader, stamp: Stamp, running: Duration) {
-        let Some(Origin { producer: ref name, sequence, digest }) = batch.origin else { return };
+        let Some(Origin { producer: ref name, sequence, digest, ref note }) = batch.origin else { return };
         if batch.weight == 0 {
             self.refused.insert((name.clone(), sequence), stamp.judged_at);
             return;
@@ -286,9 +290,36 @@ impl Receipts {
         self.taken.change(name, room_before, producer.room());
         producer.forget_old(running, LATEST_KEPT - 1);
         self.lists.add(name, long_list_bytes(batch.detail.as_ref()));
+        if note.is_some() && load_of(name).is_some() {
+            producer.note.clone_from(note);
+        }
         let detail = batch.detail.clone();
         producer.kept.extend([Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail }]);
         self.bytes += producer.charged_bytes(name);
+    }
+
+    /// The loads into the table that has this `origin`, and those whose table is not known.
+    pub(crate) fn loads_into(&self, origin: TableId) -> Vec<RememberedLoad> {
+        let remembered = |name: &String| {
+            let producer = self.producers.get(name)?;
+            let target = producer.target().or_else(|| self.producers.get(loads::file_of(name)?)?.target());
+            let (_, &last) = producer.applied.last_key_value().filter(|_| target.is_none_or(|it| it == origin))?;
+            Some(RememberedLoad {
+                name: load_of(name)?.to_owned(),
+                sequences: producer.applied.iter().map(|(&first, &last)| (first, last)).collect(),
+                time: producer.kept.last()?.0,
+                accepted: producer.kept.find(last).and_then(|kept| kept.detail).map_or(0, |it| it.answer.accepted),
+                note: producer.note.as_ref().map(|note| note.text.clone()),
+            })
+        };
+        self.loads.values().flatten().filter_map(remembered).collect()
+    }
+
+    /// Gives a decoded slice its [notes](ReceiptSlice::notes).
+    pub(crate) fn restore_notes(&mut self, notes: Vec<(String, Arc<LoadNote>)>) {
+        for (name, note) in notes {
+            self.producers.entry(name).and_modify(|producer| producer.note = Some(note));
+        }
     }
 
     /// Forgets the refused batches of which no earlier copy can be admitted any more.
@@ -298,7 +329,7 @@ impl Receipts {
 
     /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
     pub(crate) fn tidy(&mut self, now: &Position) {
-        let targets = loads::LoadTargets::new(now, self.producers.iter().map(|(name, it)| (&**name, &it.applied)));
+        let targets = loads::LoadTargets::new(now, self.producers.iter().map(|(name, it)| (&**name, it.target())));
         self.producers.retain(|name, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
             producer.is_active(now.time, now.running)
@@ -350,6 +381,7 @@ impl Receipts {
             match self.producers.get_mut(&name) {
                 Some(producer) if producer.since == later.since => {
                     producer.applied = later.applied;
+                    producer.note = later.note;
                     producer.kept.extend(later.recent);
                 }
                 _ => {
@@ -377,6 +409,11 @@ impl Receipts {
 }
 
 impl ReceiptSlice<'_> {
+    /// The name and the note of each producer that has one.
+    pub(crate) fn notes(&self) -> Vec<(&String, &Arc<LoadNote>)> {
+        self.producers.iter().filter_map(|&(name, producer)| Some((name, producer.note.as_ref()?))).collect()
+    }
+
     /// The detail of every receipt, in the order in which [`Receipts::details`] takes them back.
     pub(crate) fn details(&self) -> impl Iterator<Item = Option<ReceiptDetail>> {
         self.producers.iter().flat_map(|(_, producer)| producer.kept_in(&self.span)).map(|kept| kept.detail)
@@ -468,6 +505,10 @@ fn note_load(loads: &mut HashMap<String, Vec<String>>, producer: &str) {
 }
 
 impl Producer {
+    fn target(&self) -> Option<TableId> {
+        loads::target_of(self.note.as_ref(), &self.applied)
+    }
+
     /// Whether the sequences of the producer that has this `name` still count. Those of a load do until it is tidied away.
     fn is_remembered(&self, name: &str, now: CommitTime, running: Duration) -> bool {
         self.is_active(now, running) || !self.applied.is_empty() && load_of(name).is_some()
@@ -497,7 +538,11 @@ impl Producer {
 
     /// The memory that the producer takes, without its name.
     fn used_bytes(&self) -> usize {
-        PRODUCER_BYTES + RANGE_BYTES * self.applied.len().saturating_sub(FIRST_NODE_RANGES) + self.kept.bytes()
+        let note_bytes = self.note.as_ref().map_or(0, |note| 2 * note.text.len());
+        PRODUCER_BYTES
+            + note_bytes
+            + RANGE_BYTES * self.applied.len().saturating_sub(FIRST_NODE_RANGES)
+            + self.kept.bytes()
     }
 
     /// The memory that counts for the producer of this `name`. None does until it has applied a sequence.

@@ -25,7 +25,7 @@ pub use self::proposer::TICK;
 use crate::compaction::{Compactor, SnapshotOffer};
 use crate::entry::TickEntry;
 use crate::ledger::Ledger;
-use crate::link::Message;
+use crate::link::{Message, OpenQuestion};
 use crate::segment::Header;
 use crate::tasks::{Task, spawn, unique_id};
 use crate::{Appended, Clock, Log, SequencerLink, TickIndex};
@@ -55,7 +55,7 @@ impl Sequencer {
     /// those with a shorter one keep taking over. It refuses new producers once it remembers as many as suit a process
     /// with a memory budget of `budget_bytes`.
     pub fn configured(tick: Duration, budget_bytes: usize, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
-        let (link, messages) = SequencerLink::local();
+        let (link, messages, questions) = SequencerLink::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
         let mut shell = SequencerShell {
@@ -65,6 +65,7 @@ impl Sequencer {
             tick,
             budget_bytes,
             messages,
+            questions,
             progress,
             lacked_room: Arc::default(),
         };
@@ -110,6 +111,7 @@ struct SequencerShell {
     tick: Duration,
     budget_bytes: usize,
     messages: mpsc::Receiver<Message>,
+    questions: mpsc::Receiver<OpenQuestion>,
     /// The last tick followed.
     progress: watch::Sender<Option<TickIndex>>,
     /// Whether this sequencer's last compaction failed on a full disk.
@@ -167,6 +169,11 @@ impl SequencerShell {
                         compactor = None;
                     }
                 },
+                Some((question, reply)) = self.questions.recv() => {
+                    if let Some(loads) = proposer.answer(question) {
+                        reply.send(loads).ok();
+                    }
+                }
             }
         }
     }

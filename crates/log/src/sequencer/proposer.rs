@@ -17,8 +17,8 @@ use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
 use crate::flow_control::admission::{AdmissionBudget, AdmissionControl};
 use crate::flow_control::tick_weight_within;
-use crate::ledger::{ConflictTracker, Ledger, Receipts};
-use crate::link::Message;
+use crate::ledger::{ConflictTracker, Ledger, Receipts, RememberedLoad};
+use crate::link::{LoadsQuestion, Message};
 use crate::segment::{BatchHeader, Header, Notice, SegmentPayload};
 use crate::{BlobName, ConnectorRecord};
 
@@ -101,6 +101,7 @@ impl Proposer {
     /// Records a replica's progress report or a writer's notice.
     pub(crate) fn receive(&mut self, message: Message, now: Instant) {
         match message {
+            Message::Loads(_) => {}
             Message::Progress(report) => self.admission.receive(report, now),
             Message::Written(notice) => {
                 let name = &notice.segment;
@@ -110,6 +111,11 @@ impl Proposer {
                 }
             }
         }
+    }
+
+    /// Answers a question, unless this sequencer has yet to follow some of the ticks that it is about.
+    pub(crate) fn answer(&self, LoadsQuestion { table, before }: LoadsQuestion) -> Option<Vec<RememberedLoad>> {
+        (self.ledger.position.next >= before).then(|| self.ledger.dedup.receipts.loads_into(table))
     }
 
     /// Takes a finished snapshot, for a tick to publish.

@@ -242,7 +242,7 @@ async fn a_standby_that_missed_the_notices_keeps_up_though_a_read_outlasts_a_tic
 async fn a_tick_stays_small_however_many_batches_it_admits() {
     let server = Server::with(scans()).await;
     let submit = |id: i64| {
-        let origin = Some(Origin { producer: format!("scanner-{id}"), sequence: 0, digest: 0 });
+        let origin = Some(Origin { producer: format!("scanner-{id}"), sequence: 0, digest: 0, note: None });
         server.writer.submit(Batch { origin, ..batch(rows([(id, START)])) })
     };
     assert!(join_all((0..5000).map(submit)).await.iter().all(Result::is_ok));

@@ -129,5 +129,8 @@ fn batch(rows: Chunk) -> Batch {
 
 /// A batch that can be resent.
 fn numbered(sequence: i64, rows: Chunk) -> Batch {
-    Batch { origin: Some(Origin { producer: "scanner".into(), sequence, digest: rows.checksum() }), ..batch(rows) }
+    Batch {
+        origin: Some(Origin { producer: "scanner".into(), sequence, digest: rows.checksum(), note: None }),
+        ..batch(rows)
+    }
 }

@@ -94,7 +94,7 @@ async fn a_snapshot_saves_the_new_receipts_and_a_restart_finds_them_all() {
     let mut server = Server::start(stores.log(), RuntimeClock::from(START));
     server.create(Table { lateness: None, ..scans() }).await;
     let submit = async |server: &Server, producer: i64, sequence| {
-        let origin = Some(Origin { producer: producer.to_string(), sequence, digest: 0 });
+        let origin = Some(Origin { producer: producer.to_string(), sequence, digest: 0, note: None });
         server.writer.submit(Batch { origin, ..batch(rows([(1, START)])) }).await
     };
     let idle = submit(&server, -1, 0).await.unwrap();
@@ -132,7 +132,7 @@ fn a_producer_that_was_idle_for_over_a_week_begins_afresh() {
     let mut send = |hours, digest| {
         let running = Duration::from_hours(hours);
         let stamp = Stamp { time: START.saturating_add(running), order: 0, judged_at: START };
-        let origin = Origin { producer: "scanner".into(), sequence: 1, digest };
+        let origin = Origin { producer: "scanner".into(), sequence: 1, digest, note: None };
         let objection = receipts.objection(&origin, None, stamp, running);
         if objection.is_none() {
             receipts.record(&BatchHeader { weight: 1, origin: Some(origin), ..BatchHeader::default() }, stamp, running);
@@ -204,7 +204,7 @@ async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothi
     let mut server = start(Memory::default().log(), START);
     server.create(Table { lateness: None, ..scans() }).await;
     let submit = async |server: &Server, producer: usize, sequence| {
-        let origin = Some(Origin { producer: producer.to_string(), sequence, digest: 0 });
+        let origin = Some(Origin { producer: producer.to_string(), sequence, digest: 0, note: None });
         server.writer.submit(Batch { origin, ..batch(rows([(1, START)])) }).await
     };
     let mut applied = 0;
@@ -233,7 +233,12 @@ async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
     server.create(Table { lateness: None, ..scans() }).await;
     let applied = async |pattern: &str, producers: usize| {
         let submit = |number: usize| {
-            let origin = Some(Origin { producer: pattern.replace('#', &number.to_string()), sequence: 0, digest: 0 });
+            let origin = Some(Origin {
+                producer: pattern.replace('#', &number.to_string()),
+                sequence: 0,
+                digest: 0,
+                note: None,
+            });
             server.writer.submit(Batch { origin, ..batch(rows([(1, START)])) })
         };
         let mut applied = 0;
@@ -253,7 +258,7 @@ async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
 #[test]
 fn a_producer_that_leaves_many_gaps_leaves_room_for_the_others() {
     let stamp = Stamp { time: START, order: 0, judged_at: START };
-    let origin = |producer: String, sequence| Origin { producer, sequence, digest: 0 };
+    let origin = |producer: String, sequence| Origin { producer, sequence, digest: 0, note: None };
     let mut receipts = Receipts::default();
     let mut apply = |origin: Origin, running| {
         let batch = BatchHeader { origin: Some(origin), weight: 1, ..BatchHeader::default() };
@@ -272,7 +277,7 @@ fn a_producer_that_leaves_many_gaps_leaves_room_for_the_others() {
 
 /// Records a batch if there is room for it in this many mebibytes, and says whether there was.
 fn fits(receipts: &mut Receipts, budget_mib: usize, producer: String, sequence: i64) -> bool {
-    let origin = Some(Origin { producer, sequence, digest: 0 });
+    let origin = Some(Origin { producer, sequence, digest: 0, note: None });
     let batch = BatchHeader { origin, weight: 1, ..BatchHeader::default() };
     let has_room = receipts.has_room_for(&batch, &Receipts::default(), budget_mib << 20);
     if has_room {
@@ -329,7 +334,7 @@ fn days_on(position: &crate::Position, days: u64) -> crate::Position {
 fn batch_of(producer: &str, sequence: i64) -> BatchHeader {
     BatchHeader {
         weight: 1,
-        origin: Some(Origin { producer: producer.into(), sequence, digest: 0 }),
+        origin: Some(Origin { producer: producer.into(), sequence, digest: 0, note: None }),
         ..BatchHeader::default()
     }
 }

@@ -18,7 +18,7 @@ fn decoded(producer: &str, sequence: i64, malformed: impl IntoIterator<Item = us
     let refusal = |row| Refusal { row, error: Error::new(Code::BadRow, "not a number") };
     Batch {
         malformed: malformed.into_iter().map(refusal).collect(),
-        origin: Some(Origin { producer: producer.into(), sequence, digest: 0 }),
+        origin: Some(Origin { producer: producer.into(), sequence, digest: 0, note: None }),
         fingerprint: Some(BatchFingerprint { content: [7; 16], table_name: NonZeroU64::MAX }),
         ..batch(rows([(1, START)]))
     }
@@ -73,7 +73,7 @@ fn lists_of_refused_rows_have_limited_room_of_which_one_owner_takes_half() {
     let every_other = |rows| BatchAnswer::new(1, 0, (0..rows).step_by(2).map(|row| (row, Code::BadRow)));
     let mut receipts = Receipts::default();
     let apply = |receipts: &mut Receipts, producer: &str, sequence, answer: &BatchAnswer| {
-        let origin = Some(Origin { producer: producer.into(), sequence, digest: 0 });
+        let origin = Some(Origin { producer: producer.into(), sequence, digest: 0, note: None });
         let detail = Some(ReceiptDetail { fingerprint, answer: answer.clone() });
         let batch = BatchHeader { weight: 1, origin, detail, record: None };
         let has_room = receipts.has_room_for(&batch, &Receipts::default(), 0);

@@ -28,7 +28,7 @@ use crate::answer::BatchAnswer;
 use crate::entry::Stamp;
 use crate::flow_control::batcher::{Caller, Outcome};
 use crate::lateness::{ADMISSION_WINDOW, Cutoffs};
-use crate::link::Message;
+use crate::link::{LoadsQuestion, Message};
 use crate::progress::Report;
 pub use crate::request::Divert;
 use crate::request::errors::{answer_forgotten, in_doubt, overloaded, redefined};
@@ -36,7 +36,7 @@ use crate::request::{BatchAsSent, Request, interleave, table};
 use crate::segment::Guard;
 use crate::segment::{Origin, Write};
 use crate::tasks::{Task, spawn};
-use crate::{BatchFingerprint, ConnectorRecord, Log, Position, Replay, SequencerLink, TickIndex};
+use crate::{BatchFingerprint, ConnectorRecord, Log, Position, RememberedLoad, Replay, SequencerLink, TickIndex};
 
 const MAX_ARRIVING: usize = 16_384;
 /// How long a caller waits for its answer. It is longer than the batcher keeps any request while ticks arrive.
@@ -212,6 +212,13 @@ impl Writer {
         let request = self.without_rows(table, Op::Upsert, origin, fingerprint, true);
         let Outcome::Applied { stamp, duplicate, .. } = self.ask(request).await? else { return Err(redefined()) };
         Ok(Receipt { time: stamp.time, order: stamp.order, accepted: 0, expired: 0, refused: Vec::new(), duplicate })
+    }
+
+    /// The files that have been loaded into `table`, as of the position `head` or later.
+    pub async fn loads(&self, table: TableId, head: &Position) -> Result<Vec<RememberedLoad>> {
+        let question = LoadsQuestion { table: head.catalog.table_origin(table), before: head.next };
+        let answer = timeout(SILENCE_LIMIT, self.0.link.ask(question)).await;
+        answer.map_err(|_| Error::new(Code::Unavailable, "no sequencer says which files have been loaded"))
     }
 
     fn without_rows(
