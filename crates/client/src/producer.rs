@@ -100,7 +100,7 @@ impl BatchProducer {
         let is_final = answer.0.is_success()
             || answer.0 == StatusCode::CONFLICT
             || problem(&answer.1).is_some_and(|problem| problem.code == "too_late");
-        if !is_final && self.attempts.load(Relaxed) > 1 {
+        if !is_final && self.has_resent() {
             let doubt = || format!("the batch may yet be applied, although {}", refusal(answer.0, &answer.1));
             if !self.use_up_sequence(upload).await.with_context(doubt)? {
                 answer = self.insist(upload).await?;
@@ -145,21 +145,9 @@ impl BatchProducer {
         None
     }
 
-    /// Sends the next batch. It does not hedge, since callers take a duplicate receipt to mean an earlier run.
-    pub(crate) async fn offer(&mut self, upload: &BatchUpload) -> Result<UploadOutcome> {
-        self.sequence += 1;
-        self.offer_again(upload).await
-    }
-
-    /// A producer for the parts of the last batch, if no batch has more than `max_parts`. It has a name of its own, so that
-    /// the parts neither change the sequences of later batches nor make the engine forget the last batch's receipt.
-    pub(crate) fn for_parts(&self, max_parts: usize) -> Self {
-        Self::at(self.client.clone(), format!("{}-parts", self.name), self.sequence * max_parts as u64)
-    }
-
-    /// Moves on to the next sequence, without sending anything.
-    pub(crate) fn skip(&mut self) {
-        self.sequence += 1;
+    /// Whether more than one request has been made for the last batch.
+    pub(crate) fn has_resent(&self) -> bool {
+        self.attempts.load(Relaxed) > 1
     }
 
     /// Sends a batch under the same sequence as the last.

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::BufRead;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use arrow_array::{RecordBatch, RecordBatchReader};
 use arrow_schema::Fields;
 use bytes::Bytes;
@@ -20,9 +20,10 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::Compression;
 use parquet::file::metadata::ParquetMetaData;
 
-use super::exact::{ExactReader, ParquetRows};
+use super::exact::{ExactReader, ParquetRows, has_julian_days};
 use super::inputs::{InputProgress, LoadInput, OpenInput};
 use super::oversized::{ParquetRange, is_overflow};
+use super::rows::RangeIndex;
 use crate::arrow_stream;
 use crate::producer::ARROW;
 
@@ -33,9 +34,6 @@ pub(super) const NDJSON: &str = "application/x-ndjson";
 pub(super) const MAX_BATCH_ROWS: usize = 20_000;
 /// A batch of text ends with the row that takes it past this size.
 const ENOUGH_BYTES: usize = 8 << 20;
-/// The length of a text is not known in advance. It counts as never loaded if none of this many batches has been applied,
-/// which is wrong only if a million rows in a row were refused.
-const TEXT_BATCHES_TO_ASK_ABOUT: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(super) enum FileFormat {
@@ -58,8 +56,8 @@ pub(super) struct FileBatch {
     /// In the first batch of a Parquet file, its rows with all their columns, if this release or an earlier one cannot
     /// read those at once.
     pub unreadable_whole: Option<ParquetRange>,
-    /// In a file's first batch, how many batches must be unused to show that the file has not been loaded.
-    pub batches_to_ask_about: u64,
+    /// The index of the frame that a Parquet file was written from, if no column holds it.
+    pub index: Option<RangeIndex>,
     pub content_type: &'static str,
     pub rows: usize,
     /// The fraction of the file that has been read once this batch is sent, from 0 to 1.
@@ -111,10 +109,17 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
     let contents = ParquetRecordBatchReaderBuilder::try_new(file.try_clone()?)?;
     let fields = contents.schema().fields();
     let length_rows = usize::try_from(contents.metadata().file_metadata().num_rows())?;
+    let metadata = contents.schema().metadata();
+    let index = metadata.get("pandas").and_then(|pandas| RangeIndex::described_by(pandas, length_rows));
+    let index = index.filter(|index| positions_of(fields, std::slice::from_ref(&index.name), folded_name).is_empty());
+    let is_julian = metadata.get("org.apache.spark.legacyDateTime").is_some()
+        || metadata.get("org.apache.spark.legacyINT96").is_some()
+        || metadata.get("org.apache.spark.sql.parquet.row.metadata").is_some()
+            && metadata.get("org.apache.spark.version").is_none_or(|version| version.starts_with("2."));
     let first = ParquetRange { file: Arc::new(file), columns: Vec::new(), rows: 0..MAX_BATCH_ROWS };
     // The engine cannot read every type that Parquet has, even to ignore it. If no column is wanted, it says so.
     let kept = positions_of(fields, wanted, folded_name);
-    // A file is known by all its columns, since the table may gain some. One that cannot be read must not stop the load.
+    // Earlier releases knew a file by all its columns. One that cannot be read must not stop the load.
     let whole = (1..fields.len()).contains(&kept.len()).then(|| first.read(Vec::new()));
     let is_whole_unreadable = matches!(whole, Some(Err(_))) || was_readable_in_part(contents.metadata());
     let mut whole_body = whole.and_then(Result::ok).map(|rows| arrow_stream(&rows));
@@ -131,6 +136,10 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
         let schema = current.plain.schema();
         let (columns, oversized) = match current.next().transpose() {
             Ok(None) => return Ok(None),
+            Ok(Some(columns)) if is_julian && columns.exact().columns().iter().any(has_julian_days) => bail!(
+                "Spark wrote it in the Julian calendar, and it has a day before 1582-10-15, which would be read as another. \
+                 Write it again with Spark 3 or later, in the rebase mode CORRECTED"
+            ),
             Ok(Some(columns)) => (Some(columns), None),
             Err(error) if is_overflow(&error) && !next.rows.is_empty() => {
                 // The reader has stopped within the batch, so another must begin after it.
@@ -145,7 +154,7 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
         Ok(Some(FileBatch {
             body: arrow_stream(columns.as_ref().map_or(&RecordBatch::new_empty(schema), ParquetRows::exact)),
             whole_body: whole_body.take().or_else(|| plain.map(arrow_stream)),
-            batches_to_ask_about: length_rows.div_ceil(MAX_BATCH_ROWS) as u64,
+            index: index.clone(),
             unreadable_whole: (start == 0 && (is_whole_unreadable || oversized.is_some())).then(|| first.clone()),
             oversized,
             content_type: ARROW,
@@ -211,7 +220,6 @@ impl TextFile {
         }
         let content_type = if self.csv.is_some() { CSV } else { NDJSON };
         let progress = self.progress.fraction();
-        let is_last = rows < MAX_BATCH_ROWS && body.len() < ENOUGH_BYTES;
         Ok((rows > 0).then(|| FileBatch {
             body: body.into(),
             columns: None,
@@ -219,7 +227,7 @@ impl TextFile {
             whole_body: None,
             oversized: None,
             unreadable_whole: None,
-            batches_to_ask_about: if is_last { 1 } else { TEXT_BATCHES_TO_ASK_ABOUT },
+            index: None,
             content_type,
             rows,
             progress,

@@ -3,14 +3,14 @@
 //! The library reads an `INT96` timestamp as nanoseconds, which wrap outside the years 1677 to 2262, and it leaves out the
 //! months of an `INTERVAL`. So columns of those types are read a second time, as microseconds or as months.
 //!
-//! Invariant: the default reading is kept as well, since files are [named](super::naming) by it.
+//! Invariant: the default reading is kept as well, since [earlier releases](super::earlier) named files by it.
 
 use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{IntervalDayTimeType, IntervalMonthDayNano, IntervalYearMonthType};
+use arrow_array::types::{Date32Type, TimestampMicrosecondType, TimestampMillisecondType, IntervalDayTimeType, IntervalMonthDayNano, IntervalYearMonthType};
 use arrow_array::{ArrayRef, GenericListArray, IntervalMonthDayNanoArray, OffsetSizeTrait, RecordBatch};
 use arrow_schema::{DataType, FieldRef, IntervalUnit, Schema, TimeUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
@@ -92,6 +92,24 @@ impl ParquetRows {
     /// The rows as they are in the file.
     pub(super) fn exact(&self) -> &RecordBatch {
         self.corrected.as_ref().unwrap_or(&self.plain)
+    }
+}
+
+/// Whether a `column` has a day from before the Gregorian calendar began.
+pub(super) fn has_julian_days(column: &ArrayRef) -> bool {
+    /// This is 1582-10-15, in days since 1970.
+    const FIRST_DAY: i64 = -141_427;
+    const DAY_MS: i64 = 86_400_000;
+    match column.data_type() {
+        DataType::Date32 => column.as_primitive::<Date32Type>().iter().flatten().any(|day| i64::from(day) < FIRST_DAY),
+        DataType::Timestamp(TimeUnit::Millisecond, _) => {
+            column.as_primitive::<TimestampMillisecondType>().iter().flatten().any(|ms| ms < FIRST_DAY * DAY_MS)
+        }
+        DataType::Timestamp(TimeUnit::Microsecond, _) => {
+            column.as_primitive::<TimestampMicrosecondType>().iter().flatten().any(|us| us < FIRST_DAY * DAY_MS * 1000)
+        }
+        DataType::List(_) => has_julian_days(column.as_list::<i32>().values()),
+        _ => false,
     }
 }
 

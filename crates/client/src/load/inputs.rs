@@ -4,7 +4,7 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,12 +14,15 @@ use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use flate2::bufread::MultiGzDecoder;
 use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tokio::runtime::Handle;
 use walkdir::WalkDir;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::layouts::{self, PartitionValues, TABLE_LOGS, check_not_table_log};
+use super::records::FilePlace;
 
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 const ZSTD_MAGIC: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
@@ -29,7 +32,8 @@ const RANGE_BYTES: u64 = 8 << 20;
 /// One file to load.
 #[derive(Clone)]
 pub(super) enum LoadInput {
-    Stdin,
+    /// A copy of standard input or of a pipe, which could be read only once, with its name and a hash of its bytes.
+    Stream { name: String, copy: Arc<File>, digest: u64 },
     File(PathBuf),
     Object { store: Arc<AmazonS3>, bucket: String, object: ObjectMeta },
 }
@@ -60,7 +64,7 @@ pub(super) async fn list(location: &Path) -> Result<Vec<LoadInput>> {
     // A partition column's name may begin with an underscore too.
     let is_data = |name: &str| !name.starts_with('.') && (!name.starts_with('_') || name.contains('='));
     let inputs = match location.to_str() {
-        Some("-") => vec![LoadInput::Stdin],
+        Some("-") => vec![LoadInput::copy_of("standard input".into(), io::stdin())?],
         Some(url) if let Some(path) = url.strip_prefix("s3://") => {
             let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
             let store = Arc::new(AmazonS3Builder::from_env().with_bucket_name(bucket).build()?);
@@ -94,12 +98,17 @@ pub(super) async fn list(location: &Path) -> Result<Vec<LoadInput>> {
                     check_not_table_log(&name)?;
                 }
                 match (entry.file_type().is_dir(), entry.depth() == 0 || is_data(&name)) {
+                    (false, true) if !entry.path().is_file() => {
+                        files.push(LoadInput::copy_of(entry.path().display().to_string(), File::open(entry.path())?)?);
+                    }
                     (false, true) => files.push(LoadInput::File(entry.into_path())),
                     (true, false) => entries.skip_current_dir(),
                     _ => {}
                 }
             }
-            files
+            // A file that links lead to in several ways is one file.
+            let place = |file: &LoadInput| file.place().ok().flatten().map(|place| place.0).ok_or_else(|| file.to_string());
+            files.into_iter().unique_by(place).collect()
         }
     };
     ensure!(!inputs.is_empty(), "it holds no files");
@@ -136,41 +145,95 @@ async fn check_prefixes_above(store: &AmazonS3, mut key: &str) -> Result<()> {
     }
 }
 
+fn real_path(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| path.into())
+}
+
+fn partitions_above(path: &Path) -> Result<PartitionValues> {
+    let mut folders = Vec::new();
+    for folder in path.parent().into_iter().flatten().map(|folder| folder.to_string_lossy()) {
+        if folder == ".." { drop(folders.pop()) } else { folders.push(folder) }
+    }
+    layouts::partition_values(folders.iter().map(|folder| &**folder))
+}
+
 fn is_part_of_table(folder: &str) -> bool {
     folder.contains('=') || folder == "data"
 }
 
 impl LoadInput {
-    /// The values that the folders above the input give to partition columns.
-    pub(super) fn partition_values(&self) -> Result<PartitionValues> {
-        let path = match self {
-            Self::Stdin => return Ok(PartitionValues::new()),
-            Self::File(path) => std::path::absolute(path)?,
-            Self::Object { object, .. } => object.location.as_ref().into(),
-        };
-        let mut folders = Vec::new();
-        for folder in path.parent().into_iter().flatten().map(|folder| folder.to_string_lossy()) {
-            if folder == ".." { drop(folders.pop()) } else { folders.push(folder) }
+    fn copy_of(name: String, stream: impl Read) -> Result<Self> {
+        let mut stream = BufReader::with_capacity(1 << 20, stream);
+        let mut copy = tempfile::tempfile()?;
+        let mut hasher = Xxh3::new();
+        while let bytes @ [_, ..] = stream.fill_buf()? {
+            hasher.update(bytes);
+            copy.write_all(bytes).context("it cannot be copied to a temporary file; set TMPDIR to a folder with room")?;
+            let length_bytes = bytes.len();
+            stream.consume(length_bytes);
         }
-        layouts::partition_values(folders.iter().map(|folder| &**folder))
+        Ok(Self::Stream { name, copy: copy.into(), digest: hasher.digest() })
     }
 
-    /// Where the input is and when it was written, which tell it from another that has the same content.
-    pub(super) fn identity(&self) -> Result<String> {
+    /// The values that the folders above the input give to partition columns, on its path and where links lead.
+    pub(super) fn partition_values(&self) -> Result<PartitionValues> {
+        Ok(self.real_partitions()?.into_iter().chain(self.written_partitions()?).collect())
+    }
+
+    /// The values in the path as it was given.
+    pub(super) fn written_partitions(&self) -> Result<PartitionValues> {
+        match self {
+            Self::Stream { .. } => Ok(PartitionValues::new()),
+            Self::File(path) => partitions_above(&std::path::absolute(path)?),
+            Self::Object { object, .. } => partitions_above(Path::new(object.location.as_ref())),
+        }
+    }
+
+    fn real_partitions(&self) -> Result<PartitionValues> {
+        if let Self::File(path) = self { partitions_above(&real_path(path)) } else { self.written_partitions() }
+    }
+
+    /// Where the input really is, and when it was written. A stream has neither.
+    fn whereabouts(&self) -> Result<Option<(String, u128)>> {
         Ok(match self {
-            Self::File(path) if path.is_file() => {
+            Self::File(path) => {
                 let written = path.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
-                format!("{} {}", path.canonicalize().as_ref().unwrap_or(path).display(), written.as_nanos())
+                Some((real_path(path).display().to_string(), written.as_nanos()))
             }
-            Self::Object { object, .. } => format!("{self} {}", object.last_modified.timestamp()),
-            Self::Stdin | Self::File(_) => self.to_string(),
+            Self::Object { object, .. } => Some((self.to_string(), object.last_modified.timestamp() as u128)),
+            Self::Stream { .. } => None,
         })
+    }
+
+    /// The text from which release 0.3.0 made the input's mark.
+    pub(super) fn identity(&self) -> Result<Option<String>> {
+        Ok(self.whereabouts()?.map(|(path, written)| format!("{path} {written}")))
+    }
+
+    /// The input's place. A link that puts a file into another partition gives it another.
+    pub(super) fn place(&self) -> Result<Option<FilePlace>> {
+        let Some((path, written)) = self.whereabouts()? else { return Ok(None) };
+        let location = serde_json::to_vec(&(path, self.partition_values()?))?;
+        let version = match self {
+            Self::File(path) => format!("{written} {}", path.metadata()?.len()),
+            Self::Object { object, .. } => format!("{written} {}", object.e_tag.as_deref().unwrap_or_default()),
+            Self::Stream { .. } => return Ok(None),
+        };
+        Ok(Some(FilePlace(xxh3_64(&location), xxh3_64(version.as_bytes()))))
+    }
+
+    /// A hash of the input's bytes, if it is a stream.
+    pub(super) fn stream_digest(&self) -> Option<u64> {
+        if let Self::Stream { digest, .. } = self { Some(*digest) } else { None }
     }
 
     /// Opens the input. Whether it is compressed, by gzip or by zstd, is seen from its first bytes.
     pub(super) fn open(&self) -> Result<OpenInput> {
         let (raw, length_bytes): (Box<dyn Read + Send>, u64) = match self {
-            Self::Stdin => (Box::new(io::stdin()), 0),
+            Self::Stream { copy, .. } => {
+                copy.clone().rewind()?;
+                (Box::new(copy.clone()), copy.metadata()?.len())
+            }
             Self::File(path) => (Box::new(File::open(path)?), path.metadata()?.len()),
             Self::Object { store, object, .. } => {
                 let reader =
@@ -186,7 +249,7 @@ impl LoadInput {
         } else if magic.starts_with(ZSTD_MAGIC) {
             Box::new(zstd::Decoder::with_buffer(raw)?)
         } else {
-            file = if let Self::File(path) = self { Some(path.clone()).filter(|path| path.is_file()) } else { None };
+            file = if let Self::File(path) = self { Some(path.clone()) } else { None };
             Box::new(raw)
         };
         let (magic, bytes) = peek(plain).context("it cannot be decompressed")?;
@@ -204,7 +267,7 @@ impl LoadInput {
 impl fmt::Display for LoadInput {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Stdin => f.write_str("standard input"),
+            Self::Stream { name, .. } => f.write_str(name),
             Self::File(path) => path.display().fmt(f),
             Self::Object { bucket, object, .. } => write!(f, "s3://{bucket}/{}", object.location),
         }

@@ -29,10 +29,14 @@ pub(super) fn check_not_table_log(name: &str) -> Result<()> {
     let format = match TABLE_LOGS.iter().find(|(log, _)| *log == name) {
         Some((_, format)) => format,
         None if name.ends_with(".metadata.json") || name.ends_with(".metadata.json.gz") => "Iceberg",
+        None if name.starts_with("ducklake-") && name.ends_with(".parquet") => "DuckLake",
+        None if name.starts_with("_committed_") || name.starts_with("_started_") => "Databricks",
+        None if name == "_metadata_acid" || name.starts_with("delete_delta_") => "transactional Hive",
+        None if name.starts_with("manifest-list-") => "Paimon",
         None => return Ok(()),
     };
     bail!(
         "{name} shows that it holds {format} files, of which only some may be current. Export the table to a new folder \
-         of Parquet files, and load that"
+         of just Parquet files, and load that"
     )
 }

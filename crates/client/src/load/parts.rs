@@ -1,8 +1,6 @@
 //! Splits a batch that is too large for a gateway into parts.
 //!
-//! Invariant: where a part ends, and what is sent for it, depend only on the rows up to that point. So every run makes
-//! the same parts, whatever memory its gateway has, and correcting a later row changes no earlier part. The exception is
-//! a correction that changes whether a batch is [oversized](super::oversized), and the load then stops at a conflict.
+//! Invariant: parts end where they did in [earlier releases](super::earlier), whose loads are recognised by their last part.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,8 +23,8 @@ const MAX_PART_ROWS: usize = 250;
 /// fits in the 20 MiB that any gateway accepts.
 const ENOUGH_PART_BYTES: usize = 3 << 20;
 
-/// The number of rows and the body of each part of `batch`. Only a batch that is still to be read can fail.
-pub(super) fn of(batch: &FileBatch) -> Result<impl Iterator<Item = Result<(usize, Bytes)>>> {
+/// The number of rows and the body of each part that an earlier release made of `batch`.
+pub(super) fn as_sent_earlier(batch: &FileBatch) -> Result<impl Iterator<Item = Result<(usize, Bytes)>>> {
     if let Some(range) = &batch.oversized {
         let mut slices = range.slices()?;
         let slices = std::iter::from_fn(move || block_in_place(|| slices.next()));
@@ -44,7 +42,7 @@ pub(super) fn of(batch: &FileBatch) -> Result<impl Iterator<Item = Result<(usize
 }
 
 /// The parts of `total_rows`, given the body for any first row and number of rows.
-fn split(total_rows: usize, body_of: impl Fn(usize, usize) -> Bytes) -> impl Iterator<Item = (usize, Bytes)> {
+pub(super) fn split(total_rows: usize, body_of: impl Fn(usize, usize) -> Bytes) -> impl Iterator<Item = (usize, Bytes)> {
     let mut first = 0;
     std::iter::from_fn(move || {
         let max_rows = MAX_PART_ROWS.min(total_rows - first);
@@ -65,9 +63,6 @@ fn split(total_rows: usize, body_of: impl Fn(usize, usize) -> Bytes) -> impl Ite
 }
 
 /// Encodes a part of an oversized batch, so that it never equals a part of a batch that was read at once.
-///
-/// The two kinds end at different rows. If an edit turns a half-loaded batch from one kind into the other, its first part
-/// must therefore conflict, or the load would carry on from the wrong row.
 fn encode_marked(slice: &RecordBatch) -> Bytes {
     let rows = detached(slice);
     let mark = HashMap::from([("deltaflow.load".to_owned(), "oversized".to_owned())]);
@@ -76,7 +71,7 @@ fn encode_marked(slice: &RecordBatch) -> Bytes {
 }
 
 /// Copies a slice of a batch, without anything that it shares with the batch's other rows.
-fn detached(slice: &RecordBatch) -> RecordBatch {
+pub(super) fn detached(slice: &RecordBatch) -> RecordBatch {
     let every_row = UInt64Array::from_iter_values(0..slice.num_rows() as u64);
     let columns = slice.schema_ref().fields().iter().zip(slice.columns()).map(|(field, column)| {
         let copy = take(column, &every_row, None).expect("the rows are the column's own");
@@ -133,10 +128,10 @@ mod tests {
         let mut numbers = Vec::<i64>::new();
         for batch in batches::read(&LoadInput::File(file.path().into()), None, &[]).unwrap() {
             let mut batch = batch.unwrap();
-            let (first_rows, first_body) = of(&batch).unwrap().next().unwrap().unwrap();
+            let (first_rows, first_body) = as_sent_earlier(&batch).unwrap().next().unwrap().unwrap();
             let rows = numbers.len()..numbers.len() + batch.rows;
             batch.oversized = Some(ParquetRange { file: file.reopen().unwrap().into(), columns: Vec::new(), rows });
-            let parts: Vec<_> = of(&batch).unwrap().try_collect().unwrap();
+            let parts: Vec<_> = as_sent_earlier(&batch).unwrap().try_collect().unwrap();
             assert!(parts[0].0 == first_rows && parts[0].1 != first_body);
             for (_, body) in parts {
                 let part = StreamReader::try_new(&body[..], None).unwrap().next().unwrap().unwrap();

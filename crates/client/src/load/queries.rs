@@ -1,5 +1,7 @@
 //! The options that batches are sent with, as paths of the HTTP API.
 
+use deltaflow_codec::decode::BatchDialect;
+use deltaflow_scalar::text::TimeFormat;
 use itertools::{Itertools, iproduct};
 
 use super::layouts::PartitionValues;
@@ -35,17 +37,31 @@ impl BatchQuery {
         format!("/v1/tables/{}/rows?{}", percent_encoded(&self.table), query.join("&"))
     }
 
-    /// The path that release 0.2.0 posted to, which knew fewer options.
-    pub(super) fn path_without_later_options(&self) -> String {
-        Self { date_order: None, epoch_unit: None, defaults: PartitionValues::new(), ..self.clone() }.path()
+    /// The same options, as the decoder takes them.
+    pub(super) fn dialect(&self) -> BatchDialect {
+        fn choice<T>(word: Option<&str>, choices: impl IntoIterator<Item = (&'static str, T)>) -> Option<T> {
+            choices.into_iter().find_map(|(known, choice)| known.eq_ignore_ascii_case(word?).then_some(choice))
+        }
+        BatchDialect {
+            null: self.null.clone(),
+            ignores_extra_columns: self.ignores_extra_columns,
+            times: TimeFormat {
+                date_order: choice(self.date_order.as_deref(), TimeFormat::DATE_ORDERS),
+                epoch_unit: choice(self.epoch_unit.as_deref(), TimeFormat::EPOCH_UNITS),
+            },
+            defaults: self.defaults.clone(),
+            now: None,
+        }
     }
 
-    /// The paths with the other options that an earlier run may have had, the likeliest first.
-    pub(super) fn former_paths(&self) -> Vec<String> {
+    /// The paths with the options that an earlier release may have sent `body` with, the likeliest first.
+    pub(super) fn former_paths(&self, body: &[u8]) -> Vec<String> {
+        // Without the option, the text that stands for a null would have been stored as it is.
+        let needed_null = self.null.clone().filter(|null| memchr::memmem::find(body, null.as_bytes()).is_some());
         let given_or_not = |option: &Option<String>| [option.clone(), None];
         let options = iproduct!(
             [self.ignores_extra_columns, !self.ignores_extra_columns],
-            given_or_not(&self.null),
+            [self.null.clone(), needed_null],
             given_or_not(&self.date_order),
             given_or_not(&self.epoch_unit),
             [self.defaults.clone(), PartitionValues::new()]
@@ -53,7 +69,6 @@ impl BatchQuery {
         let paths = options.map(|(ignores_extra_columns, null, date_order, epoch_unit, defaults)| {
             Self { ignores_extra_columns, null, date_order, epoch_unit, defaults, ..self.clone() }.path()
         });
-        // The first has the options of this run.
-        paths.unique().skip(1).collect()
+        paths.unique().collect()
     }
 }

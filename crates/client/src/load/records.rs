@@ -1,0 +1,245 @@
+//! Decides from the engine's records where each file goes on.
+//!
+//! Each batch carries a [`FileNote`], which the engine keeps if and only if it applies the batch. A file goes on after the
+//! rows of a note if it begins with just those. If it has some of them otherwise, nothing of it is loaded.
+//!
+//! Invariant: a batch takes the sequence after that of the note on which it builds. So of all the runs that build on one
+//! note, only one succeeds. See `journal/knowing-a-file.md`.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Result, bail, ensure};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::summary::RowsSummary;
+
+/// A note has the latest of its file's places, up to this many, so that it stays within the engine's limit.
+const MAX_PLACES: usize = 16;
+/// Files from different places may share fewer rows than this by chance.
+const MIN_SHARED_ROWS: usize = 2;
+
+/// A producer of this command, as the engine lists it.
+#[derive(Deserialize)]
+pub(super) struct ListedLoad {
+    pub name: String,
+    /// The first and the last of each range of sequences that it has used.
+    pub sequences: Vec<(i64, i64)>,
+    time: u64,
+    accepted: u64,
+    pub note: Option<String>,
+}
+
+/// Where a file came from, and how far it has got.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct FileNote {
+    /// The end of the file's path, for messages.
+    pub title: String,
+    /// The label of `--again`.
+    pub label: Option<u64>,
+    pub places: Vec<FilePlace>,
+    /// The rows that have been sent, including those that were refused.
+    pub sent: RowsSummary,
+    /// How many rows the batches before this one stored.
+    pub stored: u64,
+    pub is_finished: bool,
+}
+
+/// The hashes of where a file is, and of when it was written.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct FilePlace(pub u64, pub u64);
+
+/// The point from which a file is sent.
+#[derive(Clone)]
+pub(super) struct FileRecord {
+    /// The name of the file's producer, without an owner.
+    pub name: String,
+    /// The sequence of its last batch, or zero.
+    pub sequence: u64,
+    /// The note of that batch, except that `stored` counts the batch too. With no batch, `sent` has only a number of rows.
+    pub note: FileNote,
+}
+
+/// What one reading of a whole file has found.
+pub(super) struct FileSurvey {
+    /// A stream has no place.
+    pub place: Option<FilePlace>,
+    pub rows: u64,
+    /// Those of the records' [traces](RowsSummary::traces) that the file has.
+    pub traces: HashSet<u64>,
+}
+
+/// The records of one table.
+#[derive(Default)]
+pub(super) struct FileRecords {
+    /// The records that count for this command, oldest first.
+    records: Vec<FileRecord>,
+    /// The names of all the records, and of those that this command has begun.
+    names: HashSet<String>,
+    /// The latest record at each place.
+    by_place: HashMap<u64, usize>,
+    by_trace: HashMap<u64, Vec<usize>>,
+    /// The records that files of this command have turned out to be.
+    claimed: HashSet<usize>,
+    /// Whether a file that begins with the rows of an older one is taken for that file.
+    pub skips_copies: bool,
+    /// Whether the table has a key, so that loading a row again does not repeat it.
+    pub replaces_rows: bool,
+    label: Option<u64>,
+}
+
+impl FileNote {
+    /// Notes that the file has been seen at `place`.
+    pub(super) fn visit(&mut self, place: FilePlace) {
+        if !self.places.contains(&place) {
+            self.places.retain(|known| known.0 != place.0);
+            self.places.insert(0, place);
+            self.places.truncate(MAX_PLACES);
+        }
+    }
+}
+
+impl FileRecords {
+    /// Reads the notes of the `loads`. Under a `label`, only those that have it count.
+    pub(super) fn new(loads: &[ListedLoad], label: Option<u64>) -> Self {
+        let read = |load: &ListedLoad| {
+            let mut note: FileNote = serde_json::from_str(load.note.as_ref()?).ok()?;
+            note.stored += load.accepted;
+            Some((load.time, FileRecord { name: load.name.clone(), sequence: load.sequences.last()?.1 as u64, note }))
+        };
+        // Each token that has sent a part of a file has a producer of that name.
+        let all = loads.iter().filter_map(read).sorted_by_key(|(time, record)| (*time, record.sequence));
+        let latest = all.rev().map(|(_, record)| record).unique_by(|record| record.name.clone());
+        let mut records = latest.filter(|record| label.is_none() || record.note.label == label).collect_vec();
+        records.reverse();
+        let notes = || records.iter().map(|record| &record.note).enumerate();
+        Self {
+            names: loads.iter().map(|load| load.name.clone()).collect(),
+            by_place: notes().flat_map(|(at, note)| note.places.iter().map(move |place| (place.0, at))).collect(),
+            by_trace: notes().flat_map(|(at, note)| note.sent.traces().map(move |trace| (trace, at))).into_group_map(),
+            records,
+            label,
+            ..Self::default()
+        }
+    }
+
+    /// The numbers of columns by which the records have summed up their rows.
+    pub(super) fn widths(&self) -> Vec<usize> {
+        self.records.iter().map(|record| record.note.sent.width).unique().collect()
+    }
+
+    pub(super) fn has_trace(&self, trace: u64) -> bool {
+        self.by_trace.contains_key(&trace)
+    }
+
+    pub(super) fn has_name(&self, name: &str) -> bool {
+        self.names.contains(name)
+    }
+
+    /// Sets aside the record that a file is by both its place and its rows. This must be done for all the files of a command
+    /// before any is [looked up](Self::find).
+    pub(super) fn claim(&mut self, file: &FileSurvey) -> bool {
+        let own = self.own(file);
+        self.claimed.extend(own);
+        own.is_some()
+    }
+
+    /// The record from which a file goes on, or `None` if it is new. Fails if it is not clear which of its rows are new.
+    pub(super) fn find(&mut self, file: &FileSurvey) -> Result<Option<FileRecord>> {
+        let own = self.own(file);
+        let others = file.traces.iter().filter(|_| own.is_none()).flat_map(|trace| &self.by_trace[trace]).copied();
+        let related = others.chain(self.latest_at(file)).sorted().dedup().collect_vec();
+        let note = |at: usize| &self.records[at].note;
+        let beginnings = || related.iter().copied().filter(|&at| file.begins_with(note(at)));
+        let unclaimed = beginnings().filter(|at| !self.claimed.contains(at)).max_by_key(|&at| note(at).sent.rows);
+
+        if let Some(at) = own.or(unclaimed) {
+            let note = note(at);
+            let has_grown = file.rows > note.sent.rows;
+            let is_untouched = file.place.is_some_and(|place| note.places.contains(&place));
+            let is_certain = !note.is_finished || own.is_some() && (has_grown || is_untouched);
+            if is_certain || self.skips_copies || self.label.is_some() {
+                self.claimed.insert(at);
+                return Ok(Some(self.records[at].clone()));
+            }
+            ensure!(
+                has_grown && self.replaces_rows,
+                "nothing was loaded, because it {} the {} rows that were loaded from {}. If they are new rows, load it by \
+                 itself with --again. If it is that file, moved or written anew, add --skip-copies",
+                if has_grown { "begins with" } else { "has just" },
+                note.sent.rows,
+                note.title
+            );
+        }
+        // Two equal files of one command are two files.
+        if self.replaces_rows || beginnings().any(|at| note(at).sent.rows == file.rows) {
+            return Ok(None);
+        }
+        let is_in_doubt = |&at: &usize| {
+            Some(at) == self.latest_at(file) && file.may_be_edit_of(note(at))
+                || self.label.is_none() && file.resembles(note(at))
+        };
+        if let Some(note) = related.iter().copied().rfind(is_in_doubt).map(note) {
+            bail!(
+                "nothing was loaded, because it may repeat some of the first {} rows of {}, which were sent before. Those \
+                 rows have been edited or copied since, or are read differently now, as with another --null. To go on, \
+                 restore them, or put just the new rows in a file of their own. To load every row, load the file by itself \
+                 with --again",
+                note.sent.rows,
+                note.title
+            );
+        }
+        Ok(None)
+    }
+
+    /// Begins the record of a new file. Two commands that do so at once for one `source` choose the same name.
+    pub(super) fn begin(&mut self, source: &str, width: usize) -> FileRecord {
+        let mut names = (0_u64..).map(|number| name_from(&format!("{source} {number}")));
+        let name = names.find(|name| self.names.insert(name.clone())).expect("the numbers never end");
+        FileRecord::new(name, self.label, width, 0)
+    }
+
+    fn latest_at(&self, file: &FileSurvey) -> Option<usize> {
+        self.by_place.get(&file.place?.0).copied()
+    }
+
+    fn own(&self, file: &FileSurvey) -> Option<usize> {
+        self.latest_at(file).filter(|&at| file.begins_with(&self.records[at].note))
+    }
+}
+
+impl FileRecord {
+    /// The record of a file that has no note yet, and whose first `rows` are in the table.
+    pub(super) fn new(name: String, label: Option<u64>, width: usize, rows: u64) -> Self {
+        let sent = RowsSummary { rows, ..RowsSummary::new(width) };
+        Self { name, sequence: 0, note: FileNote { label, sent, stored: rows, ..FileNote::default() } }
+    }
+}
+
+impl FileSurvey {
+    fn begins_with(&self, note: &FileNote) -> bool {
+        self.traces.contains(&note.sent.digest)
+    }
+
+    /// Whether this may be the file of a `note` that was made at the same place, and not one that has replaced it.
+    fn may_be_edit_of(&self, note: &FileNote) -> bool {
+        !note.is_finished
+            || self.place.is_some_and(|place| note.places.contains(&place))
+            || note.sent.known_rows().any(|row| self.traces.contains(&row))
+    }
+
+    /// Whether this has more in common with the file of a `note` than chance explains. Rows that repeat within that file
+    /// prove nothing.
+    fn resembles(&self, note: &FileNote) -> bool {
+        let singles = || note.sent.sample.iter().filter(|&(_, &is_single)| is_single);
+        let shared = singles().filter(|(row, _)| self.traces.contains(row)).count();
+        shared >= MIN_SHARED_ROWS && 2 * shared > singles().count()
+            || note.sent.opening.is_some_and(|opening| self.traces.contains(&opening))
+    }
+}
+
+/// The name of a producer that the engine remembers for as long as its table may have its rows.
+pub(super) fn name_from(source: &str) -> String {
+    format!("load-{:016x}-file", xxh3_64(source.as_bytes()))
+}

@@ -1,0 +1,197 @@
+//! Reads a file once to see what it holds, and once more to send the rows that follow its record.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use deltaflow_model::Field;
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use tokio::sync::mpsc;
+use tokio::task::{block_in_place, spawn_blocking};
+
+use super::batches::NDJSON;
+use super::inputs::LoadInput;
+use super::queries::BatchQuery;
+use super::records::{FileNote, FileRecord, FileRecords, FileSurvey};
+use super::rows::{FileReading, FileRows};
+use super::summary::{RowsSummary, ValueHasher};
+use super::tally::LoadTally;
+use crate::producer::UploadOutcome;
+use crate::{ApiClient, BatchProducer, BatchUpload, percent_encoded};
+
+/// The number of digits after the tilde in a token that `CREATE TOKEN` made.
+const SECRET_DIGITS: usize = 48;
+/// A note has this much of the end of its file's path.
+const TITLE_BYTES: usize = 60;
+const CHANGED: &str = "the file changed while it was read. Run this again";
+
+/// Sends files to one table.
+pub(super) struct FileSender {
+    pub client: ApiClient,
+    pub table_origin: u64,
+    pub fields: Vec<Field>,
+    pub reading: FileReading,
+    /// The options of the file that was [entered](Self::enter) last.
+    pub query: BatchQuery,
+}
+
+/// One file on its way.
+struct FileTransfer<'a> {
+    sender: &'a FileSender,
+    /// The record as it would be if the engine were told now.
+    record: FileRecord,
+    /// How many rows the file had when it was surveyed.
+    length_rows: u64,
+    /// The note that the engine has.
+    recorded: FileNote,
+    tally: LoadTally,
+    bar: ProgressBar,
+}
+
+impl FileSender {
+    /// Has what follows read with the values of the partitions that `input` is in.
+    pub(super) fn enter(&mut self, input: &LoadInput) -> Result<()> {
+        let of_columns = input.partition_values()?.into_iter().filter(|(name, _)| self.reading.has_column(name));
+        let unless_null = |value: Option<String>| value.filter(|value| Some(value) != self.query.null.as_ref());
+        self.query.defaults = of_columns.map(|(name, value)| (name, unless_null(value))).collect();
+        Ok(())
+    }
+
+    /// The producer of this `name`, at this `sequence`. A role's token may use only names that begin with its own.
+    pub(super) fn producer(&self, name: &str, sequence: u64) -> BatchProducer {
+        let token = self.client.token().and_then(|token| token.split_once('~'));
+        let owner = token.filter(|(_, secret)| secret.len() == SECRET_DIGITS).map(|(owner, _)| format!("{owner}/"));
+        BatchProducer::at(self.client.clone(), owner.unwrap_or_default() + name, sequence)
+    }
+
+    /// Reads all of `input`, which checks its checksums, and looks in it for the rows of the `records`. This blocks.
+    pub(super) fn survey(&self, input: &LoadInput, records: &FileRecords, widths: &[usize]) -> Result<FileSurvey> {
+        let mut survey = FileSurvey { place: input.place()?, rows: 0, traces: HashSet::new() };
+        let hasher = ValueHasher::new(&self.fields, &self.query);
+        let mut summaries = Vec::from_iter(widths.iter().copied().map(RowsSummary::new));
+        let bar = progress_bar()?.with_message("checked");
+        for rows in self.reading.rows(input)? {
+            let rows = rows?;
+            survey.rows += rows.rows as u64;
+            let hashes = if widths.is_empty() { Vec::new() } else { hasher.hashes(&rows, widths)? };
+            for (summary, hashes) in summaries.iter_mut().zip(hashes) {
+                for hash in hashes {
+                    summary.add(hash);
+                    survey.traces.extend([hash, summary.digest].into_iter().filter(|&trace| records.has_trace(trace)));
+                }
+            }
+            bar.set_position((1000.0 * rows.progress) as u64);
+        }
+        Ok(survey)
+    }
+
+    /// Sends the rows of `input` that follow those of its `record`.
+    pub(super) async fn send(&self, input: &LoadInput, survey: &FileSurvey, mut record: FileRecord) -> Result<LoadTally> {
+        let recorded = record.note.clone();
+        survey.place.into_iter().for_each(|place| record.note.visit(place));
+        let tally = LoadTally::after(recorded.sent.rows, recorded.stored);
+        let mut transfer = FileTransfer { sender: self, record, length_rows: survey.rows, recorded, tally, bar: progress_bar()? };
+        if transfer.record.sequence == 0 || survey.rows > transfer.recorded.sent.rows {
+            transfer.send_rest(input).await?;
+        }
+        transfer.record.note.is_finished = true;
+        // A file of which no row is stored needs no record.
+        if transfer.record.note != transfer.recorded && transfer.record.note.stored > 0 {
+            transfer.deliver(NDJSON, Bytes::new(), &[]).await??;
+        }
+        Ok(transfer.tally)
+    }
+
+    /// Reads and hashes the next rows of `input` on another thread, while the last are sent.
+    fn read_ahead(&self, input: &LoadInput, width: usize) -> Result<mpsc::Receiver<Result<(FileRows, Vec<u64>)>>> {
+        let hasher = ValueHasher::new(&self.fields, &self.query);
+        let hashed = move |rows: FileRows| hasher.hashes(&rows, &[width]).map(|hashes| (rows, hashes.concat()));
+        let mut all = block_in_place(|| self.reading.rows(input))?;
+        let (queue, received) = mpsc::channel(1);
+        spawn_blocking(move || {
+            all.all(|rows| {
+                let rows = rows.and_then(&hashed);
+                rows.is_ok() & queue.blocking_send(rows).is_ok()
+            })
+        });
+        Ok(received)
+    }
+}
+
+impl FileTransfer<'_> {
+    async fn send_rest(&mut self, input: &LoadInput) -> Result<()> {
+        let title = input.to_string();
+        self.record.note.title = title[title.ceil_char_boundary(title.len().saturating_sub(TITLE_BYTES))..].into();
+        let before = self.recorded.sent.clone();
+        let has_digest = self.record.sequence > 0;
+        self.record.note.sent = RowsSummary::new(before.width);
+        let mut reading = self.sender.read_ahead(input, before.width)?;
+        while let Some(rows) = reading.recv().await {
+            let (rows, hashes) = rows.with_context(|| format!("{}, and the rest cannot be read", self.tally.so_far()))?;
+            self.tally.empty += rows.empty_rows as u64;
+
+            let sent = &mut self.record.note.sent;
+            let mut start = before.rows.saturating_sub(sent.rows).min(rows.rows as u64) as usize;
+            hashes[..start].iter().for_each(|&hash| sent.add(hash));
+            ensure!(!has_digest || sent.rows != before.rows || sent.digest == before.digest, CHANGED);
+
+            if let Some(body) = rows.whole.clone().filter(|_| start == 0 && rows.rows > 0)
+                && self.deliver(rows.content_type, body, &hashes).await?.is_ok()
+            {
+                start = rows.rows;
+            }
+            for (count, body) in rows.parts(start) {
+                self.deliver(rows.content_type, body, &hashes[start..start + count]).await??;
+                start += count;
+            }
+            self.bar.set_message(format!("{} rows", HumanCount(self.tally.passed)));
+            self.bar.set_position((1000.0 * rows.progress) as u64);
+        }
+        ensure!(self.record.note.sent.rows >= self.length_rows, CHANGED);
+        Ok(())
+    }
+
+    /// Sends the next rows, which have these `hashes`, with the note that follows from them. With no rows it sends just the
+    /// note. The inner error says that the body is too large, and that nothing has changed.
+    async fn deliver(&mut self, content_type: &'static str, body: Bytes, hashes: &[u64]) -> Result<Result<()>> {
+        let Self { sender, record, tally, bar, .. } = self;
+        let mut note = record.note.clone();
+        hashes.iter().for_each(|&hash| note.sent.add(hash));
+        note.is_finished = note.sent.rows >= self.length_rows;
+        let load = percent_encoded(&format!("{}:{}", sender.table_origin, serde_json::to_string(&note)?));
+        let path = format!("{}&load={load}{}", sender.query.path(), if hashes.is_empty() { "&op=mark" } else { "" });
+        let producer = sender.producer(&record.name, record.sequence + 1);
+        let sending = format!("sending the batch from row {}", tally.passed + 1);
+        let outcome = producer.offer_again(&BatchUpload { path, content_type, body }).await;
+        let refused = match outcome.with_context(|| sending.clone())? {
+            UploadOutcome::Applied(receipt) => {
+                // A duplicate that answers the first attempt is the work of another run.
+                if !receipt.duplicate || producer.has_resent() {
+                    tally.loaded += receipt.accepted;
+                    tally.expired += receipt.expired;
+                }
+                record.sequence += 1;
+                note.stored += receipt.accepted;
+                self.recorded = note.clone();
+                receipt.refused
+            }
+            UploadOutcome::Refused(problem) if problem.code == "bad_row" && !sender.query.skips_bad_rows => {
+                bar.suspend(|| tally.note(&problem.rows));
+                bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
+            }
+            UploadOutcome::Refused(problem) => problem.rows,
+            UploadOutcome::Conflict | UploadOutcome::AppliedLongAgo => {
+                bail!("{}, and another load of this file has gone on from there. Run this again", tally.so_far())
+            }
+            UploadOutcome::TooLarge(refusal) => return Ok(Err(refusal.context(sending))),
+        };
+        bar.suspend(|| tally.note(&refused));
+        tally.passed += hashes.len() as u64;
+        record.note = note;
+        Ok(Ok(()))
+    }
+}
+
+fn progress_bar() -> Result<ProgressBar> {
+    Ok(ProgressBar::new(1000).with_style(ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?))
+}

@@ -1,0 +1,130 @@
+//! Sums up a file's rows by their values, as the engine's own decoder reads them.
+//!
+//! Invariant: a row's hash depends only on the values that the file gives to the table's columns. Its format, line ends,
+//! spellings and order of columns do not count. The engine keeps these hashes, so a later release must compute the same.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES, Quota};
+use deltaflow_model::{Code, Error, Field, Op, Table, TableId, ValueRef};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::batches::{CSV, NDJSON};
+use super::queries::BatchQuery;
+use super::rows::FileRows;
+
+/// The hash of every malformed row.
+const MALFORMED: u64 = 0;
+/// Two files that agree in this many first rows hardly do so by chance.
+const OPENING_ROWS: u64 = 100;
+/// If one row in a hundred is edited, a sample of this size loses its majority less than once in a million times.
+const SAMPLE_ROWS: usize = 8;
+
+/// What is remembered of the first rows of a file.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct RowsSummary {
+    /// How many of the table's columns count, so that adding one changes nothing.
+    pub width: usize,
+    pub rows: u64,
+    /// A hash of all the rows, in their order.
+    pub digest: u64,
+    /// The digest of the first [`OPENING_ROWS`], if there are so many.
+    pub opening: Option<u64>,
+    /// The hash of the first row that is not malformed.
+    pub first: Option<u64>,
+    /// The lowest hashes of rows, each with whether only one row has it. These are a sample that no order changes.
+    pub sample: BTreeMap<u64, bool>,
+}
+
+/// Reads rows as one table does, but for its constraints and defaults.
+#[derive(Clone)]
+pub(super) struct ValueHasher {
+    table: Table,
+    dialect: BatchDialect,
+}
+
+impl RowsSummary {
+    /// The summary of no rows.
+    pub(super) fn new(width: usize) -> Self {
+        Self { width, ..Self::default() }
+    }
+
+    /// Takes in the next row.
+    pub(super) fn add(&mut self, hash: u64) {
+        self.rows += 1;
+        self.digest = xxh3_64_with_seed(&hash.to_le_bytes(), self.digest);
+        if hash != MALFORMED {
+            self.first.get_or_insert(hash);
+            if self.sample.len() < SAMPLE_ROWS || self.sample.last_key_value().is_some_and(|(&last, _)| hash <= last) {
+                self.sample.entry(hash).and_modify(|is_single| *is_single = false).or_insert(true);
+            }
+            if self.sample.len() > SAMPLE_ROWS {
+                self.sample.pop_last();
+            }
+        }
+        if self.rows == OPENING_ROWS {
+            self.opening = self.first.and(Some(self.digest));
+        }
+    }
+
+    /// The hashes of the rows that are remembered one by one.
+    pub(super) fn known_rows(&self) -> impl Iterator<Item = u64> {
+        self.sample.keys().copied().chain(self.first)
+    }
+
+    /// Every hash and digest by which these rows can be noticed in a file.
+    pub(super) fn traces(&self) -> impl Iterator<Item = u64> {
+        self.known_rows().chain(self.opening).chain([self.digest])
+    }
+}
+
+impl ValueHasher {
+    pub(super) fn new(fields: &[Field], query: &BatchQuery) -> Self {
+        let fields = fields.iter().map(|field| Field { nullable: true, ..field.clone() }).collect();
+        let table = Table { max_row_bytes: Table::HIGHEST_MAX_ROW_BYTES, ..Table::new(TableId(0), &query.table, fields) };
+        Self { table, dialect: query.dialect() }
+    }
+
+    /// For each of the `widths`, the hash of that many columns of each of the `rows`.
+    pub(super) fn hashes(&self, rows: &FileRows, widths: &[usize]) -> Result<Vec<Vec<u64>>> {
+        let format = match rows.content_type {
+            CSV => BatchFormat::Csv,
+            NDJSON => BatchFormat::Ndjson,
+            _ => BatchFormat::Arrow,
+        };
+        let mut hashes = vec![Vec::new(); widths.len()];
+        let mut add = |body: Bytes| {
+            let decoded = format.decode_within(Quota::for_input(MAX_BYTES), body, &self.table, Op::Upsert, &self.dialect)?;
+            hashes.iter_mut().zip(widths).for_each(|(hashes, &width)| hashes.extend(hash_rows(&decoded, width)));
+            Ok::<_, Error>(())
+        };
+        let whole = rows.whole.clone().map(&mut add).filter(|it| !matches!(it, Err(error) if error.code == Code::TooLarge));
+        whole.unwrap_or_else(|| rows.parts(0).try_for_each(|(_, body)| add(body))).map_err(|error| match &error.hint {
+            Some(hint) => anyhow!("{}. {hint}", error.message),
+            None => anyhow!("{}", error.message),
+        })?;
+        ensure!(hashes.iter().all(|hashes| hashes.len() == rows.rows), "it is not clear where its rows end");
+        Ok(hashes)
+    }
+}
+
+fn hash_rows(Decoded { rows, malformed }: &Decoded, width: usize) -> impl Iterator<Item = u64> {
+    let mut hashes = vec![width as u64; rows.len()];
+    for (position, column) in (1_u64..).zip(rows.columns().iter().take(width)) {
+        for (hash, value) in hashes.iter_mut().zip(column.iter()) {
+            let value = match value {
+                ValueRef::Word(word) => word as u64,
+                ValueRef::Bytes(bytes) => xxh3_64_with_seed(bytes, 0),
+                ValueRef::Null => continue,
+            };
+            *hash = xxh3_64_with_seed([*hash, position, value].map(u64::to_le_bytes).as_flattened(), 0);
+        }
+    }
+    let count = hashes.len() + malformed.len();
+    let mut hashes = hashes.into_iter();
+    let mut malformed = malformed.iter().map(|&(row, _)| row as usize).peekable();
+    (0..count).filter_map(move |row| malformed.next_if_eq(&row).map(|_| MALFORMED).or_else(|| hashes.next()))
+}
