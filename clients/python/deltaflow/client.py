@@ -1,18 +1,18 @@
 """Sends requests to one of an engine's gateways, and moves on to the next when that one fails."""
 
-import datetime
-import enum
 import json
 import os
 import random
 import ssl
 import threading
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any
 from urllib.parse import urlsplit
+
+from .values import from_json, to_json
 
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
@@ -135,7 +135,7 @@ class Client:
         timeout_s: float | None,
     ) -> Any:
         try:
-            return json.load(self.request(connection, path, body, headers, timeout_s))
+            return from_json(self.request(connection, path, body, headers, timeout_s).read())
         # An answer that is cut off within its headers looks like a whole one with an empty body.
         except (OSError, HTTPException, json.JSONDecodeError, Failure) as error:
             connection.close()
@@ -153,19 +153,3 @@ def as_failure(error: Exception) -> Failure:
 def pause_s(failures: int) -> float:
     """A pause that grows with each failure, and is partly random, so that many clients do not all come back at once."""
     return min(FIRST_PAUSE_S * (1 << min(failures, 10)), LONGEST_PAUSE_S) * random.uniform(0.5, 1)
-
-
-def to_json(value: Any) -> str:
-    """Writes JSON in which dates, decimals and the like are strings, which the engine reads as any type."""
-
-    def as_text(other: Any) -> str:
-        if isinstance(other, datetime.timedelta):
-            return f"{other.days} days {other.seconds}.{other.microseconds:06} seconds"
-        if isinstance(other, (bytes, bytearray, memoryview)):
-            return "\\x" + other.hex()
-        # The text of a collection, an enum or a plain object only describes its value.
-        if isinstance(other, (Iterable, enum.Enum)) or type(other).__str__ is object.__str__:
-            raise TypeError(f"a value of type {type(other).__name__} cannot be sent; convert it to a string, a list or a dict")
-        return str(other)
-
-    return json.dumps(value, default=as_text, allow_nan=False)

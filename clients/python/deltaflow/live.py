@@ -4,7 +4,6 @@ Invariant: changes are applied only with the `complete` line that covers them, s
 time. What came after the last such line is dropped with its connection, and asked for again.
 """
 
-import json
 import math
 import threading
 import time
@@ -14,7 +13,8 @@ from http.client import HTTPException
 from typing import Any
 from urllib.parse import urlencode
 
-from .client import Client, Failure, as_failure, pause_s, to_json
+from .client import Client, Failure, as_failure, pause_s
+from .values import from_json, to_json
 
 # A gateway sends a line every second, so one that has been silent for this long is dead or cut off.
 SILENCE_S = 3.0
@@ -58,7 +58,7 @@ class LiveQuery:
                 raise self._failure
             if self._errors:
                 raise Failure({"code": "broken_query", "message": next(iter(self._errors))}, 409)
-            return [dict(zip(self._columns, json.loads(row))) for row in self._rows.elements()]
+            return [dict(zip(self._columns, from_json(row))) for row in self._rows.elements()]
 
     @property
     def staleness_s(self) -> float:
@@ -131,7 +131,7 @@ class LiveQuery:
                 for text in response:
                     if self._is_closed or not text.endswith(b"\n"):
                         return
-                    line = json.loads(text)
+                    line = from_json(text)
                     if "error" in line:
                         raise Failure(line["error"], 503 if line["error"]["code"] in ("overloaded", "unavailable") else 409)
                     if "columns" in line:
@@ -155,7 +155,7 @@ class LiveQuery:
                 self._errors.clear()
             for line in lines:
                 for diff, row in line["changes"]:
-                    _add(self._rows, json.dumps(row), diff)
+                    _add(self._rows, to_json(row), diff)
                 for diff, message in line.get("errors", ()):
                     _add(self._errors, message, diff)
                 self._changed_at = complete

@@ -7,10 +7,12 @@ from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from .client import Client, Failure, to_json
+from .client import Client, Failure
 from .hedging import HedgeBudget
 from .numbering import Numbering
+from .values import to_json
 
+ARROW = "application/vnd.apache.arrow.stream"
 # A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long.
 GIVE_UP_AFTER_S = 600
 MAX_BATCH_ROWS = 100_000
@@ -106,22 +108,28 @@ class Producer:
     def insert_frame(self, table: str, frame: Any) -> list[Receipt]:
         """Inserts a data frame of pandas, Polars or Arrow, in as many batches as it takes. It needs `pyarrow`.
 
+        An index of pandas is sent too, if it is named for a column of the table that the frame lacks.
         Refused rows are numbered as in the frame. If a batch fails that is not the first, this raises `PartlyApplied`.
         """
         import pyarrow
 
-        is_pandas = type(frame).__module__.startswith("pandas")
-        rows = pyarrow.Table.from_pandas(frame, preserve_index=False) if is_pandas else pyarrow.table(frame)
+        rows = self._as_arrow(table, frame)
         receipts: list[Receipt] = []
         untimely: list[Failure] = []
         rows_done = 0
-        for batch in _batches(rows):
+        unsent = list(_batches(rows))[::-1]
+        while unsent:
+            batch = unsent.pop()
+            identity = self._numbering().take()
             body = pyarrow.BufferOutputStream()
             with pyarrow.ipc.new_stream(body, batch.schema) as writer:
                 writer.write_table(batch)
             try:
-                receipt = self._send(table, {}, "application/vnd.apache.arrow.stream", body.getvalue().to_pybytes())
+                receipt = self._send(table, {}, ARROW, body.getvalue().to_pybytes(), identity)
             except Failure as failure:
+                if len(batch) > 1 and self._gives_way_to_halves(table, identity, failure):
+                    unsent += [batch[len(batch) // 2 :], batch[: len(batch) // 2]]
+                    continue
                 if failure.code in ("too_late", "too_early") and not failure.is_in_doubt:
                     # As within one batch, untimely rows keep no others out.
                     untimely.append(failure)
@@ -138,6 +146,43 @@ class Producer:
             raise Failure({**untimely[0].problem, "message": message, "rows": refused}, untimely[0].status)
         return receipts
 
+    def _as_arrow(self, table: str, frame: Any) -> Any:
+        import pyarrow
+
+        if type(frame).__module__.startswith("pandas"):
+            rows = pyarrow.Table.from_pandas(frame, preserve_index=False)
+            indexes = {name: frame.index.get_level_values(level) for level, name in enumerate(frame.index.names)}
+        else:
+            rows = pyarrow.table(frame)
+            # A table that was made from a frame of pandas has an evenly spaced index only in its metadata.
+            ranges = [it for it in (rows.schema.pandas_metadata or {}).get("index_columns", []) if isinstance(it, dict)]
+            indexes = {it["name"]: range(it["start"], it["stop"], it["step"]) for it in ranges}
+        given = {_folded(name) for name in rows.column_names}
+        indexes = {name: values for name, values in indexes.items() if isinstance(name, str) and _folded(name) not in given}
+        if not indexes:
+            return rows
+        items = self._client.retry("/v1/catalog", None, {}, GIVE_UP_AFTER_S)["items"]
+        columns = {_folded(column["name"]) for item in items if item["name"] == table for column in item["columns"]}
+        wanted = {name: values for name, values in indexes.items() if _folded(name) in columns}
+        for name, values in wanted.items():
+            # Arrow keeps the metadata of a table that is sorted or filtered, so it may be of other rows.
+            if isinstance(values, range):
+                raise ValueError(f"the index {name} is not a column of this Arrow table; make the table with preserve_index=True")
+        return pyarrow.table([*rows.columns, *map(pyarrow.array, wanted.values())], names=[*rows.column_names, *wanted])
+
+    def _gives_way_to_halves(self, table: str, identity: dict[str, str], failure: Failure) -> bool:
+        """Whether a batch is too large for this gateway, or was for that of an earlier run, and can never be applied whole.
+
+        A mark uses up its sequence. A run that sends the frame again finds that mark, and so divides the batch alike.
+        """
+        if failure.code not in ("too_large", "sequence_conflict"):
+            return False
+        try:
+            _receipt(self._client.retry(f"{_path(table)}?op=mark", b"", {"Content-Type": ARROW, **identity}, GIVE_UP_AFTER_S))
+        except Failure:
+            return False
+        return True
+
     def _numbering(self) -> Numbering:
         """This process's numbering. If two processes shared one, each batch of one would pass for a resend of the other's."""
         if numbering := self._numberings.get(os.getpid()):
@@ -146,9 +191,9 @@ class Producer:
             raise RuntimeError("a named producer cannot be used after a fork. Make it in the process that sends")
         return self._numberings.setdefault(os.getpid(), Numbering(None, self._client.token, 1))
 
-    def _send(self, table: str, options: dict[str, str], content_type: str, body: bytes) -> Receipt:
-        headers = {"Content-Type": content_type, **self._numbering().take()}
-        path = f"/v1/tables/{quote(table, safe='')}/rows"
+    def _send(self, table: str, options: dict[str, str], content_type: str, body: bytes, identity: dict[str, str] | None = None) -> Receipt:
+        headers = {"Content-Type": content_type, **(identity or self._numbering().take())}
+        path = _path(table)
         batch_path = f"{path}?{urlencode(self._options | options)}".removesuffix("?")
         try:
             return self._offer(batch_path, body, headers)
@@ -188,6 +233,15 @@ class Producer:
             return Receipt(head["time"], accepted=0, refused=[], duplicate=True, is_forgotten=True)
         finally:
             self._hedges.note_answer(began, hedge_after_s)
+
+
+def _path(table: str) -> str:
+    return f"/v1/tables/{quote(table, safe='')}/rows"
+
+
+def _folded(name: str) -> str:
+    """What is left of a name without its case, underscores, hyphens and spaces, by which it may differ from its column's."""
+    return "".join(letter for letter in name.lower() if letter not in "_- ")
 
 
 def _receipt(answer: Any) -> Receipt:

@@ -1,6 +1,6 @@
 // Sends requests to one of an engine's gateways, and moves on to the next when that one fails.
 
-import { fromJson } from "./json.js";
+import { fromJson, toJson } from "./json.js";
 
 /** The `Date` header counts whole seconds, so a smaller difference from this machine's clock says nothing. */
 const CLOCK_NOISE_MS = 2000;
@@ -180,21 +180,4 @@ export function asFailure(error: unknown) {
 export function pause(failures: number) {
   const ms = Math.min(FIRST_PAUSE_MS * 2 ** failures, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
   return new Promise((resume) => setTimeout(resume, ms));
-}
-
-/** Writes JSON in which a `bigint`, bytes, `NaN` and the infinities are strings, which the engine reads as any type. */
-export function toJson(value: unknown) {
-  return JSON.stringify(value, function (this: Record<string, unknown>, key, part) {
-    // `part` has been through `toJSON`, which makes an object of a `Buffer` and null of an invalid `Date`.
-    const given = this[key];
-    if (typeof part === "bigint" || (typeof part === "number" && !Number.isFinite(part))) return String(part);
-    if (given instanceof Uint8Array || given instanceof ArrayBuffer) {
-      const bytes = given instanceof Uint8Array ? given : new Uint8Array(given);
-      return `\\x${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
-    }
-    if (part instanceof Map || part instanceof Set || (given instanceof Date && part === null)) {
-      throw new TypeError(`${given} cannot be sent, since JSON would leave out its value.`);
-    }
-    return part;
-  });
 }

@@ -1,6 +1,7 @@
 // Sends batches that are applied exactly once, however often they have to be resent.
 
-import { asFailure, type Client, Failure, toJson } from "./client.js";
+import { asFailure, type Client, Failure } from "./client.js";
+import { toJson } from "./json.js";
 import { HedgeBudget } from "./hedging.js";
 
 /** A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long. */

@@ -3,7 +3,8 @@
 // Invariant: changes are handed over only with the `complete` line that covers them, so what has been handed over is
 // always of one complete time. What came after the last such line is dropped with its connection, and asked for again.
 
-import { asFailure, type Client, type Column, Failure, pause, type Problem, type Row, toJson } from "./client.js";
+import { asFailure, type Client, type Column, Failure, pause, type Problem, type Row } from "./client.js";
+import { toJson } from "./json.js";
 
 /** A gateway sends ten lines a second about views and one about a query, so after this long it is dead or cut off. */
 const SILENCE_MS = { views: 600, query: 3000 };

@@ -46,13 +46,13 @@ pub struct ApiClient {
 
 /// The result of a query, or of a read of a view.
 #[derive(Deserialize)]
-pub struct QueryAnswer {
+pub struct QueryAnswer<V = serde_json::Value> {
     /// The commit time as of which the rows are right, in Unix milliseconds.
     pub time: u64,
     /// The result's columns, in the order of the values in each row.
     pub columns: Vec<AnswerColumn>,
     /// The rows, with each value as the API writes it in JSON.
-    pub rows: Vec<Vec<serde_json::Value>>,
+    pub rows: Vec<Vec<V>>,
 }
 
 /// A column of a [`QueryAnswer`].
@@ -60,16 +60,6 @@ pub struct QueryAnswer {
 pub struct AnswerColumn {
     /// The name that the query gives the column.
     pub name: String,
-}
-
-/// A table or a view, as the catalog lists it.
-#[derive(Deserialize)]
-struct CatalogEntry {
-    id: u64,
-    /// The id that a table had before its constraints gave it new ones. A view has none.
-    origin: Option<u64>,
-    name: String,
-    columns: Vec<AnswerColumn>,
 }
 
 /// The body of an error response.
@@ -161,6 +151,10 @@ impl ApiClient {
 
     /// Reads a view at the commit time `as_of`, or at a current time if that is `None`.
     pub async fn read(&self, view: &str, as_of: Option<u64>) -> Result<QueryAnswer> {
+        self.read_as(view, as_of).await
+    }
+
+    async fn read_as<V: DeserializeOwned>(&self, view: &str, as_of: Option<u64>) -> Result<QueryAnswer<V>> {
         let options = as_of.map(|time| format!("?as_of={time}")).unwrap_or_default();
         let path = format!("/v1/views/{}{options}", percent_encoded(view));
         self.ask(|address| self.request(Method::GET, address, &path)).await.with_context(|| format!("reading {view}"))
@@ -179,15 +173,6 @@ impl ApiClient {
             (StatusCode::GONE, _) => Ok(None),
             (status, body) => Err(refusal(status, &body)),
         }
-    }
-
-    async fn definition(&self, name: &str) -> Result<CatalogEntry> {
-        #[derive(Deserialize)]
-        struct CatalogListing {
-            items: Vec<CatalogEntry>,
-        }
-        let catalog: CatalogListing = self.ask(|address| self.request(Method::GET, address, "/v1/catalog")).await?;
-        catalog.items.into_iter().find(|item| item.name == name).with_context(|| format!("\"{name}\" does not exist"))
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn(&str) -> RequestBuilder) -> Result<T> {

@@ -1,14 +1,14 @@
 //! `deltaflow watch`: a view as a live table in the terminal.
 //!
-//! The subscription only signals that the view has changed. The rows are then read again, because only the engine knows
-//! the view's order.
+//! The subscription only says how far the view is complete. The rows are then read again, because only the engine knows
+//! the view's order, which can change although no row does.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use console::{Alignment, Term, measure_text_width, pad_str, style, truncate_str};
 use itertools::Itertools;
-use serde_json::Value;
+use serde_json::value::RawValue;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -65,9 +65,9 @@ async fn follow(client: &ApiClient, view: &str, shown: watch::Sender<Option<Watc
         let next_frame = Instant::now() + FRAME;
         while let Ok(progress) = timeout_at(next_frame, subscription.next()).await {
             let progress = progress?;
+            table.take_if(|_| progress.complete != complete);
             complete = progress.complete;
             confirmed_at = Instant::now();
-            table.take_if(|_| !progress.changes.is_empty());
         }
     }
 }
@@ -101,9 +101,10 @@ fn heading(view: &str, table: &WatchedTable) -> String {
 
 /// Formats the view's rows at `time` as lines.
 async fn read(client: &ApiClient, view: &str, time: u64) -> Result<Vec<String>> {
-    let answer = client.read(view, Some(time)).await?;
-    let names = answer.columns.into_iter().map(|column| Value::from(column.name)).collect();
-    let rows = [names].into_iter().chain(answer.rows).map(|row| row.into_iter().map(cell).collect_vec()).collect_vec();
+    let answer = client.read_as::<Box<RawValue>>(view, Some(time)).await?;
+    let names = answer.columns.iter().map(|column| text_cell(&column.name)).collect();
+    let values = answer.rows.iter().map(|row| row.iter().map(|value| cell(value)).collect_vec());
+    let rows = [names].into_iter().chain(values).collect_vec();
     let widest = |column: usize| rows.iter().map(|row| measure_text_width(&row[column].0)).max().unwrap_or(0);
     let widths = (0..rows[0].len()).map(widest).collect_vec();
     let line = |row: &Vec<(String, Alignment)>| {
@@ -113,10 +114,15 @@ async fn read(client: &ApiClient, view: &str, time: u64) -> Result<Vec<String>> 
     Ok(rows.iter().map(line).collect())
 }
 
-/// Formats one value. Control characters are removed, so that a row's text cannot send commands to the terminal.
-fn cell(value: Value) -> (String, Alignment) {
-    match value {
-        Value::String(text) => (text.replace(char::is_control, " "), Alignment::Left),
-        other => (other.to_string(), Alignment::Right),
+/// Formats one value. Any but a string is shown as the engine wrote it, so that no number is rounded.
+fn cell(value: &RawValue) -> (String, Alignment) {
+    match serde_json::from_str::<String>(value.get()) {
+        Ok(text) => text_cell(&text),
+        Err(_) => (text_cell(value.get()).0, Alignment::Right),
     }
+}
+
+/// Control characters are removed, so that a row's text cannot send commands to the terminal.
+fn text_cell(text: &str) -> (String, Alignment) {
+    (text.replace(char::is_control, " "), Alignment::Left)
 }

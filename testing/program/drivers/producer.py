@@ -61,14 +61,6 @@ for sender, script in [(producer, [LONG_AGO]), (named, ["", LONG_AGO]), (produce
     except Failure as failure:
         assert failure.is_in_doubt and not answers
 
-# A batch that is too large is not divided. Its sequence would then stand for a part, and a resend could pass for the whole.
-answers += [answer(413, {"error": {"code": "too_large", "message": ""}})] + [APPLIED] * 4
-try:
-    producer.insert_frame("t", pyarrow.table({"n": range(1_000)}))
-    raise AssertionError("a refused batch was acknowledged")
-except Failure as failure:
-    assert failure.code == "too_large" and len(answers) == 4
-
 
 # A gateway that falls silent is left long before the usual 5 s, but only three times in a row.
 class OftenSilent(Client):

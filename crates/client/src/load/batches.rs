@@ -200,13 +200,6 @@ impl FileBatch {
             })
         })
     }
-
-    /// The body that release 0.2.0 made of the `wanted` columns of these rows, if they have any.
-    pub(super) fn exactly_named_body(&self, wanted: &[String]) -> Option<Bytes> {
-        let rows = &self.columns.as_ref()?.plain;
-        let kept = positions_of(rows.schema_ref().fields(), wanted, str::to_owned);
-        (!kept.is_empty()).then(|| arrow_stream(&rows.project(&kept).expect("the columns are the batch's own")))
-    }
 }
 
 impl TextFile {

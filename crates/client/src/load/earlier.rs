@@ -82,7 +82,12 @@ impl EarlierLoads {
     }
 
     /// Recognises `input` by its first batch. Fails if it begins as a file that was loaded, but may not be that file.
-    pub(super) async fn adopt(&mut self, input: &LoadInput, sender: &FileSender, skips_copies: bool) -> Result<Option<Adoption>> {
+    pub(super) async fn adopt(
+        &mut self,
+        input: &LoadInput,
+        sender: &FileSender,
+        skips_copies: bool,
+    ) -> Result<Option<Adoption>> {
         if self.open.is_empty() && self.taken_without_partitions.is_empty() {
             return Ok(None);
         }
@@ -122,7 +127,13 @@ impl EarlierLoads {
     }
 
     /// How many rows of `batch` the load of this `name` sent as its `last` batch, or `None` if it sent others.
-    async fn rows_sent_of(&self, batch: &FileBatch, name: &str, last: u64, sender: &FileSender) -> Result<Option<usize>> {
+    async fn rows_sent_of(
+        &self,
+        batch: &FileBatch,
+        name: &str,
+        last: u64,
+        sender: &FileSender,
+    ) -> Result<Option<usize>> {
         let was_sent = async |name: &str, sequence, body: Bytes| -> Result<bool> {
             for path in sender.query.former_paths(&body) {
                 let upload = BatchUpload { path, content_type: batch.content_type, body: body.clone() };

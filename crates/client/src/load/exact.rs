@@ -10,7 +10,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Date32Type, TimestampMicrosecondType, TimestampMillisecondType, IntervalDayTimeType, IntervalMonthDayNano, IntervalYearMonthType};
+use arrow_array::types::{
+    Date32Type, IntervalDayTimeType, IntervalMonthDayNano, IntervalYearMonthType, TimestampMicrosecondType,
+    TimestampMillisecondType,
+};
 use arrow_array::{ArrayRef, GenericListArray, IntervalMonthDayNanoArray, OffsetSizeTrait, RecordBatch};
 use arrow_schema::{DataType, FieldRef, IntervalUnit, Schema, TimeUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};

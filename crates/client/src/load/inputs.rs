@@ -33,9 +33,17 @@ const RANGE_BYTES: u64 = 8 << 20;
 #[derive(Clone)]
 pub(super) enum LoadInput {
     /// A copy of standard input or of a pipe, which could be read only once, with its name and a hash of its bytes.
-    Stream { name: String, copy: Arc<File>, digest: u64 },
+    Stream {
+        name: String,
+        copy: Arc<File>,
+        digest: u64,
+    },
     File(PathBuf),
-    Object { store: Arc<AmazonS3>, bucket: String, object: ObjectMeta },
+    Object {
+        store: Arc<AmazonS3>,
+        bucket: String,
+        object: ObjectMeta,
+    },
 }
 
 /// An input that is being read.
@@ -107,7 +115,8 @@ pub(super) async fn list(location: &Path) -> Result<Vec<LoadInput>> {
                 }
             }
             // A file that links lead to in several ways is one file.
-            let place = |file: &LoadInput| file.place().ok().flatten().map(|place| place.0).ok_or_else(|| file.to_string());
+            let place =
+                |file: &LoadInput| file.place().ok().flatten().map(|place| place.0).ok_or_else(|| file.to_string());
             files.into_iter().unique_by(place).collect()
         }
     };
@@ -168,7 +177,8 @@ impl LoadInput {
         let mut hasher = Xxh3::new();
         while let bytes @ [_, ..] = stream.fill_buf()? {
             hasher.update(bytes);
-            copy.write_all(bytes).context("it cannot be copied to a temporary file; set TMPDIR to a folder with room")?;
+            copy.write_all(bytes)
+                .context("it cannot be copied to a temporary file; set TMPDIR to a folder with room")?;
             let length_bytes = bytes.len();
             stream.consume(length_bytes);
         }

@@ -156,11 +156,13 @@ impl Loader {
         let surveys = block_in_place(|| inputs.iter().map(|input| self.survey(input, &widths)).collect_vec());
         let mut total = LoadTally::default();
         for (input, survey) in inputs.iter().zip(surveys) {
-            let (survey, marked) = survey.with_context(|| format!("in {input}: nothing was loaded, because it cannot be read"))?;
+            let (survey, marked) =
+                survey.with_context(|| format!("in {input}: nothing was loaded, because it cannot be read"))?;
             self.sender.enter(input)?;
             match self.find_start(input, &survey, marked).await {
                 Ok(record) => {
-                    let tally = self.sender.send(input, &survey, record).await.with_context(|| format!("in {input}"))?;
+                    let tally =
+                        self.sender.send(input, &survey, record).await.with_context(|| format!("in {input}"))?;
                     if inputs.len() > 1 {
                         println!("{input}: {tally}");
                     }
@@ -181,7 +183,12 @@ impl Loader {
     }
 
     /// Finds where a file goes on. Fails if it is not clear which of its rows are new.
-    async fn find_start(&mut self, input: &LoadInput, survey: &FileSurvey, marked: Option<String>) -> Result<FileRecord> {
+    async fn find_start(
+        &mut self,
+        input: &LoadInput,
+        survey: &FileSurvey,
+        marked: Option<String>,
+    ) -> Result<FileRecord> {
         let width = self.sender.fields.len();
         let adoption = match marked {
             Some(name) => Some((name, survey.rows)),

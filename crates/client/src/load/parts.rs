@@ -42,7 +42,10 @@ pub(super) fn as_sent_earlier(batch: &FileBatch) -> Result<impl Iterator<Item = 
 }
 
 /// The parts of `total_rows`, given the body for any first row and number of rows.
-pub(super) fn split(total_rows: usize, body_of: impl Fn(usize, usize) -> Bytes) -> impl Iterator<Item = (usize, Bytes)> {
+pub(super) fn split(
+    total_rows: usize,
+    body_of: impl Fn(usize, usize) -> Bytes,
+) -> impl Iterator<Item = (usize, Bytes)> {
     let mut first = 0;
     std::iter::from_fn(move || {
         let max_rows = MAX_PART_ROWS.min(total_rows - first);

@@ -90,7 +90,14 @@ impl FileReading {
 impl FileRows {
     fn of_columns(rows: RecordBatch, is_whole: bool, progress: f64) -> Self {
         let whole = is_whole.then(|| arrow_stream(&rows)).filter(|body| body.len() <= MAX_BYTES);
-        Self { content_type: ARROW, rows: rows.num_rows(), empty_rows: 0, whole, progress, source: RowsAsRead::Columns(rows) }
+        Self {
+            content_type: ARROW,
+            rows: rows.num_rows(),
+            empty_rows: 0,
+            whole,
+            progress,
+            source: RowsAsRead::Columns(rows),
+        }
     }
 
     fn of_text(&FileBatch { ref body, ref ends, content_type, progress, .. }: &FileBatch) -> Self {
@@ -137,7 +144,8 @@ impl RangeIndex {
 
     fn add_to(&self, rows: &RecordBatch, first_row: usize) -> RecordBatch {
         let value = |row: usize| self.start.wrapping_add(self.step.wrapping_mul(row as i64));
-        let values: ArrayRef = Arc::new(Int64Array::from_iter_values((first_row..first_row + rows.num_rows()).map(value)));
+        let values: ArrayRef =
+            Arc::new(Int64Array::from_iter_values((first_row..first_row + rows.num_rows()).map(value)));
         let names = rows.schema_ref().fields().iter().map(|field| field.name());
         let columns = names.zip(rows.columns().iter().cloned()).chain([(&self.name, values)]);
         RecordBatch::try_from_iter(columns).expect("the columns are equally long")

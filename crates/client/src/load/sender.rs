@@ -86,11 +86,17 @@ impl FileSender {
     }
 
     /// Sends the rows of `input` that follow those of its `record`.
-    pub(super) async fn send(&self, input: &LoadInput, survey: &FileSurvey, mut record: FileRecord) -> Result<LoadTally> {
+    pub(super) async fn send(
+        &self,
+        input: &LoadInput,
+        survey: &FileSurvey,
+        mut record: FileRecord,
+    ) -> Result<LoadTally> {
         let recorded = record.note.clone();
         survey.place.into_iter().for_each(|place| record.note.visit(place));
         let tally = LoadTally::after(recorded.sent.rows, recorded.stored);
-        let mut transfer = FileTransfer { sender: self, record, length_rows: survey.rows, recorded, tally, bar: progress_bar()? };
+        let mut transfer =
+            FileTransfer { sender: self, record, length_rows: survey.rows, recorded, tally, bar: progress_bar()? };
         if transfer.record.sequence == 0 || survey.rows > transfer.recorded.sent.rows {
             transfer.send_rest(input).await?;
         }
@@ -127,7 +133,8 @@ impl FileTransfer<'_> {
         self.record.note.sent = RowsSummary::new(before.width);
         let mut reading = self.sender.read_ahead(input, before.width)?;
         while let Some(rows) = reading.recv().await {
-            let (rows, hashes) = rows.with_context(|| format!("{}, and the rest cannot be read", self.tally.so_far()))?;
+            let (rows, hashes) =
+                rows.with_context(|| format!("{}, and the rest cannot be read", self.tally.so_far()))?;
             self.tally.empty += rows.empty_rows as u64;
 
             let sent = &mut self.record.note.sent;

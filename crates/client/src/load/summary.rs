@@ -84,7 +84,8 @@ impl RowsSummary {
 impl ValueHasher {
     pub(super) fn new(fields: &[Field], query: &BatchQuery) -> Self {
         let fields = fields.iter().map(|field| Field { nullable: true, ..field.clone() }).collect();
-        let table = Table { max_row_bytes: Table::HIGHEST_MAX_ROW_BYTES, ..Table::new(TableId(0), &query.table, fields) };
+        let table =
+            Table { max_row_bytes: Table::HIGHEST_MAX_ROW_BYTES, ..Table::new(TableId(0), &query.table, fields) };
         Self { table, dialect: query.dialect() }
     }
 
@@ -97,14 +98,18 @@ impl ValueHasher {
         };
         let mut hashes = vec![Vec::new(); widths.len()];
         let mut add = |body: Bytes| {
-            let decoded = format.decode_within(Quota::for_input(MAX_BYTES), body, &self.table, Op::Upsert, &self.dialect)?;
+            let decoded =
+                format.decode_within(Quota::for_input(MAX_BYTES), body, &self.table, Op::Upsert, &self.dialect)?;
             hashes.iter_mut().zip(widths).for_each(|(hashes, &width)| hashes.extend(hash_rows(&decoded, width)));
             Ok::<_, Error>(())
         };
-        let whole = rows.whole.clone().map(&mut add).filter(|it| !matches!(it, Err(error) if error.code == Code::TooLarge));
-        whole.unwrap_or_else(|| rows.parts(0).try_for_each(|(_, body)| add(body))).map_err(|error| match &error.hint {
-            Some(hint) => anyhow!("{}. {hint}", error.message),
-            None => anyhow!("{}", error.message),
+        let whole =
+            rows.whole.clone().map(&mut add).filter(|it| !matches!(it, Err(error) if error.code == Code::TooLarge));
+        whole.unwrap_or_else(|| rows.parts(0).try_for_each(|(_, body)| add(body))).map_err(|error| {
+            match &error.hint {
+                Some(hint) => anyhow!("{}. {hint}", error.message),
+                None => anyhow!("{}", error.message),
+            }
         })?;
         ensure!(hashes.iter().all(|hashes| hashes.len() == rows.rows), "it is not clear where its rows end");
         Ok(hashes)

@@ -169,29 +169,32 @@ pub(crate) fn parse_float(text: &str, ty: Type) -> Result<f64> {
     Ok(float)
 }
 
-/// Prints the fewest digits that parse back to the same float.
+/// Prints the fewest digits that parse back to the same float. Of two that are equally near it takes the even one, as
+/// PostgreSQL, JavaScript and Python do and the standard library does not.
 fn print_float(float: f64, ty: Type, out: &mut Vec<u8>) {
     let single = float as f32;
-    let start = out.len();
-    let written = match ty {
-        _ if float.is_infinite() => write!(out, "{}Infinity", if float < 0.0 { "-" } else { "" }),
-        _ if float.is_nan() || float == 0.0 => write!(out, "{float}"),
-        Type::Float4 if (1e-4..1e6).contains(&single.abs()) => write!(out, "{single}"),
-        Type::Float4 => write!(out, "{single:e}"),
-        _ if (1e-4..1e15).contains(&float.abs()) => write!(out, "{float}"),
-        _ => write!(out, "{float:e}"),
+    let mut buffer = ryu::Buffer::new();
+    let (shortest, is_plain) = match ty {
+        _ if float.is_nan() => return out.extend_from_slice(b"NaN"),
+        _ if float.is_infinite() => ("Infinity", true),
+        _ if float == 0.0 => ("0", true),
+        Type::Float4 => (buffer.format(single.abs()), (1e-4..1e6).contains(&single.abs())),
+        _ => (buffer.format(float.abs()), (1e-4..1e15).contains(&float.abs())),
     };
-    written.expect("a vector takes all that is written");
-    // An exponent has a sign and at least two digits.
-    if let Some(offset) = out[start..].iter().position(|&byte| byte == b'e') {
-        let sign = start + offset + 1;
-        if out[sign] != b'-' {
-            out.insert(sign, b'+');
-        }
-        if out.len() == sign + 2 {
-            out.insert(sign + 1, b'0');
-        }
+    out.extend(float.is_sign_negative().then_some(b'-'));
+    if is_plain {
+        return out.extend_from_slice(shortest.trim_end_matches(".0").as_bytes());
     }
+    // The point moves to after the first digit, so `1500000.0` becomes `1.5e+06` and `0.000015` becomes `1.5e-05`.
+    let (mantissa, exponent) = shortest.split_once('e').unwrap_or((shortest, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = [whole, fraction].concat();
+    let digits = digits.trim_start_matches('0');
+    let exponent =
+        exponent.parse::<i32>().expect("it is an exponent") + digits.len() as i32 - fraction.len() as i32 - 1;
+    let (first, rest) = digits.trim_end_matches('0').split_at(1);
+    let point = if rest.is_empty() { "" } else { "." };
+    write!(out, "{first}{point}{rest}e{exponent:+03}").expect("a vector takes all that is written");
 }
 
 /// Prints an integer, padded with zeros to at least `width` digits.
