@@ -88,6 +88,10 @@ pub(crate) struct Guard {
     pub expires: Option<CommitTime>,
     /// The time as of which the transaction has read, if that was yet to come. The segment waits for this stamp.
     pub not_before: Option<CommitTime>,
+    /// The names that no table or view may have.
+    pub free_names: Vec<String>,
+    /// The version that the catalog must have, if the transaction has read all of it.
+    pub catalog_version: Option<u64>,
 }
 
 /// A request for a lease that keeps other writers' rows out of these tables, for at most `length` from the tick that
@@ -109,6 +113,8 @@ pub struct Origin {
     /// A quick hash of the request's body. The writer mixes in the operation and the table's origin. It alone identifies
     /// a batch only where there is no [fingerprint](crate::BatchFingerprint).
     pub digest: u64,
+    /// How far a file has been loaded once this batch is applied. Only the producers of `deltaflow load` have this kept.
+    pub note: Option<Arc<crate::LoadNote>>,
 }
 
 /// Tells the sequencers that a segment is durable and may be admitted.
