@@ -55,13 +55,10 @@ impl Position {
         if self.expiry_holds.is_empty() && entry.time.since(self.time) > MAX_GAP {
             self.follow_sinks(&self.catalog.clone());
         }
-<<<<<<< HEAD
         if entry.index == 0 {
             self.restored_at = self.time;
         }
-=======
         self.note_tick(entry);
->>>>>>> files
         self.next += 1;
         self.running += entry.time.since(self.time).min(MAX_GAP);
         self.time = entry.time;
