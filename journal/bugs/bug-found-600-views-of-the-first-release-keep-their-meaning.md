@@ -33,6 +33,6 @@ Most views could be replaced automatically, under the checks that apply when a v
 **Fix.** The second way was built after all, for an upgrade by a full stop. A view that cannot be corrected is suspended, and such a default or constraint refuses rows.
 [A view's text is its definition](../a-views-text-is-its-definition.md) has the design. The rewriting of `RANGE` frames is gone.
 
-**Test.** `a_view_that_the_first_release_misread_is_corrected_or_suspended` and `a_rule_that_the_first_release_misread_is_corrected_or_refuses_rows` in `testing/program/api/releases.rs`.
+**Test.** `a_view_that_the_first_release_misread_is_corrected_or_suspended` and `a_rule_that_the_first_release_misread_is_corrected` in `testing/program/api/releases.rs`.
 
 **Cost.** After such an upgrade subscribers start again from the content, and sinks send a difference.

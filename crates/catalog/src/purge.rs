@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Chunk, Column, CommitTime, Op, Table, TableId, ValueRef};
+use deltaflow_model::{BinderVersion, Chunk, Column, CommitTime, Op, Table, TableId, Type, ValueRef};
 use deltaflow_scalar::{Comparison, Expr, Function, Map, PreparedMap, TextFunction, meter, with_fresh_patterns, work};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub struct Purge {
     pub condition: Expr,
     /// How the workers follow the purge, which 0.1.0 and 0.2.0 did not state. See [`Self::method`].
     pub method: Option<PurgeMethod>,
+    /// The release whose functions first judged the rows. Releases before 0.4.0 did not state it.
+    pub bound_by: BinderVersion,
 }
 
 /// How the workers follow a purge, from the cheapest way to the one that always works. Views have the same rows by each.
@@ -54,7 +56,7 @@ impl Catalog {
     /// The edits that purge a table, by the cheapest method from `least` on that its readers allow.
     pub fn purge_edits(&self, table: TableId, condition: Expr, least: PurgeMethod) -> Vec<Edit> {
         let table = self.table(table).expect("it was bound against this catalog").clone();
-        let mut purge = Purge { table, condition, method: Some(least) };
+        let mut purge = Purge { table, condition, method: Some(least), bound_by: BinderVersion::CURRENT };
         if !self.can_retract(&purge) {
             purge.method = Some(least.max(PurgeMethod::Revise));
         }
@@ -78,7 +80,12 @@ impl Catalog {
             let column = table.event_time?;
             let ty = table.fields[column].ty;
             let condition = Expr::Column(column, ty).compare(Comparison::Le, Expr::Literal(through.0.into(), ty));
-            Some(Arc::new(Purge { table: table.clone(), condition, method: Some(PurgeMethod::Revise) }))
+            Some(Arc::new(Purge {
+                table: table.clone(),
+                condition,
+                method: Some(PurgeMethod::Revise),
+                bound_by: BinderVersion::CURRENT,
+            }))
         };
         if self.version() == earlier.version() { Vec::new() } else { earlier.tables().filter_map(clearing).collect() }
     }
@@ -101,6 +108,22 @@ impl Purge {
     /// How the workers follow the purge.
     pub fn method(&self) -> PurgeMethod {
         self.method.unwrap_or(PurgeMethod::Rebuild)
+    }
+
+    /// Whether this release is sure to remove the same rows as the one that made the purge. It is not if that was an earlier
+    /// one, and the condition parses a text, matches a regular expression or calls another function that may have been corrected.
+    pub fn is_repeatable(&self) -> bool {
+        use Function::*;
+        use TextFunction::{Append, Length, Like, Lower, OctetLength, StartsWith, Upper};
+        let is_text = |ty| matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_));
+        let may_differ = |part: &Expr| match part {
+            Expr::Call(Cast, from, to) => is_text(from[0].ty()) != is_text(*to),
+            Expr::Call(Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical | Relabel, ..)
+            | Expr::Call(Add | Subtract | Multiply | Divide | Modulo | Negate, ..)
+            | Expr::Call(Text(Append | Length | Like | Lower | OctetLength | StartsWith | Upper), ..) => false,
+            other => matches!(other, Expr::Call(..)),
+        };
+        !(self.bound_by.is_outdated() && self.condition.any(&may_differ))
     }
 
     /// The `rows` that the purge removes.

@@ -71,12 +71,21 @@ async fn a_view_that_the_first_release_misread_is_corrected_or_suspended() {
 }
 
 #[tokio::test]
-async fn a_rule_that_the_first_release_misread_is_corrected_or_refuses_rows() {
+async fn a_rule_that_the_first_release_misread_is_corrected() {
     let (_folder, _server, client) = restore("misread").await;
     client.sql("INSERT INTO corrected (c) VALUES ('a')").await.fails(400, "check_violation");
     client.sql("INSERT INTO corrected (c) VALUES ('z')").await.expect(200);
     assert_eq!(client.rows("SELECT x FROM corrected").await, json!([["abc"]]));
 
+    // The texts of these have lost quotes, which their stored forms still have.
+    assert_eq!(client.rows("INSERT INTO doubtful VALUES (1) RETURNING x").await, json!([["a''b"]]));
+    client.sql("INSERT INTO checked VALUES ('a''b')").await.expect(200);
+    client.sql("INSERT INTO checked VALUES ('a''''b')").await.fails(400, "check_violation");
+}
+
+#[tokio::test]
+async fn a_rule_that_is_no_longer_accepted_refuses_rows_until_it_is_stated_again() {
+    let (_folder, _server, client) = restore("altered").await;
     client.sql("INSERT INTO doubtful VALUES (1, 'given')").await.expect(200);
     for (table, column, cure) in [("doubtful", "n", "SET DEFAULT"), ("checked", "x", "DROP CONSTRAINT")] {
         let inserted = client.sql(&format!("INSERT INTO {table} ({column}) VALUES ('2')")).await;
@@ -85,7 +94,7 @@ async fn a_rule_that_the_first_release_misread_is_corrected_or_refuses_rows() {
         }
     }
     client.sql("ALTER TABLE doubtful ALTER COLUMN x SET DEFAULT 'a''''b'").await.expect(200);
-    client.sql("ALTER TABLE checked DROP CONSTRAINT quotes").await.expect(200);
+    client.sql("ALTER TABLE checked DROP CONSTRAINT signed").await.expect(200);
     client.sql("INSERT INTO doubtful (n) VALUES (2); INSERT INTO checked VALUES ('2')").await.expect(200);
     assert_eq!(sorted(&client, "TABLE doubtful").await, [json!([1, "given"]), json!([2, "a''b"])]);
 }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Op, Result, Table, TableId};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
 use super::file_store::FileStore;
-use super::manifest::SnapshotRef;
+use super::manifest::{Manifest, SnapshotRef};
 use crate::compaction_lease::CompactionLease;
 use crate::segment::Write;
 use crate::{BlobName, Log, Position, TickIndex};
@@ -26,24 +27,45 @@ pub struct Base {
 impl Log {
     /// The tables as of a position at least a minute of running time old, or the very start of a young log.
     pub async fn base(&self) -> Result<Base> {
-        self.open_base(self.last_manifest().await?.base(), |_| true).await
+        let last = self.last_manifest().await?;
+        self.open_base(self.past_foreign_purges(&last, last.base()).await?, |_| true).await
     }
 
     /// The `next` of a base that is no later than [`base`](Self::base), nor than any checkpoint of the last ten minutes
     /// that the log is kept for.
     pub async fn base_before_pins(&self) -> Result<TickIndex> {
-        Ok(self.last_manifest().await?.base_before_pins().next)
+        let last = self.last_manifest().await?;
+        Ok(self.past_foreign_purges(&last, last.base_before_pins()).await?.next)
     }
 
     /// The base whose position has this `next`, or `None` if it is no longer kept.
     pub async fn base_at(&self, next: TickIndex) -> Result<Option<Base>> {
-        let Some(snapshot_ref) = self.last_manifest().await?.base_at(next) else { return Ok(None) };
+        let last = self.last_manifest().await?;
+        let Some(snapshot_ref) = last.base_at(next) else { return Ok(None) };
+        if self.past_foreign_purges(&last, snapshot_ref.clone()).await?.next != next {
+            return Ok(None);
+        }
         self.open_base(snapshot_ref, |_| true).await.map(Some)
     }
 
     /// The base of just these tables, from the latest snapshot.
     pub(crate) async fn latest_base(&self, tables: &[TableId]) -> Result<Base> {
         self.open_base(self.last_manifest().await?.snapshot_ref(), |table| tables.contains(&table)).await
+    }
+
+    /// The first snapshot from `wanted` on that already lacks the rows of each purge that this release cannot
+    /// [repeat](deltaflow_catalog::Purge::is_repeatable). No sequencer starts unless the `last` one does.
+    async fn past_foreign_purges(&self, last: &Manifest, wanted: SnapshotRef) -> Result<SnapshotRef> {
+        let is_past = |earlier: &Catalog| last.position.catalog.purges_since(earlier).all(|it| it.is_repeatable());
+        if is_past(&Catalog::default()) {
+            return Ok(wanted);
+        }
+        for snapshot in Vec::from_iter(last.kept().filter(|snapshot| snapshot.next >= wanted.next)) {
+            if is_past(&self.manifest(snapshot.manifest.clone(), snapshot.next).await?.position.catalog) {
+                return Ok(snapshot);
+            }
+        }
+        Ok(last.snapshot_ref())
     }
 
     async fn open_base(&self, snapshot_ref: SnapshotRef, is_wanted: impl Fn(TableId) -> bool) -> Result<Base> {

@@ -140,7 +140,12 @@ impl Manifest {
     }
 
     pub(super) fn base_at(&self, next: TickIndex) -> Option<SnapshotRef> {
-        self.earlier.iter().cloned().chain([self.oldest()]).find(|snapshot_ref| snapshot_ref.next == next)
+        self.kept().chain([self.oldest()]).find(|snapshot_ref| snapshot_ref.next == next)
+    }
+
+    /// The snapshots that are kept, oldest first.
+    pub(super) fn kept(&self) -> impl Iterator<Item = SnapshotRef> {
+        self.earlier.iter().cloned().chain([self.snapshot_ref()])
     }
 
     pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {

@@ -219,6 +219,7 @@ impl SequencerShell {
 pub(crate) async fn recover(log: &Log) -> Result<Ledger> {
     log.check_no_foreign_blobs().await?;
     let (_, mut ledger) = log.last_snapshot().await?;
+    let compacted = ledger.position.catalog.clone();
     let behind = log.head().await?.saturating_sub(ledger.position.next);
     let with_headers = |entry: Result<TickEntry>| async move {
         let entry = entry?;
@@ -229,6 +230,15 @@ pub(crate) async fn recover(log: &Log) -> Result<Ledger> {
     let mut ticks = log.entries(ledger.position.next).take(behind as usize).map(with_headers).buffered(PREFETCH_TICKS);
     while let Some((entry, headers)) = ticks.try_next().await? {
         ledger.apply(&entry, &headers);
+    }
+    // The log holds a purge's condition and not its rows, so only the release that made it knows which those are.
+    if let Some(purge) = ledger.position.catalog.purges_since(&compacted).find(|purge| !purge.is_repeatable()) {
+        let message = format!(
+            "an earlier release was stopped before it had finished a PURGE of \"{}\", and this one might remove other rows. \
+             Run the earlier release until `deltaflow backup` has succeeded, and then upgrade",
+            purge.table.name
+        );
+        return Err(Error::new(Code::NotSupported, message));
     }
     Ok(ledger)
 }

@@ -87,7 +87,14 @@ async fn a_purged_key_does_not_stay_as_the_bound_of_a_range() {
     let bound = starts().await[1];
     let id = i64::from_be_bytes(*bound.first_chunk().unwrap()) ^ i64::MIN;
     let condition = Expr::bigint(id).compare(Comparison::Eq, Expr::Column(0, Type::Int8));
-    server.edit(Edit::Purge(Arc::new(Purge { table: Arc::new(parcels(vec![0])), condition, method: None }))).await;
+    server
+        .edit(Edit::Purge(Arc::new(Purge {
+            table: Arc::new(parcels(vec![0])),
+            condition,
+            method: None,
+            bound_by: deltaflow_model::BinderVersion::CURRENT,
+        })))
+        .await;
     sleep(Duration::from_secs(20)).await;
     assert!(!starts().await.contains(&bound));
 

@@ -10,7 +10,12 @@ use crate::Reading;
 /// Purges the rows whose id is `from` or more.
 pub(super) fn purge_ids(table: Table, from: i64) -> Edit {
     let condition = Expr::bigint(from).compare(Comparison::Le, Expr::Column(0, Type::Int8));
-    Edit::Purge(Arc::new(Purge { table: Arc::new(table), condition, method: None }))
+    Edit::Purge(Arc::new(Purge {
+        table: Arc::new(table),
+        condition,
+        method: None,
+        bound_by: deltaflow_model::BinderVersion::CURRENT,
+    }))
 }
 
 #[tokio::test(start_paused = true)]
@@ -49,6 +54,30 @@ async fn purged_rows_leave_every_file_and_later_ones_stay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_earlier_releases_purge_is_not_repeated_with_functions_that_may_have_changed() {
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    let condition = Expr::call("abs", vec![Expr::Column(0, Type::Int8)]).unwrap().test_null();
+    let earlier = |condition| {
+        Edit::Purge(Arc::new(Purge { table: Arc::new(scans()), condition, method: None, bound_by: Default::default() }))
+    };
+    server.edit(earlier(Expr::Column(0, Type::Int8).test_null())).await;
+    assert!(crate::sequencer::recover(&stores.log()).await.is_ok());
+    server.edit(earlier(condition)).await;
+    let purged = server.writer.head().await.unwrap().next;
+    assert!(crate::sequencer::recover(&stores.log()).await.is_err_and(|error| error.message.contains("PURGE")));
+
+    // The sequencer that is running stands for the earlier release.
+    sleep(Duration::from_secs(25)).await;
+    let log = stores.log();
+    assert!(crate::sequencer::recover(&log).await.is_ok());
+    let base = log.base().await.unwrap().position.next;
+    assert!(base >= purged && log.base_before_pins().await.unwrap() == base);
+    assert!(log.base_at(base).await.unwrap().is_some() && log.base_at(0).await.unwrap().is_none());
+}
+
+#[tokio::test(start_paused = true)]
 async fn rows_that_rest_on_a_read_from_before_a_purge_are_passed_over() {
     let server = Server::with(scans()).await;
     let time = server.writer.head().await.unwrap().time;
@@ -78,7 +107,8 @@ fn a_purge_keeps_the_rows_that_are_too_costly_to_judge_however_they_are_batched(
         let row = |at| if at == 100 { costly } else { (1000, "short") };
         let row = |at| ([Value::Word(row(at).0), Value::from(row(at).1)], 1);
         let rows = Chunk::from_rows(&table.layouts(), (0..300).map(row));
-        let purge = Purge { table: table.clone(), condition, method: None };
+        let purge =
+            Purge { table: table.clone(), condition, method: None, bound_by: deltaflow_model::BinderVersion::CURRENT };
         for piece_rows in [300, 7, 1] {
             let pieces = (0..300).step_by(piece_rows).map(|start| rows.slice(start..300.min(start + piece_rows)));
             let kept = Chunk::concat(&Vec::from_iter(pieces.map(|piece| purge.remove_from(&piece))));

@@ -108,16 +108,14 @@ impl<'a> RulePlace<'a> {
 pub(super) fn follow_change(before: &Catalog, after: &Catalog, table: &Table) -> Result<Option<Edit>> {
     let changed = after.table(table.id).expect("the change drops no table");
     let mut followed = Table::clone(changed);
-    for (place, rule) in RulePlace::all_in(table) {
-        let Some(names) = &rule.names else { continue };
-        let bind = |catalog, table| {
-            place.bind_again(catalog, table, &rule.sql, names).map_err(|it| it.error)?.stored(rule.sql.clone())
-        };
-        let new = bind(after, changed);
-        if new != bind(before, table) {
+    for ((place, old), (_, rule)) in RulePlace::all_in(table).zip(RulePlace::all_in(changed)) {
+        let Some((old_names, names)) = old.names.as_ref().zip(rule.names.as_ref()) else { continue };
+        let new = place.bind_again(after, changed, &rule.sql, names).map_err(|it| it.error);
+        let old = place.bind_again(before, table, &rule.sql, old_names);
+        if new.as_ref().ok().map(|it| &it.expr) != old.as_ref().ok().map(|it| &it.expr) {
             let explain =
                 |it: Error| Error { message: format!("{} would fail: {}", place.title(table), it.message), ..it };
-            place.set(&mut followed, new.map_err(explain)?);
+            place.set(&mut followed, new.and_then(|it| it.stored(rule.sql.clone())).map_err(explain)?);
         }
     }
     Ok((followed != **changed).then(|| Edit::SetRules(Arc::new(followed))))

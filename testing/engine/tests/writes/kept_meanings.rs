@@ -106,7 +106,7 @@ fn the_json_of_a_whole_row_has_the_present_names_of_its_columns() {
         INSERT INTO parcels VALUES ('York', 'Leeds')
         CREATE VIEW docs AS SELECT origin, to_jsonb(p) AS body FROM parcels p
         CREATE VIEW origins AS SELECT body ->> 'origin' FROM docs
-        CREATE VIEW of_view AS SELECT jsonb_agg(d.*) FROM docs d
+        CREATE VIEW of_view AS SELECT jsonb_agg(d.* ORDER BY origin) FROM docs d
         CREATE VIEW of_query AS SELECT to_jsonb(p) FROM (SELECT * FROM parcels) p
         ALTER TABLE parcels RENAME origin TO x; ALTER TABLE parcels RENAME goal TO origin; ALTER TABLE parcels RENAME x TO goal
         {reads}

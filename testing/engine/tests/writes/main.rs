@@ -19,6 +19,7 @@ mod protocol;
 mod queries;
 mod races;
 mod random;
+mod random_alterations;
 mod rewritten;
 mod schemas;
 mod transaction_time;

@@ -1,6 +1,6 @@
 //! Tells whether a stored text can be trusted to say what was written.
 //!
-//! Release 0.1.0 stored the parser's print of a view's query, and every release stores that of a default or a constraint.
+//! Release 0.1.0 stored the parser's print of a view's query, and those up to 0.3.0 that of a default or a constraint.
 //! The print leaves a quote undoubled after another quote or a backslash, and writes `- -x` as a comment. So `'a''''b'`
 //! is printed as `'a''b'`, which binds without an error. Only the stored form still has the right constant.
 
@@ -73,6 +73,16 @@ impl ConstantCounts {
         let quoted =
             Self(self.0.iter().filter(|(it, _)| has_quote(it)).map(|(it, &count)| (it.clone(), count)).collect());
         self.are_among(bound) || doubtful.are_among(self) && quoted.are_among(bound)
+    }
+
+    /// The print `sql`, with each of these constants as it should have been printed.
+    pub(super) fn mend(&self, sql: &str) -> String {
+        let texts =
+            self.0.keys().filter_map(|it| if let Value::Bytes(bytes) = it { str::from_utf8(bytes).ok() } else { None });
+        texts.filter(|text| text.contains('\'')).fold(sql.into(), |sql, text| {
+            let printed = sqlparser::ast::Value::SingleQuotedString(text.into()).to_string();
+            sql.replace(&printed, &format!("'{}'", text.replace('\'', "''")))
+        })
     }
 
     fn add(&mut self, value: &Value) {

@@ -52,7 +52,14 @@ fn rebind_rule(
 ) -> Result<StoredExpr, Objection> {
     let bound = match &rule.names {
         Some(names) => place.bind_again(catalog, table, &rule.sql, names).map_err(|it| it.error)?,
-        None => infer_names(catalog, table, place, rule)?,
+        None => {
+            let old = Expr::from_stored(rule);
+            let mended = StoredExpr { sql: constants_of_rule(&old).mend(&rule.sql), ..rule.clone() };
+            match (mended.sql != rule.sql).then(|| infer_names(catalog, table, place, &mended)) {
+                Some(Ok(exact)) if exact.expr == old => return Ok(exact.stored(mended.sql)?),
+                _ => infer_names(catalog, table, place, rule)?,
+            }
+        }
     };
     Ok(bound.stored(rule.sql.clone())?)
 }
