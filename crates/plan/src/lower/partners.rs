@@ -1,19 +1,19 @@
 //! Keeps a row that a join would remove from making the query fail before that join is made.
 //!
-//! Lowering leaves an expression that can fail above the joins where it can. But a join's key, an aggregate's argument
-//! or the length of a series is computed *early*, whatever joins follow. This pass runs before lowering. It finds the
+//! Most errors travel with their rows (`carried/`). But a key of a join, a grouping or an order, and the argument of a
+//! window function, are computed *early*, whatever joins follow. This pass runs before lowering. It finds the
 //! *partners* of the rows that such an expression reads, which are the relations that they must match to reach the
 //! answer. A row on which the expression fails is then let through only if it has a match in each partner:
 //!
 //! ```text
-//! stars LEFT JOIN (SELECT question, sum(reply::int) FROM replies GROUP BY 1) USING (question)
+//! stars JOIN replies USING (question) JOIN grades ON grade = reply::int
 //!
 //! replies   becomes   (replies WHERE reply::int does not fail)
 //!                     UNION ALL (replies WHERE reply::int fails) SEMI JOIN stars USING (question)
 //! ```
 //!
-//! Only the failing rows and the partners' keys are stored for this. Arithmetic that can only overflow is left alone,
-//! since nearly every query has some. See `journal/errors-of-excluded-rows.md`.
+//! Only the failing rows and the partners' keys are stored for this. A join's condition that can only overflow is guarded
+//! only within a subquery, since many joins have one. See `journal/errors-of-excluded-rows.md`.
 //!
 //! Invariant: a partner has at least the rows of the relation that it stands for, and nothing in it can fail. So only
 //! rows that cannot affect the answer are dropped, and two failing rows never hide each other.
@@ -26,7 +26,7 @@ use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Function};
 
 use super::barriers;
-use super::magnitudes::stays_in_range;
+use super::magnitudes::{may_really_fail, stays_in_range};
 use super::request::guards;
 use crate::exprs::{as_equality, can_fail, columns_of, conjuncts, fails_itself};
 
@@ -45,7 +45,7 @@ pub(super) fn drop_failing_strays(relation: &Relation) -> Relation {
     let mut at_risk = HashSet::new();
     for part in parts {
         let is_below = part.operator().inputs().into_iter().any(|input| at_risk.contains(input));
-        if is_below || part.operator().exprs().into_iter().any(can_fail_beyond_overflow) {
+        if is_below || part.operator().exprs().into_iter().any(may_really_fail) {
             at_risk.insert(part.clone());
         }
     }
@@ -61,7 +61,7 @@ pub(super) fn drop_failing_strays(relation: &Relation) -> Relation {
 struct StraySearch {
     /// The parts that are rewritten once for all their readers, and so without regard to them.
     barriers: HashSet<Relation>,
-    /// The parts that have, or read a part that has, an expression that can fail other than by overflow.
+    /// The parts that have, or read a part that has, an expression that can fail.
     at_risk: HashSet<Relation>,
     done: HashMap<Relation, Relation>,
 }
@@ -94,6 +94,8 @@ struct Computation {
     expr: Option<Expr>,
     /// How many of the first partners may be joined only after the expression has been computed.
     late_partners: usize,
+    /// How many of those count if the expression can only overflow.
+    late_for_overflow: usize,
 }
 
 impl StraySearch {
@@ -166,7 +168,7 @@ impl StraySearch {
         // Any join but an inner one has to know which rows match, so it computes its condition at once.
         if kind != JoinType::Inner {
             let late_partners = if side == 1 { usize::MAX } else { around.partners.len() };
-            around.computed.extend(on.iter().map(|term| Computation { expr: Some(term.clone()), late_partners }));
+            around.computed.extend(on.iter().map(|term| Computation::new(Some(term.clone()), late_partners)));
         }
         let partners = around.partners.len();
         for computation in std::mem::take(&mut around.computed) {
@@ -264,9 +266,22 @@ fn computed_by(operator: &Operator, input: &Relation) -> Vec<Expr> {
 }
 
 impl Computation {
-    /// Whether some row may make the computation fail, at any time and other than by overflow.
+    fn new(expr: Option<Expr>, late_partners: usize) -> Self {
+        Self { expr, late_partners, late_for_overflow: late_partners }
+    }
+
+    /// How many of the first partners are to guard the computation.
+    fn guards(&self) -> usize {
+        if self.expr.as_ref().is_none_or(can_fail_beyond_overflow) {
+            self.late_partners
+        } else {
+            self.late_for_overflow
+        }
+    }
+
+    /// Whether some row may make the computation fail, whatever the time.
     fn can_fail(&self) -> bool {
-        self.expr.as_ref().is_none_or(|expr| can_fail_beyond_overflow(expr) && !expr.mentions_now())
+        self.expr.as_ref().is_none_or(|expr| !timeless_risks(expr).is_empty())
     }
 
     /// Adds to `parts` what this computation asks of the side of a join whose columns pass `is_own`. So many `partners`
@@ -280,13 +295,18 @@ impl Computation {
         if columns.into_iter().all(is_own) {
             return parts.push(self);
         }
-        // An expression of both sides waits for the join, unless it is the join's key.
-        let late_partners = if as_equality(expr).is_some() { usize::MAX } else { self.late_partners.min(partners) };
+        // An expression of both sides waits for the join. An operand does not if the join finds its pairs by it, as it
+        // may by any key, and by any bound that is not seen to fail.
+        let is_key = as_equality(expr).is_some();
+        let outside = self.late_partners.min(partners);
         if fails_itself_beyond_overflow(expr) {
-            return parts.push(Self { expr: None, late_partners });
+            return parts.push(Self::new(None, if is_key { usize::MAX } else { outside }));
         }
         for operand in expr.children() {
-            Self { expr: Some(operand.clone()), late_partners }.divide(is_own, partners, parts);
+            let is_bound = matches!(expr, Expr::Call(Function::Compare(_), ..)) && !operand.can_fail();
+            let late_partners = if is_key || is_bound { usize::MAX } else { outside };
+            let late_for_overflow = if is_key { self.late_for_overflow.min(partners) } else { 0 };
+            Self { expr: Some(operand.clone()), late_partners, late_for_overflow }.divide(is_own, partners, parts);
         }
     }
 }
@@ -294,12 +314,12 @@ impl Computation {
 impl Surroundings {
     fn compute(&mut self, exprs: Vec<Expr>) {
         let late_partners = self.late_partners;
-        self.computed.extend(exprs.into_iter().map(|expr| Computation { expr: Some(expr), late_partners }));
+        self.computed.extend(exprs.into_iter().map(|expr| Computation::new(Some(expr), late_partners)));
     }
 
     /// The computations that come before some join, and can fail.
     fn at_risk(&self) -> impl Iterator<Item = &Computation> {
-        self.computed.iter().filter(|computation| computation.late_partners > 0 && computation.can_fail())
+        self.computed.iter().filter(|computation| computation.guards() > 0 && computation.can_fail())
     }
 
     /// Sets aside numbers for the `width` columns of a partner, and returns the first.
@@ -341,10 +361,11 @@ impl Surroundings {
 
     /// `rows` without those that make a computation fail and that lack a partner.
     fn without_strays(&self, rows: Relation) -> Relation {
-        let Some(late_partners) = self.at_risk().map(|computation| computation.late_partners).max() else {
+        let Some(late_partners) = self.at_risk().map(Computation::guards).max() else {
             return rows;
         };
-        let at_risk: Option<BTreeSet<&Expr>> = self.at_risk().map(|computation| computation.expr.as_ref()).collect();
+        let at_risk: Option<Vec<&Expr>> = self.at_risk().map(|computation| computation.expr.as_ref()).collect();
+        let at_risk = at_risk.map(|exprs| BTreeSet::from_iter(exprs.into_iter().flat_map(timeless_risks)));
         let only_risk = at_risk.as_ref().filter(|exprs| exprs.len() == 1).and_then(|exprs| exprs.first().copied());
         let is_failing = match &at_risk {
             Some(exprs) => Expr::or(exprs.iter().map(|&expr| fails(expr))),
@@ -445,6 +466,15 @@ impl Partner {
 
     fn has_all(&self, expr: &Expr) -> bool {
         expr.columns().into_iter().all(|column| self.has(column))
+    }
+}
+
+/// The largest parts of `expr` that can fail, and that do not mention `now()`.
+fn timeless_risks(expr: &Expr) -> Vec<&Expr> {
+    match expr.mentions_now() {
+        _ if !may_really_fail(expr) => Vec::new(),
+        true => expr.children().flat_map(timeless_risks).collect(),
+        false => vec![expr],
     }
 }
 

@@ -59,14 +59,16 @@ impl Binder<'_> {
     pub(crate) fn purge(&mut self, name: &ast::ObjectName, condition: &ast::Expr) -> Result<Purge> {
         let target = self.target(name, None)?;
         let condition = self.row_condition(&target.table, condition, "PURGE")?;
-        Ok(Purge { table: target.table, condition, method: None })
+        Ok(Purge { table: target.table, condition, method: None, bound_by: deltaflow_model::BinderVersion::CURRENT })
     }
 
     /// Binds the condition of `construct`, which may depend on nothing but one row of `table`.
     pub(crate) fn row_condition(&mut self, table: &Arc<Table>, condition: &ast::Expr, construct: &str) -> Result<Expr> {
         let target = Target { table: table.clone(), name: split_name(&table.name).1.into() };
         let condition = self.in_new_level(Clause::From, |binder| {
-            let (rows, scope) = binder.rows_named(&target, &target.name, Operator::Table(table.clone()).into())?;
+            let (rows, mut scope) = binder.rows_named(&target, &target.name, Operator::Table(table.clone()).into())?;
+            let present = binder.catalog.table(table.id).into_iter().flat_map(|table| &table.fields);
+            scope.ranges[0].present_names = present.map(|field| field.name.clone()).collect();
             binder.level().scope = scope;
             Ok(rows.place(Expr::and(binder.optional_condition(Some(condition), Clause::Where)?)))
         })?;
