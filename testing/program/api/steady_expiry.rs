@@ -36,10 +36,10 @@ async fn statements_commit_and_are_true_at_their_stamps() {
     let (_child, client, _data) = serve_with_rows_in("scans").await;
     for script in [
         "UPDATE scans SET n = 1 WHERE k = (SELECT min(k) FROM scans) RETURNING k",
-        "UPDATE scans SET at = now() WHERE k = (SELECT k FROM oldest) RETURNING k",
         "DELETE FROM scans WHERE k IN (SELECT k FROM scans ORDER BY at LIMIT 1) RETURNING k",
         "CREATE TABLE other (k int); UPDATE scans SET n = 2 WHERE k = (SELECT k FROM oldest) RETURNING k",
         "INSERT INTO notes SELECT k FROM oldest FOR UPDATE RETURNING k",
+        "UPDATE scans SET at = now() WHERE k = (SELECT k FROM oldest) RETURNING k",
     ] {
         finds_the_next_row(&client, script).await;
     }
