@@ -20,7 +20,7 @@ ROWS = 4_000
 
 
 class Expirer(Scenario):
-    """Notes the oldest row of a table that loses rows all the time, in scripts and in transactions that take a while."""
+    """Notes the oldest row of a table that loses rows all the time, in scripts and in slow transactions."""
 
     def play(self, table):
         head = self.settled(lambda: self.call("GET", "/v1/head"))
