@@ -72,6 +72,7 @@ impl Rerun {
         let last = self.tables.get(&committed.id).filter(|_| committed.retention.is_some())?;
         // A longer retention takes effect a millisecond before the stamp, and saves the rows that were due at the stamp.
         let cutoff = committed.expired_through(stamp).min(expired_at_stamp(last, stamp));
+        let cutoff = cutoff.max(committed.expired_through(CommitTime(stamp.0 - 1)));
         Some(unexpired(Operator::Table(committed.clone()).into(), committed, cutoff))
     }
 }

@@ -38,7 +38,7 @@ const OVERDUE_PER_RANK: Duration = Duration::from_millis(20);
 /// may not be receiving that writer's notices.
 const OVERLOOKED: Duration = Duration::from_millis(350);
 /// A tick may have a time that is this far behind the clock, to give a transaction the stamp that it waits for. That
-/// allows for a slow append of the tick before.
+/// allows for a slow append of the tick before. Any backoff of the ticks is added.
 const MAX_BACKDATING: Duration = Duration::from_millis(250);
 /// How many notices may await admission. Further ones are dropped, and their writers repeat them.
 const MAX_WAITING: usize = 4096;
@@ -189,7 +189,8 @@ impl Proposer {
         }
         let latest = clock?.max(position.time.next());
         self.last_clock = (latest, now);
-        let time = self.awaited_ticks().filter(|&time| latest.since(time) <= MAX_BACKDATING).fold(latest, Ord::min);
+        let earliest = latest.saturating_sub(MAX_BACKDATING + self.admission.tick_backoff());
+        let time = self.awaited_ticks().filter(|&time| time >= earliest).fold(latest, Ord::min);
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
         let throttled = budget.live_weight == 0;
