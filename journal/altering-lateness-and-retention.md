@@ -25,7 +25,8 @@ sorted by the time of expiry, a filter that outlasts the retention is left out, 
 | Shift the schedule in place | It is the only option with no pause, but every plan that used the retention must be found and rebuilt all the same, and checkpoints, slices and rescaling would each need the shift. |
 | A new version of the table's node, as for [an added column](adding-a-column.md) | The table is copied, and all its views are built again. |
 
-We chose the last, which needed only an order among versions. The rows that expired under a former retention are dropped by the table's operator, so no file is rewritten for them.
+We chose the last, which needed only an order among versions. The rows that expired under a former retention are dropped by the table's operator, so no file is rewritten for them,
+unless the table is to [take old rows again](taking-old-rows-again.md).
 
 With 20 million rows and one view, on two workers of a development build, setting `lateness` took under 0.1 s. Setting `retention` and reading the view took 3.1 s, and 4.4 s of
 CPU. That is one run on a busy machine.

@@ -52,13 +52,13 @@ impl View {
 }
 
 impl Catalog {
-    /// Whether any view, default or constraint has a form that an earlier release derived from its text.
+    /// Whether any view, default, constraint or limit has a form that an earlier release derived from its text.
     pub fn needs_rebinding(&self) -> bool {
         let has_outdated_rule = |table: &Table| {
             table.defaults.values().chain(table.checks.values()).any(|rule| rule.bound_by.is_outdated())
         };
         self.items.values().any(|item| match item {
-            Item::Table(table) => has_outdated_rule(table),
+            Item::Table(table) => has_outdated_rule(table) || table.has_outdated_limits(),
             Item::View(view) => view.bound_by.is_outdated(),
         })
     }

@@ -41,7 +41,9 @@ pub struct Table {
     pub earliness: Option<Duration>,
     /// At time T the table holds only rows with `event_time > T - retention`.
     pub retention: Option<Duration>,
-    /// The values that those three options had before each alteration, oldest first.
+    /// Whether the limits were set or reviewed by release 0.4.0 or a later one. See [`Self::has_outdated_limits`].
+    pub has_reviewed_limits: bool,
+    /// The values that the three options had before each alteration, oldest first.
     pub former_limits: Vec<TimeLimits>,
     /// How many times the event time column or the retention has been altered, or a purge has copied the table. Workers
     /// store each revision anew.
@@ -114,6 +116,7 @@ impl Table {
             lateness: None,
             earliness: None,
             retention: None,
+            has_reviewed_limits: true,
             former_limits: Vec::new(),
             revision: 0,
             purge_digest: 0,
@@ -140,6 +143,7 @@ impl Table {
             fields,
             lateness,
             earliness,
+            has_reviewed_limits: true,
             former_limits: Vec::new(),
             purged_at: CommitTime::default(),
             defaults: BTreeMap::new(),

@@ -49,6 +49,20 @@ impl Table {
         TimeLimits { until: CommitTime::END, lateness, earliness, retention, is_cleared: false }
     }
 
+    /// Whether an earlier release has left limits that may drop rows too soon. It stored a month as 30 days, and did not
+    /// [clear](TimeLimits::is_cleared) expired rows.
+    pub fn has_outdated_limits(&self) -> bool {
+        !self.has_reviewed_limits
+            && (self.retention_in_short_months().is_some() || self.formerly_expired_through().is_some())
+    }
+
+    /// The retention as a number of months of 30 days, if it is a whole one.
+    pub fn retention_in_short_months(&self) -> Option<u64> {
+        const MONTH: Duration = Duration::from_hours(30 * 24);
+        let retention = self.retention.filter(|it| it.as_micros().is_multiple_of(MONTH.as_micros()))?;
+        Some(retention.as_secs() / MONTH.as_secs())
+    }
+
     /// When the limits were last altered, or zero if they never were. It is [`CommitTime::END`] in a catalog whose
     /// alteration has not been committed.
     pub fn limits_since(&self) -> CommitTime {

@@ -26,7 +26,7 @@ mod types;
 mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
-pub use define::{Rebinding, bind_stored_text, rebind};
+pub use define::{Rebinding, bind_stored_text, rebind, review_limits};
 pub use live_query::bind_live_query;
 pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
 pub use parse::{Parsed, parse, parse_within};

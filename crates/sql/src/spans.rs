@@ -23,11 +23,15 @@ pub(crate) fn interval(text: &str) -> Option<Interval> {
 /// if that is negative, or if the months are.
 pub(crate) fn longest(text: &str) -> Option<Duration> {
     let interval = interval(text)?;
-    let months = u64::try_from(interval.months).ok()?;
-    let years = months / 12;
-    let days = 365 * years + years.div_ceil(4) + MOST_DAYS[months as usize % 12];
+    let days = most_days(interval.months.try_into().ok()?);
     let days = interval.days.checked_add(days.try_into().ok()?)?;
     Interval { months: 0, days, ..interval }.span().try_into().ok().map(Duration::from_micros)
+}
+
+/// The most days that so many consecutive `months` can have, or a day or so more.
+pub(crate) fn most_days(months: u64) -> u64 {
+    let years = months / 12;
+    365 * years + years.div_ceil(4) + MOST_DAYS[months as usize % 12]
 }
 
 /// Parses a timeout. As in PostgreSQL's settings, a bare number is of milliseconds.

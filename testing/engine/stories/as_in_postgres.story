@@ -26,16 +26,16 @@ SELECT 'ab' ~ 'a' || 'x' AS a, char 'abc' AS b
 a text, b bpchar
 (truex, abc)
 
+SELECT 2 ^ -1 ^ 2
+---
+?column? double precision
+(0.25)
+
 # What the parser would read in another way than PostgreSQL is refused.
 SELECT interval '2' hours
 ---
 ERROR:  INTERVAL '2' HOURS is not supported [not_supported]
 HINT:   Put the units inside the quotes: INTERVAL '1.5 hours'.
-
-SELECT 2 ^ -1 ^ 2
----
-?column? double precision
-(0.25)
 
 SELECT U&"\0061" FROM (SELECT 1 a, 2 u, 3 "\0061") s
 ---

@@ -34,6 +34,20 @@ async fn the_range_frames_of_the_first_release_are_corrected() {
 }
 
 #[tokio::test]
+async fn the_retentions_of_the_third_release_drop_no_row_too_soon() {
+    let (_folder, _server, client) = restore("retentions").await;
+    let rows = "INSERT INTO invoices VALUES (now() - interval '2555 days'), (now() - interval '2560 days');
+        INSERT INTO exact VALUES (now() - interval '99 days'), (now() - interval '100 days 1 hour');
+        INSERT INTO hourly_archive VALUES (now() - interval '364 days', 1);
+        INSERT INTO lifted VALUES ('2000-01-01'); INSERT INTO scans VALUES (now())";
+    client.sql(rows).await.expect(200);
+    for (name, count) in [("invoices", 1), ("exact", 1), ("hourly_archive", 1), ("hours", 1), ("billed", 0)] {
+        assert_eq!(client.rows(&format!("SELECT count(*) FROM {name}")).await, json!([[count]]), "{name}");
+    }
+    assert_eq!(client.rows("SELECT at::date FROM lifted ORDER BY 1").await, json!([["2000-01-01"], ["2999-01-01"]]));
+}
+
+#[tokio::test]
 async fn a_view_that_the_first_release_misread_is_corrected_or_suspended() {
     let (_folder, _server, client) = restore("misread").await;
     let suspended = [

@@ -33,6 +33,7 @@ pub(crate) use self::recovery::{cancel_query, purge};
 pub use self::replace::bind_stored_text;
 pub(crate) use self::suspension::{check_may_inline, replan_view, resume_view, suspend_view};
 pub(crate) use self::table::create_table;
+pub use self::time_limits::review_limits;
 pub(crate) use self::view::create_view;
 use crate::{Statement, names, system};
 

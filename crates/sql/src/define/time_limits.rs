@@ -4,6 +4,7 @@
 //! break a promise of something that reads the table. See `journal/altering-lateness-and-retention.md`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, Edit, Flow, Item, View};
 use deltaflow_ir::Operator;
@@ -13,6 +14,7 @@ use sqlparser::ast::SqlOption;
 
 use super::{archive, invalid, options};
 use crate::errors::unsupported;
+use crate::spans;
 
 const ALTERABLE: [&str; 4] = ["earliness", "event_time", "lateness", "retention"];
 
@@ -39,8 +41,32 @@ pub(super) fn alter_limits(
     Ok([vec![edit], archive::follow_limits(draft, old, is_revised, now)?].concat())
 }
 
+/// The edits that correct the [outdated limits](Table::has_outdated_limits) in `catalog`, and a sentence for the operator
+/// about each retention that becomes longer. The views must be bound again once the edits are committed.
+///
+/// Only the length of a retention was stored, so `'90 days'` cannot be told from `'3 months'`. Both get the longer meaning,
+/// since a row that stays too long can still be removed.
+pub fn review_limits(catalog: &Catalog, now: CommitTime) -> (Vec<Edit>, Vec<String>) {
+    let mut warnings = Vec::new();
+    let review = |old: &Arc<Table>| {
+        let mut table = Table::clone(old);
+        if let Some(months @ 1..) = old.retention_in_short_months() {
+            let days = spans::most_days(months);
+            table.retention = Some(Duration::from_hours(24 * days));
+            warnings.push(format!(
+                "the retention of table \"{}\" is now {days} days and not {}, in case it was given in months or years",
+                old.name,
+                30 * months
+            ));
+        }
+        superseding(catalog, old, table, now)
+    };
+    (catalog.tables().filter(|table| table.has_outdated_limits()).map(review).collect(), warnings)
+}
+
 /// The edit that puts `table`, which has other limits, in the place of `old`.
 fn superseding(catalog: &Catalog, old: &Table, mut table: Table, now: CommitTime) -> Edit {
+    table.has_reviewed_limits = true;
     // A transaction that alters the limits twice supersedes only those that were committed.
     if old.limits_since() < CommitTime::END {
         table.former_limits.push(old.limits());
