@@ -21,6 +21,7 @@ mod compaction;
 mod compaction_lease;
 mod connector_record;
 mod entry;
+mod expiry_holds;
 pub mod flow_control;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -50,6 +51,7 @@ pub use blob_store::{BlobName, BlobStore};
 pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
+pub use expiry_holds::ExpiryHold;
 pub use link::SequencerLink;
 pub use log::Log;
 pub use plain::PlainTables;
@@ -63,7 +65,7 @@ pub use tasks::{offload, simulate_on_this_thread};
 pub use tick_store::{Appended, TickIndex, TickStore};
 pub use view_names::ViewNames;
 pub use watermark::Watermark;
-pub use writer::{Batch, Divert, NotApplied, Reading, Receipt, Refusal, TableLease, Writer};
+pub use writer::{Batch, Divert, NotApplied, Reading, ReadingExpiry, Receipt, Refusal, TableLease, Writer};
 
 #[cfg(test)]
 mod tests;

@@ -16,6 +16,7 @@ mod layout;
 mod load;
 mod long_sessions;
 mod lookups;
+mod lost_history;
 mod operations;
 mod packaging;
 mod poison;
@@ -28,6 +29,7 @@ mod servers;
 mod shards;
 mod tools;
 mod tpcds;
+mod windows;
 
 use std::fs;
 

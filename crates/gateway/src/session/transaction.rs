@@ -3,7 +3,7 @@
 //! Invariant: `catalog` is the catalog at `head` with `edits` made, and `edits` are what the definitions among `steps`
 //! mean there. A commit is one request to the log, which applies all the definitions and all the rows, or none of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +11,14 @@ use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege,
 use deltaflow_ir::Statistics;
 use deltaflow_log::{NotApplied, Position, TableLease, Write};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, ViewId};
+use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
 use deltaflow_sql::{Invocation, Settings, Statement};
+use tokio::time::Instant;
 
 use super::call::{BoundCall, CatalogLookups, StatementCall};
 use super::changes::{RowOrigin, TransactionChanges};
+use super::commit::conflict;
 use super::committed::CommittedWork;
 use super::digest::OutcomeDigest;
 use super::read_basis::{ReadBasis, define_the_same};
@@ -54,10 +56,14 @@ pub(super) struct Transaction {
     pub steps: Vec<Step>,
     /// The number of steps that count towards [`MAX_CALLS`].
     calls: usize,
+    /// How long the steps took that would have to run again.
+    pub running_time: Duration,
     /// Whether any statement has asked the replicas for rows.
     pub has_read: bool,
     /// The value of `now()` in all the statements, which the first of them fixes.
     pub now: Option<CommitTime>,
+    /// When `now` was read from the head of the log, and whether the log was ticking then.
+    now_read: (Instant, bool),
     /// Under `REPEATABLE READ`, the time of the first read and the catalog that it was bound against. While nothing is
     /// changed, each later read is as of these.
     pub snapshot: Option<(CommitTime, Arc<Catalog>)>,
@@ -90,6 +96,13 @@ pub(super) enum Step {
     },
 }
 
+impl Step {
+    /// Whether the step can run again with another `now()`, because the client has seen nothing that depends on it.
+    fn is_unseen(&self) -> bool {
+        !matches!(self, Self::Insert { unseen: None, .. } | Self::Read { told: Some(_), .. })
+    }
+}
+
 impl Transaction {
     pub(super) fn new(gateway: &Gateway, caller: &Principal) -> Self {
         Self::empty(gateway.clone(), caller.clone(), gateway.writer.latest())
@@ -112,8 +125,10 @@ impl Transaction {
             read_basis: ReadBasis::default(),
             steps: Vec::new(),
             calls: 0,
+            running_time: Duration::ZERO,
             has_read: false,
             now: None,
+            now_read: (Instant::now(), true),
             snapshot: None,
             shadow_views: None,
             statistics: None,
@@ -378,12 +393,18 @@ impl Transaction {
                 CommittedWork::of(self.definitions.len(), arrivals.as_ref().unwrap_or(&writes), &self.catalog);
             let needs_check = !writes.is_empty() || !self.edits.is_empty() || self.read_set.spans_time();
             let reading = self.read_set.reading().filter(|_| needs_check);
+            if needs_check && self.has_outlived_reads() {
+                return Ok(false);
+            }
             if self.edits.is_empty() {
                 if writes.is_empty() && reading.is_none() {
                     return Ok(true);
                 }
                 let definitions = self.read_set.definitions();
-                let stamp = self.gateway.writer.transact_if(writes, definitions, reading, table_lease).await?;
+                let as_of =
+                    self.now.filter(|_| self.steps.iter().all(Step::is_unseen)).map(|now| (now, self.now_read.0));
+                let stamp =
+                    self.gateway.writer.transact_as_of(writes, definitions, reading, table_lease, as_of).await?;
                 self.head.time = stamp.unwrap_or(self.head.time);
                 return Ok(stamp.is_some());
             }
@@ -413,6 +434,18 @@ impl Transaction {
         Err(Error::new(Code::Overloaded, "others keep changing the tables and views").with_hint("Send it again."))
     }
 
+    /// Whether the log has passed every stamp at which the reads are known to hold.
+    pub(super) fn has_outlived_reads(&self) -> bool {
+        let expires = self.read_set.reading().and_then(|reading| reading.expires);
+        expires.is_some_and(|expires| expires.deadline() <= self.gateway.writer.latest().time.next())
+    }
+
+    /// The tables that the log must check at the commit, as the transaction leaves their definitions.
+    pub(super) fn checked_tables(&self) -> BTreeMap<TableId, Arc<Table>> {
+        let ids = self.read_set.reading().into_iter().flat_map(|reading| reading.tables);
+        ids.filter_map(|id| Some((id, self.catalog.table(id).or(self.head.catalog.table(id))?.clone()))).collect()
+    }
+
     pub(super) fn discard(&mut self) {
         *self = Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone());
     }
@@ -422,21 +455,47 @@ impl Transaction {
         let earlier =
             std::mem::replace(self, Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone()));
         self.now = earlier.now;
+        self.now_read = earlier.now_read;
         self.snapshot = earlier.snapshot;
         self.shadow_views = earlier.shadow_views;
         self.statistics = earlier.statistics;
         self.least_purge_method = earlier.least_purge_method;
     }
 
-    /// Moves `now()` to the latest commit time, if a row has become late since the transaction began, and the client has
-    /// seen no result. Returns whether it did, and the steps must then run again. A row whose event time is `now()` would
-    /// otherwise be refused for a delay of the log, such as a change of sequencer.
-    pub(super) fn move_now_if_rows_turned_late(&mut self) -> bool {
+    /// Fixes `now()`, unless an earlier statement has. It may be long past unless the log `was_ticking` when it was read.
+    pub(super) fn fix_now(&mut self, now: CommitTime, was_ticking: bool) {
+        if self.now.replace(now).is_none() {
+            self.now_read = (Instant::now(), was_ticking);
+        }
+    }
+
+    /// Fails if `now()` was fixed during an outage, and is the time at which that began. No row may be dated by it.
+    pub(super) async fn check_now(&self) -> Result<()> {
+        if !self.now_read.1 {
+            self.gateway.writer.wait_until_ticking().await?;
+            if self.has_time_leapt() {
+                return Err(conflict().with_detail("It began during an outage, so its now() is out of date."));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the commit time has moved further since `now()` was fixed than the passing of time explains. The margin is
+    /// less than the log's, so this holds whenever the log has refused rows for a leap.
+    fn has_time_leapt(&self) -> bool {
+        let explained = self.now_read.0.elapsed() + ADMISSION_WINDOW / 2;
+        self.now.is_some_and(|now| self.gateway.writer.latest().time.since(now) > explained)
+    }
+
+    /// Moves `now()` to the latest commit time, if that has leapt or a row has become late since the transaction began, and
+    /// the client has seen no result. Returns whether it did, and the steps must then run again. A row whose event time is
+    /// `now()` would otherwise be backdated or refused for a delay of the log, such as a change of sequencer.
+    pub(super) fn move_now_if_outdated(&mut self) -> bool {
         let Some(then) = self.now else { return false };
         let now = self.gateway.writer.latest().time;
         let has_turned_late =
             |(id, _, rows): &Write| self.catalog.table(*id).is_some_and(|table| table.has_turned_late(rows, then, now));
-        if !self.changes.writes().iter().any(has_turned_late) {
+        if !self.has_time_leapt() && !self.changes.writes().iter().any(has_turned_late) {
             return false;
         }
         let later = |call: &StatementCall, invocation: &Invocation| Step::Read {
@@ -452,6 +511,7 @@ impl Transaction {
         let Some(moved) = moved.collect() else { return false };
         self.steps = moved;
         self.now = Some(now);
+        self.now_read = (Instant::now(), true);
         true
     }
 

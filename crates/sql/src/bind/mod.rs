@@ -25,6 +25,7 @@ mod operand;
 mod order;
 mod ordered_set;
 mod outputs;
+mod parameters;
 mod query;
 mod record;
 mod recursive;
@@ -34,6 +35,7 @@ mod select;
 mod series;
 mod sets;
 mod spread;
+mod stored;
 mod subquery;
 mod system;
 mod time_windows;
@@ -44,10 +46,11 @@ mod write;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
-use deltaflow_catalog::{ArchivedWindows, Catalog};
+use deltaflow_catalog::{ArchivedWindows, Catalog, KnownColumn};
 use deltaflow_ir::Aggregate;
-use deltaflow_model::{Result, Type, Value, ViewId};
+use deltaflow_model::{CommitTime, EnumType, Result, Table, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
@@ -71,6 +74,8 @@ pub(crate) struct Binder<'a> {
     pub parameters: QueryParameters<'a>,
     /// The index of each parameter that occurs in the statement that is being described.
     used_parameters: BTreeSet<usize>,
+    /// Those that are whole items of the select lists being bound, and have no type yet.
+    bare_parameters: Vec<usize>,
     /// The expression that `now()` binds to.
     pub now: Expr,
     /// The expression that `statement_timestamp()` binds to.
@@ -79,6 +84,18 @@ pub(crate) struct Binder<'a> {
     pub seed: Cell<u128>,
     /// The full name of each table and view that has been mentioned, by the parts of the name that was written.
     pub mentions: BTreeMap<Vec<String>, String>,
+    /// The columns of each of those views, by its full name.
+    pub view_columns: BTreeMap<String, Vec<KnownColumn>>,
+    /// Each enum type that has been named, by the parts of the name that was written.
+    pub named_types: BTreeMap<Vec<String>, &'static EnumType>,
+    /// The time since which the tables of `EMIT FINAL` have had their limits.
+    pub limits_since: Option<CommitTime>,
+    /// If this is set, the columns that views have lost are read from made-up tables, which are listed here.
+    pub lost_columns: Option<Vec<Arc<Table>>>,
+    /// The last name that was taken for a column's, and that no column has.
+    pub missing_column: Cell<Option<String>>,
+    /// The role that a live query is bound for.
+    pub subscriber: Option<&'a str>,
     /// Whether the statement's result depends on the system catalog, as a cast to `regclass` does.
     pub reads_catalog: bool,
     /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
@@ -106,12 +123,8 @@ pub(crate) struct Binder<'a> {
     emits_final: bool,
     /// The windows that `EMIT FINAL` was applied to, if they are of a kind that can be archived.
     pub final_windows: Option<ArchivedWindows>,
-    /// For windows of any kind, their [column](crate::FinalWindows::column).
-    pub window_column: Option<usize>,
-    /// For windows of any kind, their [stay](crate::FinalWindows::stay).
-    pub window_stay: Option<std::time::Duration>,
-    /// For sessions that expire, the times at which each is sealed and at which it must have left the view.
-    pub session_times: Option<deltaflow_ir::Relation>,
+    /// Those windows, of whatever kind.
+    pub windows: Option<deltaflow_catalog::FinalWindows>,
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
@@ -191,10 +204,17 @@ impl<'a> Binder<'a> {
             catalog,
             parameters,
             used_parameters: BTreeSet::new(),
+            bare_parameters: Vec::new(),
             now: Expr::Now,
             statement_time: Expr::Now,
             seed: Cell::default(),
             mentions: BTreeMap::new(),
+            view_columns: BTreeMap::new(),
+            named_types: BTreeMap::new(),
+            limits_since: None,
+            lost_columns: None,
+            missing_column: Cell::default(),
+            subscriber: None,
             reads_catalog: false,
             locks: false,
             settings: None,
@@ -209,9 +229,7 @@ impl<'a> Binder<'a> {
             cast_columns: HashMap::new(),
             emits_final: false,
             final_windows: None,
-            window_column: None,
-            window_stay: None,
-            session_times: None,
+            windows: None,
             depth: 0,
             parts_copied: 0,
             marks_rows: false,

@@ -1,7 +1,6 @@
 //! A whole query, with its `WITH` and its limits, and the tables and views that it names.
 
-use deltaflow_catalog::Item;
-use deltaflow_ir::{Operator, Relation};
+use deltaflow_ir::Relation;
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Type};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SetExpr};
@@ -11,7 +10,7 @@ use super::from::renamed;
 use super::{Binder, Clause, QueryParameters};
 use crate::algebra::{Variable, check_size, project};
 use crate::errors::unsupported;
-use crate::{budget, names, system};
+use crate::{names, system};
 
 #[derive(Clone)]
 pub(crate) struct Query {
@@ -50,6 +49,13 @@ impl Query {
 
 impl Binder<'_> {
     pub(crate) fn query(&mut self, query: &ast::Query) -> Result<Query> {
+        let earlier = self.bare_parameters.len();
+        let query = self.query_with_bare_parameters(query)?;
+        self.settle_bare_parameters(earlier).map(|()| query)
+    }
+
+    /// Like [`Self::query`], but leaves it to the caller to type the parameters that are whole columns of the result.
+    pub(super) fn query_with_bare_parameters(&mut self, query: &ast::Query) -> Result<Query> {
         let clauses = QueryClauses::of(query)?;
         self.locks |= clauses.locks;
         self.deeper(|binder| {
@@ -106,21 +112,7 @@ impl Binder<'_> {
         }
         let item = names::look_up(self.catalog, &names::relation_at(self.catalog, &path)?)?;
         self.mentions.insert(path, item.name().into());
-        let fields = item.fields().to_vec();
-        Ok(match item {
-            Item::Table(table) => (Query::unordered(Operator::Table(table.clone()).into(), fields), table.key.clone()),
-            Item::View(view) => {
-                let relation = match view.materialized {
-                    true => Operator::View { id: view.id, types: view.relation.types().to_vec() }.into(),
-                    false => {
-                        crate::define::check_may_inline(self.catalog, view)?;
-                        budget::add_view(self.catalog, view, &mut self.inlined_views);
-                        view.relation.clone()
-                    }
-                };
-                (Query { relation, fields, order: view.order.clone(), declared_keys: 0 }, Vec::new())
-            }
-        })
+        Ok((self.known_rows(item)?, item.as_table().map_or_else(Vec::new, |table| table.key.clone())))
     }
 
     pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {

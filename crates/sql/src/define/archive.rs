@@ -12,6 +12,7 @@ use deltaflow_catalog::{
     split_name,
 };
 use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, EventTime, Field, Result, Table, TableId, Type};
+use deltaflow_scalar::postgres::have_same_columns;
 use itertools::Itertools;
 
 use super::replace::replace;
@@ -75,6 +76,7 @@ pub(super) fn create(
 /// retentions into their views, as is needed if the table `is_revised`.
 pub(super) fn follow_limits(mut draft: Catalog, old: &Table, is_revised: bool, now: CommitTime) -> Result<Vec<Edit>> {
     let table = draft.table(old.id).expect("it has been altered").clone();
+    check_former_archives(&draft, old, &table)?;
     let mut edits = Vec::new();
     for (sink, archive) in draft.clone().archives().filter(|(_, archive)| archive.windows.tables.contains(&old.name)) {
         check_slack(&draft, archive, |table| table.retention)?;
@@ -98,6 +100,23 @@ pub(super) fn follow_limits(mut draft: Catalog, old: &Table, is_revised: bool, n
     Ok(edits)
 }
 
+/// Fails if the rows of `table` would expire sooner than the view of an archive whose sink has been dropped reckons with.
+/// That view would then show a gap, where it should fail.
+fn check_former_archives(catalog: &Catalog, old: &Table, table: &Table) -> Result<()> {
+    let is_shorter = table.retention.is_some_and(|new| old.retention.is_none_or(|old| new < old));
+    let is_misled = |union: &&Arc<View>| {
+        // The view's own two tables are its direct dependencies, and the tables of the windows are beneath the live view.
+        !union.dependencies.contains(&table.name)
+            && catalog.tables_read_by(union).iter().any(|read| read.id == table.id)
+            && catalog.archives().all(|(_, archive)| archive.union != union.name)
+    };
+    let Some(union) = catalog.archive_unions().filter(|_| is_shorter).find(is_misled) else { return Ok(()) };
+    let message = format!("cannot alter \"{}\" because view \"{}\" relies on its retention", table.name, union.name);
+    Err(Error::new(Code::DependentObjects, message)
+        .with_detail("The sink that archived its windows has been dropped, so they would be lost as they expire.")
+        .with_hint("Drop the view first. The archive's table can still be read."))
+}
+
 /// The retention of `table` that this transaction makes longer, if the deadline in the progress table may know nothing
 /// of it. That is so if the sink has not run since that retention was set, so the latest next window that it could then
 /// have is returned too.
@@ -111,9 +130,8 @@ fn superseded_retention(catalog: &Catalog, archive: &Archive, table: &Table) -> 
 /// Fails if `view`, which is about to replace the view of its name in `catalog`, has an archive that could not go on.
 pub(super) fn check_replacement(catalog: &Catalog, view: &View) -> Result<()> {
     for (sink, archive) in catalog.archives().filter(|(_, archive)| archive.view == view.name) {
-        let columns = |fields: &[Field]| Vec::from_iter(fields.iter().map(|field| (field.name.clone(), field.ty)));
         let old = catalog.get(&view.name).expect("it is being replaced");
-        if columns(old.fields()) != columns(&view.fields) || windows_of(catalog, view)? != archive.windows {
+        if !have_same_columns(old.fields(), &view.fields) || windows_of(catalog, view)? != archive.windows {
             let message = format!("cannot replace \"{}\" because sink \"{}\" archives it", view.name, sink.name);
             return Err(
                 Error::new(Code::DependentObjects, message).with_hint("Keep its columns, its windows and its tables.")
@@ -216,8 +234,9 @@ fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventT
     let has_expired = ["deadline <= now()".into()].into_iter().chain(expiries).join(" OR ");
     let [first, deadline] = [initial.0, initial.1.as_event_time()].map(literal);
     let complaint = format!("sink \"{sink}\" is behind, and has yet to archive the windows from ").replace('\'', "''");
+    let prefix = Archive::UNION_PREFIX;
     let sql = format!(
-        "WITH progress AS (SELECT next_window, deadline FROM {progress} \
+        "{prefix} {progress} \
            UNION ALL SELECT {first}, {deadline} WHERE NOT EXISTS (SELECT FROM {progress})) \
          SELECT * FROM (SELECT {columns} FROM {table} UNION ALL \
            SELECT {columns} FROM {live} WHERE {start} >= (SELECT max(next_window) FROM progress)) AS windows \

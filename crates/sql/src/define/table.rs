@@ -10,10 +10,12 @@ use itertools::Itertools;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
+use super::rules::RulePlace;
 use super::{create, invalid, options};
 use crate::algebra::equality::is_canonical;
-use crate::bind::{Binder, QueryParameters};
+use crate::bind::Binder;
 use crate::errors::{no_sequences, refuse_any, unsupported};
+use crate::parse::TYPE_OF_QUERY;
 use crate::{Statement, names, types};
 
 /// The maximum number of columns in a table, as in PostgreSQL.
@@ -31,15 +33,31 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
             let query = binder.query(query)?;
             table.fields = query.fields.into_iter().map(copied).try_collect()?;
             for (position, field) in table.fields.iter_mut().enumerate() {
-                field.ty = unconstrained(field.ty);
+                // The rows are stored as the query gives them, and a `char(n)` is stored without its padding.
+                if !matches!(field.ty.element().unwrap_or(field.ty), Type::Char(_)) {
+                    field.ty = unconstrained(field.ty);
+                }
                 let declared = binder.declared_type(&query.relation, position);
                 if let Some(declared) = declared.filter(|declared| unconstrained(declared.ty) == field.ty) {
                     field.ty = declared.ty;
                     table.precisions.extend(declared.time_precision.map(|decimals| (position, decimals)));
                 }
             }
+            if syntax.columns.len() > table.fields.len() {
+                return Err(Error::new(Code::Syntax, "too many column names were specified"));
+            }
+            table
+                .fields
+                .iter_mut()
+                .zip(&syntax.columns)
+                .for_each(|(field, given)| field.name = names::folded(&given.name));
+        } else {
+            syntax
+                .columns
+                .iter()
+                .take(MAX_COLUMNS + 1)
+                .try_for_each(|column| add_column(catalog, &mut table, column))?;
         }
-        syntax.columns.iter().take(MAX_COLUMNS + 1).try_for_each(|column| add_column(catalog, &mut table, column))?;
         if !(1..=MAX_COLUMNS).contains(&table.fields.len()) {
             return Err(invalid(format!("a table must have between 1 and {MAX_COLUMNS} columns")));
         }
@@ -87,8 +105,8 @@ pub(super) fn add_column(catalog: &Catalog, table: &mut Table, column: &ast::Col
 }
 
 pub(super) fn set_default(catalog: &Catalog, table: &mut Table, column: usize, syntax: &ast::Expr) -> Result<()> {
-    let default = Binder::new(catalog, QueryParameters::Given(&[])).column_default(table, column, syntax)?;
-    match default {
+    let default = RulePlace::Default(column).bind(catalog, table, syntax)?;
+    match default.expr {
         Expr::Literal(Value::Null, _) => table.defaults.remove(&column),
         _ => table.defaults.insert(column, default.stored(syntax.to_string())?),
     };
@@ -117,10 +135,9 @@ fn add_check(
     check: &ast::CheckConstraint,
 ) -> Result<()> {
     refuse_any(&[(check.enforced == Some(false), "NOT ENFORCED")])?;
-    let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
-    let condition = binder.row_condition(&Arc::new(table.clone()), &check.expr, "CHECK")?.fold();
+    let condition = RulePlace::Check("").bind(catalog, table, &check.expr)?;
     let name = name.map(names::folded).unwrap_or_else(|| {
-        let column = condition.columns().into_iter().exactly_one().ok().map(|at| &*table.fields[at].name);
+        let column = condition.expr.columns().into_iter().exactly_one().ok().map(|at| &*table.fields[at].name);
         let stem = [split_name(&table.name).1].into_iter().chain(column).chain(["check"]).join("_");
         let mut candidates = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
         candidates.find(|name| !table.checks.contains_key(name)).expect("the candidates never end")
@@ -174,6 +191,7 @@ fn unenforced(constraint: &impl std::fmt::Display) -> Error {
 }
 
 fn refuse_other_clauses(syntax: &ast::CreateTable) -> Result<()> {
+    let is_only_a_name = |column: &ast::ColumnDef| column.data_type.to_string() == TYPE_OF_QUERY;
     let understood = CreateTableBuilder::new(syntax.name.clone())
         .if_not_exists(syntax.if_not_exists)
         .query(syntax.query.clone())
@@ -183,8 +201,8 @@ fn refuse_other_clauses(syntax: &ast::CreateTable) -> Result<()> {
         .table_options(syntax.table_options.clone());
     refuse_any(&[
         (
-            syntax.query.is_some() && !(syntax.columns.is_empty() && syntax.constraints.is_empty()),
-            "a list of columns in CREATE TABLE ... AS",
+            syntax.query.is_some() && !(syntax.columns.iter().all(is_only_a_name) && syntax.constraints.is_empty()),
+            "a type or a constraint in CREATE TABLE ... AS",
         ),
         (syntax.temporary, "a temporary table"),
         (understood.build() != *syntax, "this form of CREATE TABLE"),

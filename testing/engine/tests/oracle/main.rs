@@ -49,6 +49,11 @@ fn rewritten_queries_equal_postgresql_at_every_complete_time() {
     try_seeds(0..10, generate::script_of_rewrites);
 }
 
+#[test]
+fn restated_and_guarded_queries_equal_postgresql_at_every_complete_time() {
+    try_seeds(0..4, generate::script_of_restatements);
+}
+
 /// Plays the `script` of each seed, and returns whether just one was replayed.
 fn try_seeds(usual: Range<u64>, script: fn(u64) -> Vec<Step>) -> bool {
     let postgres = Postgres::start();

@@ -1,6 +1,7 @@
 //! Compares the statements that change rows with PostgreSQL's, alone and when they race. It also compares the queries
 //! that need a whole server, such as those whose rows have an order.
 
+mod catalog_names;
 mod columns;
 mod constraint_names;
 mod copy;
@@ -9,6 +10,7 @@ mod excluded_rows;
 mod expiry;
 mod grammar;
 mod isolation;
+mod kept_meanings;
 mod large_writes;
 mod options;
 mod pair;
@@ -22,3 +24,4 @@ mod schemas;
 mod transaction_time;
 mod untyped;
 mod values;
+mod whole_windows;

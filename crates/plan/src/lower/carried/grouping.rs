@@ -124,6 +124,9 @@ impl ErrorCarrier {
         in_place: &InPlace,
     ) -> Option<DeferredRows> {
         let width = input.width();
+        // No partner can guard the inner rows of an as-of join, so their errors always travel.
+        let in_place =
+            BTreeSet::from_iter(in_place.iter().copied().filter(|&column| column < width || !is_as_of(framing)));
         let mut staying = &framing.keys() | &in_place.range(..width).copied().collect();
         for (call, result) in framing.calls.iter().zip(width..) {
             let has_bounds = [call.start, call.end].iter().any(|edge| matches!(edge, Edge::Value { .. }));
@@ -131,8 +134,7 @@ impl ErrorCarrier {
                 staying.extend(Framing { calls: vec![*call], ..framing.clone() }.columns());
             }
         }
-        let takes_doubts = is_as_of(framing) && in_place.range(width..).next().is_none();
-        let carried = self.carried(input, &staying, takes_doubts).if_any_error()?;
+        let carried = self.carried(input, &staying, is_as_of(framing)).if_any_error()?;
 
         let mut extended = framing.clone();
         let mut spoiled = Vec::new();

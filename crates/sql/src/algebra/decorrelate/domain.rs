@@ -7,10 +7,11 @@
 use std::collections::HashMap;
 
 use deltaflow_ir::{Aggregate, JoinType, Operator, Relation};
+use deltaflow_model::Type;
 use deltaflow_scalar::Expr;
 
 use super::{Correlation, LiftedRows, for_each_key, or_empty};
-use crate::algebra::equality::identical;
+use crate::algebra::equality::{identical, is_canonical};
 use crate::algebra::rows::joined;
 use crate::algebra::{LogicalRows, Variable, project};
 
@@ -70,20 +71,7 @@ impl CorrelationDomain<'_> {
                 project(self.prefixed(input), columns.collect())
             }
             Operator::Join { left, right, kind, on } => self.rebuild_join(left, right, *kind, on),
-            Operator::Recursion { seed, edges, on, next, all } => {
-                let width = self.width();
-                let own = seed.width();
-                let is_keyed = self.rebuilt.contains_key(edges);
-                let moved = |expr: &Expr| {
-                    self.restate(expr.clone(), |column| {
-                        column + if is_keyed && column >= own { 2 * width } else { width }
-                    })
-                };
-                let on = Expr::and(self.agree(width + own).filter(|_| is_keyed).chain([moved(on)]));
-                let next = self.rows.relation.columns().into_iter().chain(next.iter().map(moved)).collect();
-                let edges = self.rebuilt.get(edges).unwrap_or(edges).clone();
-                Operator::Recursion { seed: self.prefixed(seed), edges, on, next, all: *all }.into()
-            }
+            Operator::Recursion { seed, edges, on, next, all } => self.rebuild_recursion([seed, edges], on, next, *all),
             Operator::Aggregate { input, keys, aggregates } if keys.is_empty() => {
                 self.with_empty_groups(for_each_key(part, self.prefixed(input), self.width(), moved), aggregates)
             }
@@ -92,6 +80,32 @@ impl CorrelationDomain<'_> {
             }
             operator => for_each_key(part, self.prefixed(operator.inputs()[0]), self.width(), moved),
         }
+    }
+
+    /// Rebuilds a recursion. Its `UNION` merges equal values such as 10 and 10.0, which the domain must keep apart, so
+    /// those of the domain pass through it as plain bytes.
+    fn rebuild_recursion(&self, [seed, edges]: [&Relation; 2], on: &Expr, next: &[Expr], all: bool) -> Relation {
+        let width = self.width();
+        let own = seed.width();
+        let is_keyed = self.rebuilt.contains_key(edges);
+        let moved = |expr: &Expr| {
+            self.restate(expr.clone(), |column| column + if is_keyed && column >= own { 2 * width } else { width })
+        };
+        let seed = self.prefixed(seed);
+        let is_opaque = |column: usize| column < width && !all && !is_canonical(seed.types()[column]);
+        let to_bytes =
+            |column| if is_opaque(column) { seed.column(column).relabel(Type::Bytea) } else { seed.column(column) };
+        let from_bytes = |expr: Expr| {
+            expr.substitute(|at, ty| {
+                if is_opaque(at) { Expr::Column(at, Type::Bytea).relabel(ty) } else { Expr::Column(at, ty) }
+            })
+        };
+        let columns = seed.columns().into_iter().map(from_bytes).collect();
+        let on = from_bytes(Expr::and(self.agree(width + own).filter(|_| is_keyed).chain([moved(on)])));
+        let seed = project(seed.clone(), (0..width + own).map(to_bytes).collect());
+        let next = seed.columns().into_iter().take(width).chain(next.iter().map(moved).map(from_bytes)).collect();
+        let edges = self.rebuilt.get(edges).unwrap_or(edges).clone();
+        project(Operator::Recursion { seed, edges, on, next, all }.into(), columns)
     }
 
     /// Rebuilds a join. If both sides need the domain, they are also joined on it, and its second copy is dropped.
