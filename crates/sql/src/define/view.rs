@@ -33,7 +33,9 @@ pub(crate) fn create_view(catalog: &Catalog, written: &ViewSyntax) -> Result<Sta
     };
     match catalog.get(&names::new_name(catalog, &statement.name)?).filter(|_| statement.or_replace) {
         Some(Item::View(old)) if old.materialized == statement.materialized => {
-            Ok(Statement::Define { tag, edits: replace(catalog, view(old.name.clone())?)? })
+            let view = view(old.name.clone())?;
+            super::archive::check_not_union(catalog, old, &view)?;
+            Ok(Statement::Define { tag, edits: replace(catalog, view)? })
         }
         Some(other) => Err(names::wrong_kind(other, if statement.materialized { "materialized view" } else { "view" })),
         None => {

@@ -52,7 +52,7 @@ const EVENTS: [Event; 13] = [
     Event::Purge("PURGE"),
     Event::Purge("PURGE REBUILD"),
     Event::Outage(0),
-    Event::Outage(19),
+    Event::Outage(20),
     Event::Absence,
 ];
 
@@ -63,7 +63,8 @@ async fn sinks_and_views_keep_their_meaning_through_every_alteration_and_outage(
     fastrand::Rng::with_seed(seed).shuffle(&mut events);
     let views = VIEWS.map(|(name, windows, _)| final_view(name, "window_start AS bound", windows)).join("; ");
     let refunds = SALES.replace("sales", "refunds").replace("16 seconds", "1 hour");
-    let mut sinks = Sinks::start(&[SALES, &refunds, SCHEMA, &views], &VIEWS.map(|view| view.0)).await;
+    let sales = SALES.replace("16 seconds", "17 seconds");
+    let mut sinks = Sinks::start(&[&sales, &refunds, SCHEMA, &views], &VIEWS.map(|view| view.0)).await;
     sinks.sql().run(&format!("CREATE SINK states FROM states INTO POSTGRES ({})", sinks.database.options())).await;
 
     let shops = Vec::from_iter(1..=events.len() as i64);

@@ -70,7 +70,7 @@ impl TargetTable {
         let retyped = |(upstream, target): (&UpstreamColumn, &Option<usize>)| {
             let column =
                 target.filter(|column| table.key.contains(column) && table.fields[*column].ty != Type::Text)?;
-            let ty = local_type(catalog, upstream).unwrap_or(Type::Text);
+            let ty = local_type(catalog, &UpstreamColumn { is_key: false, ..upstream.clone() }).unwrap_or(Type::Text);
             (ty != table.fields[column].ty || table.precisions.contains_key(&column)).then_some((column, ty))
         };
         let retyped_keys = replicated.upstream.columns.iter().zip(&replicated.targets).filter_map(retyped).collect();
