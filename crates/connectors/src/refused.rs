@@ -74,7 +74,7 @@ async fn count(ConnectorContext { writer, replicas, .. }: &ConnectorContext, nam
 
 /// Converts bytes to a `text` value. Bytes that are not valid text are given in hexadecimal, as PostgreSQL prints a
 /// `bytea`.
-fn text(bytes: Option<&[u8]>) -> Value {
+pub(crate) fn text(bytes: Option<&[u8]>) -> Value {
     let Some(bytes) = bytes else { return Value::Null };
     match str::from_utf8(bytes) {
         Ok(text) if !text.contains('\0') => text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into(),

@@ -67,7 +67,9 @@ async fn nobody_resumes_between_a_restored_engine_and_its_original() {
     let (_child, original) = serve(&folder.path().join("original"), &[]).await;
     original.sql(PARCELS).await.expect(200);
     let mut back_up = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
-    assert!(back_up.args(["backup", &backup, "--http", &original.address.to_string()]).status().await.unwrap().success());
+    assert!(
+        back_up.args(["backup", &backup, "--http", &original.address.to_string()]).status().await.unwrap().success()
+    );
     let (_child, restored) = serve(&folder.path().join("restored"), &["--restore", &backup]).await;
 
     for target in [&[("views", "ids")][..], &[("query", OF_CUSTOMER), ("parameters", "[42]")]] {
@@ -116,8 +118,9 @@ async fn a_copy_of_a_data_folder_refuses_the_times_that_the_original_declared_si
 #[tokio::test]
 async fn a_query_does_not_resume_in_the_answer_that_has_a_new_column() {
     let engine = Engine::with(PARCELS).await;
-    let [all, ids, customers] = [OF_CUSTOMER, "SELECT id FROM parcels WHERE id > $1", "SELECT customer FROM parcels WHERE id = $1"]
-        .map(|sql| [("query", sql), ("parameters", "[42]")]);
+    let [all, ids, customers] =
+        [OF_CUSTOMER, "SELECT id FROM parcels WHERE id > $1", "SELECT customer FROM parcels WHERE id = $1"]
+            .map(|sql| [("query", sql), ("parameters", "[42]")]);
     let mut narrow = Lines::open(request(&engine, &[&all[..], &[("positions", "true")]].concat())).await;
     declared(&engine, &ids).await;
     engine.sql("ALTER TABLE parcels ADD COLUMN weight int").await.expect(200);
@@ -149,7 +152,9 @@ async fn a_query_does_not_resume_in_another_table_of_the_search_path() {
     };
     let resumes = async |after: &str| {
         let outcome = subscribe(&engine, &format!("SUBSCRIBE (SELECT id FROM parcels) AFTER {after}")).await;
-        outcome.map_err(|error| assert_eq!(error.code().unwrap().code(), deltaflow_model::Code::HistoryGone.sqlstate())).is_ok()
+        outcome
+            .map_err(|error| assert_eq!(error.code().unwrap().code(), deltaflow_model::Code::HistoryGone.sqlstate()))
+            .is_ok()
     };
     for after in open("parcels").await {
         assert!(resumes(&after).await);
@@ -182,7 +187,8 @@ async fn a_renewed_token_resumes_only_in_the_answer_of_the_former_one() {
 
 #[tokio::test]
 async fn a_subscription_to_all_views_says_which_it_leaves_out() {
-    let engine = Engine::with(&format!("{PARCELS}; CREATE MATERIALIZED VIEW other AS SELECT customer FROM parcels")).await;
+    let engine =
+        Engine::with(&format!("{PARCELS}; CREATE MATERIALIZED VIEW other AS SELECT customer FROM parcels")).await;
     engine.sql("ALTER MATERIALIZED VIEW other SUSPEND").await.expect(200);
     assert_eq!(next_complete(&mut engine.subscribe("views=*").await).await["suspended"], json!(["other"]));
     assert_eq!(subscribe(&engine, "SUBSCRIBE *").await.unwrap().len(), 3);

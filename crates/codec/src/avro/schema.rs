@@ -2,8 +2,10 @@
 
 use std::collections::{HashMap, HashSet};
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Result, Table};
 use serde_json::Value;
+
+use crate::decode::folded_name;
 
 /// A parsed schema.
 #[derive(Default)]
@@ -16,6 +18,21 @@ pub struct AvroSchema {
     names: HashMap<String, usize>,
     /// The positions of the records that have a field which may be null and has another default.
     with_nullable_default: HashSet<usize>,
+    /// The fields of each record, by its position.
+    fields: HashMap<usize, Vec<AvroField>>,
+}
+
+/// What a schema declares of a record's field.
+pub struct AvroField {
+    /// The name under which it is read.
+    pub name: String,
+    /// A text that differs between types, and does not depend on whether the field may be null.
+    pub kind: String,
+    /// The labels that Debezium lists for an enum, between commas.
+    pub labels: Option<String>,
+    /// Whether it may be null and has no other default.
+    pub defaults_to_null: bool,
+    aliases: Vec<String>,
 }
 
 /// How one value is encoded.
@@ -72,10 +89,45 @@ impl AvroSchema {
 
     /// Whether this is a record whose field `name` may hold a record with a field that may be null and has another default.
     pub fn has_nullable_default_in(&self, name: &str) -> bool {
+        self.types_of(name).any(|ty| self.with_nullable_default.contains(&ty))
+    }
+
+    /// The fields of the record that this record's field `name` holds.
+    pub fn fields_in(&self, name: &str) -> impl Iterator<Item = &AvroField> {
+        self.types_of(name).filter_map(|ty| self.fields.get(&ty)).flatten()
+    }
+
+    /// Has each field that names no column of `table` read under an alias that does, unless another field fills that
+    /// column. The fields are those of this record, or of the one `within` its field of that name.
+    pub fn adopt_aliases(&mut self, within: Option<&str>, table: &Table) {
+        let records: Vec<usize> = match within {
+            Some(name) => self.types_of(name).collect(),
+            None => self.branches(&self.root).collect(),
+        };
+        let columns: HashSet<String> = table.fields.iter().map(|column| folded_name(&column.name)).collect();
+        for record in records {
+            let (AvroType::Record(read), Some(fields)) = (&mut self.types[record], self.fields.get_mut(&record)) else {
+                continue;
+            };
+            let mut unfilled = &columns - &fields.iter().map(|field| folded_name(&field.name)).collect();
+            for (field, (name, _)) in fields.iter_mut().zip(read) {
+                if !columns.contains(&folded_name(&field.name))
+                    && let Some(alias) = field.aliases.iter().find(|alias| unfilled.remove(&folded_name(alias)))
+                {
+                    *name = Value::from(alias.as_str()).to_string();
+                    field.name.clone_from(alias);
+                }
+            }
+        }
+    }
+
+    /// The types that this record's field `name` may hold.
+    fn types_of(&self, name: &str) -> impl Iterator<Item = usize> {
         let fields =
             |position: usize| if let AvroType::Record(fields) = &self.types[position] { &fields[..] } else { &[] };
-        let named = self.branches(&self.root).flat_map(fields).filter(|(field, _)| field.trim_matches('"') == name);
-        named.flat_map(|(_, ty)| self.branches(ty)).any(|ty| self.with_nullable_default.contains(&ty))
+        let named =
+            self.branches(&self.root).flat_map(fields).filter(move |(field, _)| field.trim_matches('"') == name);
+        named.flat_map(|(_, ty)| self.branches(ty))
     }
 
     /// The branches of the union at `position`, or else that type itself.
@@ -129,6 +181,7 @@ impl AvroSchema {
                         if list("fields")?.iter().any(has_nullable_default) {
                             self.with_nullable_default.insert(position);
                         }
+                        self.fields.insert(position, list("fields")?.iter().map(declared_field).collect());
                         let inner = name.rsplit_once('.').map_or("", |(namespace, _)| namespace);
                         let field = |field: &Value| Ok((field["name"].to_string(), self.add(&field["type"], inner)?));
                         AvroType::Record(list("fields")?.iter().map(field).collect::<Result<_>>()?)
@@ -147,6 +200,25 @@ impl AvroSchema {
     fn push(&mut self, ty: AvroType) -> usize {
         self.types.push(ty);
         self.types.len() - 1
+    }
+}
+
+fn declared_field(field: &Value) -> AvroField {
+    let branches = field["type"].as_array().map_or(std::slice::from_ref(&field["type"]), Vec::as_slice);
+    let mut kind = String::new();
+    let mut labels = None;
+    for ty in branches.iter().filter(|branch| *branch != "null").flat_map(|branch| [branch, &branch["items"]]) {
+        kind.extend([ty, &ty["type"], &ty["logicalType"], &ty["connect.name"]].into_iter().filter_map(Value::as_str));
+        kind.extend(ty["scale"].as_i64().map(|scale| scale.to_string()));
+        labels = labels.or(ty["connect.parameters"]["allowed"].as_str());
+    }
+    let aliases = field["aliases"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    AvroField {
+        name: field["name"].as_str().unwrap_or_default().into(),
+        kind,
+        labels: labels.map(Into::into),
+        defaults_to_null: branches.iter().any(|branch| branch == "null") && !has_nullable_default(field),
+        aliases: aliases.map(Into::into).collect(),
     }
 }
 

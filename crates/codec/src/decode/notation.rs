@@ -34,6 +34,8 @@ pub enum Notation {
     QuotedJson,
     /// Bytes as a string in Base64.
     Base64,
+    /// The text of a value as a string in Base64, which a `bytea` column takes as bytes.
+    Base64Text,
     /// A notation that does not say which value is meant, and so is never read.
     Ambiguous(NotationAmbiguity),
 }
@@ -55,6 +57,8 @@ pub enum NotationAmbiguity {
     DefaultOrNull,
     /// A null, in an event that has null in place of large values that did not change.
     NullOrUnchanged,
+    /// An array that has only nulls, or only Java's names for arrays, as Debezium makes of one with several dimensions.
+    NestedArray,
 }
 
 /// What the schema of a change event says of one member of its row.
@@ -67,6 +71,8 @@ pub struct DeclaredMember {
     /// Whether it is a string or an array of strings. Debezium declares bytes so if `binary.handling.mode` is set, and
     /// does not say which mode that is.
     pub is_string: bool,
+    /// Whether its strings are plain text in the database, as far as the schema says.
+    pub is_text: bool,
     /// Whether it is a time in Kafka Connect's own types, which have only milliseconds.
     pub is_connect_time: bool,
     /// Whether Debezium sends null when PostgreSQL leaves its value out.
@@ -94,7 +100,9 @@ pub struct EventEvidence {
 pub struct Notations {
     declared: Vec<DeclaredMember>,
     epoch_unit: Option<u32>,
-    pub(super) is_debezium: bool,
+    /// Whether the records are not plain JSON, and so hold JSON in strings, and may have passed through Debezium.
+    pub(super) is_converted: bool,
+    is_debezium: bool,
     /// What is known of the change event that is read next.
     pub evidence: EventEvidence,
 }
@@ -103,12 +111,23 @@ impl Notations {
     /// The notations of plain JSON records. With an `epoch_unit`, in units per second, numbers may stand for
     /// timestamps.
     pub fn plain(epoch_unit: Option<u32>) -> Self {
-        Self { declared: Vec::new(), epoch_unit, is_debezium: false, evidence: EventEvidence::default() }
+        Self {
+            declared: Vec::new(),
+            epoch_unit,
+            is_converted: false,
+            is_debezium: false,
+            evidence: EventEvidence::default(),
+        }
+    }
+
+    /// The notations of the JSON that Avro records stand for. Their schemas have given the dates and the bytes already.
+    pub fn of_avro(epoch_unit: Option<u32>) -> Self {
+        Self { is_converted: true, ..Self::plain(epoch_unit) }
     }
 
     /// The notations of Debezium's change events. `declared` has the members that the event's schema gives.
     pub fn of_debezium(epoch_unit: Option<u32>, declared: Vec<DeclaredMember>) -> Self {
-        Self { declared, is_debezium: true, ..Self::plain(epoch_unit) }
+        Self { declared, is_debezium: true, ..Self::of_avro(epoch_unit) }
     }
 
     /// Returns the notation of the member `name`, or `None` if its value is read like a value in a batch.
@@ -119,6 +138,8 @@ impl Notations {
             Some(Notation::Ambiguous(NotationAmbiguity::NullOrUnchanged))
         } else if self.evidence.replaces_nulls && member.is_some_and(|it| it.default.as_deref() == Some(json)) {
             Some(Notation::Ambiguous(NotationAmbiguity::DefaultOrNull))
+        } else if self.evidence.is_from_connector && json.starts_with('[') && may_have_been_nested(member, json) {
+            Some(Notation::Ambiguous(NotationAmbiguity::NestedArray))
         } else {
             self.of_value(member, json, ty)
         }
@@ -142,7 +163,7 @@ impl Notations {
     /// except that a column of numbers takes a count as it is.
     #[inline]
     fn of_value(&self, member: Option<&DeclaredMember>, json: &str, ty: Type) -> Option<Notation> {
-        use Notation::{Ambiguous, Base64, Base64Decimal, Days, Epoch, QuotedJson, TimeOfDay};
+        use Notation::{Ambiguous, Base64, Base64Decimal, Base64Text, Days, Epoch, QuotedJson, TimeOfDay};
         use NotationAmbiguity::{Base64OrHexadecimal, Bits, MicroDuration, Milliseconds, UnknownUnit};
         use Type::{Bytea, Date, Float4, Float8, Int2, Int4, Int8, Json, Jsonb, Numeric, Time, Timestamp, TimestampTz};
 
@@ -153,8 +174,8 @@ impl Notations {
         };
         match (declared, json.as_bytes()[0], ty) {
             (Some(Base64Decimal(_)), b'"' | b'{', _) => declared,
-            (Some(Ambiguous(Bits)), b'"', Bytea) => Some(Base64),
-            (Some(Base64 | Ambiguous(Bits)), b'"', _) => declared,
+            (Some(Base64Text | Ambiguous(Bits)), b'"', Bytea) => Some(Base64),
+            (Some(Base64 | Base64Text | Ambiguous(Bits)), b'"', _) => declared,
             (Some(_), b'[', Json | Jsonb) => declared,
             (_, b'-' | b'0'..=b'9', Int2 | Int4 | Int8 | Float4 | Float8 | Numeric(_)) => None,
             (Some(Epoch(_) | TimeOfDay(_) | Days | Ambiguous(_)), b'-' | b'0'..=b'9', _) => declared,
@@ -163,12 +184,12 @@ impl Notations {
                 Some(Ambiguous(UnknownUnit))
             }
             (None, b'-' | b'0'..=b'9', Timestamp | TimestampTz) => self.epoch_unit.map(Epoch),
-            _ if !self.is_debezium => None,
+            _ if !self.is_converted => None,
             (None, b'0'..=b'9', Time) => self.epoch_unit.map(TimeOfDay),
-            (None, b'-' | b'0'..=b'9', Date) => Some(Days),
+            (None, b'-' | b'0'..=b'9', Date) if self.is_debezium => Some(Days),
             (None, b'"', Json | Jsonb) => Some(QuotedJson),
             // Avro's bytes have become hexadecimal after `\x`, which is never Base64.
-            (None, b'"', Bytea) if !json.starts_with(r#""\\x"#) => {
+            (None, b'"', Bytea) if self.is_debezium && !json.starts_with(r#""\\x"#) => {
                 let may_be_hexadecimal = member.is_some_and(|member| member.is_string) && is_hexadecimal(json);
                 Some(if may_be_hexadecimal { Ambiguous(Base64OrHexadecimal) } else { Base64 })
             }
@@ -197,7 +218,7 @@ impl Notation {
     /// The text from which a column of type `ty` reads the value that `json` stands for in this notation.
     fn text(self, json: &str, ty: Type) -> Result<String> {
         let is_json = matches!(ty, Type::Json | Type::Jsonb);
-        if is_json && json.starts_with('[') {
+        if is_json && json.starts_with('[') && self != Self::Ambiguous(NotationAmbiguity::NestedArray) {
             let items: Vec<&serde_json::value::RawValue> = serde_json::from_str(json).map_err(|_| invalid(json, ty))?;
             let item_text = |item: &str| match item.as_bytes()[0] {
                 b'n' => Ok(item.to_owned()),
@@ -214,6 +235,9 @@ impl Notation {
             Self::Days => printed(Type::Date)?,
             Self::Base64 => {
                 text::to_string(ValueRef::Bytes(&base64(json).ok_or_else(|| invalid(json, ty))?), Type::Bytea)
+            }
+            Self::Base64Text => {
+                base64(json).and_then(|it| String::from_utf8(it).ok()).ok_or_else(|| invalid(json, ty))?
             }
             Self::Base64Decimal(scale) => return decimal(json, scale).ok_or_else(|| invalid(json, ty)),
             Self::QuotedJson => return serde_json::from_str(json).map_err(|_| invalid(json, ty)),
@@ -253,6 +277,10 @@ impl NotationAmbiguity {
                  value.converter.replace.null.with.default=false in Debezium, take a new snapshot if it was not set, and set \
                  nulls = 'kept' on the source"
             }
+            Self::NestedArray => {
+                "Debezium sends this for an array of several dimensions, whose elements it loses; leave the column out, or \
+                 use a PostgreSQL source"
+            }
             Self::NullOrUnchanged => {
                 "the null may stand for a large value that did not change; set REPLICA IDENTITY FULL on the table \
                  upstream, and replica_identity = 'full' on the source"
@@ -272,6 +300,15 @@ fn is_null_when_omitted(member: Option<&DeclaredMember>, ty: Type) -> bool {
         (Numeric(_), _) | (_, Some(_)) => true,
         _ => false,
     }
+}
+
+/// Whether Debezium may have made this array of one with several dimensions. It turns an inner array into Java's name
+/// for it if the elements are strings, and otherwise into null.
+fn may_have_been_nested(member: Option<&DeclaredMember>, json: &str) -> bool {
+    let has_only_nulls = || json[1..json.len() - 1].split(',').all(|item| item.trim() == "null");
+    let first = json.split('"').nth(1).filter(|first| first.starts_with('['));
+    first.is_some_and(|it| it.trim_start_matches('[').starts_with("Ljava.") && it.contains(";@"))
+        || !member.is_some_and(|member| member.is_text) && has_only_nulls()
 }
 
 fn invalid(json: &str, ty: Type) -> Error {

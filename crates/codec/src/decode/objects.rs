@@ -162,7 +162,7 @@ impl<'a> Objects<'a> {
 
 fn is_unavailable(json: &str, notations: &Notations) -> bool {
     let elements = json.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
-    json == UNAVAILABLE || notations.is_debezium && UNAVAILABLE_FORMS.contains(&elements.unwrap_or(json))
+    json == UNAVAILABLE || notations.is_converted && UNAVAILABLE_FORMS.contains(&elements.unwrap_or(json))
 }
 
 fn unavailable() -> Error {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, ConnectorEndpoint};
 use deltaflow_model::{Code, Error, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
 use rdkafka::config::{FromClientConfigAndContext, RDKafkaLogLevel};
 use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};
@@ -20,6 +20,7 @@ use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, Statistics, TopicPartitionList};
 
+use super::fetches::FetchHistory;
 use super::limits::KafkaLimits;
 use crate::secrets::reveal;
 
@@ -75,6 +76,7 @@ pub(super) struct Context {
     topic_id: Mutex<Option<String>>,
     /// Whether a connection to a broker has ended since this was last taken.
     has_disconnected: AtomicBool,
+    fetches: Mutex<FetchHistory>,
     pub(super) written: Mutex<WrittenOffsets>,
 }
 
@@ -156,6 +158,32 @@ impl Consumer {
             }
             self.failure(error)
         })
+    }
+
+    /// Returns the offset after the last readable record of each partition, with one request to each broker.
+    pub(super) fn fetch_ends(&self) -> Result<Vec<i64>> {
+        let ask = |count| {
+            let mut list = TopicPartitionList::new();
+            (0..count as i32)
+                .try_for_each(|partition| list.add_partition_offset(&self.topic, partition, Offset::End))?;
+            self.client.offsets_for_times(list, BROKER_TIMEOUT)
+        };
+        let end = |offset| if let Offset::Offset(end) = offset { Some(end) } else { None };
+        let list = count_partitions(self.client.client(), &self.topic).and_then(ask).map_err(|it| self.failure(it))?;
+        let ends: Option<_> = list.elements().iter().map(|partition| end(partition.offset())).collect();
+        ends.ok_or_else(|| self.failure("a partition has no leader"))
+    }
+
+    /// Stops fetching a partition, or goes on after the last record that was polled from it.
+    pub(super) fn set_paused(&self, partition: usize, is_paused: bool) -> Result<()> {
+        let mut list = TopicPartitionList::new();
+        list.add_partition(&self.topic, partition as i32);
+        if is_paused { self.client.pause(&list) } else { self.client.resume(&list) }
+            .map_err(|error| self.failure(error))
+    }
+
+    pub(super) fn fetches(&self) -> MutexGuard<'_, FetchHistory> {
+        self.client.context().fetches.lock()
     }
 
     /// Starts to read more partitions, each from the given offset.
@@ -243,15 +271,21 @@ pub(super) fn count_partitions(client: &rdkafka::client::Client<Context>, topic:
     }
 }
 
-/// Asks the brokers how the connector's topic removes records.
-pub(super) fn describe_cleanup(connector: &Connector) -> Result<TopicCleanup> {
+/// Asks the brokers for the settings of the connector's topic. There are none if it has no right to see them.
+pub(super) fn describe_topic(connector: &Connector) -> Result<BTreeMap<String, String>> {
     let admin: AdminClient<Context> = connect(&connector.endpoint, &[])?;
     let topic = ResourceSpecifier::Topic(&connector.resource);
     let options = AdminOptions::new().request_timeout(Some(BROKER_TIMEOUT));
     let failure =
         |error| admin.inner().context().failure(format_args!("describe topic \"{}\"", connector.resource), error);
     let described = futures::executor::block_on(admin.describe_configs([&topic], &options)).map_err(failure)?;
-    let setting = |name| described.iter().flatten().find_map(|settings| settings.get(name)?.value.as_ref());
+    Ok(described.into_iter().flatten().flat_map(|it| it.entries).filter_map(|it| Some((it.name, it.value?))).collect())
+}
+
+/// Asks the brokers how the connector's topic removes records.
+pub(super) fn describe_cleanup(connector: &Connector) -> Result<TopicCleanup> {
+    let settings = describe_topic(connector)?;
+    let setting = |name: &str| settings.get(name);
     let may = |policy| setting("cleanup.policy").is_none_or(|policies| policies.contains(policy));
     let retention = setting("delete.retention.ms").and_then(|ms| ms.parse().ok()).map(Duration::from_millis);
     Ok(TopicCleanup {
@@ -282,6 +316,7 @@ impl ClientContext for Context {
         if line.contains("Broker changed state UP -> ") {
             self.has_disconnected.store(true, Relaxed);
         }
+        self.fetches.lock().note(line);
         tracing::trace!("{}", self.scrubbed(line.into()));
     }
 

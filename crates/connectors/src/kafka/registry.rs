@@ -4,11 +4,12 @@
 //! not Avro. Any other failure stops the connector, which tries again, so an outage of the registry refuses nothing.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{ConnectorEndpoint, SchemaRegistry};
+use deltaflow_catalog::{ConnectorEndpoint, Envelope, SchemaRegistry};
 use deltaflow_codec::avro::AvroSchema;
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Result, Table};
 use reqwest::{Certificate, Method};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -45,6 +46,9 @@ pub(super) struct AvroTranscoder {
     registry: RegistryClient,
     runtime: Handle,
     topic: String,
+    /// The table whose columns the aliases of fields may name, and where in a value those fields are.
+    table: Arc<Table>,
+    envelope: Envelope,
     /// By part and id, each schema with the size of its text, or the reason why it is not supported. A schema that the
     /// registry lacks is asked for at each record, since it may have been registered meanwhile.
     schemas: HashMap<(RecordPart, u32), Result<(AvroSchema, usize)>>,
@@ -207,8 +211,16 @@ impl RegisteredSchema {
 
 impl AvroTranscoder {
     /// Makes a transcoder for the records of `topic`, which runs its requests on the current runtime.
-    pub(super) fn new(registry: RegistryClient, topic: &str) -> Self {
-        Self { registry, runtime: Handle::current(), topic: topic.into(), schemas: HashMap::new(), cached_bytes: 0 }
+    pub(super) fn new(registry: RegistryClient, topic: &str, table: Arc<Table>, envelope: Envelope) -> Self {
+        Self {
+            registry,
+            table,
+            envelope,
+            runtime: Handle::current(),
+            topic: topic.into(),
+            schemas: HashMap::new(),
+            cached_bytes: 0,
+        }
     }
 
     /// Returns the JSON of a key or a value, of at most about `max_bytes`. The inner error refuses the record.
@@ -223,10 +235,14 @@ impl AvroTranscoder {
                 self.cached_bytes = 0;
             }
             let subject = format!("{}-{}", self.topic, if part == RecordPart::Key { "key" } else { "value" });
-            let schema = match self.runtime.block_on(self.registry.fetch(id, &subject))? {
+            let mut schema = match self.runtime.block_on(self.registry.fetch(id, &subject))? {
                 Err(fault) if fault.code != Code::NotSupported => return Ok(Err(fault)),
                 schema => schema,
             };
+            if let Ok((schema, _)) = &mut schema {
+                let is_event = part == RecordPart::Value && self.envelope == Envelope::Debezium;
+                schema.adopt_aliases(is_event.then_some("after"), &self.table);
+            }
             self.cached_bytes += CACHE_ENTRY_BYTES + schema.as_ref().map_or(0, |(_, text_bytes)| *text_bytes);
             self.schemas.insert((part, id), schema);
         }

@@ -9,11 +9,11 @@ mod startup;
 use crate::thread::offload;
 
 /// Quotes a name for SQL.
-fn identifier(name: &str) -> String {
+pub(crate) fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 /// Quotes text for SQL. Every connection turns on `standard_conforming_strings`, so a backslash needs no escape.
-fn literal(text: &str) -> String {
+pub(crate) fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }

@@ -1,10 +1,11 @@
 //! Decodes a batch of records into rows to upsert, keys to delete, and reasons to refuse the other records. This module
 //! does no I/O.
 //!
-//! Invariant: each record ends up in exactly one of the three, whatever its bytes.
+//! Invariant: each record ends up in exactly one of the three, whatever its bytes, unless it is outdated.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
@@ -12,7 +13,10 @@ use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Op, Resu
 use deltaflow_scalar::text::TimeFormat;
 use itertools::Itertools;
 
-use super::debezium::{DebeziumEvents, NotableEvent};
+use super::columns::EventColumn;
+use super::debezium::{DebeziumEvents, NotableEvent, avro_columns};
+use super::held_rows::key_hash;
+use super::history::EventFacts;
 use super::offsets::Offsets;
 use crate::kafka::registry::{AvroTranscoder, RecordPart};
 use crate::refused::{RefusedRecord, bad};
@@ -30,7 +34,7 @@ pub(super) struct SourceBatch {
     /// The raw records. They are kept until the commit, since the log may still refuse a row as late.
     records: Records,
     /// How many of the records came from the topic. The others stand for offsets that were lost.
-    received: u32,
+    pub received: u32,
     /// What `now()` gave in the rows' defaults.
     pub now: CommitTime,
     /// The decoded rows, in the order in which they must be applied.
@@ -38,6 +42,10 @@ pub(super) struct SourceBatch {
     pub malformed: Malformed,
     /// The change events that add a row or leave out values, by their index.
     pub notable: BTreeMap<u32, NotableEvent>,
+    /// Where each change event comes from, by its index.
+    pub facts: Facts,
+    /// The hash of the key of each partial update, by its index.
+    pub partial_keys: BTreeMap<u32, u64>,
     /// The most that a partial update takes once it has all its values.
     max_row_bytes: usize,
     /// The offsets that follow the batch's last records.
@@ -80,6 +88,8 @@ pub(super) struct RecordContext {
     pub may_follow_compaction: bool,
     /// Whether it stands for missing offsets that may have held deletes.
     pub may_hide_deletes: bool,
+    /// Whether a later event of its key has been applied, so that it has no effect.
+    pub is_outdated: bool,
 }
 
 /// Raw records, stored end to end in one buffer.
@@ -91,10 +101,13 @@ pub(super) struct Records {
     /// If the records are in Avro, the ranges of `bytes` that hold each one's key and value as JSON, or why it has
     /// none.
     transcoded: Vec<Result<[Span; 2]>>,
+    /// The columns of the change events in Avro, by the bytes that name their schema.
+    avro_columns: BTreeMap<[u8; 5], Arc<[EventColumn]>>,
 }
 
 /// The index in the batch of each refused record, with what is wrong with it.
 type Malformed = Vec<(u32, Error)>;
+type Facts = BTreeMap<u32, EventFacts>;
 type Span = Option<Range<usize>>;
 
 impl SourceBatch {
@@ -108,6 +121,8 @@ impl SourceBatch {
             runs: Vec::new(),
             malformed: Vec::new(),
             notable: BTreeMap::new(),
+            facts: BTreeMap::new(),
+            partial_keys: BTreeMap::new(),
             max_row_bytes: table.max_row_bytes,
             offsets: Offsets::default(),
             records_behind: 0,
@@ -118,7 +133,15 @@ impl SourceBatch {
             *records = batch.records.copy(batch.received..count);
             batch.records = batch.records.copy(0..batch.received);
         }
+        let with_key =
+            |at| Some((at, key_hash(&batch.decode_event(at, Op::Delete, &[], inflow, table)?, 0, &table.key)));
+        batch.partial_keys = batch.partial_updates().filter_map(with_key).collect();
         batch
+    }
+
+    /// Leaves the record at this index out from the next decoding on.
+    pub(super) fn mark_outdated(&mut self, at: u32) {
+        self.records.index[at as usize].2.is_outdated = true;
     }
 
     /// Whether the log's time has gone far beyond that of the rows' defaults, as it does when an outage ends. A row whose
@@ -208,7 +231,8 @@ impl SourceBatch {
     /// returns the index after the last record that it has decoded.
     fn decode_some(&mut self, some: Range<u32>, inflow: &Inflow, table: &Table, max_bytes: usize) -> u32 {
         match self.records.decode(some.clone(), inflow, table, self.now, max_bytes, &mut self.notable) {
-            Ok((runs, malformed, end)) => {
+            Ok((runs, malformed, facts, end)) => {
+                self.facts.extend(facts);
                 self.runs.extend(runs.into_iter().filter(|run| !run.records.is_empty()));
                 self.malformed.extend(malformed);
                 end
@@ -265,6 +289,9 @@ impl Records {
         let value = transcode(avro, RecordPart::Value, record.value)?.transpose();
         let schema = record.value.and_then(|value| avro.cached_schema(RecordPart::Value, value));
         record.context.has_nullable_default = schema.is_some_and(|schema| schema.has_nullable_default_in("after"));
+        if let Some((schema, frame)) = schema.zip(record.value.and_then(<[u8]>::first_chunk)) {
+            self.avro_columns.entry(*frame).or_insert_with(|| avro_columns(schema));
+        }
         // Only a delete needs its key. A key that is not Avro is read as it would be beside JSON.
         let may_delete = record.value.is_none() || inflow.envelope == Envelope::Debezium;
         let key = transcode(avro, RecordPart::Key, record.key.filter(|_| may_delete))?.and_then(Result::ok);
@@ -275,7 +302,7 @@ impl Records {
     }
 
     fn copy(&self, some: Range<u32>) -> Self {
-        let mut copy = Self::default();
+        let mut copy = Self { avro_columns: self.avro_columns.clone(), ..Self::default() };
         for at in some {
             if !self.transcoded.is_empty() {
                 let spans = self.json(at).map(|parts| parts.map(|part| copy.keep(part)));
@@ -315,12 +342,11 @@ impl Records {
         now: CommitTime,
         max_bytes: usize,
         notable: &mut BTreeMap<u32, NotableEvent>,
-    ) -> Result<(Vec<RowRun>, Malformed, u32)> {
+    ) -> Result<(Vec<RowRun>, Malformed, Facts, u32)> {
         let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, decoder(op, inflow, table, now), Vec::new()));
-        // Avro has no type for JSON, so as in Debezium's events, a string holds it.
         let plain = match self.transcoded.is_empty() {
             true => Notations::plain(inflow.epoch_unit),
-            false => Notations::of_debezium(inflow.epoch_unit, Vec::new()),
+            false => Notations::of_avro(inflow.epoch_unit),
         };
         let mut malformed = Vec::new();
         let mut partial_updates = Vec::new();
@@ -333,6 +359,13 @@ impl Records {
                 end = at;
                 break;
             }
+            let record = self.get(at);
+            if record.context.is_outdated {
+                continue;
+            }
+            if let Some(columns) = record.value.and_then(|value| self.avro_columns.get(value.first_chunk::<5>()?)) {
+                events.declare(columns);
+            }
             let [key, value] = match self.json(at) {
                 Ok(parts) => parts,
                 Err(error) => {
@@ -344,7 +377,7 @@ impl Records {
             let change = match (inflow.envelope, key, value) {
                 _ if record_bytes > max_record_bytes(table) => Err(table.row_too_large()),
                 (_, None, None) => Err(bad("the record has neither a key nor a value")),
-                (Envelope::Debezium, _, _) => events.read(at, [key, value], self.get(at).context),
+                (Envelope::Debezium, _, _) => events.read(at, [key, value], record.context),
                 (Envelope::Json, _, Some(value)) => Ok((Op::Upsert, value, &plain)),
                 (Envelope::Json, Some(key), None) if !table.key.is_empty() && !table.append_only => {
                     Ok((Op::Delete, key, &plain))
@@ -372,8 +405,9 @@ impl Records {
             records.retain(|&at| at != u32::MAX);
             RowRun { op, rows, records }
         });
+        let facts = events.facts;
         notable.extend(partial_updates);
-        Ok((in_order(upserts, deletes, table), malformed, end))
+        Ok((in_order(upserts, deletes, table), malformed, facts, end))
     }
 }
 
@@ -384,7 +418,7 @@ fn decoder<'a>(op: Op, inflow: &Inflow, table: &'a Table, now: CommitTime) -> Ob
     objects
 }
 
-fn max_record_bytes(table: &Table) -> usize {
+pub(super) fn max_record_bytes(table: &Table) -> usize {
     RECORD_BYTES_PER_ROW_BYTE * table.max_row_bytes.max(Table::DEFAULT_MAX_ROW_BYTES)
 }
 

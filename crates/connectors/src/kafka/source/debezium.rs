@@ -3,17 +3,27 @@
 //! An update is an upsert of its `after`, since Debezium sends a change of key as a delete and a create. So the table's
 //! primary key must be that of the table upstream, and `before` is needed only for a delete.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use deltaflow_catalog::Inflow;
+use deltaflow_codec::avro::{AvroField, AvroSchema};
 use deltaflow_codec::decode::{DeclaredMember, EventEvidence, Notation, NotationAmbiguity, Notations};
 use deltaflow_model::{Code, Error, Op, Result};
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::RecordContext;
+use super::columns::{EventColumn, EventColumns};
+use super::history::{EventFacts, SnapshotRead};
 use super::offsets::WalPosition;
+use super::versions::EventVersion;
 use crate::refused::bad;
+
+/// The most columns of an event that are compared, which bounds the time for that. MySQL allows this many.
+const MAX_COLUMNS: usize = 4_096;
 
 /// Reads a sequence of change events, and caches what their schemas say.
 pub(super) struct DebeziumEvents<'a> {
@@ -24,7 +34,18 @@ pub(super) struct DebeziumEvents<'a> {
     /// record repeats them.
     known: [(&'a str, Notations); 2],
     notable: &'a mut BTreeMap<u32, NotableEvent>,
+    /// The columns in the last schema of a value, and those that the last event had, if it had that schema.
+    declared: Arc<[EventColumn]>,
+    last_columns: Option<Arc<[EventColumn]>>,
+    /// Where each event comes from, by its index.
+    pub facts: BTreeMap<u32, EventFacts>,
 }
+
+/// The name of an object's member, which is copied only if it has escapes.
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+struct MemberName<'a>(#[serde(borrow)] Cow<'a, str>);
+
+type Members<'a> = BTreeMap<MemberName<'a>, &'a RawValue>;
 
 /// An event that must be compared with the table. Those that add a row of a table in PostgreSQL have their place in the order in
 /// which Debezium sends events.
@@ -56,6 +77,16 @@ struct EventSource<'a> {
     lsn: Option<&'a RawValue>,
     /// A string that holds a list of the position of the last commit and that of the change.
     sequence: Option<&'a RawValue>,
+    ts_ms: Option<&'a RawValue>,
+    name: Option<&'a RawValue>,
+    db: Option<&'a RawValue>,
+    schema: Option<&'a RawValue>,
+    table: Option<&'a RawValue>,
+    /// These are the positions of MySQL, Oracle and SQL Server.
+    file: Option<&'a RawValue>,
+    pos: Option<&'a RawValue>,
+    scn: Option<&'a RawValue>,
+    commit_lsn: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -83,13 +114,29 @@ struct Schema {
 #[derive(Deserialize)]
 struct DebeziumParameters {
     scale: Option<String>,
+    /// The labels of an enum, between commas.
+    allowed: Option<String>,
+    #[serde(rename = "__debezium.source.column.type")]
+    source_type: Option<String>,
+    #[serde(rename = "__debezium.source.column.length")]
+    source_length: Option<String>,
+    #[serde(rename = "__debezium.source.column.scale")]
+    source_scale: Option<String>,
 }
 
 impl<'a> DebeziumEvents<'a> {
     /// Prepares to read the events of a batch. Some are noted in `notable`, by their index in the batch.
     pub(super) fn new(inflow: &'a Inflow, were_avro: bool, notable: &'a mut BTreeMap<u32, NotableEvent>) -> Self {
         let known = [(); 2].map(|()| ("null", Notations::of_debezium(inflow.epoch_unit, Vec::new())));
-        Self { inflow, were_avro, known, notable }
+        Self { inflow, were_avro, known, notable, declared: Arc::default(), last_columns: None, facts: BTreeMap::new() }
+    }
+
+    /// Gives the `columns` that the schema of the next events declares.
+    pub(super) fn declare(&mut self, columns: &Arc<[EventColumn]>) {
+        if !Arc::ptr_eq(&self.declared, columns) {
+            self.declared = columns.clone();
+            self.last_columns = None;
+        }
     }
 
     /// Returns a record's operation, the JSON of its row, and the notations that the row is written in. `at` is its
@@ -144,9 +191,42 @@ impl<'a> DebeziumEvents<'a> {
             may_omit_values: may_lack_identity && (is_from_postgres || event.source.is_none()),
             is_update: event.op == Some("u"),
         };
-        let notations = self.notations(1, schema)?;
-        notations.evidence = evidence;
-        Ok((op, row.get().as_bytes(), notations))
+        self.notations(1, schema)?.evidence = evidence;
+        // An event that a program of the user's own has written may leave out its nulls, and may have any key.
+        let has_all_columns = op == Op::Upsert && (evidence.is_from_connector || !evidence.lacks_schema);
+        let key = key.filter(|_| evidence.is_from_connector);
+        let columns = if has_all_columns { self.columns(key, event.before, row) } else { None };
+        self.facts.insert(at, source.facts(event.op == Some("r"), columns));
+        Ok((op, row.get().as_bytes(), &self.known[1].1))
+    }
+
+    fn columns(&mut self, key: Option<&[u8]>, before: Option<&RawValue>, after: &RawValue) -> Option<EventColumns> {
+        let after: Members<'_> = parsed(after)?;
+        let before: Members<'_> = before.and_then(parsed).unwrap_or_default();
+        let key = key.and_then(|key| match serde_json::from_slice::<Wrapper<'_>>(key) {
+            Ok(wrapper) => parsed(wrapper.payload),
+            Err(_) => serde_json::from_slice(key).ok(),
+        });
+        let key: Members<'_> = key.unwrap_or_default();
+        let names = || after.keys().map(|name| (&*name.0, key.contains_key(name)));
+        let last = self.last_columns.take().filter(|last| {
+            last.len() == after.len().min(MAX_COLUMNS)
+                && last.iter().zip(names()).all(|(it, (name, is_key))| it.name == name && it.is_key == is_key)
+        });
+        let declared = last.unwrap_or_else(|| {
+            let by_name = BTreeMap::from_iter(self.declared.iter().map(|column| (&*column.name, column)));
+            let column = |(name, is_key): (&str, bool)| EventColumn {
+                name: name.into(),
+                is_key,
+                ..by_name.get(name).copied().cloned().unwrap_or_default()
+            };
+            names().take(MAX_COLUMNS).map(column).collect()
+        });
+        self.last_columns = Some(declared.clone());
+        let has_value =
+            |row: &Members<'_>, name: &MemberName<'_>| row.get(name).is_some_and(|json| json.get() != "null");
+        let has_values = after.keys().map(|name| [has_value(&before, name), has_value(&after, name)]).collect();
+        Some(EventColumns { declared, has_values })
     }
 
     /// Reads a delete from a record's key. A tombstone counts as a delete, because compaction may have removed the
@@ -167,13 +247,66 @@ impl<'a> DebeziumEvents<'a> {
             let schema = schema.unwrap_or_default();
             let row = schema.fields.iter().find(|field| field.field == "after").unwrap_or(&schema);
             let declared = row.fields.iter().map(Schema::member).collect();
+            if part == 1 {
+                self.declared = row.fields.iter().map(Schema::column).collect();
+                self.last_columns = None;
+            }
             *known = (text, Notations::of_debezium(self.inflow.epoch_unit, declared));
         }
         Ok(&mut known.1)
     }
 }
 
+/// Whether `value` is the first event of a snapshot of its table.
+pub(super) fn begins_snapshot(value: &[u8]) -> bool {
+    let read = || {
+        let outer: DebeziumEvent<'_> = serde_json::from_slice(value).ok()?;
+        let event = outer.payload.map_or(Some(outer), parsed)?;
+        parsed::<EventSource<'_>>(event.source?)?.facts(event.op == Some("r"), None).read
+    };
+    read().is_some_and(|read| read.is_first)
+}
+
+/// The columns that the Avro `schema` of a change event declares.
+pub(super) fn avro_columns(schema: &AvroSchema) -> Arc<[EventColumn]> {
+    let column = |field: &AvroField| EventColumn {
+        name: field.name.clone(),
+        types: [Some(hash([&*field.kind]) as u32), None],
+        labels: label_hashes(field.labels.as_deref()),
+        is_key: false,
+        fills_rows: !field.defaults_to_null,
+    };
+    schema.fields_in("after").map(column).collect()
+}
+
+fn label_hashes(labels: Option<&str>) -> Vec<u32> {
+    labels.iter().flat_map(|labels| labels.split(',')).map(|label| hash([label]) as u32).collect()
+}
+
+/// A hash that is stored, and so must never change.
+fn hash<'a>(texts: impl IntoIterator<Item = &'a str>) -> u64 {
+    texts.into_iter().fold(0, |seed, text| xxh3_64_with_seed(text.as_bytes(), seed))
+}
+
 impl EventSource<'_> {
+    fn facts(&self, is_read: bool, columns: Option<EventColumns>) -> EventFacts {
+        let hash_of = |members: &[Option<&RawValue>]| hash(members.iter().map(|it| it.map_or("", RawValue::get)));
+        let committed_ms = self.ts_ms.and_then(parsed);
+        let position = if !is_read && self.connector == Some("postgresql") { self.position() } else { None };
+        let version = |(WalPosition(last_commit, lsn), committed_ms)| EventVersion { lsn, last_commit, committed_ms };
+        // An incremental snapshot marks neither its beginning nor its end.
+        let mark = self.snapshot.map_or("", |mark| mark.get().trim_matches('"'));
+        let is_first = mark.starts_with("first");
+        let is_last = mark.starts_with("last");
+        let read = (is_read && (is_first || is_last || mark == "true")).then(|| SnapshotRead {
+            snapshot: hash_of(&[self.lsn, self.file, self.pos, self.scn, self.commit_lsn]),
+            is_first,
+            is_last,
+        });
+        let table = hash_of(&[self.name, self.schema.or(self.db), self.table]) as u32;
+        EventFacts { table, committed_ms, version: position.zip(committed_ms).map(version), read, columns }
+    }
+
     fn position(&self) -> Option<WalPosition> {
         let last_commit = || {
             let sequence: String = parsed(self.sequence?)?;
@@ -184,13 +317,49 @@ impl EventSource<'_> {
 }
 
 impl Schema {
+    fn column(&self) -> EventColumn {
+        let value = self.items.as_deref().unwrap_or(self);
+        let parameters = value.parameters.as_ref();
+        let scale = parameters.and_then(|it| it.scale.as_deref());
+        let kind = hash([&*self.kind, &value.kind, value.name.as_deref().unwrap_or(""), scale.unwrap_or("")]);
+        EventColumn {
+            name: self.field.clone(),
+            types: [Some(kind), self.source_type().map(hash)].map(|it| it.map(|hash| hash as u32)),
+            labels: label_hashes(parameters.and_then(|it| it.allowed.as_deref())),
+            is_key: false,
+            fills_rows: !self.optional || self.default.is_some(),
+        }
+    }
+
+    /// The type and the scale in the database, for the types that share a schema. A snapshot and the stream describe some
+    /// others differently, such as a `serial`.
+    fn source_type(&self) -> Option<[&str; 2]> {
+        let DebeziumParameters { source_type, source_length, source_scale, .. } = self.parameters.as_ref()?;
+        Some(match source_type.as_deref()? {
+            "TEXT" | "VARCHAR" => ["TEXT", ""],
+            // These are the lengths of a `numeric` that has no precision.
+            "NUMERIC" if matches!(source_length.as_deref(), None | Some("0" | "131089")) => ["NUMERIC", ""],
+            name @ ("NUMERIC" | "TIMESTAMP" | "TIMESTAMPTZ") => [name, source_scale.as_deref()?],
+            name @ ("BPCHAR" | "MONEY" | "JSON" | "JSONB") => [name, ""],
+            _ => return None,
+        })
+    }
+
     fn member(&self) -> DeclaredMember {
         let value = self.items.as_deref().unwrap_or(self);
         let connect_type = value.name.as_deref().and_then(|name| name.strip_prefix("org.apache.kafka.connect.data."));
+        // Debezium sends the text of a type that it does not know as bytes.
+        let source_type = self.parameters.as_ref().and_then(|it| it.source_type.as_ref());
+        let is_foreign = source_type
+            .is_some_and(|ty| !["BYTEA", "BLOB", "BINARY", "RAW", "IMAGE"].iter().any(|it| ty.ends_with(it)));
         DeclaredMember {
             name: self.field.clone(),
-            notation: value.notation(),
+            notation: match value.notation() {
+                Some(Notation::Base64) if is_foreign => Some(Notation::Base64Text),
+                notation => notation,
+            },
             is_string: value.kind == "string",
+            is_text: value.kind == "string" && value.name.is_none() && source_type.is_none_or(|ty| ty != "_NUMERIC"),
             is_connect_time: matches!(connect_type, Some("Time" | "Timestamp")),
             lacks_placeholder: self.lacks_placeholder(),
             default: self.default.as_ref().filter(|_| self.optional).map(|default| default.get().into()),

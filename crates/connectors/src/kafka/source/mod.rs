@@ -5,14 +5,20 @@
 //! connector record, so an instance that another has overtaken commits nothing.
 
 mod batch;
+mod columns;
 mod compaction;
 mod debezium;
+mod gaps;
 mod held_rows;
+mod history;
+mod merge;
 mod offsets;
 mod partial_updates;
 mod reader;
+mod replace;
 mod shared_keys;
 mod unreadable;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -20,16 +26,18 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use deltaflow_catalog::{Catalog, Connector, Envelope, Inflow};
+use deltaflow_catalog::{Catalog, Connector, Envelope, Flow, Inflow};
 use deltaflow_log::{Divert, Write};
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 use self::batch::{SourceBatch, SourceRecord};
+use self::history::EventFindings;
 use self::offsets::Offsets;
 use self::reader::TopicReader;
 use self::shared_keys::{SeenCreates, shared_key};
+use self::versions::RecentVersions;
 use crate::context::{ConnectorContext, required_table};
 use crate::kafka::registry::{AvroTranscoder, RegistryClient};
 use crate::offsets::{SourceCommitter, recorded_identity};
@@ -47,6 +55,10 @@ const MEMORY_FRACTION: usize = 32;
 /// How often records are decoded while their default times keep turning late. After that they are refused, so that a
 /// lateness that is shorter than a commit cannot stop the source.
 const MAX_DECODINGS: usize = 10;
+
+/// The cure for a table that no longer follows Debezium.
+const NEW_SNAPSHOT: &str =
+    "empty the table, create the source again with start = 'latest', and then have Debezium take a new snapshot";
 
 /// The tables that a source writes: one for its rows and one for the records that it refuses.
 #[derive(Clone, PartialEq)]
@@ -87,20 +99,12 @@ pub(crate) async fn run(
         return Err(Error::new(Code::HistoryGone, message));
     }
     let mut recorder = SourceCommitter::of_identity(context, source.id, &head);
-    let open = {
-        let source = source.clone();
-        let inflow = inflow.clone();
-        let table = tables.rows.clone();
-        let from = committed.clone();
-        let topic_id = identity.id.clone();
-        let avro = RegistryClient::of(&source.endpoint)?.map(|it| AvroTranscoder::new(it, &source.resource));
-        let now = head.time;
-        move || TopicReader::open(&source, inflow, table, from, topic_id, avro, now)
-    };
-    let reader = match DedicatedThread::start("kafka", open).await {
-        Ok(reader) => reader,
-        Err(error) => return stop(error, source, identity, recorder).await,
-    };
+    let mut versions = RecentVersions::default();
+    let reader =
+        match open_reader(source, inflow, &tables.rows, committed.clone(), identity.id.clone(), head.time).await {
+            Ok(reader) => reader,
+            Err(error) => return stop(error, source, identity, recorder).await,
+        };
 
     let (hand_over, mut read) = mpsc::channel(MAX_BATCHES_PER_COMMIT);
     let max_bytes = (context.replicas.row_store().budget_bytes() / MEMORY_FRACTION).min(MAX_BYTES_PER_COMMIT);
@@ -117,17 +121,36 @@ pub(crate) async fn run(
     };
     let committing = async {
         loop {
+            if let Some(offsets) = &mut committed {
+                replace::finish(context, source, inflow, &tables, &mut committer, offsets).await?;
+            }
             let mut batches = Vec::new();
             read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
             room.add_permits(batches.iter().map(room_for).sum());
             let last = &batches[batches.len() - 1];
-            let mut offsets = Offsets { added_at: seen.added_at.clone(), ..last.offsets.clone() };
+            let history = committed.as_ref().map(|it| it.history.clone()).unwrap_or_default();
+            let mut offsets = Offsets { added_at: seen.added_at.clone(), history, ..last.offsets.clone() };
             let records_behind = last.records_behind;
             if identity.id.is_none() && last.topic_id.is_some() {
                 identity.id.clone_from(&last.topic_id);
                 recorder.commit_rows(serde_json::json!(identity).to_string(), Vec::new()).await?;
             }
             if committed.as_ref() != Some(&offsets) {
+                let mut findings = EventFindings::default();
+                if inflow.envelope == Envelope::Debezium {
+                    let table = tables.rows.clone();
+                    let is_shared = has_several_sources(&context.writer.latest().catalog, &table);
+                    let follow = move || {
+                        (offsets.history.follow(&batches, &mut versions, &table, is_shared), offsets, batches, versions)
+                    };
+                    (findings, offsets, batches, versions) = offload(follow).await?;
+                    findings.outdated.iter().for_each(|&(batch, at)| batches[batch].mark_outdated(at));
+                    if findings.begins_with_snapshot
+                        && replace::is_empty(context, &context.writer.head().await?, &tables.rows).await?
+                    {
+                        offsets.history.replacement = None;
+                    }
+                }
                 let mut batches = Arc::new(batches);
                 for decoding in 1..=MAX_DECODINGS {
                     // The records may have a column that was added after they were decoded, and that the rows therefore
@@ -136,7 +159,10 @@ pub(crate) async fn run(
                     if SourceTables::of(inflow, &head.catalog)? != tables {
                         return Err(Error::new(Code::Unavailable, "its table has been altered"));
                     }
-                    if decoding > 1 || batches[0].has_stale_defaults(&tables.rows, head.time) {
+                    if decoding > 1
+                        || !findings.outdated.is_empty()
+                        || batches[0].has_stale_defaults(&tables.rows, head.time)
+                    {
                         let inflow = inflow.clone();
                         let table = tables.rows.clone();
                         let decode_again = move || {
@@ -146,11 +172,19 @@ pub(crate) async fn run(
                         };
                         batches = offload(decode_again).await??;
                     }
-                    batches = partial_updates::complete(context, &head, inflow, &tables.rows, batches).await?;
-                    let (shared, then_seen) = seen.find_shared_keys(context, &head, &tables.rows, &batches).await?;
+                    batches = partial_updates::complete(context, &head, inflow, &tables, batches).await?;
+                    let (mut shared, then_seen) = seen.find_shared_keys(context, &head, &tables.rows, &batches).await?;
+                    // The row that has the key may be one that a snapshot is about to delete.
+                    shared.retain(|_| offsets.history.replacement.as_ref().is_none_or(|it| !it.is_due()));
                     let why_shared = shared_key();
-                    let shared = shared.iter().map(|&(batch, at)| (batches[batch].record(at), &why_shared));
-                    let mut refusals = Vec::from_iter(batches.iter().flat_map(SourceBatch::refusals).chain(shared));
+                    let faults = Vec::from_iter(
+                        shared
+                            .iter()
+                            .map(|place| (place, &why_shared))
+                            .chain(findings.faults.iter().map(|(place, why)| (place, why)))
+                            .map(|(&(batch, at), why)| (batches[batch].record(at), why)),
+                    );
+                    let mut refusals = Vec::from_iter(batches.iter().flat_map(SourceBatch::refusals).chain(faults));
                     if !inflow.may_diverge {
                         check_no_divergence(
                             &refusals,
@@ -197,6 +231,31 @@ pub(crate) async fn run(
     stop(error, source, identity, recorder).await
 }
 
+/// Starts a reader on a thread of its own, as [`TopicReader::open`] describes.
+async fn open_reader(
+    source: &Connector,
+    inflow: &Inflow,
+    table: &Arc<Table>,
+    from: Option<Offsets>,
+    topic_id: Option<String>,
+    now: CommitTime,
+) -> Result<DedicatedThread<TopicReader>> {
+    let avro = RegistryClient::of(&source.endpoint)?
+        .map(|it| AvroTranscoder::new(it, &source.resource, table.clone(), inflow.envelope));
+    let source = source.clone();
+    let inflow = inflow.clone();
+    let table = table.clone();
+    DedicatedThread::start("kafka", move || TopicReader::open(&source, inflow, table, from, topic_id, avro, now)).await
+}
+
+fn has_several_sources(catalog: &Catalog, table: &Table) -> bool {
+    catalog
+        .connectors()
+        .filter(|it| matches!(&it.flow, Flow::KafkaSource(inflow) if inflow.table == table.name))
+        .count()
+        > 1
+}
+
 /// Ends an instance with the reader's `error`, and records it first if it says that the topic has lost records.
 async fn stop(
     error: Error,
@@ -230,9 +289,13 @@ async fn check_no_divergence(
         let copy = refused::write(refused_table, [record.refused(why)].into_iter(), now);
         recorder.commit_rows(serde_json::json!(identity).to_string(), vec![copy]).await?;
     }
+    let cure = match inflow.envelope {
+        Envelope::Debezium => NEW_SNAPSHOT,
+        Envelope::Json => "empty it and create the source again",
+    };
     let message = format!(
-        "the table may become wrong at offset {} of partition {}: {}; empty it and read a new snapshot with a new source, \
-         or set on_divergence = 'continue' and mend its rows",
+        "the table may become wrong at offset {} of partition {}: {}; {cure}, or set on_divergence = 'continue' and mend \
+         its rows",
         record.offset, record.partition, why.message
     );
     Err(Error::new(why.code, message))

@@ -9,6 +9,7 @@ use rdkafka::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::history::EventHistory;
 use crate::offsets::committed_note;
 
 /// How far a source has read.
@@ -24,6 +25,7 @@ pub(super) struct Offsets {
     pub added_at: BTreeMap<usize, WalPosition>,
     /// For each partition whose next records may have replaced ones that compaction removed unread, where those end.
     pub compacted_before: BTreeMap<usize, i64>,
+    pub history: EventHistory,
 }
 
 /// Where the commit before a change is in PostgreSQL's WAL, and where the change itself is. Transactions overlap in the
@@ -55,6 +57,7 @@ impl Offsets {
             caught_up_at: CommitTime(lines.next().unwrap_or("0").parse().expect(IS_VALID)),
             added_at: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
             compacted_before: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
+            history: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
         })
     }
 
@@ -64,7 +67,11 @@ impl Offsets {
         let last = serde_json::json!(self.last);
         let added_at = serde_json::json!(self.added_at);
         let compacted_before = serde_json::json!(self.compacted_before);
-        format!("{next}\n{last}\n{}\n{added_at}\n{compacted_before}", self.caught_up_at.0)
+        format!(
+            "{next}\n{last}\n{}\n{added_at}\n{compacted_before}\n{}",
+            self.caught_up_at.0,
+            serde_json::json!(self.history)
+        )
     }
 
     /// Moves `partition` past a `record`, and returns where it stood.

@@ -9,11 +9,17 @@ use std::sync::Arc;
 
 use deltaflow_catalog::Inflow;
 use deltaflow_log::Position;
-use deltaflow_model::{Op, Result, Table, Value};
+use deltaflow_model::{Op, Result, Table, Type, Value};
+use deltaflow_scalar::text;
+use itertools::Itertools;
 
+use super::SourceTables;
 use super::batch::SourceBatch;
-use super::held_rows::{Key, held_rows, values};
+use super::held_rows::{Key, held_rows, select, sql_name, values};
 use crate::context::ConnectorContext;
+use crate::offsets::limits_event_time;
+use crate::postgres::literal;
+use crate::refused;
 use crate::thread::offload;
 
 /// The latest row of each key that has a partial update, if it has a row and that is known.
@@ -25,12 +31,13 @@ pub(super) async fn complete(
     context: &ConnectorContext,
     head: &Position,
     inflow: &Inflow,
-    table: &Arc<Table>,
+    tables: &SourceTables,
     batches: Arc<Vec<SourceBatch>>,
 ) -> Result<Arc<Vec<SourceBatch>>> {
     if batches.iter().all(|batch| batch.partial_updates().next().is_none()) {
         return Ok(batches);
     }
+    let table = &tables.rows;
     let find_keys = {
         let inflow = inflow.clone();
         let table = table.clone();
@@ -45,6 +52,17 @@ pub(super) async fn complete(
     for row in held_rows(context, head, table, keys, (0..table.fields.len()).collect()).await? {
         latest.insert(table.key.iter().map(|&column| row[column].clone()).collect(), Some(row));
     }
+    // The table has an older row if the log has refused a record for its time, which does not stop the source.
+    if limits_event_time(table) {
+        let mut record_keys = Vec::new();
+        for (batch, updates) in batches.iter().zip(&updates) {
+            record_keys.extend(updates.iter().map(|(at, key)| (refused::text(batch.record(*at).key), key)));
+        }
+        let untimely = untimely_keys(context, head, &tables.refused, &record_keys).await?;
+        for (_, key) in record_keys.into_iter().filter(|(record_key, _)| untimely.contains(record_key)) {
+            latest.insert(key.clone(), None);
+        }
+    }
 
     let inflow = inflow.clone();
     let table = table.clone();
@@ -56,6 +74,24 @@ pub(super) async fn complete(
         Arc::new(batches)
     };
     offload(complete_all).await
+}
+
+/// Those of some records' `keys` that have a record which is `refused` as too late or too early.
+async fn untimely_keys(
+    context: &ConnectorContext,
+    head: &Position,
+    refused: &Table,
+    keys: &[(Value, &Key)],
+) -> Result<Vec<Value>> {
+    let texts =
+        keys.iter().filter(|(key, _)| *key != Value::Null).map(|(key, _)| text::to_string(key.as_ref(), Type::Text));
+    let list = texts.chain([String::new()]).map(|key| literal(&key)).join(", ");
+    let query = format!(
+        "SELECT DISTINCT key FROM {} WHERE code IN ('too_late', 'too_early') AND coalesce(key, '') IN ({list})",
+        sql_name(refused)
+    );
+    let found = select(context, head, &query).await?;
+    Ok((0..found.len()).map(|row| found.column(0).get(row).to_value()).collect())
 }
 
 /// The index and the key of each partial update of `batch`.

@@ -6,6 +6,7 @@
 //! were read from, so no batch is given once the topic has another id. A broker that has been restored from a copy keeps
 //! the id, so on each new connection the last record of each partition is read again, and must be the same.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::sync::Arc;
@@ -14,14 +15,18 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::{Connector, Envelope, Inflow};
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use rdkafka::Message;
+use rdkafka::message::BorrowedMessage;
 
-use super::batch::{RecordContext, Records, SourceBatch, SourceRecord};
+use super::batch::{RecordContext, Records, SourceBatch, SourceRecord, max_record_bytes};
 use super::compaction::CompactionWatch;
+use super::debezium::begins_snapshot;
+use super::gaps::RemovedRecords;
+use super::merge::{PartitionMerge, PolledRecord};
 use super::offsets::{Offsets, PartitionOffset, RecordDigest};
 use super::unreadable;
-use crate::kafka::client::{Consumer, Polled, describe_cleanup};
+use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Polled, describe_cleanup};
 use crate::kafka::headers::header;
-use crate::kafka::registry::AvroTranscoder;
+use crate::kafka::registry::{AvroTranscoder, RecordPart};
 
 const MAX_BATCH_RECORDS: usize = 5_000;
 const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -33,16 +38,27 @@ const GATHER_FOR: Duration = Duration::from_millis(8);
 /// How often a quiet topic yields an empty batch, which updates the source's lag.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
+/// The least time between two samples of the partitions' ends, for records that wait to be merged.
+const SAMPLE_PAUSE: Duration = Duration::from_millis(4);
 const OLD_KEY_HEADER: &CStr = c"__debezium.oldkey";
 /// The header by which the shipped configuration of Debezium says that its converter sends a null as null.
 const NULLS_KEPT_HEADER: &CStr = c"deltaflow-nulls-kept";
-const SETTINGS: [(&str, &str); 3] =
-    [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000"), ("debug", "topic,broker")];
+const SETTINGS: [(&str, &str); 4] = [
+    ("statistics.interval.ms", "500"),
+    ("topic.metadata.refresh.interval.ms", "5000"),
+    ("debug", "topic,broker,fetch"),
+    ("enable.partition.eof", "true"),
+];
 
 /// Reads and decodes a source's topic. Its methods block.
 pub(super) struct TopicReader {
     source: Connector,
-    consumer: Consumer,
+    consumer: Arc<Consumer>,
+    /// A client that asks for the partitions' ends, since the other's requests wait behind its fetches. This is `None`
+    /// if the order of the partitions does not matter to the table, whose records then pass by the merge.
+    sampler: Option<Consumer>,
+    sampled_at: Instant,
+    merge: PartitionMerge,
     /// The reader of the records' schemas, if they are in Avro.
     avro: Option<AvroTranscoder>,
     inflow: Inflow,
@@ -65,8 +81,9 @@ pub(super) struct TopicReader {
     /// Ranges of offsets that the broker deleted before they were read, or that cannot be read. The first batch whose
     /// offsets are past a range reports it as refused.
     lost: Vec<(SourceRecord<'static>, Error)>,
-    /// This is `None` if the table takes no deletes, since compaction then removes nothing that it needs.
+    /// This is `None` if the table takes no deletes. It then needs every record, and those that are `removed` are noted.
     compaction: Option<CompactionWatch>,
+    removed: RemovedRecords,
 }
 
 impl TopicReader {
@@ -78,15 +95,23 @@ impl TopicReader {
         table: Arc<Table>,
         from: Option<Offsets>,
         topic_id: Option<String>,
-        avro: Option<AvroTranscoder>,
+        mut avro: Option<AvroTranscoder>,
         now: CommitTime,
     ) -> Result<Self> {
         let consumer = Consumer::new(source, &SETTINGS)?;
         let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
-        let start = if inflow.starts_at_end { &ends } else { &firsts };
+        let mut start = if inflow.starts_at_end { ends.clone() } else { firsts.clone() };
+        // Debezium's events make up a table only from their very beginning, or from that of a snapshot.
+        if from.is_none() && inflow.envelope == Envelope::Debezium && !inflow.starts_at_end {
+            for (partition, first) in start.iter_mut().enumerate() {
+                if *first > 0 && !snapshot_begins_at(source, partition, *first, avro.as_mut(), &table)? {
+                    *first = 0;
+                }
+            }
+        }
         // A new source needs no tombstone that goes sooner than one written now, as the row of that has gone already.
-        let Offsets { mut next, mut last, caught_up_at, added_at, compacted_before } =
-            from.unwrap_or_else(|| Offsets { next: start.clone(), caught_up_at: now, ..Offsets::default() });
+        let Offsets { mut next, mut last, caught_up_at, added_at, compacted_before, .. } =
+            from.unwrap_or_else(|| Offsets { next: start, caught_up_at: now, ..Offsets::default() });
         next.resize(next.len().max(ends.len()), 0);
         let mut lost = Vec::new();
         for (partition, next) in next.iter_mut().enumerate() {
@@ -108,14 +133,21 @@ impl TopicReader {
             }
         }
         last.retain(|&partition, last| last.0 >= firsts[partition]);
-        let offsets = Offsets { next, last, caught_up_at, added_at, compacted_before };
+        let offsets = Offsets { next, last, caught_up_at, added_at, compacted_before, ..Offsets::default() };
         let takes_deletes = !table.key.is_empty() && !table.append_only;
         let cleanup = takes_deletes.then(|| describe_cleanup(source)).transpose()?;
         consumer.follow((0..offsets.next.len()).map(|partition| (partition, offsets.start_of(partition))))?;
         let compaction = cleanup.map(|cleanup| CompactionWatch::new(cleanup, now, ends.clone(), &offsets));
+        let mut merge = PartitionMerge::default();
+        merge.sample(&ends);
+        offsets.next.iter().enumerate().for_each(|(partition, &next)| merge.reach(partition, next));
         Ok(Self {
             source: source.clone(),
-            consumer,
+            consumer: Arc::new(consumer),
+            sampler: takes_deletes.then(|| Consumer::new(source, &[])).transpose()?,
+            sampled_at: Instant::now(),
+            merge,
+            removed: RemovedRecords::default(),
             avro,
             inflow,
             max_records: MAX_BATCH_RECORDS.min(MAX_BATCH_CELLS.div_ceil(table.fields.len().max(1))),
@@ -159,6 +191,7 @@ impl TopicReader {
     }
 
     fn watch_compaction(&mut self, now: CommitTime) -> Result<()> {
+        self.lost.extend(self.removed.take());
         let Some(compaction) = &mut self.compaction else { return Ok(()) };
         self.lost.extend(compaction.take_doubtful_gaps(self.offsets.caught_up_at, now));
         if compaction.needs_sample(now) {
@@ -183,6 +216,7 @@ impl TopicReader {
     }
 
     fn gather(&mut self) -> Result<Records> {
+        let consumer = self.consumer.clone();
         let mut records = Records::default();
         let mut failure = None;
         let mut until = Instant::now() + IDLE_WAIT;
@@ -190,74 +224,144 @@ impl TopicReader {
             && records.bytes() < MAX_BATCH_BYTES
             && let Some(wait) = until.checked_duration_since(Instant::now())
         {
-            let polled = self.consumer.poll_batches(wait)?;
-            if self.consumer.take_disconnection() {
+            if records.len() > 0 && wait > GATHER_FOR {
+                until = Instant::now() + GATHER_FOR;
+                continue;
+            }
+            if let Some(record) = self.merge.pop() {
+                self.throttle(record.partition)?;
+                self.take(record, &mut records)?;
+                continue;
+            }
+            let is_merging = !self.merge.is_empty();
+            if is_merging && self.sampled_at.elapsed() >= SAMPLE_PAUSE {
+                self.sample_for_merge()?;
+                continue;
+            }
+            let polled = consumer.poll_batches(if is_merging { wait.min(SAMPLE_PAUSE) } else { wait })?;
+            if consumer.take_disconnection() {
                 // What has just been polled comes again.
                 for partition in 0..self.offsets.next.len() {
-                    self.consumer.seek(partition, self.offsets.start_of(partition))?;
+                    self.merge.rewind(partition, self.offsets.next[partition]);
+                    self.throttle(partition)?;
+                    consumer.seek(partition, self.offsets.start_of(partition))?;
                 }
                 self.unconfirmed = self.offsets.last.keys().copied().collect();
                 continue;
             }
-            let message = match polled {
-                Ok(Polled::Record(message)) => message,
-                Ok(_) => continue,
+            match polled {
+                Ok(Polled::Record(message)) if self.sampler.is_some() => {
+                    self.merge.push(self.describe(&message));
+                    self.throttle(message.partition() as usize)?;
+                }
+                Ok(Polled::Record(message)) => self.take(self.describe(&message), &mut records)?,
+                Ok(Polled::EndOf(partition)) => self.merge.reach_end(partition),
+                Ok(Polled::Nothing) => {}
                 Err(batch) => {
                     failure = Some(batch);
                     break;
                 }
-            };
-            let partition = message.partition() as usize;
-            let offset = message.offset();
-            let digest = RecordDigest::of(&message);
-            let is_unconfirmed = self.unconfirmed.remove(&partition);
-            if let Some(&last) = self.offsets.last.get(&partition)
-                && (last.0..self.offsets.next[partition]).contains(&offset)
-            {
-                if digest == last {
-                    continue;
-                }
-                let error = self.consumer.failure(format_args!(
-                    "partition {partition} has another record at offset {offset} than it had; drop the source and \
-                     create it again"
-                ));
-                return Err(Error::new(Code::HistoryGone, error.message));
-            }
-            if is_unconfirmed {
-                self.check_last_record_was_removed(partition)?;
-            }
-            if records.len() == 0 {
-                // The first record settles which topic is being read, so that a batch never has records of two.
-                self.topic_id = self.topic_id.take().or_else(|| self.consumer.topic_id());
-                until = Instant::now() + GATHER_FOR;
-            }
-            // The client rewinds by itself if a new leader has fewer records than the old leader had.
-            if offset < self.offsets.next[partition] {
-                return Err(self.consumer.failure(format_args!("partition {partition} went back to offset {offset}")));
-            }
-            let mut context = RecordContext::default();
-            if let Some(compaction) = &mut self.compaction {
-                compaction.skip(partition, self.offsets.next[partition]..offset, self.ends[partition]);
-                context.may_follow_compaction = compaction.may_follow_compaction(partition, offset);
-            }
-            context.has_old_key =
-                self.inflow.envelope == Envelope::Debezium && header(&message, OLD_KEY_HEADER).is_some();
-            context.keeps_nulls =
-                self.inflow.envelope == Envelope::Debezium && header(&message, NULLS_KEPT_HEADER).is_some();
-            self.before_waiting.push(self.offsets.advance(partition, digest));
-            let record = SourceRecord { partition, offset, key: message.key(), value: message.payload(), context };
-            match &mut self.avro {
-                Some(avro) => records.push_avro(record, avro, &self.inflow, &self.table)?,
-                None => records.push(record),
             }
         }
-        if let Some(failure) = failure
-            && !self.refuse_unreadable_batches()?
-            && !self.forget_unreadable_records(failure.first_offset)?
-        {
-            return Err(failure.error);
+        if let Some(failure) = failure {
+            // The unreadable batch is looked for just after the offsets.
+            while let Some(record) = self.merge.pop_at_once() {
+                self.throttle(record.partition)?;
+                self.take(record, &mut records)?;
+            }
+            if !self.refuse_unreadable_batches()? && !self.forget_unreadable_records(failure.first_offset)? {
+                return Err(failure.error);
+            }
         }
         Ok(records)
+    }
+
+    fn describe<'a>(&self, message: &'a BorrowedMessage<'_>) -> PolledRecord<'a> {
+        let has = |name| self.inflow.envelope == Envelope::Debezium && header(message, name).is_some();
+        PolledRecord {
+            partition: message.partition() as usize,
+            digest: RecordDigest::of(message),
+            timestamp_ms: message.timestamp().to_millis().unwrap_or_default(),
+            parts: [message.key(), message.payload()].map(|part| part.map(Cow::Borrowed)),
+            context: RecordContext {
+                has_old_key: has(OLD_KEY_HEADER),
+                keeps_nulls: has(NULLS_KEPT_HEADER),
+                ..RecordContext::default()
+            },
+        }
+    }
+
+    /// Moves the offsets past a record and adds it to `records`, unless it has only come again to be compared.
+    fn take(&mut self, record: PolledRecord<'_>, records: &mut Records) -> Result<()> {
+        let PolledRecord { partition, digest, parts: [key, value], mut context, .. } = record;
+        let offset = digest.0;
+        let is_unconfirmed = self.unconfirmed.remove(&partition);
+        if let Some(&last) = self.offsets.last.get(&partition)
+            && (last.0..self.offsets.next[partition]).contains(&offset)
+        {
+            if digest == last {
+                return Ok(());
+            }
+            let error = self.consumer.failure(format_args!(
+                "partition {partition} has another record at offset {offset} than it had; drop the source and create it \
+                 again"
+            ));
+            return Err(Error::new(Code::HistoryGone, error.message));
+        }
+        if is_unconfirmed {
+            self.check_last_record_was_removed(partition)?;
+        }
+        if records.len() == 0 {
+            // The first record settles which topic is being read, so that a batch never has records of two.
+            self.topic_id = self.topic_id.take().or_else(|| self.consumer.topic_id());
+        }
+        // The client rewinds by itself if a new leader has fewer records than the old leader had.
+        if offset < self.offsets.next[partition] {
+            return Err(self.consumer.failure(format_args!("partition {partition} went back to offset {offset}")));
+        }
+        self.skip_to(partition, offset)?;
+        context.may_follow_compaction =
+            self.compaction.as_ref().is_some_and(|compaction| compaction.may_follow_compaction(partition, offset));
+        self.before_waiting.push(self.offsets.advance(partition, digest));
+        let record = SourceRecord { partition, offset, key: key.as_deref(), value: value.as_deref(), context };
+        match &mut self.avro {
+            Some(avro) => records.push_avro(record, avro, &self.inflow, &self.table)?,
+            None => records.push(record),
+        }
+        Ok(())
+    }
+
+    /// Moves a `partition` on to `offset`, past offsets that have given no record.
+    fn skip_to(&mut self, partition: usize, offset: i64) -> Result<()> {
+        let gap = self.offsets.next[partition]..offset;
+        if gap.is_empty() {
+            return Ok(());
+        }
+        if !self.consumer.fetches().are_occupied(partition, &gap) {
+            match &mut self.compaction {
+                Some(compaction) => compaction.skip(partition, gap, self.ends[partition]),
+                None => self.removed.examine(&self.source, &self.consumer, partition, gap)?,
+            }
+        }
+        self.offsets.next[partition] = offset;
+        Ok(())
+    }
+
+    /// Pauses a `partition` that has run far ahead of the others, or resumes it.
+    fn throttle(&mut self, partition: usize) -> Result<()> {
+        self.merge.pause_change(partition).map_or(Ok(()), |is_paused| self.consumer.set_paused(partition, is_paused))
+    }
+
+    /// Tells the merge how far the partitions have been read, and where they end if it needs that.
+    fn sample_for_merge(&mut self) -> Result<()> {
+        self.consumer.positions()?.into_iter().for_each(|(partition, position)| self.merge.reach(partition, position));
+        if let Some(sampler) = self.sampler.as_ref().filter(|_| self.merge.needs_sample()) {
+            let ends = sampler.fetch_ends()?;
+            self.merge.sample(&ends);
+            self.note_ends(ends.into_iter().enumerate())?;
+        }
+        self.sampled_at = Instant::now();
+        Ok(())
     }
 
     /// Fails with `HistoryGone` if the last record of a `partition`, which has not come again, cannot have been removed by
@@ -305,6 +409,7 @@ impl TopicReader {
                 let record = SourceRecord { partition, offset: *next, ..SourceRecord::default() };
                 self.lost.push((record, Error::new(Code::TooLarge, why)));
                 self.consumer.seek(partition, after)?;
+                self.merge.reach(partition, after);
                 self.offsets.last.remove(&partition);
                 *next = after;
             }
@@ -316,12 +421,16 @@ impl TopicReader {
     fn refresh_partitions(&mut self) -> Result<()> {
         self.refreshed_at = Instant::now();
         for (partition, position) in self.consumer.positions()? {
-            if let Some(compaction) = &mut self.compaction {
-                compaction.skip(partition, self.offsets.next[partition]..position, self.ends[partition]);
+            if !self.merge.holds(partition) {
+                self.skip_to(partition, position)?;
             }
-            self.offsets.next[partition] = self.offsets.next[partition].max(position);
         }
-        for (partition, end) in self.consumer.ends() {
+        self.consumer.fetches().forget_before(&self.offsets.next);
+        self.note_ends(self.consumer.ends())
+    }
+
+    fn note_ends(&mut self, ends: impl IntoIterator<Item = (usize, i64)>) -> Result<()> {
+        for (partition, end) in ends {
             if partition == self.offsets.next.len() {
                 self.consumer.follow([(partition, 0)])?;
                 self.offsets.next.push(0);
@@ -331,4 +440,25 @@ impl TopicReader {
         }
         Ok(())
     }
+}
+
+/// Whether the record at `offset` of a `partition` is the first of a snapshot.
+fn snapshot_begins_at(
+    source: &Connector,
+    partition: usize,
+    offset: i64,
+    avro: Option<&mut AvroTranscoder>,
+    table: &Table,
+) -> Result<bool> {
+    let consumer = Consumer::new(source, &[("enable.partition.eof", "true"), ("queued.min.messages", "1")])?;
+    consumer.follow([(partition, offset)])?;
+    let value = match consumer.poll(BROKER_TIMEOUT)? {
+        Polled::Record(record) => record.payload().unwrap_or_default().to_vec(),
+        Polled::EndOf(_) => return Ok(false),
+        Polled::Nothing => return Err(consumer.failure("it timed out")),
+    };
+    Ok(begins_snapshot(&match avro {
+        Some(avro) => avro.transcode(RecordPart::Value, &value, max_record_bytes(table))?.unwrap_or_default(),
+        None => value,
+    }))
 }

@@ -22,7 +22,7 @@ use crate::thread::offload;
 const KEYS_PER_LOOKUP: usize = 4_000;
 
 /// The index of a batch, and that of a record in it.
-type RecordPlace = (usize, u32);
+pub(super) type RecordPlace = (usize, u32);
 
 /// Tells new creates from those that Debezium repeats after a crash, by how far each partition has come.
 #[derive(Clone, Default)]

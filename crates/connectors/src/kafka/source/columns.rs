@@ -1,0 +1,125 @@
+//! Compares the columns of each change event with those of the events before it.
+//!
+//! A database sends no event for the rows that `ALTER TABLE` changes, so the next event's schema is the only sign of it.
+//!
+//! Invariant: an event is reported if it shows that a column of the table here may differ in rows that no event will mend.
+
+use std::sync::Arc;
+
+use deltaflow_codec::decode::folded_name;
+use deltaflow_model::Table;
+use serde::{Deserialize, Serialize};
+
+/// What an event says of one column upstream. Texts are kept as hashes, since every commit stores them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct EventColumn {
+    pub name: String,
+    /// Its type in the event's schema, and its type in the database, if the event gives them.
+    pub types: [Option<u32>; 2],
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub labels: Vec<u32>,
+    pub is_key: bool,
+    /// Whether it has a default or cannot be null, so that adding it gives every row a value.
+    #[serde(skip)]
+    pub fills_rows: bool,
+}
+
+/// The columns of one event.
+#[derive(Clone)]
+pub(super) struct EventColumns {
+    /// Consecutive events share this.
+    pub declared: Arc<[EventColumn]>,
+    /// Whether each column has a value before the change, and after it.
+    pub has_values: Vec<[bool; 2]>,
+}
+
+/// The columns that the events of one upstream table have had so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct KnownColumns {
+    columns: Vec<EventColumn>,
+    /// For each that the table here lacked at the last event, whether it has had a value.
+    left_out: Vec<Option<bool>>,
+    /// When the event that last changed them was committed upstream. An earlier event may still be repeated.
+    changed_ms: u64,
+}
+
+impl KnownColumns {
+    /// Takes the columns of an `event`, and returns what is wrong with `table` from then on. An event that
+    /// `begins_snapshot` is followed by every row, which mends all but a column that is gone.
+    pub(super) fn compare(
+        &mut self,
+        event: &EventColumns,
+        committed_ms: Option<u64>,
+        begins_snapshot: bool,
+        table: &Table,
+    ) -> Option<String> {
+        let names = Vec::from_iter(table.fields.iter().map(|field| folded_name(&field.name)));
+        let is_stored = |column: &EventColumn| names.contains(&folded_name(&column.name));
+        let is_gone = |old: &&EventColumn| is_stored(old) && position(&event.declared, old).is_none();
+        let gone = self.columns.iter().find(is_gone).map(|old| (old, "has been dropped or renamed upstream"));
+        let mut stored = event.declared.iter().zip(&event.has_values).filter(|(column, _)| is_stored(column));
+        let is_compared = !begins_snapshot && !self.columns.is_empty();
+        let changed = stored.find_map(|(new, &[had_value, _])| Some((new, self.change_to(new, had_value)?)));
+
+        let key = Vec::from_iter(event.declared.iter().filter(|column| column.is_key));
+        let is_key_here = |column: &EventColumn| table.key.iter().any(|&at| names[at] == folded_name(&column.name));
+        let is_wider = key.iter().filter(|column| is_key_here(column)).count() == table.key.len();
+        let has_joined =
+            |column| is_compared && position(&self.columns, column).is_none_or(|at| !self.columns[at].is_key);
+        let unkeyed = key.iter().find(|column| !is_key_here(column) && (is_wider || has_joined(column)));
+        let unkeyed = unkeyed.map(|&column| (column, "is in the key upstream, and not in the primary key here"));
+
+        let fault = gone.or(changed.filter(|_| is_compared)).or(unkeyed);
+        let fault = fault.map(|(column, what)| format!("column \"{}\" {what}", column.name));
+
+        let has_had_values = |column: &EventColumn| {
+            let known = position(&self.columns, column).filter(|_| is_compared);
+            column.fills_rows || known.is_some_and(|at| self.left_out[at] != Some(false))
+        };
+        self.left_out = event.declared.iter().map(|it| (!is_stored(it)).then(|| has_had_values(it))).collect();
+        if !is_compared {
+            self.changed_ms = 0;
+        } else if self.columns.len() != event.declared.len() {
+            self.changed_ms = committed_ms.unwrap_or(0);
+        }
+        self.columns = event.declared.to_vec();
+        fault
+    }
+
+    /// Whether an event that was committed at this time has the columns from before their last change.
+    pub(super) fn are_later_than(&self, committed_ms: u64) -> bool {
+        committed_ms < self.changed_ms
+    }
+
+    /// Notes the values that are left out of an `event`, whose columns are those that were last compared.
+    pub(super) fn note_values(&mut self, event: &EventColumns) {
+        for (left_out, &[had_value, has_value]) in self.left_out.iter_mut().zip(&event.has_values) {
+            *left_out = left_out.map(|has_had_values| has_had_values || had_value || has_value);
+        }
+    }
+
+    fn change_to(&self, new: &EventColumn, had_value: bool) -> Option<&'static str> {
+        let Some(at) = position(&self.columns, new) else {
+            return (new.fills_rows || had_value)
+                .then_some("has been added upstream with values for the existing rows");
+        };
+        let old = &self.columns[at];
+        if old.types.iter().zip(new.types).any(|(old, new)| old.zip(new).is_some_and(|(old, new)| old != new)) {
+            Some("has been given another type upstream, which may have changed the existing rows")
+        } else if !new.labels.is_empty()
+            && old.labels != new.labels
+            && old.labels.iter().any(|it| !new.labels.contains(it))
+        {
+            Some("has had a label renamed upstream")
+        } else {
+            (self.left_out[at] == Some(true)).then_some("was added here after events had given it values")
+        }
+    }
+}
+
+fn position(columns: &[EventColumn], wanted: &EventColumn) -> Option<usize> {
+    columns.iter().position(|column| column.name == wanted.name).or_else(|| {
+        let name = folded_name(&wanted.name);
+        columns.iter().position(|column| folded_name(&column.name) == name)
+    })
+}

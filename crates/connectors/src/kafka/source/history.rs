@@ -1,0 +1,171 @@
+//! Follows what Debezium's events say beyond their own rows: the snapshot that they belong to, their version, and the
+//! columns of their table.
+//!
+//! Invariant: the history is committed with the offsets, so a source that starts again comes to the same conclusions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Table};
+use serde::{Deserialize, Serialize};
+
+use super::batch::SourceBatch;
+use super::columns::{EventColumn, EventColumns, KnownColumns};
+use super::held_rows::key_hash;
+use super::shared_keys::RecordPlace;
+use super::versions::{EventVersion, RecentVersions};
+use crate::refused::bad;
+
+/// The most upstream tables of one topic whose columns are compared. Each adds a kilobyte or two to every commit.
+const MAX_COMPARED_TABLES: usize = 64;
+
+/// What one change event says of where it comes from.
+#[derive(Clone)]
+pub(super) struct EventFacts {
+    /// A hash of the name of its table upstream.
+    pub table: u32,
+    pub committed_ms: Option<u64>,
+    pub version: Option<EventVersion>,
+    pub read: Option<SnapshotRead>,
+    pub columns: Option<EventColumns>,
+}
+
+/// The place of an event in a snapshot of its whole table.
+#[derive(Clone, Copy)]
+pub(super) struct SnapshotRead {
+    /// A hash of the position upstream at which the snapshot was taken.
+    pub snapshot: u64,
+    pub is_first: bool,
+    pub is_last: bool,
+}
+
+/// What the events up to some offsets have said.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct EventHistory {
+    /// The latest snapshot of each upstream table that has had an event.
+    snapshots: BTreeMap<u32, Option<u64>>,
+    columns: BTreeMap<u32, KnownColumns>,
+    pub replacement: Option<RowReplacement>,
+}
+
+/// A snapshot that has begun, at whose end the rows that it lacks must go.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RowReplacement {
+    /// The first offset since its beginning, for each partition that has had a record.
+    pub from: BTreeMap<usize, i64>,
+    has_first: bool,
+    has_last: bool,
+    /// Whether its one read so far is marked as the first, as the only row of the first of several tables is.
+    is_only_first: bool,
+}
+
+/// What was found in the batches of one commit.
+#[derive(Default)]
+pub(super) struct EventFindings {
+    /// The events from which on the table may be wrong.
+    pub faults: Vec<(RecordPlace, Error)>,
+    pub outdated: Vec<RecordPlace>,
+    /// Whether the snapshot that is under way began with the commit's first record.
+    pub begins_with_snapshot: bool,
+}
+
+impl EventHistory {
+    /// Follows the events of `batches`. A `table` that `is_shared` gets rows from other sources too.
+    pub(super) fn follow(
+        &mut self,
+        batches: &[SourceBatch],
+        versions: &mut RecentVersions,
+        table: &Table,
+        is_shared: bool,
+    ) -> EventFindings {
+        let mut findings = EventFindings::default();
+        let mut compared: Option<(u32, &Arc<[EventColumn]>)> = None;
+        let mut is_first_record = true;
+        for (index, batch) in batches.iter().enumerate() {
+            let mut keys = vec![None; batch.received as usize];
+            for run in &batch.runs {
+                run.records
+                    .iter()
+                    .enumerate()
+                    .for_each(|(row, &at)| keys[at as usize] = Some(key_hash(&run.rows, row, &table.key)));
+            }
+            for (at, key) in (0..).zip(keys) {
+                let record = batch.record(at);
+                let is_compacted = record.context.may_follow_compaction;
+                let key = key.or_else(|| batch.partial_keys.get(&at).copied());
+                let mut is_outdated =
+                    record.value.is_none() && key.is_some_and(|key| versions.is_tombstone_outdated(key, is_compacted));
+                if let Some(facts) = batch.facts.get(&at) {
+                    let is_known = self.snapshots.contains_key(&facts.table);
+                    let begins_snapshot = self.follow_snapshot(facts, is_compacted);
+                    if begins_snapshot {
+                        *versions = RecentVersions::default();
+                        findings.begins_with_snapshot = is_first_record;
+                    }
+                    if is_shared || self.snapshots.len() > 1 {
+                        self.replacement = None;
+                        findings.faults.extend((begins_snapshot && is_known).then(|| ((index, at), cannot_replace())));
+                    } else if let Some((key, version)) = key.zip(facts.version) {
+                        is_outdated = versions.is_outdated(key, version);
+                    }
+
+                    let has_room = self.columns.len() < MAX_COMPARED_TABLES || self.columns.contains_key(&facts.table);
+                    if let Some(event) = facts.columns.as_ref().filter(|_| has_room) {
+                        let known = self.columns.entry(facts.table).or_default();
+                        if begins_snapshot || !facts.committed_ms.is_some_and(|ms| known.are_later_than(ms)) {
+                            let last = compared.replace((facts.table, &event.declared));
+                            let is_same =
+                                last.is_some_and(|it| it.0 == facts.table && Arc::ptr_eq(it.1, &event.declared));
+                            if begins_snapshot || !is_same {
+                                let fault = known.compare(event, facts.committed_ms, begins_snapshot, table);
+                                findings.faults.extend(fault.map(|fault| ((index, at), bad(fault))));
+                            }
+                            known.note_values(event);
+                        }
+                    }
+                }
+                findings.outdated.extend(is_outdated.then_some((index, at)));
+                if let Some(replacement) = &mut self.replacement {
+                    replacement.from.entry(record.partition).or_insert(record.offset);
+                }
+                is_first_record = false;
+            }
+        }
+        findings
+    }
+
+    /// Notes an event's place in a snapshot, and returns whether it is the first to come of a new one. If it
+    /// `may_follow_compaction`, the event that marked the snapshot's beginning or end may have been removed.
+    fn follow_snapshot(&mut self, facts: &EventFacts, may_follow_compaction: bool) -> bool {
+        let latest = self.snapshots.entry(facts.table).or_default();
+        let begins = facts.read.is_some_and(|read| latest.replace(read.snapshot) != Some(read.snapshot));
+        if begins {
+            self.replacement = Some(RowReplacement::default());
+        }
+        match (&mut self.replacement, facts.read) {
+            (Some(replacement), Some(read)) => {
+                // The only row of a table is marked as its last.
+                replacement.has_first |= read.is_first || begins && read.is_last || may_follow_compaction;
+                replacement.has_last |= read.is_last;
+                replacement.is_only_first = begins && read.is_first;
+            }
+            (Some(replacement), None) => replacement.has_last |= may_follow_compaction || replacement.is_only_first,
+            (None, _) => {}
+        }
+        begins
+    }
+}
+
+impl RowReplacement {
+    /// Whether the snapshot has been read from its beginning to its end.
+    pub(super) fn is_due(&self) -> bool {
+        self.has_first && self.has_last
+    }
+}
+
+fn cannot_replace() -> Error {
+    let message = "Debezium has taken another snapshot, and the rows that it lacks cannot be told from those of the \
+        table's other sources or upstream tables; give each of those a table of its own";
+    Error::new(Code::NotSupported, message)
+}
