@@ -35,4 +35,4 @@ pub use context::{ConnectorContext, RowCounters};
 #[cfg(feature = "kafka")]
 pub use kafka::limits::KafkaLimits;
 pub use runner::serve;
-pub use status::{ConnectorStatus, list};
+pub use status::{ConnectorStatus, list, stale_among};

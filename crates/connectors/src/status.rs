@@ -1,6 +1,8 @@
 //! The status of each connector. It is read from the log, so every gateway reports the same.
 
-use deltaflow_catalog::{Catalog, Connector, ConnectorKind};
+use std::collections::BTreeSet;
+
+use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Item};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Field, Value};
 
@@ -58,6 +60,19 @@ impl ConnectorStatus {
     pub fn is_stalled(&self) -> bool {
         !matches!(self.state, ConnectorState::Snapshotting | ConnectorState::Running | ConnectorState::Paused)
     }
+}
+
+/// Those of the tables and views with these `names` that get rows from a source which is failing at `position`.
+pub fn stale_among<'a>(position: &Position, names: impl IntoIterator<Item = &'a String>) -> Vec<&'a String> {
+    let catalog = &position.catalog;
+    let sources = catalog.connectors().filter(|connector| connector.kind() == ConnectorKind::Source);
+    let failing = sources.filter(|source| ConnectorStatus::of(source, position).error().is_some());
+    let stopped = BTreeSet::from_iter(failing.flat_map(|source| source.relations()));
+    let is_stale = |name: &&String| match catalog.get(name) {
+        Some(Item::View(view)) => catalog.tables_read_by(view).iter().any(|table| stopped.contains(&*table.name)),
+        _ => stopped.contains(name.as_str()),
+    };
+    if stopped.is_empty() { Vec::new() } else { names.into_iter().filter(is_stale).collect() }
 }
 
 /// Returns the rows of `SHOW SOURCES` or `SHOW SINKS`, whose `fields` come from the binder.

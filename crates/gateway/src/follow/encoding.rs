@@ -42,6 +42,8 @@ pub(crate) struct CompleteLine {
     pub sealed: Option<i64>,
     /// In the first such line of a subscription to all views, those that it leaves out.
     pub suspended: Vec<String>,
+    /// Whether a source of the views' rows is failing.
+    pub is_stale: bool,
 }
 
 /// The encodings that subscribers share.

@@ -534,8 +534,13 @@ impl ViewFollower {
         let mut out = Vec::with_capacity(LINE_BYTES);
         let answer = self.live.as_ref().map_or(self.history_id, |cursor| cursor.answer_id());
         let position = ResumePoint { time, answer: Some(answer) };
-        self.encoding
-            .complete(CompleteLine { position, sealed, suspended: std::mem::take(&mut self.suspended) }, &mut out);
+        // A query's view is not in the catalog.
+        let read = self.views.iter().flat_map(|view| &view.dependencies);
+        let is_stale = !deltaflow_connectors::stale_among(&self.gateway.writer.latest(), read).is_empty();
+        self.encoding.complete(
+            CompleteLine { position, sealed, is_stale, suspended: std::mem::take(&mut self.suspended) },
+            &mut out,
+        );
         Ok(out.into())
     }
 }

@@ -86,7 +86,7 @@ pub(super) async fn view(
         let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read);
         match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
-            page => return options.respond(&gateway, &caller, page.map_err(HttpFailure::of_view)?).await,
+            page => return options.respond(&gateway, &caller, &name, page.map_err(HttpFailure::of_view)?).await,
         }
     }
 }
@@ -120,7 +120,7 @@ pub(super) async fn table(
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             // A role that may not send SQL is refused if the index went with its table, as it does in a `TRUNCATE`.
             Err(error) if error.code == Code::Forbidden && is_gone(&gateway, table.id, freshness).await? => {}
-            page => return options.respond(&gateway, &caller, page?).await,
+            page => return options.respond(&gateway, &caller, &name, page?).await,
         }
     }
 }
@@ -221,11 +221,19 @@ impl ReadOptions {
         gateway.decode(caller, sent_bytes, QUICK_FILTER_BYTES, move |quota| resolve(&request, quota)).await
     }
 
-    async fn respond(&self, gateway: &Gateway, caller: &Principal, page: RowsPage) -> Result<Response, HttpFailure> {
+    async fn respond(
+        &self,
+        gateway: &Gateway,
+        caller: &Principal,
+        name: &str,
+        page: RowsPage,
+    ) -> Result<Response, HttpFailure> {
         let rows = &page.answer.rows;
         let room = (gateway.room_to_send(caller, rows)?, gateway.reader_account(caller).admit_answer(rows)?);
         let next = self.request.limit.map(|_| ("next", page.next.map(|cursor| cursor.encode()).into()));
-        Ok(answer::respond(page.answer, next, self.bigints, room).await?)
+        let is_stale = !deltaflow_connectors::stale_among(&gateway.writer.latest(), [&name.to_owned()]).is_empty();
+        let extra = next.into_iter().chain(is_stale.then(|| ("stale", true.into())));
+        Ok(answer::respond(page.answer, extra, self.bigints, room).await?)
     }
 }
 

@@ -241,7 +241,7 @@ impl LineEncoding for JsonLines {
         self.end_line(out);
     }
 
-    fn complete(&self, CompleteLine { position, sealed, suspended }: CompleteLine, out: &mut Vec<u8>) {
+    fn complete(&self, CompleteLine { position, sealed, suspended, is_stale }: CompleteLine, out: &mut Vec<u8>) {
         #[derive(Serialize)]
         struct Complete {
             complete: CommitTime,
@@ -250,12 +250,16 @@ impl LineEncoding for JsonLines {
             position: Option<String>,
             #[serde(skip_serializing_if = "Vec::is_empty")]
             suspended: Vec<String>,
+            #[serde(skip_serializing_if = "std::ops::Not::not")]
+            stale: bool,
         }
         let id = ResumePoint { answer: position.answer.filter(|_| self.positions), ..position };
         if self.events {
             writeln!(out, "id: {id}").expect("a vector takes any bytes");
         }
         let position = self.positions.then(|| id.to_string());
-        self.line(out, |out| json::any(&Complete { complete: id.time, sealed, position, suspended }, out));
+        self.line(out, |out| {
+            json::any(&Complete { stale: is_stale, complete: id.time, sealed, position, suspended }, out)
+        });
     }
 }

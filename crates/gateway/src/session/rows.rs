@@ -101,6 +101,7 @@ impl SqlSession {
             }
             _ => unreachable!("the statement touches no rows"),
         };
+        self.warn_of_stopped_sources(&mentions);
         if matters {
             self.transaction.note_basis(mentions.into_iter().chain(target).collect(), &lookups);
             let told = if is_told { Some(outcome.digest().await?) } else { None };
@@ -108,6 +109,16 @@ impl SqlSession {
             self.transaction.note(Step::Read { call: call.clone(), invocation, told })?;
         }
         Ok(outcome)
+    }
+
+    /// Gives a notice for each of the tables and views with these `names` whose source is failing.
+    fn warn_of_stopped_sources(&mut self, names: &BTreeSet<String>) {
+        for name in deltaflow_connectors::stale_among(&self.gateway.writer.latest(), names) {
+            let message = format!("\"{name}\" may be out of date, since a source of its rows is failing");
+            if self.notices.iter().all(|notice| notice.message != message) {
+                self.notices.push(SqlNotice { message, hint: "SHOW SOURCES says why." });
+            }
+        }
     }
 
     /// Adds a read to the read set if it belongs there, and returns whether it must be repeated if the transaction runs

@@ -4,6 +4,7 @@ mod broker;
 mod debezium;
 mod final_windows;
 mod formats;
+mod history;
 mod sinks;
 mod sources;
 mod strikes;

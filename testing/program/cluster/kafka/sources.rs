@@ -297,6 +297,8 @@ async fn a_change_of_key_is_applied_if_its_large_column_has_been_dropped_upstrea
     producer.flush();
     let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
     engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
+    engine.sql.fails_with("s", "column \"floats\" has been dropped").await;
+    engine.sql.run("ALTER SOURCE s SET (on_divergence = 'continue')").await;
     engine.sql.shows("s", |line| line["offsets"][0] == 3).await;
     assert_eq!(engine.sql.rows("TABLE t").await, json!([[2, null]]));
 }

@@ -19,9 +19,12 @@ use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use super::progress::SinkProgress;
 use super::records::{Change, KafkaMark, SinkTransaction};
 use super::replay;
-use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Context, connect, count_partitions};
+use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Context, connect, count_partitions, describe_topic};
 
 const COUNT_PARTITIONS_EVERY: Duration = Duration::from_secs(10);
+/// The client's own default for the size of a batch, and the Java client's, which serves if the topic's limit is unknown.
+const MAX_BATCH_BYTES: usize = 1_000_000;
+const CAUTIOUS_BATCH_BYTES: usize = 16 << 10;
 const GONE_BACK: &str = "it has lost records, as it does if it is made again";
 /// How often the producer is polled while we wait for the broker. The client's own `flush` sleeps for 100 ms at a time.
 const POLL: Duration = Duration::from_millis(1);
@@ -56,7 +59,14 @@ impl TopicProducer {
         Self::fence(sink)
     }
 
-    fn fence(Connector { endpoint: brokers, resource: topic, .. }: &Connector) -> Result<Self> {
+    fn fence(sink: &Connector) -> Result<Self> {
+        let Connector { endpoint: brokers, resource: topic, .. } = sink;
+        // If the brokers cannot be reached, the producer says why.
+        let limit_bytes =
+            describe_topic(sink).ok().and_then(|settings| settings.get("max.message.bytes")?.parse().ok());
+        // Half leaves room for a batch's header, and for bytes that grow when they are compressed.
+        let batch_bytes =
+            limit_bytes.map_or(CAUTIOUS_BATCH_BYTES, |limit: usize| (limit / 2).clamp(1, MAX_BATCH_BYTES)).to_string();
         // The id depends only on the topic, so that a sink that was dropped is fenced by the sink that replaces it.
         let id = format!("deltaflow-sink-{topic}");
         let settings = [
@@ -67,6 +77,7 @@ impl TopicProducer {
             // This is for `check_ends`. Committed records stay unreadable until the broker has written their markers.
             ("isolation.level", "read_uncommitted"),
             ("message.max.bytes", "1000000000"),
+            ("batch.size", &batch_bytes),
             ("queue.buffering.max.kbytes", "65536"),
             ("compression.type", "lz4"),
             ("linger.ms", "2"),

@@ -352,3 +352,42 @@ fn a_null_is_refused_if_it_may_stand_for_a_large_value() {
     let event = json!({"schema": schema, "payload": {"op": "u", "after": {"id": 1, "v": null}}}).to_string();
     assert!(decode_topic("id int PRIMARY KEY, v jsonb", ", format = 'debezium'", &[&event])[0].contains("IDENTITY"));
 }
+
+#[test]
+fn an_unknown_type_is_read_as_its_text_and_a_spoilt_array_is_refused() {
+    let decode = |ty, schema, value| decode_member(ty, schema, value, json!({"connector": "postgresql"}));
+    let bytes = |ty| json!({"type": "bytes", "parameters": {"__debezium.source.column.type": ty}});
+    assert_eq!(decode("text", bytes("ADDRESS"), json!("KE1haW4sMSk=")), r#"0 Upsert [1,"(Main,1)"]"#);
+    assert_eq!(decode("text", bytes("BYTEA"), json!("AQI=")), r#"0 Upsert [1,"\\x0102"]"#);
+    let array = |kind| json!({"items": {"type": kind}});
+    assert!(decode("int[]", array("int32"), json!([null, null])).contains("several dimensions"));
+    assert!(decode("text[]", array("string"), json!(["[Ljava.lang.String;@fc01754"])).contains("several dimensions"));
+    assert_eq!(decode("int[]", array("int32"), json!([])), "0 Upsert [1,[]]");
+    assert_eq!(decode("text[]", array("string"), json!([null])), "0 Upsert [1,[null]]");
+}
+
+#[test]
+fn plain_avro_is_read_by_its_aliases_and_without_debeziums_notations() {
+    use deltaflow_codec::decode::{Notations, Objects};
+    let (_, table) = define("price int, label bytea, day date", "");
+    let decode = |fields: serde_json::Value, data: &[u8]| {
+        let text = json!({"type": "record", "name": "r", "fields": fields}).to_string();
+        let mut schema = deltaflow_codec::avro::AvroSchema::parse(&[text]).unwrap();
+        schema.adopt_aliases(None, &table);
+        let json = schema.to_json(data, 1_000).unwrap();
+        let mut objects = Objects::new(&table, deltaflow_model::Op::Upsert);
+        objects.push(&json, &Notations::of_avro(None)).unwrap();
+        let rows = Some(objects.finish().rows).filter(|rows| !rows.is_empty())?;
+        let mut row = Vec::new();
+        RowWriter { fields: &table.fields, bigints: Bigints::Number }.row(&rows, 0, &mut row);
+        String::from_utf8(row).ok()
+    };
+    let renamed = json!({"name": "net", "type": "int", "aliases": ["cost", "price"]});
+    assert_eq!(decode(json!([renamed]), &[10]).unwrap(), "[5,null,null]");
+    assert_eq!(decode(json!([renamed, {"name": "price", "type": "int"}]), &[10, 12]).unwrap(), "[6,null,null]");
+    assert_eq!(
+        decode(json!([{"name": "label", "type": "string"}]), b"\x08DE12").unwrap(),
+        r#"[null,"\\x44453132",null]"#
+    );
+    assert_eq!(decode(json!([{"name": "day", "type": "int"}]), &[10]), None);
+}

@@ -1,0 +1,194 @@
+//! What a source makes of a topic's past: snapshots, repeats, moved keys, changed schemas and removed records.
+
+use rdkafka::producer::Producer as _;
+use serde_json::{Value, json};
+
+use super::broker::Broker;
+use super::until;
+use crate::engine::{Engine, Sql};
+use crate::rig::TIMEOUT;
+
+#[tokio::test]
+async fn a_table_follows_the_snapshots_and_the_order_of_its_events() {
+    let broker = Broker::with(&["again", "moved", "repeated", "expired", "restarted", "early"]).await;
+    let mut engine = broker.engine();
+    let producer = broker.producer(&[]);
+    let send = |topic: &str, partition: i32, op: &str, lsn: u32, row: Value| {
+        producer.send(topic, partition, &json!({"id": row["id"]}).to_string(), event(op, lsn, row).to_string());
+        producer.flush();
+    };
+
+    println!("a second snapshot deletes the rows that it lacks, though the source restarts within it");
+    for (mark, lsn, id) in [("first", 1, 1), ("true", 1, 2), ("true", 1, 3), ("first", 5, 2), ("true", 5, 4)] {
+        send("again", id % 3, mark, lsn, json!({"id": id}));
+    }
+    follow(&broker, &engine.sql, "again", "").await;
+    engine.sql.comes_to("SELECT count(*) FROM again", json!([[4]])).await;
+    engine.crash_and_restart().await;
+    let sql = &engine.sql;
+    send("again", 0, "last", 5, json!({"id": 6}));
+    sql.comes_to("SELECT id FROM again ORDER BY id", json!([[2], [4], [6]])).await;
+
+    println!("a key that has moved to a shorter partition ends with its last record, behind more than a merge holds");
+    let padding = "x".repeat(4_000);
+    for (partition, count, v) in [(0, 4_000, "old"), (1, 2_000, "new")] {
+        for id in (0..count).rev() {
+            producer.send(
+                "moved",
+                partition,
+                "",
+                json!({"op": "u", "after": {"id": id, "v": v}, "padding": padding}).to_string(),
+            );
+        }
+        producer.flush();
+    }
+    follow(&broker, sql, "moved", "").await;
+    sql.shows("moved", |line| line["offsets"] == json!([4_000, 2_000, 0])).await;
+    assert_eq!(sql.rows("SELECT count(*) FROM moved WHERE v = 'new'").await, json!([[2_000]]));
+
+    println!("a repeated event does not take its row back, and nor does its tombstone");
+    for (op, lsn, v) in [("c", 1, "a"), ("d", 2, "a"), ("c", 3, "b"), ("c", 1, "a"), ("d", 2, "a")] {
+        send("repeated", 0, op, lsn, json!({"id": 1, "v": v}));
+    }
+    producer.send("repeated", 0, r#"{"id": 1}"#, "");
+    follow(&broker, sql, "repeated", "").await;
+    sql.shows("repeated", |line| line["offsets"][0] == 6).await;
+    assert_eq!(sql.rows("SELECT v FROM repeated").await, json!([["b"]]));
+
+    println!("a topic whose beginning is gone is read only from a snapshot");
+    for (topic, second) in [("expired", "true"), ("restarted", "first")] {
+        (1..).zip(["first", second, "last"]).for_each(|(id, mark)| send(topic, 0, mark, 1, json!({"id": id})));
+        broker.trim(topic, [0], 1).await;
+        follow(&broker, sql, topic, "").await;
+    }
+    sql.fails_with("expired", "offsets 0 to 0 left the topic").await;
+    sql.comes_to("SELECT count(*) FROM restarted", json!([[2]])).await;
+
+    println!("the readers of a stopped source are told");
+    sql.run("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM expired").await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let url = |path| format!("http://127.0.0.1:{}/v1/{path}", broker.ports.first + 3);
+    let text = async |request: reqwest::RequestBuilder| request.send().await.unwrap().text().await.unwrap();
+    assert!(text(http.post(url("sql")).body("TABLE total")).await.contains("may be out of date"));
+    assert!(!text(http.post(url("sql")).body("TABLE again")).await.contains("may be out of date"));
+    assert!(text(http.get(url("views/total"))).await.contains(r#""stale":true"#));
+    let mut lines = http.get(url("subscribe?views=total")).timeout(TIMEOUT).send().await.unwrap();
+    while !String::from_utf8_lossy(&lines.chunk().await.unwrap().unwrap()).contains(r#""stale":true"#) {}
+
+    println!("the cure that the error names works");
+    let options = broker.topic("expired") + ", format = 'debezium', start = 'latest'";
+    sql.run(&format!("DROP SOURCE expired; CREATE SOURCE cured INTO expired FROM KAFKA ({options})")).await;
+    sql.shows("cured", |line| line["offsets"][0] == 3).await;
+    send("expired", 0, "last", 9, json!({"id": 1}));
+    sql.comes_to("TABLE total", json!([[1]])).await;
+    assert!(!text(http.get(url("views/total"))).await.contains("stale"));
+
+    println!("an update takes no value from a row whose later version was too early");
+    follow(&broker, sql, "early", "WITH (event_time = 'at', earliness = '1 hour')").await;
+    send("early", 0, "c", 1, json!({"id": 1, "v": "old", "at": "2020-01-01"}));
+    send("early", 0, "u", 2, json!({"id": 1, "v": "new", "at": "2999-01-01"}));
+    sql.comes_to("SELECT code FROM early_refused", json!([["too_early"]])).await;
+    send("early", 0, "u", 3, json!({"id": 1, "v": "__debezium_unavailable_value", "at": "2020-01-02"}));
+    sql.fails_with("early", "REPLICA IDENTITY FULL").await;
+}
+
+#[tokio::test]
+async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows() {
+    let field = |name: &str, kind: &str, optional: bool| json!({"field": name, "type": kind, "optional": optional});
+    let labels = |allowed: &str| json!({"field": "v", "type": "string", "parameters": {"allowed": allowed}});
+    let cases = [
+        ("renamed", field("v", "int32", true), field("w", "int32", true), Some("dropped or renamed")),
+        ("retyped", field("v", "int32", true), field("v", "int64", true), Some("another type")),
+        ("filled", field("w", "int32", true), field("v", "int32", false), Some("added upstream with values")),
+        ("relabelled", labels("a,b"), labels("a,c"), Some("label renamed")),
+        ("labelled", labels("a,b"), labels("a,c,b"), None),
+        ("added", field("w", "int32", true), field("v", "int32", true), None),
+        ("loosened", field("v", "int32", false), field("v", "int32", true), None),
+    ];
+    let broker = Broker::with(&cases.each_ref().map(|case| case.0)).await;
+    let mut engine = broker.engine();
+    let producer = broker.producer(&[]);
+    let send = |topic: &str, id: u32, field: &Value| {
+        let schema = json!({"fields": [{"field": "after", "fields": [field]}]});
+        let row = json!({"id": id, field["field"].as_str().unwrap(): 5});
+        producer.send(topic, 0, "", json!({"schema": schema, "payload": event("c", id, row)}).to_string());
+    };
+    for (name, before, ..) in &cases {
+        send(name, 1, before);
+        follow(&broker, &engine.sql, name, "").await;
+    }
+    for (name, ..) in &cases {
+        engine.sql.comes_to(&format!("SELECT id FROM {name}"), json!([[1]])).await;
+    }
+    engine.crash_and_restart().await;
+    cases.iter().for_each(|(name, _, after, _)| send(name, 2, after));
+    for (name, .., fault) in cases {
+        if let Some(fault) = fault {
+            engine.sql.fails_with(name, fault).await;
+        }
+        engine.sql.comes_to(&format!("SELECT max(id) FROM {name}"), json!([[1 + u32::from(fault.is_none())]])).await;
+    }
+}
+
+#[tokio::test]
+async fn records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not() {
+    let broker = Broker::with(&["scans", "marked", "aborted", "narrow"]).await;
+    let eager = [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];
+    broker.alter("scans", &eager).await;
+    broker.alter("marked", &[("cleanup.policy", "compact"), ("delete.retention.ms", "1")]).await;
+    broker.compact("aborted").await;
+    let Engine { sql, .. } = &broker.engine();
+    let source = |name: &str| format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({})", broker.topic(name));
+    let plain = broker.producer(&[]);
+    let scan = || plain.send("scans", 0, "parcel", r#"{"id": 1}"#);
+    (0..2).for_each(|_| scan());
+
+    let producer = broker.producer(&[("transactional.id", "upstream")]);
+    producer.0.init_transactions(TIMEOUT).unwrap();
+    for (name, key) in [("marked", "PRIMARY KEY"), ("aborted", "")] {
+        for id in 1..=3 {
+            producer.0.begin_transaction().unwrap();
+            producer.send(name, 0, &id.to_string(), json!({"id": id}).to_string());
+            producer.flush();
+            let aborts = name == "aborted" && id == 2;
+            if aborts { producer.0.abort_transaction(TIMEOUT) } else { producer.0.commit_transaction(TIMEOUT) }
+                .unwrap();
+        }
+        sql.run(&format!("CREATE TABLE {name} (id int {key}); {}", source(name))).await;
+        sql.comes_to(&format!("SELECT max(id) FROM {name}"), json!([[3]])).await;
+        assert_eq!(sql.rows(&format!("SELECT message FROM {name}_refused")).await, json!([]));
+    }
+
+    println!("a sink keeps its batches within its topic's limit");
+    broker.alter("narrow", &[("max.message.bytes", "20000")]).await;
+    let view =
+        "CREATE MATERIALIZED VIEW notes AS SELECT md5((id * n)::text) FROM marked, generate_series(1, 10000) AS n";
+    let created =
+        sql.run(&format!("{view}; CREATE SINK narrow FROM notes INTO KAFKA ({})", broker.topic("narrow"))).await;
+    sql.has_delivered("narrow", created).await;
+
+    // The broker compacts when it will, so new sources are tried until one comes too late for a record.
+    sql.run("CREATE TABLE scans (id int)").await;
+    let noted = until("a source notes the removed records", async || {
+        scan();
+        sql.run(&format!("DROP SOURCE IF EXISTS scans; {}", source("scans"))).await;
+        sql.shows("scans", |line| line["offsets"][0].as_i64() > Some(1)).await;
+        sql.rows("SELECT kafka_offset::int, code FROM scans_refused").await.get(0).cloned()
+    });
+    assert_eq!(noted.await, json!([0, "history_gone"]));
+}
+
+/// An event from PostgreSQL. An `op` of several letters is the mark of a snapshot's read.
+fn event(op: &str, lsn: u32, row: Value) -> Value {
+    let mark = (op.len() > 1).then_some(op);
+    let source = json!({"connector": "postgresql", "snapshot": mark, "lsn": lsn, "ts_ms": lsn});
+    let mut event = json!({"op": mark.map_or(op, |_| "r"), "source": source});
+    event[if op == "d" { "before" } else { "after" }] = row;
+    event
+}
+
+async fn follow(broker: &Broker, sql: &Sql, name: &str, options: &str) {
+    let source = format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({}, format = 'debezium')", broker.topic(name));
+    let columns = "id int PRIMARY KEY, v text, at timestamptz NOT NULL DEFAULT '2020-01-01'";
+    sql.run(&format!("CREATE TABLE {name} ({columns}) {options}; {source}")).await;
+}
