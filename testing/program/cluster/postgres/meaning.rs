@@ -118,3 +118,13 @@ async fn a_table_that_becomes_a_parent_stops_the_source_unless_inherited_rows_ar
     sql.run("ALTER SOURCE erp SET (inherited_rows = 'omit')").await;
     sql.comes_to("TABLE t", json!([[1]])).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_column_fills_one_whose_name_differs_only_by_case() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let table = r#"CREATE TABLE t ("Id" int PRIMARY KEY, "hubId" int, "Bay" int, bay int)"#;
+    database.run(&format!("{table}; INSERT INTO t VALUES (1, 7, 8, 9); CREATE PUBLICATION erp FOR TABLE t")).await;
+    sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, hub_id int, bay int); {}", database.source())).await;
+    sql.comes_to("TABLE t", json!([[1, 7, 9]])).await;
+}

@@ -9,6 +9,7 @@ use deltaflow_catalog::{
     Catalog, Connector, Edit, Flow, Item, PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn,
     UpstreamTable, full_name,
 };
+use deltaflow_codec::decode::folded_name;
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type};
@@ -213,7 +214,7 @@ impl CatalogDraft {
         for column in &upstream.columns {
             let Some(labelled) = &column.enum_type else { continue };
             let table = self.catalog.get(name);
-            let ty = match table.and_then(|table| table.fields().iter().find(|field| field.name == column.name)) {
+            let ty = match table.and_then(|table| Some(&table.fields()[target_of(column, upstream, table.fields())?])) {
                 Some(field) => Some(field.ty),
                 None if table.is_some() && is_left_out(known, column) => None,
                 None => self.provide_enum(labelled).map(|()| local_type(&self.catalog, column))?,
@@ -314,6 +315,19 @@ fn is_left_out(known: Option<&ReplicatedTable>, column: &UpstreamColumn) -> bool
     })
 }
 
+/// The position among `fields` of the one that a `column` of `upstream` fills. An exact name wins. Columns whose names
+/// differ only by case or underscores are paired in their order.
+fn target_of(column: &UpstreamColumn, upstream: &UpstreamTable, fields: &[Field]) -> Option<usize> {
+    let exact = |column: &UpstreamColumn| fields.iter().position(|field| field.name == column.name);
+    exact(column).or_else(|| {
+        let name = folded_name(&column.name);
+        let mut rivals = upstream.columns.iter().filter(|it| folded_name(&it.name) == name && exact(it).is_none());
+        let is_free =
+            |field: &Field| folded_name(&field.name) == name && upstream.columns.iter().all(|it| it.name != field.name);
+        (0..fields.len()).filter(|&at| is_free(&fields[at])).nth(rivals.position(|it| it.name == column.name)?)
+    })
+}
+
 /// Returns `table` with a column for each that `upstream` has gained since it was `known`, and the position in that
 /// table of each upstream column.
 fn with_new_columns(
@@ -325,7 +339,7 @@ fn with_new_columns(
     let mut table = table.clone();
     let mut targets = Vec::new();
     for column in &upstream.columns {
-        let mut target = table.fields.iter().position(|field| field.name == column.name);
+        let mut target = target_of(column, upstream, &table.fields);
         if target.is_none() && !is_left_out(known, column) {
             // Rows are placed by the columns that a table without a key was created with, and must not move.
             if table.key.is_empty() {

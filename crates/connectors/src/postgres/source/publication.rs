@@ -10,7 +10,8 @@ use crate::postgres::literal;
 
 /// Describes each table of the publication `$1` as JSON. Row filters and column lists are read through `to_jsonb`,
 /// since servers before version 15 have neither. A key is used only if all its columns are published, all partitions
-/// enforce it, and it is checked after each row, because the stream gives rows one at a time.
+/// enforce it, and it is checked after each row, because the stream gives rows one at a time. Servers before version 18
+/// send no generated column, though some list it as published.
 ///
 /// Every change to a row of PostgreSQL's catalog gives that row a new `xmin`, so `catalog_rows` differs even after a
 /// change that has been undone. It lists the rows of the publication and its members, of the table's schema, parents,
@@ -61,7 +62,8 @@ const TABLES_QUERY: &str = "
         'columns', (
             WITH published AS (
                 SELECT * FROM pg_attribute
-                WHERE attrelid = class.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+                WHERE attrelid = class.oid AND attnum > 0 AND NOT attisdropped
+                  AND (attgenerated = '' OR current_setting('server_version_num')::int >= 180000)
                   AND coalesce(to_jsonb(listed) -> 'attnames' ? attname, true)),
             identity AS (
                 SELECT (indkey::int2[])[0:indnkeyatts - 1] AS columns FROM pg_index
