@@ -54,6 +54,7 @@ pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use expiry_holds::ExpiryHold;
 pub use history::{LogHistory, QueryOutline};
+pub use ledger::{LoadNote, RememberedLoad};
 pub use link::SequencerLink;
 pub use log::Log;
 pub use plain::PlainTables;

@@ -49,12 +49,9 @@ UPDATE fields SET holds = 'agent' WHERE field = 2
 09:00 fenced +1 error: invalid input syntax for type integer: "call back"
 09:00 found +1 error: invalid input syntax for type integer: "call back"
 09:00 listed +1 error: invalid input syntax for type integer: "call back"
-09:00 missed +1 (2)
 09:00 missed +1 error: invalid input syntax for type integer: "call back"
 09:00 padded +1 error: invalid input syntax for type integer: "call back"
-09:00 shares +1 (2, -3)
 09:00 shares +1 error: division by zero
-09:00 summed +1 (2, null)
 09:00 summed +1 error: invalid input syntax for type integer: "call back"
 09:00 two_casts +1 error: invalid input syntax for type integer: "call back"
 
@@ -64,12 +61,9 @@ UPDATE fields SET holds = 'prose' WHERE field = 2
 09:00 fenced -1 error: invalid input syntax for type integer: "call back"
 09:00 found -1 error: invalid input syntax for type integer: "call back"
 09:00 listed -1 error: invalid input syntax for type integer: "call back"
-09:00 missed -1 (2)
 09:00 missed -1 error: invalid input syntax for type integer: "call back"
 09:00 padded -1 error: invalid input syntax for type integer: "call back"
-09:00 shares -1 (2, -3)
 09:00 shares -1 error: division by zero
-09:00 summed -1 (2, null)
 09:00 summed -1 error: invalid input syntax for type integer: "call back"
 09:00 two_casts -1 error: invalid input syntax for type integer: "call back"
 

@@ -236,7 +236,9 @@ impl Binder<'_> {
         let copy = self.copy_row(&value)?;
         let is_above = self.compare_rows(copy, Comparison::Ge, low)?;
         let value = value.into_iter().map(|value| self.used_again(value)).collect();
-        Ok(Expr::and([is_above, self.compare_rows(value, Comparison::Le, high)?]))
+        let tests = [is_above, self.compare_rows(value, Comparison::Le, high)?];
+        // To PostgreSQL this is only a short way to write the two comparisons.
+        Ok(Expr::and(tests.map(|test| self.marked_as_written(test))))
     }
 
     fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
