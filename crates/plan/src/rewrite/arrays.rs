@@ -7,9 +7,7 @@
 
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::Type;
-use deltaflow_scalar::ArrayFunction::{
-    ArrayContains, ArrayDistinct, ArrayOverlaps, ArrayPosition, MakeArray, Slice, Subscript,
-};
+use deltaflow_scalar::ArrayFunction::{ArrayContains, ArrayOverlaps, ArrayPosition, MakeArray, Slice, Subscript};
 use deltaflow_scalar::{Coercion, Expr, Function, TextFunction};
 
 use super::sides::{JoinedSides, SideSplit, inline_small, is_harmless};
@@ -69,11 +67,11 @@ fn by_elements(mut join: JoinedSides) -> Option<Relation> {
     let [left, right] = match search.kind {
         ArraySearchKind::Value if search.is_array_on_right => {
             let element;
-            (join.right, element) = distinct_elements(&join.right, &search.array);
+            (join.right, element) = elements(&join.right, &search.array.sorted_set(), 0);
             Expr::canonical_together(vec![search.sought, element]).try_into().ok()?
         }
         ArraySearchKind::Value if join.kind == JoinType::Inner => {
-            let (repeated, element) = distinct_elements(&join.left, &search.array);
+            let (repeated, element) = elements(&join.left, &search.array.sorted_set(), 0);
             join.widen_left(repeated);
             Expr::canonical_together(vec![element, search.sought]).try_into().ok()?
         }
@@ -235,11 +233,6 @@ fn elements(rows: &Relation, array: &Expr, extra: i64) -> (Relation, Expr) {
     let repeated = series(blocks.extend([block, count]));
     let [block, _, number] = last_columns(&repeated);
     (repeated, subscript(&block, number))
-}
-
-/// Like [`elements`], for only the first of each set of equal elements.
-fn distinct_elements(rows: &Relation, array: &Expr) -> (Relation, Expr) {
-    elements(rows, &Expr::Call(Function::Array(ArrayDistinct), vec![array.clone()], array.ty()), 0)
 }
 
 fn subscript(array: &Expr, at: Expr) -> Expr {
