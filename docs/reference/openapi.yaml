@@ -579,13 +579,14 @@ components:
         time: { $ref: "#/components/schemas/Time" }
         columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
         notices:
-          description: Warnings about the cost of the views that the script created, or about rows that a purge kept. It is absent if there are none.
+          description: Warnings about the cost of the views that the script created, about a failing source, or about rows that a purge kept. It is absent if there are none.
           type: array
           items:
             type: object
             required: [message, hint]
             properties: { message: { type: string }, hint: { type: string } }
         committed: { $ref: "#/components/schemas/Committed" }
+        stale: { type: boolean, description: Present while a source of these rows is failing. }
         next:
           description: For a read with a `limit`, the `cursor` of the next page, or null if this is the last.
           type: [string, "null"]
@@ -675,6 +676,7 @@ components:
           format: int64
           description: No row with this event time or an earlier one will be accepted. Null where no lateness is involved.
         position: { type: string, description: "This time in this answer, to resume after." }
+        stale: { type: boolean, description: Present while a source of these rows is failing. }
         suspended:
           type: array
           description: In the first such line of a subscription to `*`, the views that it leaves out.

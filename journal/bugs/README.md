@@ -542,6 +542,23 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [edge-11](bug-edge-11-keyed-sink-in-another-format.md): A keyed sink took records of the other format for its own
 - [edge-09](bug-edge-09-narrower-key-merges-rows.md): A narrower key merged replicated rows
 - [connect-01](bug-connect-01-standby-hides-a-truncation.md): A synchronous standby hid the truncation of a partition
+- [connect-04](bug-connect-04-second-snapshot-keeps-deleted-rows.md): Rows that were deleted before Debezium's second snapshot stayed
+- [connect-05](bug-connect-05-added-partitions-reorder-a-key.md): Old versions of rows won after a topic gained partitions
+- [connect-08](bug-connect-08-debezium-loses-types.md): Debezium lost the values of several types
+- [connect-09](bug-connect-09-renamed-column-becomes-null.md): A column that was renamed behind Debezium became null
+- [connect-14](bug-connect-14-partitioned-table-stands-still.md): The copy of a partitioned table never changed
+- [follow-03](bug-follow-03-source-starts-after-the-snapshot.md): A new source began after Debezium's snapshot had expired
+- [follow-04](bug-follow-04-compaction-hides-records.md): Compaction removed unread records without a note
+- [follow-20](bug-follow-20-avro-read-as-debezium.md): Plain Avro was read with Debezium's notations
+- [follow-21](bug-follow-21-avro-aliases.md): An Avro field that was renamed with an alias became null
+- [follow-22](bug-follow-22-migrations-behind-debezium.md): Migrations behind Debezium left the table wrong
+- [edge-12](bug-edge-12-stale-large-value.md): An update took a large value from an outdated row
+- [edge-13](bug-edge-13-column-null-for-its-case.md): A replicated column stayed null for the case of its name
+- [K13](bug-K13-repeated-events.md): Debezium's repeated events took rows back
+- [K14](bug-K14-stopped-source-passes-for-fresh.md): The views of a stopped source passed for fresh
+- [K82](bug-K82-markers-look-like-lost-deletes.md): The markers of transactions stopped a healthy source
+- [outside-pg18](bug-outside-pg18-generated-columns.md): Published generated columns led to a snapshot for each commit
+- [outside-batches](bug-outside-batches-pass-the-topics-limit.md): A sink's batches passed its topic's limit
 - [connect-02](bug-connect-02-partition-attached-in-a-snapshot.md): A snapshot had a partition that was attached after it began
 - [connect-07](bug-connect-07-expired-row-lifts-the-guard.md): The delete of an expired row let a table answer without a refused one
 - [connect-15](bug-connect-15-publication-made-again.md): A source never recovered once its publication was made again

@@ -102,7 +102,9 @@ pub(super) fn follow_limits(mut draft: Catalog, old: &Table, is_revised: bool, n
 
 /// Fails if a user would give the view of an archive another text, which the next change of retention would undo.
 pub(super) fn check_not_union(catalog: &Catalog, old: &View, new: &View) -> Result<()> {
-    let Some((sink, _)) = catalog.archives().find(|(_, it)| it.union == old.name && old.sql != new.sql) else { return Ok(()) };
+    let Some((sink, _)) = catalog.archives().find(|(_, it)| it.union == old.name && old.sql != new.sql) else {
+        return Ok(());
+    };
     let message = format!("cannot replace \"{}\" because sink \"{}\" defines it", old.name, sink.name);
     Err(Error::new(Code::DependentObjects, message).with_hint("Create another view that reads it."))
 }

@@ -162,6 +162,30 @@ async fn a_default_in_a_snapshot_is_stored_only_if_nulls_are_known_to_be_kept() 
     sql.comes_to("TABLE exact ORDER BY id", json!([[1, null], [2, 10]])).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_follows_a_partitioned_one_through_a_second_snapshot() {
+    let broker = Broker::with(&["erp.public.t"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    let schema =
+        "CREATE TABLE t (id serial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF t DEFAULT;
+        INSERT INTO t SELECT generate_series(1, 5)";
+    let (_postgres, upstream) = start_postgres(&broker, schema).await;
+    // Debezium is to make the publication.
+    upstream.batch_execute("DROP PUBLICATION erp").await.unwrap();
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("erp.public.t"));
+    sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY); {source}")).await;
+    let connectors = [("erp", format!("{SHIPPED}snapshot.mode=always"))];
+    let mut debezium = connect(&broker, &connectors);
+    sql.comes_to("SELECT count(*) FROM t", json!([[5]])).await;
+    upstream.batch_execute("INSERT INTO t VALUES (6)").await.unwrap();
+    sql.comes_to("SELECT count(*) FROM t", json!([[6]])).await;
+
+    debezium.kill().await.unwrap();
+    upstream.batch_execute("DELETE FROM t WHERE id % 2 = 1").await.unwrap();
+    let _debezium = connect(&broker, &connectors);
+    sql.comes_to("TABLE t ORDER BY id", json!([[2], [4], [6]])).await;
+}
+
 async fn start_postgres(broker: &Broker, script: &str) -> (Postgres, Client) {
     let port = postgres_port(broker);
     let postgres = block_in_place(|| Postgres::serve(port, "erp"));

@@ -108,6 +108,12 @@ impl EventHistory {
                         findings.faults.extend((begins_snapshot && is_known).then(|| ((index, at), cannot_replace())));
                     } else if let Some((key, version)) = key.zip(facts.version) {
                         is_outdated = versions.is_outdated(key, version);
+                    } else if let (Some(_), Some(key), Some(record_key)) = (facts.read, key, record.key)
+                        && versions.is_read_twice(key, record_key)
+                    {
+                        let why =
+                            "two rows upstream have one key here; give the primary key its columns and types upstream";
+                        findings.faults.push(((index, at), Error::new(Code::DuplicateKey, why)));
                     }
 
                     let has_room = self.columns.len() < MAX_COMPARED_TABLES || self.columns.contains_key(&facts.table);

@@ -5,6 +5,8 @@
 
 use std::collections::HashMap;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 /// The versions of at least this many keys are kept, and of at most twice as many, which take about 25 MB.
 const KEYS_PER_GENERATION: usize = 200_000;
 
@@ -18,7 +20,11 @@ pub(super) struct EventVersion {
 
 /// By the hash of its key, the latest version of each row that has changed lately, and whether its last event was outdated.
 #[derive(Default)]
-pub(super) struct RecentVersions([HashMap<u64, (EventVersion, bool)>; 2]);
+pub(super) struct RecentVersions {
+    generations: [HashMap<u64, (EventVersion, bool)>; 2],
+    /// The hash of the record's own key, for each row that the current snapshot has read lately.
+    read: HashMap<u64, u64>,
+}
 
 impl RecentVersions {
     /// Notes an event of `key`, and returns whether it is outdated.
@@ -35,15 +41,24 @@ impl RecentVersions {
         is_outdated
     }
 
+    /// Notes that a snapshot has read a row, and returns whether it has lately read another that has the same `key` here.
+    pub(super) fn is_read_twice(&mut self, key: u64, record_key: &[u8]) -> bool {
+        if self.read.len() == 2 * KEYS_PER_GENERATION {
+            self.read.clear();
+        }
+        let record_key = xxh3_64(record_key);
+        self.read.insert(key, record_key).is_some_and(|other| other != record_key)
+    }
+
     fn take(&mut self, key: u64) -> Option<(EventVersion, bool)> {
-        self.0.iter_mut().find_map(|generation| generation.remove(&key))
+        self.generations.iter_mut().find_map(|generation| generation.remove(&key))
     }
 
     fn put(&mut self, key: u64, latest: EventVersion, is_outdated: bool) {
-        if self.0[0].len() == KEYS_PER_GENERATION {
-            self.0[1] = std::mem::take(&mut self.0[0]);
+        if self.generations[0].len() == KEYS_PER_GENERATION {
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
         }
-        self.0[0].insert(key, (latest, is_outdated));
+        self.generations[0].insert(key, (latest, is_outdated));
     }
 }
 

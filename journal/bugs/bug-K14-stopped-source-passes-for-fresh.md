@@ -1,0 +1,11 @@
+# The views of a stopped source passed for fresh
+
+**Who found it.** The compiler of the list of known faults (a model).
+
+**How it showed.** They answered from old rows with no sign of it.
+
+**Cause.** Only `SHOW SOURCES` and the metrics had the error.
+
+**Fix.** Statements get a notice, and reads and subscriptions over HTTP get `stale`. `SUBSCRIBE` over the PostgreSQL protocol, sinks and the client libraries' own types do not carry it.
+
+**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`.

@@ -1,0 +1,27 @@
+# Following Debezium's snapshots, order and schemas
+
+**Problem.** A source applied each event by itself. Reproductions with the real Debezium showed tables that stayed wrong after a second snapshot, new partitions or an `ALTER TABLE`.
+Only the chosen options were built, so there are no timings to compare.
+
+**What Debezium 3.7 sends**, as read from a topic. All reads of a snapshot have one `lsn`, and the first and the last are marked. A tombstone has no position. The first half of `sequence` is null after a snapshot.
+A `numeric` without a precision is described differently in a snapshot and in the stream, so only a few of the database's types are compared.
+
+| to replace rows at a snapshot | why not |
+| --- | --- |
+| Stop the source. | A restart of Debezium during its snapshot is an ordinary fault. |
+| Empty the table when the snapshot begins. | Every view would fall to nothing and grow again, and sinks would deliver that. |
+| Keep the snapshot's keys in memory. | A restart loses them, so a second way would be needed too. |
+| Record where it began, and read it again when it ends. | Chosen. It costs a second read, up to 20 bytes for each key and a scan of the table, during which the source applies nothing. A snapshot into an empty table costs nothing. |
+
+| to order the partitions | why not |
+| --- | --- |
+| Finish the old partitions first. | Going from two to three also moves keys between the old ones. |
+| Store each row's position. | Deleted rows would need theirs for ever, and plain JSON has none. |
+| Drop what is behind a partition's latest position. | Transactions overlap in the WAL, and compaction may leave only the repeat of an event. A wrong guess loses a row. |
+| Merge by Kafka's timestamps, and keep recent versions by key. | Chosen. It trusts the producer's clock. It costs a copy of each record, a request for the ends at most every 4 ms, and waiting while any partition is unavailable. |
+
+**Schemas.** To stop at every new column would be simplest, but adding one that is null is the commonest migration, and harmless. To stop at a column that no event has ever had would
+forbid columns of the user's own. A wider type stops the source, since the event does not say whether `USING` changed the values.
+
+**What no source can see.** Debezium's defaults drop truncations and turn a `NaN` into null before the topic (K12). A restored broker whose last read record is gone from a compacted or trimmed topic has the
+same id and the same offsets as one that was only cleaned (K7). Leader epochs might show some such restores, and were not tried.
