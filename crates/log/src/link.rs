@@ -58,7 +58,7 @@ pub(crate) struct Notices;
 impl Protocol for Notices {
     const FORMAT: Format = Format::tagged("notice");
     type Request = Message;
-    type Response = Option<Vec<RememberedLoad>>;
+    type Response = Vec<RememberedLoad>;
 }
 
 impl SequencerLink {
@@ -80,14 +80,14 @@ impl SequencerLink {
 
     /// Passes on whatever other processes send to `listener`. Never returns.
     pub async fn serve(self, listener: impl Accept, cluster: ClusterId) {
-        deltaflow_wire::serve::<Notices, _, _>(listener, cluster, move |message, _| {
+        deltaflow_wire::serve::<Notices, _, _>(listener, cluster, move |message, replies| {
             let answer = if let Message::Loads(question) = message {
                 Some(self.ask_here(question))
             } else {
                 self.send(&message);
                 None
             };
-            async { answer?.await.ok() }
+            async move { replies.send(&answer?.await.ok()?).await.ok() }
         })
         .await;
     }
@@ -104,7 +104,7 @@ impl SequencerLink {
         let insist = |sequencer: usize| async move {
             loop {
                 let answer = match self.clients.get(sequencer) {
-                    Some(client) => client.call(&Message::Loads(question)).await.ok().flatten(),
+                    Some(client) => client.call(&Message::Loads(question)).await.ok(),
                     None => self.ask_here(question).await.ok(),
                 };
                 match answer {

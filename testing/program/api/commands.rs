@@ -113,7 +113,7 @@ async fn a_stray_quote_does_not_move_where_rows_end() {
     assert_eq!(load(&engine, "t.csv", &file, &[]).await, "50,000 rows loaded, 0 loaded before, 0 refused\n");
 
     let edited = load(&engine, "t.csv", file.replace("\n45000,", "\n-1,"), &[]).await;
-    assert!(edited.contains("the first 40,000 rows are loaded, but what follows is not"), "{edited}");
+    assert!(edited.contains("may repeat some of the first 50000 rows"), "{edited}");
     assert!(engine.get("/v1/views/totals").await.text.contains("[[50000,50000]]"));
 }
 
@@ -294,13 +294,13 @@ async fn very_wide_parquet_rows_are_loaded_however_their_strings_are_stored() {
 }
 
 /// A Parquet file of 41,000 rows, whose `note` has over 2 GiB in the 200 `wide` rows. A table refuses those rows
-/// for their size, so the engine need not store them. Each of the `numbered` columns has the row's number.
-fn parquet_with_two_gibibytes(numbered: &[&str], wide: Range<i32>) -> Vec<u8> {
+/// for their size, so the engine need not store them.
+fn parquet_with_two_gibibytes(wide: Range<i32>) -> Vec<u8> {
     let keys = (0..41_000).map(|n| i32::from(wide.contains(&n)));
     let notes = Arc::new(StringArray::from(vec!["short".to_owned(), "x".repeat(11_000_000)]));
     let notes: ArrayRef = Arc::new(DictionaryArray::<Int32Type>::new(keys.collect(), notes));
-    let numbers = numbered.iter().map(|&name| (name, Arc::new(Int64Array::from_iter_values(0..41_000)) as _));
-    let rows = RecordBatch::try_from_iter(numbers.chain([("note", notes)])).unwrap();
+    let numbers = Arc::new(Int64Array::from_iter_values(0..41_000));
+    let rows = RecordBatch::try_from_iter([("n", numbers as _), ("note", notes)]).unwrap();
     let properties = WriterProperties::builder().set_statistics_enabled(EnabledStatistics::None);
     let properties = properties.set_dictionary_page_size_limit(32 << 20).build();
     // Without its Arrow schema, the column is read as plain strings.
@@ -313,59 +313,14 @@ fn parquet_with_two_gibibytes(numbered: &[&str], wide: Range<i32>) -> Vec<u8> {
 /// Each load of such a file takes over 2 GiB of memory. The cases are one test, so that no two loads run at once.
 #[tokio::test]
 async fn parquet_files_with_two_gibibytes_in_a_column_are_loaded_once() {
-    a_later_batch_is_loaded_and_so_are_those_around_it().await;
-    a_first_batch_is_begun_only_under_a_new_label().await;
-    a_file_that_was_loaded_without_the_column_is_refused_when_the_table_gains_columns().await;
-}
-
-async fn a_later_batch_is_loaded_and_so_are_those_around_it() {
-    let engine = Engine::with(SCHEMA).await;
-    let file = parquet_with_two_gibibytes(&["n"], 25_010..25_210);
-    for counts in ["40,800 rows loaded, 0 loaded before", "0 rows loaded, 40,800 loaded before"] {
-        let report = load(&engine, "t.parquet", &file, &["--skip-bad-rows"]).await;
-        assert!(report.contains("row 25011: ") && report.contains(&format!("\n{counts}, 200 refused\n")), "{report}");
-        assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
-    }
-}
-
-async fn a_first_batch_is_begun_only_under_a_new_label() {
-    let engine = Engine::with(SCHEMA).await;
-    let file = parquet_with_two_gibibytes(&["n"], 10..210);
-    let load_with = async |again: &[&str]| {
-        load(&engine, "t.parquet", &file, &[&["--skip-bad-rows", "--ignore-extra-columns"], again].concat()).await
-    };
-    for again in [&[][..], &["--again=1"]] {
-        let report = load_with(again).await;
-        assert!(report.contains("by itself with --again"), "{report}");
-    }
-    let report = load_with(&["--again"]).await;
-    assert!(report.contains("\n40,800 rows loaded, 0 loaded before, 200 refused\n"), "{report}");
-    let label = report.split_whitespace().find(|word| word.starts_with("--again=")).unwrap();
-    let report = load_with(&[label]).await;
-    assert!(report.contains("\n0 rows loaded, 40,800 loaded before, 200 refused\n"), "{report}");
-
-    engine.sql("ALTER TABLE t RENAME note TO remark").await.expect(200);
-    let report = load_with(&[label]).await;
-    assert!(report.contains("with another token, other options or other columns"), "{report}");
-    assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
-}
-
-async fn a_file_that_was_loaded_without_the_column_is_refused_when_the_table_gains_columns() {
-    let few: &[&str] = &["n", "m"];
-    let many: &[&str] = &["n", "m", "a", "b", "c", "d", "e", "f", "g"];
-    for numbered in [few, many] {
-        let engine = Engine::with(&SCHEMA.replace("note text", "CHECK (n >= 20000)")).await;
-        let file = parquet_with_two_gibibytes(numbered, 10..210);
-        let flags = ["--skip-bad-rows", "--ignore-extra-columns"];
-        // The whole first batch is refused, so only the later ones show that the file has been loaded.
-        let report = load(&engine, "t.parquet", &file, &flags).await;
-        assert!(report.contains("\n21,000 rows loaded, 0 loaded before, 20,000 refused\n"), "{report}");
-        for (column, refusal) in [("m bigint", "or other columns"), ("note text", "by itself with --again")] {
-            engine.sql(&format!("ALTER TABLE t ADD COLUMN {column}")).await.expect(200);
-            let report = load(&engine, "t.parquet", &file, &flags).await;
-            assert!(report.contains(refusal), "with {column}: {report}");
+    for (wide, runs) in [(10..210, 1), (25_010..25_210, 2)] {
+        let engine = Engine::with(SCHEMA).await;
+        let file = parquet_with_two_gibibytes(wide);
+        for counts in &["40,800 rows loaded, 0 loaded before", "0 rows loaded, 40,800 loaded before"][..runs] {
+            let report = load(&engine, "t.parquet", &file, &["--skip-bad-rows", "--skip-copies"]).await;
+            assert!(report.contains(&format!("{counts}, 200 refused\n")), "{report}");
+            assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
         }
-        assert!(engine.get("/v1/views/totals").await.text.contains("[[21000,21000]]"));
     }
 }
 
@@ -392,7 +347,7 @@ async fn a_load_in_parts_carries_on_after_the_receipts_of_its_earlier_parts_are_
     let stopped = load(&engine, "t.jsonl", one_bad_row, &[]).await;
     assert!(stopped.contains("the first 39,750 rows are loaded"), "{stopped}");
     let report = load(&engine, "t.jsonl", &file, &[]).await;
-    assert!(report.starts_with("250 rows loaded, 39,750 loaded before") && report.contains("unchecked"), "{report}");
+    assert!(report.starts_with("250 rows loaded, 39,750 loaded before"), "{report}");
     assert!(engine.get("/v1/views/totals").await.text.contains("[[40000,40000]]"));
 }
 
@@ -402,21 +357,19 @@ async fn a_batch_whose_first_parts_are_refused_is_loaded_once() {
     let file = format!("n\n{}{}\n", "many\n".repeat(600), (601..=20_000).join("\n"));
     let report = load(&engine, "t.csv", &file, &["--skip-bad-rows"]).await;
     assert!(report.contains("\n19,400 rows loaded, 0 loaded before, 600 refused\n"), "{report}");
-    let report = load(&engine, "t.csv", &file, &["--skip-bad-rows"]).await;
+    let report = load(&engine, "t.csv", &file, &["--skip-bad-rows", "--skip-copies"]).await;
     assert!(report.contains("\n0 rows loaded, 19,400 loaded before, 600 refused\n"), "{report}");
     assert!(engine.get("/v1/views/totals").await.text.contains("[[19400,19400]]"));
 }
 
 #[tokio::test]
-async fn a_load_that_stops_at_a_huge_row_of_its_first_batch_says_that_a_mended_copy_would_repeat_rows() {
+async fn a_load_that_stops_at_a_huge_row_of_its_first_batch_carries_on_once_that_is_mended() {
     let engine = Engine::with(SCHEMA).await;
     let file = format!("n,note\n{}2,{}\n", "1,a\n".repeat(600), "x".repeat(64 << 20));
     let stopped = load(&engine, "t.csv", file, &[]).await;
-    assert!(
-        stopped.contains("the first 500 rows are loaded, and a mended copy of this file would repeat"),
-        "{stopped}"
-    );
-    assert!(engine.get("/v1/views/totals").await.text.contains("[[500,1]]"));
+    assert!(stopped.contains("from row 501"), "{stopped}");
+    let report = load(&engine, "t.csv", format!("n,note\n{}2,x\n", "1,a\n".repeat(600)), &[]).await;
+    assert_eq!(report, "101 rows loaded, 500 loaded before, 0 refused\n");
 }
 
 fn parquet(rows: &RecordBatch) -> Vec<u8> {

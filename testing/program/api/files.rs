@@ -23,35 +23,35 @@ const ARROW: &str = "application/vnd.apache.arrow.stream";
 const NDJSON: &str = "application/x-ndjson";
 
 /// An engine with a table `t`, and a folder to load it from.
-struct Landing {
-    engine: Engine,
-    folder: TempDir,
+pub(crate) struct Landing {
+    pub engine: Engine,
+    pub folder: TempDir,
 }
 
 impl Landing {
-    async fn new(columns: &str) -> Self {
+    pub(crate) async fn new(columns: &str) -> Self {
         Self { engine: Engine::with(&format!("CREATE TABLE t ({columns})")).await, folder: TempDir::new().unwrap() }
     }
 
-    fn put(&self, name: &str, content: impl AsRef<[u8]>) {
+    pub(crate) fn put(&self, name: &str, content: impl AsRef<[u8]>) {
         let path = self.folder.path().join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, content).unwrap();
     }
 
-    fn remove(&self, name: &str) {
+    pub(crate) fn remove(&self, name: &str) {
         fs::remove_file(self.folder.path().join(name)).unwrap();
     }
 
     /// All that `load` prints, as an error if it fails.
-    async fn load(&self, arguments: &[&str]) -> Result<String, String> {
+    pub(crate) async fn load(&self, arguments: &[&str]) -> Result<String, String> {
         let mut command = deltaflow(&self.engine, &["load", "t"]);
         let output = command.args(arguments).current_dir(&self.folder).output().await.unwrap();
         let report = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
         if output.status.success() { Ok(report) } else { Err(report) }
     }
 
-    async fn refuses(&self, arguments: &[&str], words: &str) {
+    pub(crate) async fn refuses(&self, arguments: &[&str], words: &str) {
         let report = self.load(arguments).await.unwrap_err();
         assert!(report.contains(words), "{report}");
     }
@@ -65,7 +65,7 @@ impl Landing {
         send(request.header("Deltaflow-Sequence", 1)).await.expect(200);
     }
 
-    async fn rows(&self) -> Value {
+    pub(crate) async fn rows(&self) -> Value {
         self.engine.rows("SELECT * FROM t ORDER BY 1, 2").await
     }
 }
@@ -81,7 +81,7 @@ fn ones(names: &[&str]) -> RecordBatch {
 }
 
 /// A Parquet file of `rows`, whose last column has this `compression`.
-fn parquet(rows: &RecordBatch, compression: Compression) -> Vec<u8> {
+pub(crate) fn parquet(rows: &RecordBatch, compression: Compression) -> Vec<u8> {
     let last = rows.schema_ref().fields().last().unwrap().name().as_str();
     let properties = WriterProperties::builder().set_column_compression(last.into(), compression).build();
     let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
@@ -283,7 +283,7 @@ async fn a_file_that_was_known_by_some_of_its_columns_is_never_loaded_twice() {
     let arguments = ["t.parquet", "--ignore-extra-columns"];
     landing.refuses(&arguments, "nothing was loaded").await;
     landing.engine.sql("ALTER TABLE t RENAME a TO z").await.expect(200);
-    landing.refuses(&arguments, "or other columns").await;
+    landing.refuses(&arguments, "may repeat").await;
     landing.engine.sql("ALTER TABLE t ADD COLUMN x int; ALTER TABLE t ADD COLUMN y int").await.expect(200);
     landing.refuses(&arguments, "by itself with --again").await;
     assert_eq!(landing.rows().await, json!([[1, 1, null, null]]));
@@ -316,16 +316,29 @@ async fn a_file_that_was_loaded_without_its_partition_is_recognised_but_not_take
     landing.load_as_before(b"n\n1\n", "t", "text/csv", b"n\n1\n").await;
     landing.refuses(&["."], "nothing was loaded").await;
     landing.put("region=east/a.csv", "n\n1\n");
-    landing.refuses(&["."], "by itself with --again").await;
-    assert_eq!(landing.rows().await, json!([[null, 1]]));
+    landing.load(&["."]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([["east", 1], [null, 1]]));
+}
+
+#[tokio::test]
+async fn a_load_that_an_earlier_release_began_goes_on() {
+    let landing = Landing::new("n int").await;
+    let first = format!("n\n{}", "1\n".repeat(20_000));
+    landing.load_as_before(first.as_bytes(), "t", "text/csv", first.as_bytes()).await;
+    landing.put("t.csv", first + "2\n");
+    assert_eq!(landing.load(&["t.csv"]).await.unwrap(), "1 rows loaded, 20,000 loaded before, 0 refused\n");
 }
 
 #[tokio::test]
 async fn a_table_that_has_a_log_of_its_files_is_refused() {
     let landing = Landing::new("n int, day int").await;
-    for (format, log) in
-        [("Delta", "_delta_log/0.json"), ("Hudi", ".hoodie/0"), ("Iceberg", "metadata/v1.metadata.json")]
-    {
+    for (format, log) in [
+        ("Delta", "_delta_log/0.json"),
+        ("Hudi", ".hoodie/0"),
+        ("Iceberg", "metadata/v1.metadata.json"),
+        ("DuckLake", "data/day=1/ducklake-0.parquet"),
+        ("Databricks", "data/day=1/_committed_1"),
+    ] {
         landing.put(&format!("{format}/{log}"), "{}");
         landing.put(&format!("{format}/data/day=1/a.csv"), "n\n1\n");
         landing.refuses(&[format], &format!("it holds {format}")).await;
@@ -345,7 +358,12 @@ async fn a_new_file_with_the_content_of_an_older_one_is_refused() {
     landing.put("wed-de.csv", "country,pct\nDE,10\n");
     landing.put("wed-fr.csv", "country,pct\nFR,9\n");
     for _ in 0..2 {
-        landing.refuses(&["."], "the same content: ./wed-de.csv. Load each that is new by itself with --again").await;
+        landing
+            .refuses(
+                &["."],
+                "wed-de.csv: nothing was loaded, because it has just the 1 rows that were loaded from ./mon",
+            )
+            .await;
     }
     landing.load(&["wed-de.csv", "--again"]).await.unwrap();
     landing.put("wed-it.csv", "country,pct\nIT,8\n");
@@ -355,7 +373,7 @@ async fn a_new_file_with_the_content_of_an_older_one_is_refused() {
     // A file is new even under an old name, unless the user says otherwise.
     landing.put("wed-fr.csv", "country,pct\nFR,9\n");
     landing.put("wed-pl.csv", "country,pct\nPL,7\n");
-    landing.refuses(&["."], "the same content: ./wed-fr.csv.").await;
+    landing.refuses(&["."], "wed-fr.csv: nothing was loaded").await;
     landing.put("wed-se.csv", "country,pct\nSE,6\n");
     landing.load(&[".", "--skip-copies"]).await.unwrap();
 }
@@ -367,26 +385,11 @@ async fn a_file_that_was_loaded_with_again_is_not_loaded_once_more_beside_its_eq
         landing.put(older, "country,pct\nDE,10\n");
         landing.load(&[older]).await.unwrap();
         landing.put(newer, "country,pct\nDE,10\n");
-        landing.refuses(&[newer], "add --again").await;
+        landing.refuses(&[newer], "with --again").await;
         landing.load(&[newer, "--again"]).await.unwrap();
         landing.refuses(&["."], "nothing was loaded").await;
         landing.put("c.csv", "country,pct\nDE,10\n");
         landing.load(&["."]).await.unwrap();
         assert_eq!(landing.rows().await, json!([["DE", 10], ["DE", 10], ["DE", 10]]));
     }
-}
-
-/// The log reads this mark, in order to forget the file when its table is gone.
-#[tokio::test]
-async fn a_file_is_marked_with_its_table() {
-    const CONTENT: &str = "country,pct\nDE,10\n";
-    let landing = Landing::new("country text, pct int").await;
-    landing.put("a.csv", CONTENT);
-    landing.load(&["."]).await.unwrap();
-
-    let origin = landing.engine.get("/v1/catalog").await.expect(200)["items"][0]["origin"].as_u64().unwrap();
-    let hash = xxh3_64_with_seed(CONTENT.as_bytes(), origin);
-    let request =
-        landing.engine.batch("t", "text/csv", CONTENT).header("Deltaflow-Producer", format!("load-{hash:016x}"));
-    send(request.header("Deltaflow-Sequence", 1 << 60 | origin)).await.expect(409);
 }

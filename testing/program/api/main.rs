@@ -23,6 +23,7 @@ mod postgres;
 mod purges;
 mod readiness;
 mod releases;
+mod reloads;
 mod restart;
 mod roles;
 mod routes;

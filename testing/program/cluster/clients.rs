@@ -127,3 +127,18 @@ async fn the_python_producer_reports_only_outcomes_that_are_true() {
     let output = timeout(TIMEOUT, python.output()).await.expect("the program ends").unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
+
+#[tokio::test]
+async fn what_is_written_is_what_is_read_through_every_client_and_format() {
+    build_typescript_client().await;
+    let ports = Ports::reserve();
+    let engine = Engine::start(ports.first, String::new(), &[]);
+    engine.sql.run("SELECT 1").await;
+    let folder = tempfile::tempdir().unwrap();
+    let mut python = Command::new(tools::folder().join("frames/bin/python"));
+    python.arg(format!("{ROOT}/testing/program/drivers/values.py")).arg(format!("http://127.0.0.1:{}", ports.first));
+    python.arg(env!("CARGO_BIN_EXE_deltaflow")).env("PYTHONPATH", format!("{ROOT}/clients/python"));
+    python.env_remove("DELTAFLOW_TOKEN").current_dir(&folder).kill_on_drop(true);
+    let output = timeout(TIMEOUT, python.output()).await.expect("the program ends").unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

@@ -12,7 +12,7 @@ use std::{env, fs};
 use self::source::Definitions;
 
 /// The types that are encoded with tags, and that another release may read. The types within them are found.
-const TAGGED: [&str; 17] = [
+const TAGGED: [&str; 18] = [
     "TickEntry",
     "Segment",
     "Manifest",
@@ -21,6 +21,7 @@ const TAGGED: [&str; 17] = [
     "ClusterLayout",
     "LedgerEntry",
     "Message",
+    "RememberedLoad",
     "FeedMessage",
     "BlobRequest",
     "BlobResponse",

@@ -133,8 +133,9 @@ impl FileTransfer<'_> {
         self.record.note.sent = RowsSummary::new(before.width);
         let mut reading = self.sender.read_ahead(input, before.width)?;
         while let Some(rows) = reading.recv().await {
-            let (rows, hashes) =
-                rows.with_context(|| format!("{}, and the rest cannot be read", self.tally.so_far()))?;
+            let (rows, hashes) = rows.with_context(|| {
+                format!("{}, and the batch from row {} cannot be read", self.tally.so_far(), self.tally.passed + 1)
+            })?;
             self.tally.empty += rows.empty_rows as u64;
 
             let sent = &mut self.record.note.sent;

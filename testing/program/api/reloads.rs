@@ -1,0 +1,171 @@
+//! Loads files again after they have been mended, moved, saved anew or extended.
+
+use std::fs;
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow_array::{RecordBatch, StringArray};
+use fastrand::Rng;
+use itertools::Itertools;
+use parquet::basic::Compression;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::files::{Landing, parquet};
+
+/// A file of numbered rows, one of which may be malformed.
+#[derive(Clone)]
+struct Export {
+    name: String,
+    ids: Vec<u32>,
+    malformed: Option<usize>,
+}
+
+impl Export {
+    /// Saves the rows in any format, and returns that.
+    fn save(&self, landing: &Landing, random: &mut Rng) -> &'static str {
+        let spelt = |(row, id): (usize, &u32)| if self.malformed == Some(row) { "many".into() } else { id.to_string() };
+        let ids = self.ids.iter().enumerate().map(spelt);
+        let (format, content) = match random.u8(..4) {
+            0 => ("csv", format!("id,hub\n{}", ids.map(|id| format!("{id},Leeds\n")).join("")).into_bytes()),
+            1 => {
+                ("csv", format!("\u{feff}HUB,ID\r\n,{}", ids.map(|id| format!("\r\n\"Leeds\",0{id}")).join("")).into())
+            }
+            2 => ("ndjson", ids.map(|id| format!("{{\"hub\": \"Leeds\", \"id\": \"{id}\"}}\n")).join("").into()),
+            _ => {
+                let hubs = StringArray::from(vec!["Leeds"; self.ids.len()]);
+                let columns = [("id", Arc::new(StringArray::from_iter_values(ids)) as _), ("hub", Arc::new(hubs) as _)];
+                ("parquet", parquet(&RecordBatch::try_from_iter(columns).unwrap(), Compression::UNCOMPRESSED))
+            }
+        };
+        landing.put(&self.name, if random.bool() { zstd::encode_all(&content[..], 1).unwrap() } else { content });
+        format
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whatever_is_done_to_a_file_each_row_is_loaded_once_or_the_load_says_why_not() {
+    futures::future::join_all((0..4).map(async |seed| {
+        let random = &mut Rng::with_seed(seed);
+        let landing = Landing::new("id int, hub text").await;
+        let length = [20_050, 300][seed as usize % 2];
+        let mut file = Export { name: "0".into(), ids: (0..length).collect(), malformed: Some(length as usize - 1) };
+        let mut new_ids = length..;
+        let mut held = 0;
+        for step in 0..12 {
+            let mut sound = None;
+            match if step == 0 { 9 } else { random.u8(..6) } {
+                0 | 1 => file.malformed = None,
+                2 => file.ids.extend(new_ids.by_ref().take(random.usize(1..50))),
+                kind @ (3 | 4) => {
+                    (kind == 3).then(|| landing.remove(&file.name));
+                    file.name = format!("run={step}/file");
+                }
+                5 if held > 0 => {
+                    sound = Some(file.clone());
+                    file.ids.insert(random.usize(..200), new_ids.next().unwrap());
+                    file.name += if random.bool() { "-edited" } else { "" };
+                }
+                _ => {}
+            }
+            let arguments = [&file.name, "--format", file.save(&landing, random), "--skip-copies"];
+            let report = landing.load(&arguments[..random.usize(3..5)]).await.unwrap_or_else(|report| report);
+            let before = held;
+            if sound.is_some() {
+                assert!(report.contains("may repeat"), "seed {seed}, step {step}: {report}");
+            } else if !report.contains("add --skip-copies") {
+                held = file.malformed.map_or(file.ids.len(), |row| row / 20_000 * 20_000);
+                let counts =
+                    report.replace(',', "").contains(&format!("{} rows loaded {before} loaded before", held - before));
+                assert!(
+                    counts || file.malformed.is_some() && report.contains("Mend"),
+                    "seed {seed}, step {step}: {report}"
+                );
+            }
+            let counts = landing.engine.rows("SELECT count(*), count(DISTINCT id) FROM t").await;
+            assert_eq!(counts, json!([[held, held]]), "seed {seed}, step {step}: {report}");
+            file = sound.unwrap_or(file);
+        }
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_rotated_file_is_not_loaded_again_and_its_successor_is() {
+    let landing = Landing::new("n int, day int").await;
+    landing.put("day=1/log.csv", "n\n1\n2\n");
+    std::os::unix::fs::symlink("day=1", landing.folder.path().join("latest")).unwrap();
+    landing.load(&[".", "--again"]).await.unwrap();
+    landing.refuses(&["latest"], "was loaded before").await;
+    fs::rename(landing.folder.path().join("day=1/log.csv"), landing.folder.path().join("day=1/log-1.csv")).unwrap();
+    landing.put("day=1/log.csv", "n\n3\n");
+    landing.refuses(&["."], "add --skip-copies").await;
+    assert_eq!(landing.rows().await, json!([[1, 1], [2, 1], [3, 1]]));
+}
+
+#[tokio::test]
+async fn an_option_that_changes_the_rows_that_are_loaded_is_refused() {
+    let landing = Landing::new("n int, note text").await;
+    landing.put("t.csv", format!("n,note\n{}NA,NA\n", "1,NA\n".repeat(20_000)));
+    landing.refuses(&["t.csv"], "the first 20,000 rows are loaded").await;
+    landing.refuses(&["t.csv", "--null=NA"], "another --null").await;
+}
+
+#[tokio::test]
+async fn a_batch_of_a_load_does_not_reach_a_table_that_was_truncated_since() {
+    let Landing { engine, .. } = &Landing::new("n int").await;
+    let target = format!("t?load={}:", engine.get("/v1/tables/t/loads").await.expect(200)["origin"]);
+    engine.csv(&target, "n\n1").await.expect(200);
+    engine.sql("TRUNCATE t").await.expect(200);
+    assert!(engine.csv(&target, "n\n2").await.text.contains("truncated or replaced"));
+}
+
+#[tokio::test]
+async fn a_load_whose_answer_is_lost_counts_the_rows_as_its_own() {
+    let landing = Landing::new("n int, note text").await;
+    landing.put("t.csv", "n\n1\n");
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    command
+        .args(["load", "t", "t.csv", "--http", &relay.local_addr().unwrap().to_string()])
+        .env_remove("DELTAFLOW_TOKEN");
+    let server = landing.engine.server.http;
+    tokio::spawn(async move {
+        while let Ok((client, _)) = relay.accept().await {
+            let (mut from_client, mut to_client) = client.into_split();
+            let (mut from_server, mut to_server) = TcpStream::connect(server).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+            tokio::spawn(async move {
+                let mut answer = [0; 4096];
+                while let Ok(length @ 1..) = from_server.read(&mut answer).await
+                    && !String::from_utf8_lossy(&answer[..length]).contains("\"duplicate\":false")
+                {
+                    to_client.write_all(&answer[..length]).await.unwrap();
+                }
+            });
+        }
+    });
+    let output = command.current_dir(&landing.folder).output().await.unwrap();
+    assert_eq!(output.stdout, b"1 rows loaded, 0 loaded before, 0 refused\n", "{output:?}");
+}
+
+#[tokio::test]
+async fn nothing_of_a_damaged_or_garbled_file_is_loaded() {
+    let landing = Landing::new("n int, größe text").await;
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    gzip.write_all(format!("n\n{}", "1\n".repeat(50_000)).as_bytes()).unwrap();
+    let mut damaged = gzip.finish().unwrap();
+    *damaged.iter_mut().nth_back(6).unwrap() ^= 1;
+    let cases: [(&[u8], _); 4] = [
+        (&damaged, "checksum"),
+        ("n,größe\n1,\"a \\\"b\\\" c\"\n".as_bytes(), "follows a closing quote"),
+        (b"n,\"a\"b\"c\"\n1,2\n", "follows a closing quote"),
+        (b"n,gr\xf6\xdfe\n1,2\n", "not valid UTF-8"),
+    ];
+    for (content, words) in cases {
+        landing.put("t.csv", content);
+        landing.refuses(&["t.csv", "--ignore-extra-columns"], words).await;
+    }
+    assert_eq!(landing.rows().await, json!([]));
+}
