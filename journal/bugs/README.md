@@ -579,3 +579,46 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [`lag` and other short frames stored the retractions of expired rows](bug-found-862-short-frames-stored-expiries.md)
 - [A window that was partitioned by the event time kept rows that had gone](bug-found-863-a-walk-hid-rows-keyed-by-time.md)
 - [found-960](bug-found-960-syncs-blocked-a-single-threaded-runtime.md): On a single-threaded runtime, every sync of the log stopped the whole engine
+- [K1](bug-K1-start-with-a-wrong-clock.md): A wrong clock expires rows for good (K1, K2 and K3)
+- [K11](bug-K11-audit-after-the-answer.md): A crash lost the audit records of answered requests
+- [K5](bug-K5-disk-replaced-under-a-node.md): A disk that was replaced under a running node went unnoticed
+- [clients-06](bug-clients-06-time-after-a-hyphen.md): `2027-01-03-09:30:00` was stored as midnight
+- [clients-07](bug-clients-07-frame-applied-in-part.md): A frame that was applied in part was reported as refused
+- [clients-09](bug-clients-09-offset-dropped-in-text.md): One instant was stored as two times
+- [clients-14](bug-clients-14-refusal-was-not-final.md): A batch that was reported as refused was applied later
+- [clients-15](bug-clients-15-redirect-as-receipt.md): The answer to a redirected request passed for a receipt
+- [clients-19](bug-clients-19-forked-producer.md): A forked producer got receipts for batches that were not stored
+- [core-03](bug-core-03-certificate-from-the-future.md): A jump of the clock left a certificate that nobody accepted
+- [core-04](bug-core-04-stale-ticks-beside-checkpoints.md): `serve` started on stale ticks, and answered without acknowledged rows
+- [disks-04](bug-disks-04-two-histories-spliced.md): Workers went on from one history of the log into another
+- [edge-01](bug-edge-01-dbt-microbatch.md): A dbt microbatch model had only its last batch
+- [edge-02](bug-edge-02-forks-share-a-connection.md): Forked processes read each other's answers
+- [edge-03](bug-edge-03-parameter-typed-by-another-use.md): A parameter that was used twice took the wrong type
+- [edge-04](bug-edge-04-portal-sees-later-writes.md): A portal saw the writes between its `Bind` and its first fetch
+- [edge-05](bug-edge-05-dbt-renamed-source.md): Renaming a dbt model of a source counted every record twice
+- [edge-08](bug-edge-08-copy-keeps-a-quoted-null-marker.md): `COPY (NULL $$NA$$)` stored the marker as text
+- [follow-05](bug-follow-05-sweep-takes-a-nested-backup.md): A sweep deleted backups in a folder below its own
+- [follow-06](bug-follow-06-seed-takes-a-table.md): A dbt seed deleted the rows of an input table
+- [follow-09](bug-follow-09-impossible-date.md): A date that does not exist was read in another order
+- [follow-10](bug-follow-10-ambiguous-zones.md): China's `CST` was read as Chicago's
+- [operator-02](bug-operator-02-sweep-takes-the-backups.md): A cluster that was restored into its backups' prefix deleted them
+- [public-02](bug-public-02-quoted-array-is-rounded.md): A quoted array was rounded to the column beside it
+- [public-03](bug-public-03-substr-takes-a-pattern.md): `substr(text, $1)` matched a pattern
+- [public-08](bug-public-08-clauses-after-brackets.md): Clauses after brackets were applied too late
+- [public-10](bug-public-10-quoted-time-becomes-a-date.md): A quoted time beside a date lost its hours
+- [public-11](bug-public-11-prefix-operator.md): A prefix operator took too little
+- [public-17](bug-public-17-ntile-of-a-parameter.md): `ntile($1)` was said to be zero
+- [tools-02](bug-tools-02-backup-from-the-future.md): A restore took a backup from a wrong clock for the latest
+- [tools-04](bug-tools-04-stale-ticks-sweep-later-files.md): `serve` started on stale ticks, and answered without acknowledged rows
+- [user-01](bug-user-01-a-year-is-360-days.md): A retention of a year lasted 360 days
+- [user-03](bug-user-03-names-in-a-schema.md): The catalog misnamed the indexes and enums of a schema
+- [user-04](bug-user-04-old-rows-dropped-in-silence.md): Old rows were confirmed and dropped, even without a retention
+- [user-05](bug-user-05-earliness-keeps-a-row-in.md): An earliness kept earlier bad rows from being deleted
+- [user-07](bug-user-07-named-key-is-not-found.md): A primary key forgot its name
+- [user-08](bug-user-08-documented-statements.md): `CREATE TABLE t (a, b) AS` and `->>-1` were refused
+- [user-12](bug-user-12-as-of-join-of-a-date.md): `ASOF JOIN` refused a date beside a timestamp
+- [user-13](bug-user-13-retention-as-a-parameter.md): A retention given as a parameter was one second
+- [user-14](bug-user-14-set-takes-any-tokens.md): `SET` took whatever followed for its value
+- [user-15](bug-user-15-unused-parameter.md): A parameter that was never used was accepted
+- [user-16](bug-user-16-trim-ignores-its-side.md): `trim(LEADING text, characters)` trimmed both ends
+- [user-18](bug-user-18-pg-cursors.md): pandas could not stream a query object
