@@ -110,6 +110,13 @@ fn a_join_on_an_arrays_elements_is_a_join_on_an_equality() {
 }
 
 #[test]
+fn a_join_on_an_arrays_elements_keeps_its_key() {
+    // Half of all the arrays share the element `k`, and only the key is selective.
+    let tests = ["ARRAY[a.k, a.id] && ARRAY[b.k, b.id]", "ARRAY[a.k, a.id] @> ARRAY[b.k, b.id]"];
+    check(tests.map(|test| format!("SELECT a.id, b.v FROM a JOIN b ON a.id / 2 = b.id / 2 AND {test}")));
+}
+
+#[test]
 fn a_top_k_is_seen_behind_an_expression_and_behind_the_clock() {
     let ranks = [
         "# - 1 = 0",

@@ -9,7 +9,7 @@
 
 use deltaflow_ir::Node;
 use deltaflow_model::Type;
-use deltaflow_scalar::{Comparison, Expr, Map};
+use deltaflow_scalar::{ArrayFunction, Comparison, Expr, Function, Map};
 use itertools::Itertools;
 
 use super::context::Lowering;
@@ -19,17 +19,16 @@ use crate::clock::{
     Bound, ClockDoubt, doubts, instant, is_in_odd_zone, next_tick, offset_from_column, read_clock, solve_for_now,
     solve_within_range, turning_points,
 };
-use crate::exprs::{call, case, columns_of, conjuncts, inline, intern, opaque_columns};
+use crate::exprs::{call, case, conjuncts, inline, intern, opaque_columns};
 use crate::rewrite::ElapsedUnits;
 
-/// Rows in doubt take a clock rather than more turning points than this, since a plan grows with their square. It is enough
+/// Rows in doubt take a clock rather than more turning points than this, since each takes long to plan. It is enough
 /// for one comparison with a quotient. A clock costs nothing without rows, but keeps a view from sharing a plan.
 const MAX_POINTS_IN_DOUBT: usize = 40;
 
-/// The most turning points that one union of stretches has, since it grows with their square. It has room for all those of
-/// rows in doubt. More points are taken [`POINTS_PER_BATCH`] at a time.
-const MAX_POINTS_AT_ONCE: usize = 1 + MAX_POINTS_IN_DOUBT;
-const POINTS_PER_BATCH: usize = 8;
+/// The most turning points whose stretches are the branches of a union, which grows with their square. It has room for one
+/// comparison with a row's own interval. More points are sorted for each row.
+const MAX_POINTS_IN_UNION: usize = 20;
 
 impl Lowering<'_> {
     /// Applies a `request` that mentions `now()`.
@@ -248,6 +247,7 @@ impl Lowering<'_> {
             points.extend(replace_solvable_now(expr, &latest));
             *expr = solve_for_now(expr.clone());
         }
+        let if_passed = |point: Expr| case(Expr::Now.compare(Comparison::Ge, point.clone()), point, instant(0));
         let latest = extreme("greatest", points.into_iter().map(within_time).sorted().dedup().map(if_passed), 0);
         let rows = rows.select(needed.0.iter().copied());
         let project = rows.columns().into_iter().chain([latest]).collect();
@@ -265,25 +265,12 @@ impl Lowering<'_> {
         points.push(instant(0));
         points.sort();
         points.dedup();
-        if points.len() > MAX_POINTS_AT_ONCE {
-            return self.apply_by_batches(&rows, request, &points);
-        }
-
-        // Append the turning points to each row.
         let needed = Needed::new(columns_read(request));
-        let project = needed.0.iter().map(|&column| rows.column(column)).chain(points).collect();
-        let rows = self.project(rows, project);
-        let rows = self.settle(&rows);
-        let points = &rows.columns()[needed.0.len()..];
-
-        // Make one branch for each point. A point that equals an earlier one starts no stretch of its own.
-        let stretches = (0..points.len()).map(|at| {
-            let project = rows.columns()[..needed.0.len()].iter().cloned().chain(stretch(points, at)).collect();
-            let is_first = |earlier: &Expr| earlier.clone().compare(Comparison::Ne, points[at].clone());
-            self.apply(rows.clone(), Map { filter: points[..at].iter().map(is_first).collect(), project })
-        });
-        let stretches = stretches.collect();
-        let stretches = self.union(stretches);
+        let kept = needed.0.iter().map(|&column| rows.column(column)).collect();
+        let stretches = match points.len() {
+            ..=MAX_POINTS_IN_UNION => self.union_of_stretches(rows, kept, points),
+            _ => self.series_of_stretches(rows, kept, points),
+        };
 
         // Evaluate each copy at the start of its stretch, and keep it only during that stretch.
         let mut request = needed.relocate_map(request);
@@ -293,26 +280,41 @@ impl Lowering<'_> {
         self.apply(stretches, request)
     }
 
-    /// Like [`Self::apply_by_stretches`], for many `points`. A column holds the latest point that has passed. Each batch of
-    /// points advances it, and then it stands for `now()`.
-    fn apply_by_batches(&mut self, rows: &Stream, request: &Map, points: &[Expr]) -> Stream {
-        let needed = Needed::new(columns_read(request).into_iter().chain(columns_of(points)).collect());
-        let own = Vec::from_iter(needed.0.iter().map(|&column| rows.column(column)));
-        let mut rows = self.project(rows.clone(), [own, vec![instant(0)]].concat());
-        let latest = Expr::Column(needed.0.len(), Type::TimestampTz);
-        for batch in points.chunks(POINTS_PER_BATCH) {
-            let mut columns = rows.columns();
-            let with_points =
-                self.project(rows, columns.iter().cloned().chain(batch.iter().map(|it| needed.relocate(it))).collect());
-            let with_points = self.settle(&with_points);
-            let passed = with_points.columns().split_off(columns.len()).into_iter().map(if_passed);
-            columns[needed.0.len()] = extreme("greatest", passed.chain([latest.clone()]), 0);
-            let advanced = self.project(with_points, columns);
-            rows = self.settle(&advanced);
-        }
-        let mut request = needed.relocate_map(request);
-        request.filter.iter_mut().chain(&mut request.project).for_each(|expr| expr.replace_now(&latest));
-        self.apply(rows, request)
+    /// The `kept` values of each row, once for each stretch between its `points`, followed by that stretch's start and end.
+    fn union_of_stretches(&mut self, rows: Stream, kept: Vec<Expr>, points: Vec<Expr>) -> Stream {
+        let width = kept.len();
+        let rows = self.project(rows, kept.into_iter().chain(points).collect());
+        let rows = self.settle(&rows);
+        let points = &rows.columns()[width..];
+
+        // Make one branch for each point. A point that equals an earlier one starts no stretch of its own.
+        let stretches = (0..points.len()).map(|at| {
+            let project = rows.columns()[..width].iter().cloned().chain(stretch(points, at)).collect();
+            let is_first = |earlier: &Expr| earlier.clone().compare(Comparison::Ne, points[at].clone());
+            self.apply(rows.clone(), Map { filter: points[..at].iter().map(is_first).collect(), project })
+        });
+        let stretches = stretches.collect();
+        self.union(stretches)
+    }
+
+    /// The same rows as [`Self::union_of_stretches`], by way of a sorted array of each row's points.
+    fn series_of_stretches(&mut self, rows: Stream, kept: Vec<Expr>, points: Vec<Expr>) -> Stream {
+        let width = kept.len();
+        let ty = Type::TimestampTz.array().expect("there are arrays of timestamps");
+        let sorted = Expr::Call(Function::Array(ArrayFunction::MakeArray), points, ty).or_null().sorted_set();
+        let rows = self.project(rows, kept.into_iter().chain([sorted]).collect());
+        let rows = self.settle(&rows);
+        let counted = rows.columns().into_iter().chain([call("cardinality", [rows.column(width)])]).collect();
+        let rows = self.project(rows, counted);
+        let rows = self.series(&rows, width + 1);
+        let [from, until] = [0, 1].map(|later| {
+            let operands = vec![rows.column(width), rows.column(width + 2).shift_count(later)];
+            let point = Expr::Call(Function::Array(ArrayFunction::Subscript), operands, Type::TimestampTz);
+            Expr::Coalesce(vec![point, instant(i64::MAX)])
+        });
+        let project = rows.columns().into_iter().take(width).chain([from, until]).collect();
+        let stretches = self.project(rows, project);
+        self.settle(&stretches)
     }
 }
 
@@ -387,11 +389,6 @@ fn stretch(points: &[Expr], at: usize) -> [Expr; 2] {
     let if_later =
         |point: &Expr| case(point.clone().compare(Comparison::Gt, from.clone()), point.clone(), instant(i64::MAX));
     [from.clone(), extreme("least", points.iter().filter(|point| *point != from).map(if_later), i64::MAX)]
-}
-
-/// The `point` once it has passed, and the epoch until then.
-fn if_passed(point: Expr) -> Expr {
-    case(Expr::Now.compare(Comparison::Ge, point.clone()), point, instant(0))
 }
 
 /// Moves a point that fails, is null or is before the epoch to the epoch. A comparison never changes at such a point.

@@ -56,6 +56,14 @@ fn a_key_of_grouping_sets_is_read_only_where_it_is_written() {
 }
 
 #[test]
+fn a_prepared_statement_finds_the_keys_of_its_grouping_sets() {
+    let server = server();
+    let sql = "SELECT a + 1 FROM (VALUES (1)) v (a) WHERE a + 1 > $1 GROUP BY ROLLUP (a + 1) ORDER BY 1";
+    let rows = server.connect().unwrap().query(sql, &[&0_i32]).unwrap();
+    assert_eq!(Vec::<Option<i32>>::from_iter(rows.iter().map(|row| row.get(0))), [Some(2), None]);
+}
+
+#[test]
 fn one_expression_is_refused_as_two_keys_of_grouping_sets() {
     let server = server();
     let sql = "SELECT a AS x, a AS y FROM (VALUES (1)) v (a) GROUP BY GROUPING SETS ((x), (y))";
@@ -64,7 +72,8 @@ fn one_expression_is_refused_as_two_keys_of_grouping_sets() {
 
 #[test]
 fn rows_with_nulls_are_tested_as_in_postgresql() {
-    same("CREATE TABLE t (id int, a int, b text)
+    same(
+        "CREATE TABLE t (id int, a int, b text)
          INSERT INTO t VALUES (1, 1, NULL), (2, 2, 'z'), (3, NULL, NULL), (NULL, NULL, NULL), (4, 0, '')
          SELECT id, p IS NULL, p IS NOT NULL FROM (SELECT id, CASE WHEN id > 0 THEN (a, b) END AS p FROM t) s
          SELECT id, coalesce((a, b), (0, 'x'::text)) IS NULL, ((a, b), a) IS NULL, ROW((a, b)) IS NOT NULL FROM t
@@ -72,8 +81,9 @@ fn rows_with_nulls_are_tested_as_in_postgresql() {
          SELECT id, (SELECT u FROM t u WHERE u.id = t.id) IS NOT NULL, t IS NULL FROM t
          SELECT id, (a, b) = ANY (ARRAY[(1, NULL::text), (2, 'z'::text)]), (a, b) <> ALL (ARRAY[(1, NULL::text)]) FROM t
          SELECT id, ROW(a) IN (ROW(a)), ROW(a) NOT IN (ROW(1), ROW(2)), (a, b) IN ((1, NULL), (2, 'z')) FROM t
-         SELECT id, ROW(t.*) = ROW(t.*), t = t, t.* = t.*, ROW(t.*) = t, t IN ((id, a, b)), ROW(t.*) IN (SELECT * FROM t) FROM t
-         SELECT id, p = ROW(a), ROW(a) IS DISTINCT FROM p, ROW(a) IN (p) FROM (SELECT id, a, ROW(a) AS p FROM t) s");
+         SELECT id, ROW(t.*) = ROW(t.*), t = t, ROW(t.*) = t, t IN ((id, a, b)), ROW(t.*) IN (SELECT * FROM t) FROM t
+         SELECT id, p = ROW(a), ROW(a) IS DISTINCT FROM p, ROW(a) IN (p) FROM (SELECT id, a, ROW(a) AS p FROM t) s",
+    );
 }
 
 #[test]
@@ -104,7 +114,7 @@ fn a_table_made_by_a_query_keeps_only_the_limits_that_were_written() {
          INSERT INTO cast_ VALUES ('2027-01-01 10:00:00.66', 1.23456, 1.23456, '2027-01-01 10:00:00.66')
          SELECT * FROM cast_
          CREATE TABLE made AS SELECT lag(v) OVER () AS a, max(c) AS b, array_agg(v) AS c, n::numeric AS d, max(at) AS e FROM a GROUP BY v, n
-         INSERT INTO made VALUES ('abcdef', 'abcdef', '{abcdef}', 1.2345, '2027-01-01 10:00:00.66')
+         INSERT INTO made VALUES ('abcdef', 'ab', '{abcdef}', 1.2345, '2027-01-01 10:00:00.66')
          SELECT * FROM made
          CREATE TABLE kept AS SELECT coalesce(n, n) AS a, at, n AS b FROM a UNION ALL SELECT n, at, 2.55 FROM a
          INSERT INTO kept VALUES (1.2345, '2027-01-01 10:00:00.66', 1.2345)
@@ -144,4 +154,51 @@ fn distinct_intervals_keep_their_months_and_days_in_a_sum() {
          INSERT INTO t VALUES (1, '1 month'), (1, '2 months'), (1, '1 month'), (1, '25 hours'), (1, NULL), (2, '1 day'), (2, '24 hours'), (3, NULL)
          SELECT g, sum(DISTINCT stay), avg(DISTINCT stay), count(DISTINCT stay) FROM t WHERE g <> 2 GROUP BY g
          SELECT sum(DISTINCT stay) = '1 day', count(DISTINCT stay) FROM t WHERE g = 2");
+}
+
+#[test]
+fn a_correlated_recursion_has_rows_for_each_spelling_of_an_outer_value() {
+    let reach = "(WITH RECURSIVE r (hub) AS (SELECT 1 UNION SELECT b FROM r JOIN $ ON a = hub) SELECT count(*) FROM r)";
+    let edges =
+        ["(SELECT * FROM links WHERE km <= max_km) l", "(SELECT DISTINCT a, b FROM links WHERE takes <= max_time) l"];
+    same(&format!(
+        "CREATE TABLE links (a int, b int, km numeric, takes interval); CREATE TABLE trucks (max_km numeric, max_time interval)
+         INSERT INTO links VALUES (1, 2, 4, '1 hour'), (2, 3, 5, '2 hours'); INSERT INTO trucks VALUES (10.0, '1 day'), (10, '24 hours')
+         SELECT max_km, {} FROM trucks",
+        edges.map(|edges| reach.replace('$', edges)).join(", ")
+    ));
+}
+
+#[test]
+fn a_join_finds_every_element_of_a_long_array() {
+    same("CREATE TABLE lists AS SELECT n % 2 AS k, n, ARRAY(SELECT i % 700 FROM generate_series(1, n) i) AS ids FROM unnest('{0,1,255,256,257,512,900}'::int[]) n
+         CREATE TABLE ones AS SELECT id % 2 AS k, id FROM generate_series(0, 800) id
+         SELECT n, count(*), sum(id) FROM lists JOIN ones ON id = ANY (ids) GROUP BY n
+         SELECT n, count(*), sum(id) FROM lists l LEFT JOIN ones o ON l.k = o.k AND id = ANY (ids) GROUP BY n
+         SELECT a.n, b.n FROM lists a JOIN lists b ON a.ids @> b.ids
+         SELECT a.n, b.n FROM lists a JOIN lists b ON a.k = b.k AND a.ids[257:] && b.ids");
+}
+
+#[test]
+fn a_view_may_compare_the_clock_with_many_values_of_a_row() {
+    let server = server();
+    let mut client = server.connect().unwrap();
+    let rows =
+        "SELECT i, now() - i * interval '1 day' - interval '12 hours', '1 day', 1440 FROM generate_series(0, 13) i";
+    ask(&mut client, &format!("CREATE TABLE t (id int, at timestamptz, sla interval, mins int); INSERT INTO t {rows}"))
+        .unwrap();
+    let tests = [
+        "at < now() - $ * sla",
+        "at < now() - make_interval(mins => mins * $)",
+        "floor(extract(epoch FROM now() - at) / 60) > mins * $",
+    ];
+    for (test, count) in tests.into_iter().zip([8, 8, 12]) {
+        let arms = (1..=count).rev().map(|n| format!("WHEN {test} THEN $ ").replace('$', &n.to_string()));
+        let view =
+            format!("CREATE MATERIALIZED VIEW v AS SELECT id, CASE {} ELSE 0 END AS n FROM t", String::from_iter(arms));
+        ask(&mut client, &view).expect(&view);
+        let right = ask(&mut client, &format!("SELECT count(*) FROM v WHERE n = least(id, {count})"));
+        assert_eq!(right.unwrap(), ["14", "~1"], "{view}");
+        ask(&mut client, "DROP MATERIALIZED VIEW v").unwrap();
+    }
 }

@@ -6,6 +6,7 @@ mod lookups;
 mod ordered;
 mod queries;
 mod recursion;
+mod restated;
 mod rewrites;
 mod scalars;
 mod tables;
@@ -67,6 +68,15 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
 
 /// A script whose queries all have the shapes that the planner rewrites.
 pub(crate) fn script_of_rewrites(seed: u64) -> Vec<Step> {
+    script_of_templates(seed, |writer| writer.rewritable())
+}
+
+/// A script whose queries all have shapes that the binder restates, or subqueries that fail for rows which they exclude.
+pub(crate) fn script_of_restatements(seed: u64) -> Vec<Step> {
+    script_of_templates(seed, |writer| writer.restated())
+}
+
+fn script_of_templates(seed: u64, query: fn(&Writer<'_>) -> Query) -> Vec<Step> {
     use Kind::*;
     let dice = Dice::new(seed);
     let mut author = Author::new(&dice, seed, false);
@@ -81,7 +91,7 @@ pub(crate) fn script_of_rewrites(seed: u64) -> Vec<Step> {
         for _ in 0..6 {
             let mut writer = author.writer();
             writer.sources.truncate(author.tables.len());
-            let query = writer.rewritable();
+            let query = query(&writer);
             author.add_view(query, Comparison::Rows, true);
         }
         author.create_siblings();

@@ -137,7 +137,7 @@ impl Writer<'_> {
 }
 
 /// Makes each of the template's choices, from the innermost outwards.
-fn choose(dice: &Dice, mut template: String) -> String {
+pub(super) fn choose(dice: &Dice, mut template: String) -> String {
     while let Some(end) = template.find('}') {
         let start = template[..end].rfind('{').expect("braces come in pairs");
         let choice = dice.pick(&Vec::from_iter(template[start + 1..end].split('|'))).to_owned();
