@@ -60,6 +60,7 @@ fn a_transaction_that_began_before_a_window_expired_is_shown_no_part_of_it() {
     while ask(&mut other, "SELECT count(*) FROM scans").unwrap()[0] != "1" {
         assert!(Instant::now() < deadline, "the first scan expires");
     }
+    assert!(ask(&mut other, "SELECT n FROM totals WHERE hub = 8").is_err(), "it fails even if it has no row");
     for (mut reader, is_archive, query) in readers {
         match reader.query(&query, &[]) {
             Ok(rows) => assert!(!is_archive && rows.is_empty(), "{query}"),

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
 use deltaflow_ir::{JoinType, Operator, Relation};
-use deltaflow_model::Type;
+use deltaflow_model::{Code, Type};
 use deltaflow_scalar::{Comparison, Expr, Function, work};
 
 use super::grouping::{distinct_with_doubt, remaining_doubt};
@@ -118,6 +118,9 @@ impl ErrorCarrier {
 
     /// Makes a left join of a semi or an anti join whose right side has doubtful rows. A left row is doubtful if all its
     /// matches are. Returns `None` if there are no such rows, or if the sides are linked other than by keys.
+    ///
+    /// It does so too for a subquery that calls `raise_error` and is not linked at all. That asserts something of the whole
+    /// answer, as in the view of an archive, and must fail even if the answer has no rows.
     fn defer_existence(
         &mut self,
         left: &DeferredRows,
@@ -127,6 +130,12 @@ impl ErrorCarrier {
         terms: &[Expr],
     ) -> Option<DeferredRows> {
         let split = left.columns.len();
+        let raises = |expr: &Expr| expr.any(&|part| matches!(part, Expr::Call(Function::Raise(Code::Raised), ..)));
+        if columns_of(terms).range(..split).next().is_none()
+            && right.parts().into_iter().flat_map(|part| part.operator().exprs()).chain(terms).any(raises)
+        {
+            return None;
+        }
         let mut terms = terms.to_vec();
         let own = terms.extract_if(.., |term| term.columns().first() >= Some(&split));
         let right = filtered(right.clone(), own.map(|term| term.remap(|column| column - split)).collect());
