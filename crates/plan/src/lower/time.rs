@@ -30,6 +30,9 @@ const MAX_POINTS_IN_DOUBT: usize = 40;
 /// comparison with a row's own interval. More points are sorted for each row.
 const MAX_POINTS_IN_UNION: usize = 20;
 
+/// The most doubts whose tests are written out in each branch. One comparison has up to two.
+const MAX_REPEATED_DOUBTS: usize = 4;
+
 impl Lowering<'_> {
     /// Applies a `request` that mentions `now()`.
     pub(super) fn apply_over_time(&mut self, rows: Stream, mut request: Map) -> Stream {
@@ -76,10 +79,23 @@ impl Lowering<'_> {
     }
 
     /// Applies a `request` that has no plain bounds. The rows that are in [`ClockDoubt`] take a branch of their own.
-    fn apply_around_doubts(&mut self, rows: Stream, request: &Map) -> Stream {
-        let doubts = Vec::from_iter(request.filter.iter().chain(&request.project).flat_map(doubts));
+    fn apply_around_doubts(&mut self, mut rows: Stream, request: &Map) -> Stream {
+        let mut doubts = Vec::from_iter(request.filter.iter().chain(&request.project).flat_map(doubts));
         if doubts.is_empty() {
             return self.apply_within_range(rows, request);
+        }
+        // The test for a suspect that waits is long, and each branch repeats it. So if there are many, each becomes a column.
+        let waiting = doubts.iter().filter(|doubt| doubt.when.mentions_now()).count();
+        if waiting > MAX_REPEATED_DOUBTS && !rows.map.can_fail() {
+            let read = columns_read(request);
+            let if_read =
+                |(at, column): (usize, Expr)| if read.contains(&at) { column } else { Expr::null(column.ty()) };
+            let mut columns = Vec::from_iter(rows.columns().into_iter().enumerate().map(if_read));
+            for doubt in &mut doubts {
+                columns.push(std::mem::replace(&mut doubt.rows, Expr::Column(columns.len(), Type::Bool)));
+            }
+            let tested = self.project(rows, columns);
+            rows = self.settle(&tested);
         }
         let is_suspect = Expr::or(doubts.iter().map(|doubt| doubt.rows.clone())).fold();
         let is_in_doubt = Expr::or(doubts.iter().map(|it| Expr::and([it.rows.clone(), it.when.clone()]))).fold();

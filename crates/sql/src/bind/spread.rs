@@ -10,6 +10,9 @@ use super::Binder;
 use super::call::Arguments;
 use crate::errors::refuse_any;
 
+/// The most decimals of a number whose square is exact.
+const MAX_DECIMALS: i64 = 8_191;
+
 /// Which of the variance and standard deviation functions a call is.
 #[derive(Clone, Copy)]
 pub(super) struct Spread {
@@ -29,6 +32,7 @@ impl Spread {
         let value = given.argument.clone();
         let numeric = Type::Numeric(None);
         let is_float = matches!(value.ty(), Type::Float4 | Type::Float8);
+        let value_has_any_scale = value.ty() == numeric;
         let number = if is_float {
             Ok(value.clone().exact_numeric())
         } else {
@@ -59,6 +63,11 @@ impl Spread {
         if is_float {
             let has_infinity = over_rows(AggregateFunction::Count, number)?.compare(Comparison::Lt, count);
             specials.push((has_infinity, Expr::Literal(float_to_word(f64::NAN).into(), ty)));
+        }
+        if value_has_any_scale {
+            let is_too_fine = Expr::call("scale", vec![sum])?.compare(Comparison::Gt, Expr::bigint(MAX_DECIMALS));
+            let message = format!("{name} of numbers with more than {MAX_DECIMALS} decimals is not supported");
+            specials.push((is_too_fine, Expr::null(ty).failing_if(Expr::boolean(true), Code::NotSupported, &message)));
         }
         specials.push((call("=", &excess, &Expr::bigint(0))?, Expr::parse("0", ty)?));
         Ok(Expr::Case(specials, Box::new(spread)))

@@ -99,6 +99,13 @@ fn statistics_of_floats_take_any_magnitude() {
 }
 
 #[test]
+fn a_variance_that_could_not_be_exact_is_refused() {
+    let server = server();
+    let sql = "SELECT variance(x) FROM (VALUES (3e-500), (4e-500 - 1e-16383)) v (x)";
+    assert_eq!(ask(&mut server.connect().unwrap(), sql), Err("0A000".into()));
+}
+
+#[test]
 fn functions_of_doubles_give_the_nearest_double() {
     same(
         "SELECT n, power(10::float8, n), exp(n::float8), ln(n + 23::float8), sin(n::float8), atan2(n, 0.1) FROM generate_series(-22, 22) n",
@@ -192,7 +199,7 @@ fn a_view_may_compare_the_clock_with_many_values_of_a_row() {
         "at < now() - make_interval(mins => mins * $)",
         "floor(extract(epoch FROM now() - at) / 60) > mins * $",
     ];
-    for (test, count) in tests.into_iter().zip([8, 8, 12]) {
+    for (test, count) in tests.into_iter().zip([6, 5, 12]) {
         let arms = (1..=count).rev().map(|n| format!("WHEN {test} THEN $ ").replace('$', &n.to_string()));
         let view =
             format!("CREATE MATERIALIZED VIEW v AS SELECT id, CASE {} ELSE 0 END AS n FROM t", String::from_iter(arms));

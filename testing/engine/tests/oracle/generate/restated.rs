@@ -21,7 +21,7 @@ const PARTS: [(&str, &str); 5] = [
     // PostgreSQL might apply this test before the key, so it gets a divisor that is never zero.
     ("@test", "b.c2 * 12 / ⟦(b.c1 - 1)¦nullif(b.c1 - 1, 0)⟧ > 0"),
     ("@quotient", "b.c2 * 12 / ({a|b|b}.c1 - 1)"),
-    ("@row", "{CASE WHEN c0 > 1 THEN (c2, c3) END|coalesce((c2, c3), (c1, c4))|nullif((c2, c3), (c1, c4))}"),
+    ("@row", "{CASE WHEN c0 > 1 THEN (c2, c3) END|coalesce((c2, c3), (c1, c4))|nullif((c2::int, c3), (c1::int, c3))}"),
     ("@seconds", "extract(epoch FROM now()) - round(c2::numeric, (c0 % 3 + 2)::int) {|DESC}"),
 ];
 
@@ -32,7 +32,7 @@ impl Writer<'_> {
         let (sql, kinds) = self.dice.pick(&[
             ("SELECT a.c0, CASE WHEN a.c1 > 1 THEN @fallible WHEN a.c1 < 1 THEN @fallible END AS c1 FROM @a", vec![Int, Int]),
             ("SELECT a.c0, {a.c1 - 1 = 0 OR|abs(a.c1) <> 1 AND|a.c1 IN (SELECT 1) OR} @fallible > a.c2 AS c1 FROM @a", vec![Int, Bool]),
-            ("SELECT a.c0, @fallible AS c1 FROM @a WHERE {a.c1 <> 1|NOT EXISTS (SELECT WHERE a.c1 = 1)}", vec![Int, Int]),
+            ("SELECT a.c0, @fallible AS c1 FROM @a WHERE {a.c1 <> 1|NOT EXISTS (SELECT 1 WHERE a.c1 = 1)}", vec![Int, Int]),
             (
                 "SELECT x AS c0, y AS c1 FROM (SELECT array_agg(c2 @by) AS xs, array_agg(c0 @by) AS ys FROM @a GROUP BY {c1|()}) s, \
                  generate_subscripts(xs, 1) n, LATERAL (SELECT xs[n] AS x, ys[n] AS y) e",
@@ -44,7 +44,7 @@ impl Writer<'_> {
                 vec![Int, Bool],
             ),
             ("SELECT c0, p IS {|NOT} NULL AS c1 FROM (SELECT c0, @row AS p FROM @a) s", vec![Int, Bool]),
-            ("SELECT c0, {(c2, c3) = ANY (ARRAY[(c2, c4), (c1, c3)])|ROW(c2) IN (ROW(c1), ROW(c2))} AS c1 FROM @a", vec![Int, Bool]),
+            ("SELECT c0, {(c2::int, c3) = ANY (ARRAY[(1, c3), (c1::int, c3)])|ROW(c2) IN (ROW(c1), ROW(c2))} AS c1 FROM @a", vec![Int, Bool]),
             ("SELECT c0, rank() OVER (ORDER BY @seconds) AS c1 FROM @a", vec![Int, Int]),
             ("SELECT c1 AS c0, date_trunc('month', sum(DISTINCT c2 * interval '1 month')) AS c2 FROM @a GROUP BY 1", vec![Int, Span]),
         ]);
