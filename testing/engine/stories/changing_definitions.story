@@ -170,18 +170,15 @@ CREATE OR REPLACE MATERIALIZED VIEW waiting AS SELECT hub, parcels + 1 AS parcel
 
 CREATE OR REPLACE MATERIALIZED VIEW waiting AS SELECT hub, 0 AS late, parcels FROM loads WHERE hub = 1
 ---
-ERROR:  cannot replace "waiting" because other objects depend on it [dependent_objects]
-DETAIL: View "sized" would fail: the names that it gives to its columns would go to others.
-HINT:   Keep the columns that it reads, or drop it first.
+09:00 sized -1 (1, 4, 26)
+09:00 sized +1 (1, 4, 25)
+waiting ends: view "waiting" has been replaced by one with other columns
 
 # A view may be replaced before one that it reads, and nothing is left behind.
 CREATE OR REPLACE MATERIALIZED VIEW jammed AS SELECT hub FROM waiting WHERE parcels > 25;
 CREATE OR REPLACE MATERIALIZED VIEW waiting AS SELECT hub, parcels FROM loads WHERE hub = 1
 ---
 09:00 jammed -1 (1)
-09:00 sized -1 (1, 4, 26)
-09:00 sized +1 (1, 4, 25)
-09:00 waiting -1 (1, 26)
 09:00 waiting +1 (1, 25)
 
 SELECT matviewname FROM pg_matviews ORDER BY 1

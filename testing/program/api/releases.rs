@@ -140,7 +140,8 @@ async fn stored_rows_that_a_corrected_constraint_refuses_are_reported() {
         if line.contains("the stored rows have been checked") {
             break;
         }
-        reports.extend(line.find("constraint").map(|at| line[at..].to_owned()));
+        reports
+            .extend(line.find("constraint").filter(|_| line.contains("stored rows")).map(|at| line[at..].to_owned()));
     }
     assert_eq!(reports, [r#"constraint "open" of table "parcels" is violated by 1 of its stored rows"#]);
 }

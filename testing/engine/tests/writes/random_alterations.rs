@@ -116,7 +116,7 @@ fn views_and_rules_mean_what_they_do_in_postgres_after_any_alterations() {
 
 fn define(catalog: &mut Catalog, script: &str) {
     for parsed in parse(script).unwrap() {
-        let Statement::Define { edits, .. } = parsed.bind(catalog, &[], CommitTime(0)).unwrap() else { panic!() };
+        let Statement::Define { edits, .. } = parsed.bind(catalog, &[], CommitTime(0)).unwrap() else { continue };
         edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
     }
 }

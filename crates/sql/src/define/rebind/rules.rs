@@ -124,6 +124,8 @@ fn infer_names(
 
 /// The names in a rule's text, in the order in which the binder meets them, each with the column that it is taken for.
 type Naming = Vec<(String, usize)>;
+/// In a [`Naming`], this says that the name is the table's.
+const WHOLE_ROW: usize = usize::MAX;
 
 /// Why a reading that differs from the stored form may be the right one, with the better reason first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -194,13 +196,15 @@ impl NamingSearch<'_> {
     fn candidates(&self, name: &str, naming: &Naming, width: usize) -> Vec<usize> {
         let namesake = self.table.fields.iter().position(|field| field.name == name);
         let read = namesake.filter(|at| self.read.contains(at)).into_iter().chain(self.read.iter().copied());
-        let all = read.chain(namesake).chain(0..width).unique();
-        all.filter(|&column| column < width && naming.iter().all(|(_, taken)| *taken != column)).collect()
+        let all = read.chain(namesake).chain(0..width).unique().filter(|&column| column < width);
+        let all = all.chain((width > 0).then_some(WHOLE_ROW));
+        all.filter(|&column| naming.iter().all(|(_, taken)| *taken != column)).collect()
     }
 
     fn bind(&self, catalog: &Catalog, start: &RuleNames, naming: &Naming) -> Result<BoundRule, Box<UnboundRule>> {
         let mut names = start.clone();
         names.renamed.extend(naming.iter().map(|(name, column)| (*column, name.clone())));
+        names.table = names.renamed.remove(&WHOLE_ROW).unwrap_or(names.table);
         names.renamed.retain(|&column, name| self.table.fields[column].name != *name);
         self.place.bind_again(catalog, self.table, self.sql, &names)
     }
