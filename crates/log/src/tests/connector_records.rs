@@ -93,7 +93,14 @@ async fn rows_that_were_read_from_a_view_before_a_purge_are_passed_over() {
         server.writer.commit_with_record(record, writes, Arc::new(|_| unreachable!())).await.unwrap().is_some()
     };
     assert!(commit(1, 2).await);
-    server.edit(Edit::Purge(Arc::new(Purge { table, condition: Expr::null(Type::Bool), method: None }))).await;
+    server
+        .edit(Edit::Purge(Arc::new(Purge {
+            table,
+            condition: Expr::null(Type::Bool),
+            method: None,
+            bound_by: Default::default(),
+        })))
+        .await;
     assert!(!commit(2, 2).await && commit(2, 3).await);
     assert_eq!(server.ids().await.unwrap(), [2, 3]);
 }
