@@ -236,3 +236,14 @@ fn a_view_whose_text_was_misprinted_by_the_first_release_is_not_bound_again() {
         }
     }
 }
+
+#[test]
+fn the_stored_text_of_a_rule_says_what_was_written() {
+    for rule in [r"s = 'a''''b'", r"s = 'a\''b'", r"s = 'a\'", "- -n > 0", "@ -n > ~ -n"] {
+        let stored = |text: &str| {
+            let catalog = catalog_of(&format!("CREATE TABLE r (s text, n int, CONSTRAINT c CHECK ({text}))"));
+            catalog.tables().next().unwrap().checks["c"].clone()
+        };
+        assert_eq!(stored(&stored(rule).sql).encoded, stored(rule).encoded, "{rule}");
+    }
+}

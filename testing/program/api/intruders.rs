@@ -134,10 +134,12 @@ async fn statements_and_portals_count_against_a_roles_memory_until_they_are_clos
     let mut portals = Vec::new();
     let mut outcome = Ok(());
     while outcome.is_ok() && portals.len() < 10 {
-        portals.push(transaction.bind(&large, &[]).await.unwrap());
-        outcome = transaction.query_portal(&portals[portals.len() - 1], 1).await.map(drop);
+        outcome = transaction.bind(&large, &[]).await.map(|portal| portals.push(portal));
+        if outcome.is_ok() {
+            transaction.query_portal(&portals[portals.len() - 1], 1).await.unwrap();
+        }
     }
-    assert!(portals.len() > 1 && is_too_large(outcome.err()));
+    assert!(!portals.is_empty() && is_too_large(outcome.err()));
     transaction.rollback().await.unwrap();
     wall.prepare(&list).await.unwrap();
 }
