@@ -264,6 +264,9 @@ impl Binder<'_> {
     fn any_item(&mut self, value: &ast::Expr, how: Comparison, list: &[ast::Expr]) -> Result<Expr> {
         let value = self.operand(value)?;
         let mut items = self.operands(list)?;
+        if items.iter().filter_map(BoundOperand::ty).any(|ty| ty.element().is_some()) {
+            return Err(unsupported("an array of more than one dimension"));
+        }
         // The elements of an array get one type before they are compared. Quoted ones are texts beside a `char`.
         if matches!(value.ty(), Some(Type::Char(_))) || items.iter().any(|item| item.ty().is_some()) {
             items = self.unify("ARRAY", items)?.into_iter().map(BoundOperand::Typed).collect();

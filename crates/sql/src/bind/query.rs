@@ -88,7 +88,7 @@ impl Binder<'_> {
     pub(super) fn body(&mut self, body: &SetExpr, order_by: Option<&ast::OrderBy>) -> Result<Query> {
         let query = match body {
             SetExpr::Select(select) => return self.select(select, order_by),
-            SetExpr::Query(query) => self.query(query)?,
+            SetExpr::Query(query) => self.query_with_bare_parameters(query)?,
             SetExpr::SetOperation { .. } => self.deeper(|binder| binder.set_operations(body))?,
             SetExpr::Values(values) => self.values(values)?,
             _ => return Err(unsupported("changing a table from within a query")),

@@ -41,7 +41,7 @@ impl Binder<'_> {
         while let SetExpr::Query(inner) = syntax {
             syntax = &inner.body;
         }
-        let (SetExpr::Select(select), Operator::Project { exprs, .. }) = (syntax, query.relation.operator()) else {
+        let (SetExpr::Select(select), Some(exprs)) = (syntax, select_list(&query.relation)) else {
             return Ok(query);
         };
         let has_type = |item: &SelectItem| match item {
@@ -51,7 +51,8 @@ impl Binder<'_> {
         let is_typed = |at: usize| {
             select.projection.len() == query.fields.len() && select.projection.get(at).is_some_and(has_type)
         };
-        let is_text = |at: usize| matches!(exprs[at], Expr::Literal(_, Type::Text));
+        let is_text =
+            |at: usize| matches!(exprs[at], Expr::Literal(_, Type::Text)) || self.bare_parameter(&exprs[at]).is_some();
         if !(0..exprs.len()).any(|at| is_text(at) && is_typed(at)) {
             return Ok(query);
         }
@@ -91,7 +92,7 @@ impl Binder<'_> {
 
     /// One column of a query. A quoted literal, `NULL` or a parameter in the select list can still take any type.
     pub(super) fn column_of(&self, query: &Query, index: usize) -> BoundOperand {
-        let Operator::Project { exprs, .. } = query.relation.operator() else {
+        let Some(exprs) = select_list(&query.relation) else {
             return query.relation.column(index).into();
         };
         match &exprs[index] {
@@ -106,6 +107,15 @@ impl Binder<'_> {
         let cast =
             |(index, field): (usize, &Field)| self.coerce(self.column_of(side, index), field.ty, Coercion::Implicit);
         Ok(project(side.relation.clone(), fields.iter().enumerate().map(cast).try_collect()?))
+    }
+}
+
+/// The expressions of a query's columns, unless anything but a limit has been applied to them.
+fn select_list(relation: &Relation) -> Option<&[Expr]> {
+    match relation.operator() {
+        Operator::Project { exprs, .. } => Some(exprs),
+        Operator::Top { input, .. } => select_list(input),
+        _ => None,
     }
 }
 

@@ -46,7 +46,7 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserEr
 }
 
 fn set(parser: &mut Parser<'_>) -> Result<Control, ParserError> {
-    let local = !take_words(parser, &["session"]) && take_words(parser, &["local"]);
+    let local = !is_dotted(parser) && !take_words(parser, &["session"]) && take_words(parser, &["local"]);
     let is_default = take_words(parser, &["characteristics", "as", "transaction"]);
     if is_default || take_words(parser, &["transaction"]) {
         let prefix = if is_default { "default_" } else { "" };
@@ -118,7 +118,12 @@ fn phrase(parser: &mut Parser<'_>) -> Option<&'static str> {
         (&["names"], "client_encoding"),
         (&["transaction", "isolation", "level"], "transaction_isolation"),
     ];
-    PHRASES.into_iter().find(|(words, _)| take_words(parser, words)).map(|(_, name)| name)
+    PHRASES.into_iter().find(|(words, _)| !is_dotted(parser) && take_words(parser, words)).map(|(_, name)| name)
+}
+
+/// Whether the next word begins a name such as `session.depot`, and so is no keyword.
+fn is_dotted(parser: &Parser<'_>) -> bool {
+    parser.peek_nth_token_ref(1).token == Token::Period
 }
 
 pub(super) fn take_any(parser: &mut Parser<'_>, words: &[&str]) -> bool {

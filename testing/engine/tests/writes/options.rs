@@ -68,6 +68,9 @@ fn a_setting_takes_one_literal() {
         assert!(ask(&mut pair.ours, &format!("SET {setting}")).is_err(), "{setting}");
     }
     assert!(pair.run(r#"CREATE SCHEMA "a,""b"; SET search_path = "a,""b", public; SELECT current_schema"#));
+    assert!(pair.run(
+        "SET session.a = 1; SET LOCAL names.b = 2; SELECT current_setting('session.a'), current_setting('names.b')"
+    ));
     // A bare number is of milliseconds however it is written, and a minute is the most.
     for value in ["1500.5", "' 1500'", "1.5e3"] {
         ask(&mut pair.ours, &format!("SET max_staleness = {value}")).unwrap();

@@ -365,6 +365,8 @@ fn a_parameter_that_is_used_twice_has_the_type_that_it_has_in_postgresql() {
         "SELECT id FROM t WHERE $1 BETWEEN day AND at",
         "SELECT id FROM t WHERE (day, at) = ($1, $1)",
         "SELECT id, day FROM t UNION SELECT $1, $2",
+        "(SELECT $1, 'a'::text) UNION (SELECT 2, 'b')",
+        "INSERT INTO t SELECT $1, '2027-01-01' FROM t LIMIT 1",
         "INSERT INTO t VALUES (1, $1, $1)",
         "INSERT INTO t VALUES (1, $1, $1::timestamptz)",
         "INSERT INTO t SELECT 1, $1, $1",
