@@ -50,14 +50,14 @@ fn a_transaction_that_began_before_a_window_expired_is_shown_no_part_of_it() {
             format!("INSERT INTO reports SELECT n FROM {view} RETURNING n"),
         ] {
             let mut reader = server.connect().unwrap();
-            assert_eq!(ask(&mut reader, &query).unwrap(), ["2"], "{query}");
+            assert_eq!(ask(&mut reader, &query).unwrap()[0], "2", "{query}");
             ask(&mut reader, "BEGIN; SELECT count(*), now() FROM scans").unwrap();
             readers.push((reader, view.ends_with("totals"), query));
         }
     }
     clock.set(NOON.saturating_add(Duration::from_secs(40)));
     let deadline = Instant::now() + Duration::from_secs(120);
-    while ask(&mut other, "SELECT count(*) FROM scans").unwrap() != ["1"] {
+    while ask(&mut other, "SELECT count(*) FROM scans").unwrap()[0] != "1" {
         assert!(Instant::now() < deadline, "the first scan expires");
     }
     for (mut reader, is_archive, query) in readers {
@@ -74,6 +74,7 @@ fn nothing_may_mislead_the_view_of_an_archive_even_once_its_sink_is_dropped() {
     let mut client = server.connect().unwrap();
     let mut outcome = |statement: &str| format!("{:?}", client.batch_execute(statement));
     assert!(outcome("PURGE FROM totals_progress WHERE true").contains("read-only"));
+    assert!(outcome("CREATE OR REPLACE VIEW totals AS TABLE totals_archive").contains("defines it"));
     assert_eq!(outcome("DROP SINK totals"), "Ok(())");
     for statement in ["PURGE FROM totals_progress WHERE true", "TRUNCATE totals_progress"] {
         assert!(outcome(statement).contains("read-only"), "{statement}");

@@ -1,6 +1,6 @@
 //! Tells whether a stored text can be trusted to say what was written.
 //!
-//! Release 0.1.0 stored the parser's print of a view's query, and every release stores that of a default or a constraint.
+//! Release 0.1.0 stored the parser's print of a view's query, and those up to 0.3.0 that of a default or a constraint.
 //! The print leaves a quote undoubled after another quote or a backslash, and writes `- -x` as a comment. So `'a''''b'`
 //! is printed as `'a''b'`, which binds without an error. Only the stored form still has the right constant.
 
@@ -24,7 +24,6 @@ pub(super) enum LostQuotes {
 impl LostQuotes {
     /// What `sql` may have lost. `None` means that it says what was written, or else cannot be parsed at all.
     pub(super) fn possible_in(sql: &str) -> Option<Self> {
-        let is_doubtful = |text: &str, quote| text.contains(quote) || text.ends_with('\\');
         let mut lost = None;
         for token in tokens(sql) {
             lost = lost.max(match token {
@@ -42,6 +41,11 @@ impl LostQuotes {
     }
 }
 
+/// Whether a print of this `text`, between two of this `quote`, may stand for another.
+fn is_doubtful(text: &str, quote: char) -> bool {
+    text.contains(quote) || text.ends_with('\\')
+}
+
 /// How often each constant occurs in a bound form.
 #[derive(Default)]
 pub(super) struct ConstantCounts(BTreeMap<Value, usize>);
@@ -50,6 +54,35 @@ impl ConstantCounts {
     /// Whether `others` has each of these at least as often. A later binder may add constants, but a misprint loses one.
     pub(super) fn are_among(&self, others: &Self) -> bool {
         self.0.iter().all(|(value, count)| others.0.get(value) >= Some(count))
+    }
+
+    /// Whether `sql`, which is now bound to the constants `bound`, can be trusted to have given these. A corrected binder may
+    /// change any constant, so it is enough that each text which a print could have damaged is here as `sql` has it.
+    pub(super) fn agree_with(&self, sql: &str, bound: &Self) -> bool {
+        let mut doubtful = Self::default();
+        for token in tokens(sql) {
+            match token {
+                Token::Whitespace(Whitespace::SingleLineComment { .. }) => return self.are_among(bound),
+                Token::SingleQuotedString(text) | Token::NationalStringLiteral(text) if is_doubtful(&text, '\'') => {
+                    doubtful.add(&Value::from(&*text));
+                }
+                _ => {}
+            }
+        }
+        let has_quote = |value: &Value| matches!(value, Value::Bytes(bytes) if bytes.contains(&b'\''));
+        let quoted =
+            Self(self.0.iter().filter(|(it, _)| has_quote(it)).map(|(it, &count)| (it.clone(), count)).collect());
+        self.are_among(bound) || doubtful.are_among(self) && quoted.are_among(bound)
+    }
+
+    /// The print `sql`, with each of these constants as it should have been printed.
+    pub(super) fn mend(&self, sql: &str) -> String {
+        let texts =
+            self.0.keys().filter_map(|it| if let Value::Bytes(bytes) = it { str::from_utf8(bytes).ok() } else { None });
+        texts.filter(|text| text.contains('\'')).fold(sql.into(), |sql, text| {
+            let printed = sqlparser::ast::Value::SingleQuotedString(text.into()).to_string();
+            sql.replace(&printed, &format!("'{}'", text.replace('\'', "''")))
+        })
     }
 
     fn add(&mut self, value: &Value) {
