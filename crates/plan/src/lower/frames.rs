@@ -91,12 +91,18 @@ impl Lowering<'_> {
         let filter = take_filters(&mut request, |column| column < input.width());
         let mut needed = Needed::new(columns_read(&request).range(..input.width()).copied().chain([count]).collect());
         let rows = self.lower(input, needed.request(input, filter));
-        let mut rows = self.settle(&rows);
-        let number = Expr::Column(self.graph.layouts(rows.node).len(), Type::Int8);
-        rows.node = self.add(Node::Series { input: rows.node, count: rows.settled_column(needed.position(count)) });
-        rows.map.project.push(number);
+        let rows = self.series(&rows, needed.position(count));
         needed.0.push(input.width());
         self.apply(rows, needed.relocate_map(&request))
+    }
+
+    /// Each of `rows` once for each number from 1 up to its column `count`, followed by that number.
+    pub(super) fn series(&mut self, rows: &Stream, count: usize) -> Stream {
+        let mut rows = self.settle(rows);
+        let number = Expr::Column(self.graph.layouts(rows.node).len(), Type::Int8);
+        rows.node = self.add(Node::Series { input: rows.node, count: rows.settled_column(count) });
+        rows.map.project.push(number);
+        rows
     }
 }
 

@@ -1,6 +1,6 @@
 //! Functions of arrays.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_model::{Value, ValueRef};
 use itertools::Itertools;
@@ -56,11 +56,10 @@ pub(super) fn apply(function: ArrayFunction, call: &Call<'_>) -> Evaluated {
             let before = |subscript: i64| (subscript - array::first_subscript(ty)).max(0) as usize;
             array::of(array::elements(array, ty).take(before(last + 1)).skip(before(first)))
         }),
-        ArrayFunction::ArrayDistinct => call.map(|array| {
-            let mut seen = BTreeSet::new();
-            array::of(
-                array::elements(array, ty).filter(|&element| seen.insert(comparable(element, array::element_type(ty)))),
-            )
+        ArrayFunction::SortedSet => call.map(|array| {
+            let keyed =
+                array::elements(array, ty).map(|element| (comparable(element, array::element_type(ty)), element));
+            array::of(BTreeMap::from_iter(keyed).into_values())
         }),
         ArrayFunction::ArrayPosition => call.leniently(|row| {
             let first = call.present(2, row).unwrap_or(i64::MIN);

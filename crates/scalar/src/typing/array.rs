@@ -8,6 +8,12 @@ use crate::types::TypeFamily;
 use crate::{ArrayFunction, Coercion, Expr, Function, array};
 
 impl Expr {
+    /// This array with one of each set of equal elements, in their order.
+    pub fn sorted_set(self) -> Self {
+        let ty = self.ty();
+        Self::Call(Function::Array(ArrayFunction::SortedSet), vec![self], ty)
+    }
+
     /// `ARRAY[...]`, of elements that all have the type `element`.
     pub fn array(element: Type, elements: Vec<Self>) -> Result<Self> {
         let ty = array::type_of(element)?;

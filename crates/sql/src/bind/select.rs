@@ -62,7 +62,9 @@ impl Binder<'_> {
             // PostgreSQL binds the select list before `WHERE`, which matters only to the types of parameters.
             let list =
                 |binder: &mut Self| binder.in_clause(Clause::Output, |binder| binder.outputs(&select.projection));
+            binder.level().has_sets = has_sets(&select.group_by);
             let early = binder.is_only_described().then(|| list(binder)).transpose()?;
+            binder.level().has_sets = false;
             if let Some(predicate) = binder.optional_condition(select.selection.as_ref(), Clause::Where)? {
                 rows = binder.filter(rows, predicate)?;
             }
