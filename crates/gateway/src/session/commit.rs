@@ -86,11 +86,10 @@ impl SqlSession {
 
     async fn commit_or_run_again(&mut self) -> Result<Option<StatementOutcome>> {
         // Try without a lease first, which succeeds unless another writer or the passing of time has changed what was read.
-        let began = Instant::now();
         if self.transaction.commit(None).await? {
             return Ok(None);
         }
-        let mut took = self.transaction.running_time + began.elapsed();
+        let mut took = self.transaction.running_time;
         // Otherwise keep other writers out of those tables, for longer at each attempt, and run the statements again.
         for (lease_ms, (factor, margin_ms)) in TABLE_LEASE_MS.into_iter().zip(STAMP_LEADS) {
             let lead = took.mul_f64(factor) + Duration::from_millis(margin_ms);
