@@ -249,10 +249,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-463](bug-found-463-large-default-that-calls-now.md): A backlog for a table whose large default calls `now()` overran the memory
 - [found-464](bug-found-464-source-that-waits-is-shown-as-running.md): A source whose server was paused said that it was running
 - [found-470](bug-found-470-text-batches-too-large.md): A CSV or NDJSON file could no longer be loaded under a small budget
-- [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget (open)
+- [found-471](bug-found-471-frames-too-large.md): The Python client cannot insert some data frames under a small budget
 - [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
 - [found-473](bug-found-473-unfinished-requests.md): Unfinished requests were not counted
-- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column could not be loaded (partly open)
+- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column could not be loaded
 - [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overran a budget of 256 MiB
 - [found-490](bug-found-490-huge-row-in-a-first-batch.md): A load that stopped at a huge row did not say that it had loaded some of its first batch
 - [found-491](bug-found-491-late-part-of-a-frame.md): A late part of a data frame kept out the rows after it
@@ -622,3 +622,25 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [user-15](bug-user-15-unused-parameter.md): A parameter that was never used was accepted
 - [user-16](bug-user-16-trim-ignores-its-side.md): `trim(LEADING text, characters)` trimmed both ends
 - [user-18](bug-user-18-pg-cursors.md): pandas could not stream a query object
+- [clients-21](bug-clients-21-mended-parquet-repeats-rows.md): A mended Parquet file repeated its first rows
+- [clients-02](bug-clients-02-again-then-plain.md): A file that was first loaded with `--again` was loaded once more
+- [clients-03](bug-clients-03-moved-partitions.md): A moved folder was loaded twice
+- [clients-04](bug-clients-04-own-resend.md): `load` took its own resend for an earlier load
+- [clients-10](bug-clients-10-null-after-a-stop.md): `--null` after a stop left the marker as text
+- [clients-11](bug-clients-11-link-to-a-partition.md): A link to a partition was loaded again, with nulls
+- [clients-16](bug-clients-16-truncate-during-a-load.md): `TRUNCATE` during a load doubled rows
+- [known-06](bug-known-06-grown-or-edited-file.md): A file that had grown or been edited was loaded twice (K18)
+- [follow-08](bug-follow-08-other-line-ends.md): A file with other line ends repeated its rows
+- [follow-23](bug-follow-23-file-of-the-first-release.md): A Parquet file that 0.1.0 had loaded was loaded again
+- [follow-07](bug-follow-07-damaged-gzip.md): Rows of a damaged gzip file were loaded
+- [clients-12](bug-clients-12-parquet-checksums.md): Parquet's checksums were not checked
+- [follow-33](bug-follow-33-more-table-formats.md): Folders of DuckLake and Databricks were loaded with their removed rows
+- [clients-05](bug-clients-05-text-after-a-quote.md): Text after a closing quote was stored garbled
+- [follow-11](bug-follow-11-header-not-utf-8.md): A header that was not UTF-8 lost a column
+- [known-05](bug-known-05-empty-rows.md): A spreadsheet's empty rows became rows of nulls (K17)
+- [clients-08](bug-clients-08-frame-index.md): `insert_frame` dropped a named index
+- [follow-12](bug-follow-12-range-index-in-parquet.md): `load` dropped an evenly spaced index of pandas
+- [clients-18](bug-clients-18-doubles-as-strings.md): TypeScript got some doubles as strings
+- [clients-20](bug-clients-20-watch-stale-order.md): `watch` kept a stale order
+- [follow-13](bug-follow-13-python-values-in-jsonb.md): Python sent numbers and booleans inside `jsonb` as strings
+- [follow-14](bug-follow-14-rounded-numbers.md): Python and `watch` rounded numbers

@@ -1,6 +1,6 @@
 # Parquet rows that have 2 GiB in one column could not be loaded
 
-**This bug is partly open.** A file that begins with such rows loads only with `--again`.
+This is K64. It was fixed in two steps, and the first is described here.
 
 **How it showed.** `deltaflow load` of 2,300 Parquet rows of 1 MB stopped with "index overflow decoding byte array", and loaded nothing. It happened if a `string` or `binary` column averaged over 107 kB in 20,000 rows.
 
@@ -16,7 +16,7 @@ So the parts of such a batch carry a mark. If an edit changes whether a half-loa
 The new name could repeat rows. With `--ignore-extra-columns`, the same file may have been loaded before its table had the large column, and it was then named by the columns that the table did have.
 So a file whose first batch overflows is begun only under a label that `--again` has just made up. It is carried on with `--again=LABEL` if the engine knows the file under that label, and is otherwise refused, as it was before the fix.
 
-**What remains.** Such a file needs `--again`, as `testing/known_issues/found/found-474-parquet-batch-of-over-two-gibibytes.py` shows. As after any load with `--again`, only a run with the same label recognises it.
+**The second step.** Such a file needed `--again` until files were [known by their values](../knowing-a-file.md). A wide one still does while a load of an earlier release has not been matched with its file.
 A second version began the file without a label, after it had asked the engine about every other name that the file could have, as is done for [found-660](bug-found-660-file-with-an-unreadable-column.md).
 That missed a load that starts at the same moment from before an `ALTER TABLE`, and the numbered names of a folder's files that begin alike. It was withdrawn, since repeated rows are worse than a refusal.
 

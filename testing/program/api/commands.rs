@@ -313,14 +313,11 @@ fn parquet_with_two_gibibytes(wide: Range<i32>) -> Vec<u8> {
 /// Each load of such a file takes over 2 GiB of memory. The cases are one test, so that no two loads run at once.
 #[tokio::test]
 async fn parquet_files_with_two_gibibytes_in_a_column_are_loaded_once() {
-    for (wide, runs) in [(10..210, 1), (25_010..25_210, 2)] {
+    for wide in [10..210, 25_010..25_210] {
         let engine = Engine::with(SCHEMA).await;
-        let file = parquet_with_two_gibibytes(wide);
-        for counts in &["40,800 rows loaded, 0 loaded before", "0 rows loaded, 40,800 loaded before"][..runs] {
-            let report = load(&engine, "t.parquet", &file, &["--skip-bad-rows", "--skip-copies"]).await;
-            assert!(report.contains(&format!("{counts}, 200 refused\n")), "{report}");
-            assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
-        }
+        let report = load(&engine, "t.parquet", parquet_with_two_gibibytes(wide), &["--skip-bad-rows"]).await;
+        assert!(report.contains("\n40,800 rows loaded, 0 loaded before, 200 refused\n"), "{report}");
+        assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
     }
 }
 

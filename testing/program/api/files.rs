@@ -274,6 +274,13 @@ async fn parquet_is_loaded_in_every_common_compression() {
 #[tokio::test]
 async fn a_file_that_was_known_by_some_of_its_columns_is_never_loaded_twice() {
     let landing = Landing::new("a int, b int").await;
+    let file = parquet(&ones(&["a", "extra"]), Compression::UNCOMPRESSED);
+    let body = arrow_stream(&default_reading(&file).project(&[0]).unwrap());
+    landing.put("t.parquet", file);
+    landing.load_as_before(&body, "t?extra_columns=ignore", ARROW, &body).await;
+    landing.refuses(&["t.parquet", "--ignore-extra-columns"], "was loaded before").await;
+    landing.engine.sql("TRUNCATE t").await.expect(200);
+
     let rows = ones(&["a", "b", "c", "d", "e", "f", "g", "h", "i", "extra"]);
     let file = parquet(&rows, Compression::BROTLI(<_>::default()));
     landing.put("t.parquet", &file);
@@ -283,9 +290,9 @@ async fn a_file_that_was_known_by_some_of_its_columns_is_never_loaded_twice() {
     let arguments = ["t.parquet", "--ignore-extra-columns"];
     landing.refuses(&arguments, "nothing was loaded").await;
     landing.engine.sql("ALTER TABLE t RENAME a TO z").await.expect(200);
-    landing.refuses(&arguments, "may repeat").await;
+    landing.refuses(&arguments, "was loaded before").await;
     landing.engine.sql("ALTER TABLE t ADD COLUMN x int; ALTER TABLE t ADD COLUMN y int").await.expect(200);
-    landing.refuses(&arguments, "by itself with --again").await;
+    landing.refuses(&arguments, "was loaded before").await;
     assert_eq!(landing.rows().await, json!([[1, 1, null, null]]));
 }
 
@@ -327,6 +334,11 @@ async fn a_load_that_an_earlier_release_began_goes_on() {
     landing.load_as_before(first.as_bytes(), "t", "text/csv", first.as_bytes()).await;
     landing.put("t.csv", first + "2\n");
     assert_eq!(landing.load(&["t.csv"]).await.unwrap(), "1 rows loaded, 20,000 loaded before, 0 refused\n");
+
+    landing.load_as_before(b"n\r\n3\r\n", "t", "text/csv", b"n\r\n3\r\n").await;
+    landing.put("grown.csv", "n\r\n3\r\n4\r\n");
+    landing.refuses(&["grown.csv"], "add --skip-copies").await;
+    assert!(landing.load(&["grown.csv", "--skip-copies"]).await.unwrap().starts_with("1 rows loaded, 1 loaded before"));
 }
 
 #[tokio::test]

@@ -29,9 +29,10 @@ impl Export {
         let ids = self.ids.iter().enumerate().map(spelt);
         let (format, content) = match random.u8(..4) {
             0 => ("csv", format!("id,hub\n{}", ids.map(|id| format!("{id},Leeds\n")).join("")).into_bytes()),
-            1 => {
-                ("csv", format!("\u{feff}HUB,ID\r\n,{}", ids.map(|id| format!("\r\n\"Leeds\",0{id}")).join("")).into())
-            }
+            1 => (
+                "csv",
+                format!("\u{feff}HUB,ID{}\r\n,\r\n", ids.map(|id| format!("\r\n\"Leeds\",0{id}")).join("")).into(),
+            ),
             2 => ("ndjson", ids.map(|id| format!("{{\"hub\": \"Leeds\", \"id\": \"{id}\"}}\n")).join("").into()),
             _ => {
                 let hubs = StringArray::from(vec!["Leeds"; self.ids.len()]);
@@ -102,6 +103,17 @@ async fn a_rotated_file_is_not_loaded_again_and_its_successor_is() {
     landing.put("day=1/log.csv", "n\n3\n");
     landing.refuses(&["."], "add --skip-copies").await;
     assert_eq!(landing.rows().await, json!([[1, 1], [2, 1], [3, 1]]));
+}
+
+#[tokio::test]
+async fn an_untouched_file_stays_loaded_when_its_column_is_renamed() {
+    let landing = Landing::new("n int, note text").await;
+    landing.put("a.csv", "n\n1\n");
+    landing.load(&["."]).await.unwrap();
+    landing.engine.sql("ALTER TABLE t RENAME n TO id").await.expect(200);
+    landing.put("b.csv", "id\n2\n");
+    landing.load(&["."]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([[1, null], [2, null]]));
 }
 
 #[tokio::test]

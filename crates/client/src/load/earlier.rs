@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use itertools::Itertools;
 use tokio::task::block_in_place;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use super::batches::{FileBatch, MAX_BATCH_ROWS};
 use super::inputs::LoadInput;
@@ -97,7 +97,10 @@ impl EarlierLoads {
         let partitions = input.written_partitions()?;
         let partitioned = contents.iter().map(|&content| with_partitions(content, &partitions));
         let found = partitioned.chain(contents.iter().copied()).find_map(|hash| Some((hash, self.furthest(hash)?)));
-        let Some((hash, (name, last))) = found else {
+        let grown =
+            if found.is_none() { self.find_shorter(&mut batch, &partitions, sender.table_origin) } else { None };
+        let has_grown = grown.is_some();
+        let Some((hash, (name, last))) = found.or(grown) else {
             ensure!(
                 !contents.iter().any(|hash| self.taken_without_partitions.contains(hash)),
                 "nothing was loaded, because it equals a file in another partition, and an earlier release loaded only one \
@@ -106,7 +109,7 @@ impl EarlierLoads {
             return Ok(None);
         };
         ensure!(
-            skips_copies || !self.marked.contains(&hash),
+            skips_copies || !has_grown && !self.marked.contains(&hash),
             "nothing was loaded, because it begins as a file that an earlier release loaded. If its rows are new, load it by \
              itself with --again. If it is that file, moved or written anew, add --skip-copies"
         );
@@ -124,6 +127,32 @@ impl EarlierLoads {
             self.taken_without_partitions.insert(hash);
         }
         Ok(Some((self.close(hash, &name), (rows_before + rows) as u64)))
+    }
+
+    /// Finds the load of a text that had only some of the rows of this `first` batch, and cuts the batch down to those.
+    fn find_shorter(
+        &self,
+        first: &mut FileBatch,
+        partitions: &PartitionValues,
+        seed: u64,
+    ) -> Option<(u64, (String, u64))> {
+        let mut hasher = Xxh3::with_seed(seed);
+        let mut hashed_bytes = 0;
+        for (rows, &row_end) in first.ends.iter().enumerate().skip(1) {
+            // The text may have ended before, within or after the end of its last line.
+            let earliest = row_end.saturating_sub(2).max(hashed_bytes);
+            for end in earliest..=first.body.len().min(row_end + 1) {
+                hasher.update(&first.body[std::mem::replace(&mut hashed_bytes, end)..end]);
+                for hash in [with_partitions(hasher.digest(), partitions), hasher.digest()] {
+                    if let Some(load @ (_, 1)) = self.furthest(hash) {
+                        first.body.truncate(end);
+                        first.rows = rows;
+                        return Some((hash, load));
+                    }
+                }
+            }
+        }
+        None
     }
 
     /// How many rows of `batch` the load of this `name` sent as its `last` batch, or `None` if it sent others.

@@ -115,9 +115,8 @@ pub(super) async fn list(location: &Path) -> Result<Vec<LoadInput>> {
                 }
             }
             // A file that links lead to in several ways is one file.
-            let place =
-                |file: &LoadInput| file.place().ok().flatten().map(|place| place.0).ok_or_else(|| file.to_string());
-            files.into_iter().unique_by(place).collect()
+            let location = |file: &LoadInput| file.location().ok().flatten().ok_or_else(|| file.to_string());
+            files.into_iter().unique_by(location).collect()
         }
     };
     ensure!(!inputs.is_empty(), "it holds no files");
@@ -154,6 +153,17 @@ async fn check_prefixes_above(store: &AmazonS3, mut key: &str) -> Result<()> {
     }
 }
 
+fn copy_and_hash(from: impl Read, mut to: impl Write, hasher: &mut Xxh3) -> io::Result<()> {
+    let mut from = BufReader::with_capacity(1 << 20, from);
+    while let bytes @ [_, ..] = from.fill_buf()? {
+        hasher.update(bytes);
+        to.write_all(bytes)?;
+        let length_bytes = bytes.len();
+        from.consume(length_bytes);
+    }
+    Ok(())
+}
+
 fn real_path(path: &Path) -> PathBuf {
     path.canonicalize().unwrap_or_else(|_| path.into())
 }
@@ -172,16 +182,9 @@ fn is_part_of_table(folder: &str) -> bool {
 
 impl LoadInput {
     fn copy_of(name: String, stream: impl Read) -> Result<Self> {
-        let mut stream = BufReader::with_capacity(1 << 20, stream);
-        let mut copy = tempfile::tempfile()?;
+        let copy = tempfile::tempfile()?;
         let mut hasher = Xxh3::new();
-        while let bytes @ [_, ..] = stream.fill_buf()? {
-            hasher.update(bytes);
-            copy.write_all(bytes)
-                .context("it cannot be copied to a temporary file; set TMPDIR to a folder with room")?;
-            let length_bytes = bytes.len();
-            stream.consume(length_bytes);
-        }
+        copy_and_hash(stream, &copy, &mut hasher).context("it cannot be copied to a temporary file in TMPDIR")?;
         Ok(Self::Stream { name, copy: copy.into(), digest: hasher.digest() })
     }
 
@@ -220,16 +223,22 @@ impl LoadInput {
         Ok(self.whereabouts()?.map(|(path, written)| format!("{path} {written}")))
     }
 
-    /// The input's place. A link that puts a file into another partition gives it another.
+    /// A hash of where the input is. A link that puts a file into another partition changes that.
+    fn location(&self) -> Result<Option<u64>> {
+        let Some((path, _)) = self.whereabouts()? else { return Ok(None) };
+        Ok(Some(xxh3_64(&serde_json::to_vec(&(path, self.partition_values()?))?)))
+    }
+
+    /// The input's place. This reads a local file, since some tools give every file the same time.
     pub(super) fn place(&self) -> Result<Option<FilePlace>> {
-        let Some((path, written)) = self.whereabouts()? else { return Ok(None) };
-        let location = serde_json::to_vec(&(path, self.partition_values()?))?;
-        let version = match self {
-            Self::File(path) => format!("{written} {}", path.metadata()?.len()),
-            Self::Object { object, .. } => format!("{written} {}", object.e_tag.as_deref().unwrap_or_default()),
-            Self::Stream { .. } => return Ok(None),
-        };
-        Ok(Some(FilePlace(xxh3_64(&location), xxh3_64(version.as_bytes()))))
+        let Some((location, (_, written))) = self.location()?.zip(self.whereabouts()?) else { return Ok(None) };
+        let mut version = Xxh3::with_seed(written as u64);
+        match self {
+            Self::File(path) => copy_and_hash(File::open(path)?, io::sink(), &mut version)?,
+            Self::Object { object, .. } => version.update(object.e_tag.as_deref().unwrap_or_default().as_bytes()),
+            Self::Stream { .. } => {}
+        }
+        Ok(Some(FilePlace(location, version.digest())))
     }
 
     /// A hash of the input's bytes, if it is a stream.

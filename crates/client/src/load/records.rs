@@ -46,7 +46,7 @@ pub(super) struct FileNote {
     pub is_finished: bool,
 }
 
-/// The hashes of where a file is, and of when it was written.
+/// The hashes of where a file is, and of its bytes and the time at which they were written.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct FilePlace(pub u64, pub u64);
 
@@ -127,6 +127,14 @@ impl FileRecords {
     /// The numbers of columns by which the records have summed up their rows.
     pub(super) fn widths(&self) -> Vec<usize> {
         self.records.iter().map(|record| record.note.sent.width).unique().collect()
+    }
+
+    /// The survey of a file that has not been touched since all of it was sent. Its rows are not read again, since the
+    /// table or the options may no longer suit them.
+    pub(super) fn untouched(&self, place: FilePlace) -> Option<FileSurvey> {
+        let note = &self.records[*self.by_place.get(&place.0)?].note;
+        let survey = || FileSurvey { place: Some(place), rows: note.sent.rows, traces: [note.sent.digest].into() };
+        (note.is_finished && note.places.contains(&place)).then(survey)
     }
 
     pub(super) fn has_trace(&self, trace: u64) -> bool {
@@ -224,9 +232,7 @@ impl FileSurvey {
 
     /// Whether this may be the file of a `note` that was made at the same place, and not one that has replaced it.
     fn may_be_edit_of(&self, note: &FileNote) -> bool {
-        !note.is_finished
-            || self.place.is_some_and(|place| note.places.contains(&place))
-            || note.sent.known_rows().any(|row| self.traces.contains(&row))
+        !note.is_finished || note.sent.known_rows().any(|row| self.traces.contains(&row))
     }
 
     /// Whether this has more in common with the file of a `note` than chance explains. Rows that repeat within that file

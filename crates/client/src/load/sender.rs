@@ -67,6 +67,9 @@ impl FileSender {
     /// Reads all of `input`, which checks its checksums, and looks in it for the rows of the `records`. This blocks.
     pub(super) fn survey(&self, input: &LoadInput, records: &FileRecords, widths: &[usize]) -> Result<FileSurvey> {
         let mut survey = FileSurvey { place: input.place()?, rows: 0, traces: HashSet::new() };
+        if let Some(known) = survey.place.and_then(|place| records.untouched(place)) {
+            return Ok(known);
+        }
         let hasher = ValueHasher::new(&self.fields, &self.query);
         let mut summaries = Vec::from_iter(widths.iter().copied().map(RowsSummary::new));
         let bar = progress_bar()?.with_message("checked");

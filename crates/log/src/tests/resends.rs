@@ -121,6 +121,21 @@ async fn a_batch_whose_guard_has_a_conflict_gets_no_receipt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_last_note_of_a_load_is_remembered_across_snapshots_and_a_restart() {
+    let mut server = Server::with(scans()).await;
+    for sequence in 1..=2 {
+        let mut noted = decoded("load-0123456789abcdef-file", sequence, []);
+        noted.origin.as_mut().unwrap().note =
+            Some(Arc::new(crate::LoadNote { table: SCANS, text: sequence.to_string() }));
+        server.writer.mark(Some(SCANS), noted.origin.unwrap(), noted.fingerprint.unwrap()).await.unwrap();
+        sleep(Duration::from_secs(200)).await;
+    }
+    server = Server::start(server.log, RuntimeClock::from(START.saturating_add(Duration::from_hours(1))));
+    let loads = server.writer.loads(SCANS, &server.writer.head().await.unwrap()).await.unwrap();
+    assert_eq!(Vec::from_iter(loads.iter().map(|load| load.note.as_deref())), [Some("2")]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_producers_of_a_load_share_their_sequences_between_owners() {
     let server = Server::with(scans()).await;
     let is_duplicate =
