@@ -3,10 +3,10 @@
 **The problem.** A subscriber resumed by a bare time, and the engine checked only that the answer which the request means now had a history at that time. Five reproductions
 resumed in another answer: in a restored engine, after `ADD COLUMN`, after a table hid another on the search path, and with a renewed token that had other values.
 
-**A position** is the time and a hash of the log's first tick's author, and for a live query of its bound form and its values. A restore writes a new first tick. The views' names are
+**A position** is the time and a hash of the log's first tick's author, and for a live query of its bound form and its values. A restore writes a new first tick. A log of an earlier release is named by its first tick under this one. A tester found that all such logs at first shared the identity zero. The views' names are
 left out, since a subscriber to `*` may resume by name, and the log already knows when a name changed hands.
 
-Positions are sent only on request. Programs compare an event's `id` with its time, and read `SUBSCRIBE`'s columns by number. A restored engine sends them unasked, or no `EventSource` could reconnect to it.
+Positions are sent only on request. Programs compare an event's `id` with its time, and read `SUBSCRIBE`'s columns by number. A restored engine sends them unasked, or no `EventSource` could reconnect to it. So does a live query to an `EventSource`, which a tester found to freeze otherwise if its token had no `iat`.
 
 **Bare times** must go on working where that is safe. For a restored log:
 

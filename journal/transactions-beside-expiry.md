@@ -12,8 +12,8 @@ Twelve reproductions showed that guess to miss rows, to fail on rows that the qu
 | Always run again as of a chosen stamp. | Safe, and one mechanism. But each update by key would run twice, and each locked read of a view would compute that view. |
 | A deadline over all the input, and a chosen stamp where that leaves no gap. | Chosen. |
 
-**The deadline** knows nothing of operators. A lookup reports every row that its probes returned. Any other query, and any view, counts as reading all of its tables, whose oldest row one
-query finds. Whatever uses `now()` may change at the next tick. If the first run did not search a table, because nothing had yet made it matter, the commit treats that as a conflict.
+**The deadline** knows nothing of operators. A lookup reports every row that its probes returned. Any other query counts as reading the rows that pass the filter directly above each table, less its terms that can fail. A view counts as reading all of its tables. One
+query finds the oldest such row. At first no filter counted, and a tester found that a `REPEATABLE READ` report on young rows then always failed. Whatever uses `now()` may change at the next tick. If the first run did not search a table, because nothing had yet made it matter, the commit treats that as a conflict.
 
 **The chosen stamp.** What time does to a table is known in advance. The second run filters each checked table by its cutoff at a time a little ahead, and replaces the views over those by
 their queries, with that time for `now()`. The guard asks for exactly that stamp, and the sequencer makes a tick for it. An earlier stamp would not do, since the run has left out rows that are

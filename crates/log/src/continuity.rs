@@ -12,7 +12,7 @@ impl Log {
     /// once had that position, this stops the log and fails.
     pub async fn vouches_for(&self, saved: &Position, own: &Position) -> Result<bool> {
         match self.contains(saved).await? {
-            false if saved.history_id() == own.history_id() => Err(self.report_loss(saved).await),
+            false if saved.may_share_log_with(own) => Err(self.report_loss(saved).await),
             is_contained => Ok(is_contained),
         }
     }

@@ -48,6 +48,8 @@ pub(crate) struct TickEntry {
     pub compaction: CompactionState,
     /// Which sequencer may publish the next snapshot.
     pub compaction_lease: CompactionLease,
+    /// Whether the log takes its identity from this tick, because an earlier release has begun it without one.
+    pub names_log: bool,
 }
 
 /// A segment that a tick admits.
@@ -126,6 +128,7 @@ impl TickEntry {
             throttled: false,
             compaction,
             compaction_lease: CompactionLease::default(),
+            names_log: false,
         }
     }
 

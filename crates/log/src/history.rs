@@ -26,8 +26,9 @@ const MIN_OUTAGE: Duration = Duration::from_millis(500);
 /// The identity of a log, and its recent events that bear on resuming.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogHistory {
-    /// The random author of the first tick, or zero if an earlier release has compacted that tick away.
+    /// The random author of the first tick, or else of the tick that has named the log. It is zero until then.
     id: u64,
+    is_named_late: bool,
     is_restored: bool,
     /// The times of the ticks before and after each outage. Each event comes with its running time.
     outages: Vec<(Duration, CommitTime, CommitTime)>,
@@ -69,6 +70,13 @@ impl Position {
         self.history.as_ref().map_or(0, |history| history.id)
     }
 
+    /// Whether `other` may be a position of the same log. Logs that an earlier release began had no identity at first, and
+    /// one that loses the tick which named it is named anew.
+    pub(crate) fn may_share_log_with(&self, other: &Self) -> bool {
+        let first_id = |position: &Self| position.history.as_ref().filter(|it| !it.is_named_late).map_or(0, |it| it.id);
+        first_id(self) == first_id(other)
+    }
+
     /// Whether this log began from a backup of another.
     pub fn is_restored(&self) -> bool {
         self.history.as_ref().is_some_and(|history| history.is_restored)
@@ -89,6 +97,11 @@ impl Position {
 
     /// Takes note of the tick that comes next.
     pub(crate) fn note_tick(&mut self, entry: &TickEntry) {
+        if entry.names_log {
+            let history = self.recent_history();
+            history.id = entry.author;
+            history.is_named_late = true;
+        }
         if entry.index == 0 {
             let is_restored = entry.compaction.manifest.is_some();
             self.history = Some(Arc::new(LogHistory { id: entry.author, is_restored, ..LogHistory::default() }));
@@ -142,5 +155,31 @@ impl Log {
             }
         }
         found.ok_or_else(|| Error::new(Code::HistoryGone, format!("time {time} is too long ago")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::TICK;
+    use crate::ledger::Ledger;
+    use crate::sequencer::proposer::Proposer;
+
+    #[test]
+    fn logs_of_an_earlier_release_each_get_an_identity_and_keep_it() {
+        for author in [7, 8] {
+            let mut position = Position { next: 5, time: CommitTime(100), ..Position::default() };
+            let former = position.clone();
+            for id in [author, 9] {
+                let ledger = Ledger { position: position.clone(), ..Ledger::default() };
+                let tick =
+                    Proposer::new(id, 0, TICK, ledger, Instant::now()).propose(Some(position.time), Instant::now());
+                position.advance(&tick.unwrap(), None);
+            }
+            assert_eq!(position.history_id(), author);
+            assert!(former.may_share_log_with(&position));
+        }
     }
 }

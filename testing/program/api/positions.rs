@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -40,6 +40,15 @@ async fn next_complete(lines: &mut Lines) -> Value {
 
 async fn resume(client: &Client, target: Target<'_>, after: &str) -> u16 {
     request(client, &[target, &[("after", after)]].concat()).send().await.unwrap().status().as_u16()
+}
+
+async fn first_event_id(request: RequestBuilder) -> String {
+    let mut lines = Lines::open(request).await;
+    loop {
+        if let Some(id) = lines.next_text().await.unwrap().strip_prefix("id: ") {
+            return id.to_owned();
+        }
+    }
 }
 
 async fn serve(data: &Path, flags: &[&str]) -> (Child, Client) {
@@ -83,12 +92,7 @@ async fn nobody_resumes_between_a_restored_engine_and_its_original() {
 
     // A browser resumes by whatever id it was given.
     let events = || restored.request(Method::GET, "/v1/subscribe?views=ids").header("Accept", "text/event-stream");
-    let mut lines = Lines::open(events()).await;
-    let id = loop {
-        if let Some(id) = lines.next_text().await.unwrap().strip_prefix("id: ") {
-            break id.to_owned();
-        }
-    };
+    let id = first_event_id(events()).await;
     Lines::open(events().header("Last-Event-ID", id)).await;
 }
 
@@ -183,6 +187,10 @@ async fn a_renewed_token_resumes_only_in_the_answer_of_the_former_one() {
 
     let [time, position] = declared(&depot.engine, &[("token", &token(42).await)]).await;
     assert_eq!([renew(42, &position).await, renew(43, &position).await, renew(43, &time).await], [200, 410, 410]);
+
+    let events = async || request(&depot.engine, &[("token", &token(42).await)]).header("Accept", "text/event-stream");
+    let id = first_event_id(events().await).await;
+    Lines::open(events().await.header("Last-Event-ID", id)).await;
 }
 
 #[tokio::test]

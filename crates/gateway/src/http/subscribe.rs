@@ -61,7 +61,9 @@ pub(super) async fn open(
     // A browser that reconnects by itself sends the id of the last `complete` event, and the same address as before.
     let after = options.after.as_deref().map(str::parse::<ResumePoint>).transpose()?;
     let after = header(LAST_EVENT_ID).and_then(|id| id.parse().ok()).or(after);
-    let lines = JsonLines { events, bigints: options.bigint, positions: options.positions };
+    // A browser gives up for good after a 410, which the bare time of a live query may get needlessly.
+    let positions = options.positions || events && options.views.is_none();
+    let lines = JsonLines { events, bigints: options.bigint, positions };
 
     let signed = signed.map(|Extension(signed)| signed);
     let conceal = if signed.is_some() { live::concealed } else { std::convert::identity };

@@ -5,8 +5,8 @@
 //! that it has read. A stamp from then on is a conflict, after which the statements run again, if need be
 //! [as of a chosen stamp](super::rerun).
 //!
-//! Invariant: before that time, every operator of every query gets the input that it got, so it does not matter what the
-//! queries do with it. See `journal/transactions-beside-expiry.md`.
+//! Invariant: before that time, the same rows of each table get past its own filter, so it does not matter what the
+//! queries do with them. See `journal/transactions-beside-expiry.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -91,43 +91,67 @@ impl SqlSession {
         let is_tentative = self.settings.reads_from_snapshot() || self.block == Block::Outside;
         let may_search = !is_tentative || self.transaction.read_set.has_targets();
         for view in views.into_values() {
-            self.rely_on_whole_tables(view, may_search).await?;
-        }
-        Ok(())
-    }
-
-    /// Notes that `query` is about to read every row of the tables that it names. This must come before the read, which
-    /// may otherwise have seen a row that is gone by now.
-    pub(super) async fn rely_on_whole_tables(&mut self, query: &Relation, may_search: bool) -> Result<()> {
-        for table in expiring_tables(&self.transaction.head().catalog, query) {
-            let read_set = &mut self.transaction.read_set;
-            if read_set.rerun.is_at_stamp(table.id) || read_set.deadlines.searched.contains(&table.id) {
-                continue;
-            } else if read_set.rerun.covers(table.id) || may_search && read_set.contains(&table) {
-                let expires = Box::pin(self.search_first_expiry(&table)).await?;
-                let deadlines = &mut self.transaction.read_set.deadlines;
-                deadlines.note_expiry(table.id, expires);
-                deadlines.searched.insert(table.id);
-            } else {
-                read_set.deadlines.unsearched.insert(table.id);
+            for table in expiring_tables(&catalog, view) {
+                self.rely_on_rows(&table, None, may_search).await?;
             }
         }
         Ok(())
     }
 
-    /// A time before which none of the rows that `table` has now expires.
-    async fn search_first_expiry(&self, table: &Arc<Table>) -> Result<CommitTime> {
+    /// Notes that `query` is about to scan the tables that it names.
+    pub(super) async fn rely_on_scans(&mut self, query: &Relation) -> Result<()> {
+        for table in expiring_tables(&self.transaction.head().catalog, query) {
+            self.rely_on_rows(&table, own_filter(query, table.id), true).await?;
+        }
+        Ok(())
+    }
+
+    /// Notes a read of all the rows of `table`, or of those that pass a `filter`. This must come before the read, which may
+    /// otherwise have seen a row that is gone by now.
+    async fn rely_on_rows(&mut self, table: &Arc<Table>, filter: Option<Expr>, may_search: bool) -> Result<()> {
+        let read_set = &mut self.transaction.read_set;
+        if read_set.rerun.is_at_stamp(table.id) || read_set.deadlines.searched.contains(&table.id) {
+            return Ok(());
+        }
+        if read_set.rerun.covers(table.id) || may_search && read_set.contains(table) {
+            let whole = filter.is_none().then_some(table.id);
+            let expires = Box::pin(self.search_first_expiry(table, filter)).await?;
+            let deadlines = &mut self.transaction.read_set.deadlines;
+            deadlines.note_expiry(table.id, expires);
+            deadlines.searched.extend(whole);
+        } else {
+            read_set.deadlines.unsearched.insert(table.id);
+        }
+        Ok(())
+    }
+
+    /// A time before which no row expires that `table` has now, and that passes the `filter`.
+    async fn search_first_expiry(&self, table: &Arc<Table>, filter: Option<Expr>) -> Result<CommitTime> {
         let horizon = self.time().saturating_add(SEARCHED_SPAN);
         let (column, last) = table.event_time.zip(table.expired_through(horizon)).expect("the table has a retention");
-        let times = Relation::from(Operator::Table(table.clone())).select([column]);
-        let is_due = compare_event_time(times.column(0), Comparison::Le, last);
+        let rows = Relation::from(Operator::Table(table.clone()));
+        let is_due = compare_event_time(rows.column(column), Comparison::Le, last);
+        let input = rows.filter(Expr::and([is_due].into_iter().chain(filter))).select([column]);
         let window = Window::extreme(Vec::new(), 0, false);
-        let oldest = Operator::Top { input: times.filter(is_due), window, offset: 0, limit: Some(1) }.into();
+        let oldest = Operator::Top { input, window, offset: 0, limit: Some(1) }.into();
         let rights = self.gateway.rights(&self.caller)?;
         let Content { rows, .. } = self.interruptible(self.gateway.query(oldest, self.freshness(), &rights)).await?;
         let oldest = rows.to_chunk().column(0).words().first().copied();
         Ok(oldest.map_or(horizon, |time| table.expires_at(EventTime(time))))
     }
+}
+
+/// A condition that cannot fail, and without which a row of `table` does not get past the first operator that reads it.
+fn own_filter(query: &Relation, table: TableId) -> Option<Expr> {
+    let is_table = |input: &Relation| matches!(input.operator(), Operator::Table(read) if read.id == table);
+    let condition = |reader: &Relation| {
+        let Operator::Filter { predicate, .. } = reader.operator() else { return None };
+        let mut terms = predicate.clone().fold().conjuncts();
+        terms.retain(|term| !term.can_fail() && !term.mentions_now());
+        (!terms.is_empty()).then(|| Expr::and(terms))
+    };
+    let readers = query.parts().into_iter().filter(|part| part.operator().inputs().into_iter().any(is_table));
+    readers.map(condition).collect::<Option<Vec<_>>>().filter(|conditions| !conditions.is_empty()).map(Expr::or)
 }
 
 /// Keeps those of the `rows` of `table` that are left once the event times through `cutoff` have expired.

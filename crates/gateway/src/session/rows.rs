@@ -306,7 +306,7 @@ impl SqlSession {
             return Ok(content);
         }
         if matters {
-            self.rely_on_whole_tables(relation, true).await?;
+            self.rely_on_scans(relation).await?;
         }
         self.interruptible(self.gateway.query(catalog.guarded(relation.clone()), self.freshness(), rights)).await
     }

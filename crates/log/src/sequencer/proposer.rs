@@ -219,6 +219,7 @@ impl Proposer {
             throttled,
             compaction: self.publishable().map_or(compaction, |offer| &offer.compaction).clone(),
             compaction_lease: self.candidate.propose(*compaction_lease, time),
+            names_log: position.next > 0 && position.history_id() == 0,
         })
     }
 
@@ -236,6 +237,7 @@ impl Proposer {
             throttled: false,
             compaction: self.ledger.compaction.clone(),
             compaction_lease: self.ledger.compaction_lease,
+            names_log: false,
         }
     }
 

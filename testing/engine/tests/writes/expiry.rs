@@ -185,3 +185,12 @@ fn a_repeatable_read_is_repeated_or_refused_after_an_expiry() {
     let error = depot.client.batch_execute("SELECT count(*) FROM t").unwrap_err();
     assert_eq!(error.code().unwrap().code(), "40001");
 }
+
+#[test]
+fn a_repeatable_read_outlasts_the_rows_that_it_leaves_out() {
+    let mut depot = Depot::with(SPARSE);
+    let report = "SELECT count(*) FROM t WHERE at > now() - interval '10 minutes'";
+    depot.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {report}"));
+    depot.wait_a_minute();
+    assert_eq!(depot.run(report)[0], "1");
+}
