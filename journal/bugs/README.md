@@ -517,6 +517,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [known-04](bug-known-04-as-of-between-two-ticks.md): A read between two ticks had rows that had expired
 - [K20](bug-K20-all-views-leaves-some-out.md): `views=*` left out suspended views in silence
 - [core-01](bug-core-01-do-nothing-after-a-new-key.md): `ON CONFLICT DO NOTHING` replaced a row
+- [retry-03](bug-retry-03-browser-cannot-reconnect.md): An `EventSource` with a self-signed token could not reconnect
+- [retry-04](bug-retry-04-upgraded-logs-share-an-identity.md): Two upgraded engines accepted each other's positions
+- [retry-05](bug-retry-05-repeatable-read-fails-for-rows-left-out.md): `REPEATABLE READ` failed for rows that it had left out
 - [core-05](bug-core-05-read-of-the-catalog-goes-stale.md): A serializable transaction outlasted the absence of a table
 - [core-02](bug-core-02-now-from-before-an-outage.md): `now()` was the time at which an outage began
 - [Old files](bug-load-forgets-files.md): `load` repeated a file that it had not met for a week

@@ -96,8 +96,11 @@ fn may_have_expired_rows(plan: &LookupPlan, catalog: &Catalog, time: CommitTime)
 
 /// Plans `relation` as a lookup at a bounded cost. It may take too long for an async thread.
 pub(crate) fn plan_lookup(catalog: &Catalog, relation: &Relation, position: &[Value]) -> Option<Arc<LookupPlan>> {
-    let plan = || LookupPlan::resuming(catalog, relation, position);
+    within_planning_limits(|| LookupPlan::resuming(catalog, relation, position)).map(Arc::new)
+}
+
+/// Plans a shortcut that a query can do without. It is given up if it costs too much, or runs into a bug.
+pub(crate) fn within_planning_limits<T>(plan: impl FnOnce() -> Option<T>) -> Option<T> {
     let plan = contain(|| work::within(MAX_PLANNING_UNITS, || meter::within(MAX_CONSTANT_BYTES, plan)));
-    // A bug in the planning of a lookup leaves the query to the dataflow.
-    plan.inspect_err(|reason| tracing::error!("a lookup could not be planned: {reason}")).ok()???.map(Arc::new)
+    plan.inspect_err(|reason| tracing::error!("a shortcut could not be planned: {reason}")).ok()???
 }

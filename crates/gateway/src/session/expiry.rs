@@ -19,6 +19,7 @@ use deltaflow_model::{Chunk, CommitTime, EventTime, Result, Table, TableId, Type
 use deltaflow_scalar::{Comparison, Expr};
 
 use super::state::{Block, SqlSession};
+use crate::lookup::within_planning_limits;
 
 /// The search for a table's oldest row passes over the rows that stay for longer than this, which few transactions do.
 const SEARCHED_SPAN: Duration = Duration::from_mins(30);
@@ -101,7 +102,11 @@ impl SqlSession {
     /// Notes that `query` is about to scan the tables that it names.
     pub(super) async fn rely_on_scans(&mut self, query: &Relation) -> Result<()> {
         for table in expiring_tables(&self.transaction.head().catalog, query) {
-            self.rely_on_rows(&table, own_filter(query, table.id), true).await?;
+            let query = query.clone();
+            let id = table.id;
+            let find = move || Ok(within_planning_limits(|| own_filter(&query, id)));
+            let filter = self.gateway.interpret(&self.caller, find).await?;
+            self.rely_on_rows(&table, filter, true).await?;
         }
         Ok(())
     }
