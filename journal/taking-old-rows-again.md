@@ -16,4 +16,7 @@ The workers' new revision is a copy of the old one, which lacks them already. So
 Nothing is cleared while a lateness refuses such rows anyway, as on Marrow's scans, so their alterations cost what they did. We did not time the pass over the files.
 An upgrade clears the tables whose retention an earlier release had lengthened.
 
+On a cluster of 14 nodes, four tables of different kinds each got about 22,000 rows of random ages through six alterations and a killed worker. Each held exactly the rows that the stamps implied,
+and did so again once the workers had been wiped and had started from the log.
+
 **Rows past the present retention** are still accepted and not stored, since the manual promises that and a row may expire at any moment. SQL now sends a notice with their number.
