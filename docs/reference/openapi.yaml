@@ -104,6 +104,10 @@ paths:
           in: query
           description: A JSON object of strings and nulls, which are the values of columns that a row leaves out.
           schema: { type: string }
+        - name: load
+          in: query
+          description: For `deltaflow load`. The origin that the table must have, a colon, and a note of how far the file has got.
+          schema: { type: string }
         - { name: Deltaflow-Producer, in: header, schema: { type: string, maxLength: 256 } }
         - { name: Deltaflow-Sequence, in: header, schema: { type: integer, format: int64 } }
       requestBody:
@@ -341,6 +345,23 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Trouble" }
 
+  /v1/tables/{name}/loads:
+    get:
+      tags: [inspect]
+      operationId: getLoads
+      summary: What `deltaflow load` has loaded into a table
+      description: It needs the right to insert. It is for that command alone, and may change with any release.
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: The table's columns, and the sequences and the last note of each file.
+          content:
+            application/json: {}
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
   /v1/tables:
     get:
       tags: [inspect]
@@ -558,13 +579,14 @@ components:
         time: { $ref: "#/components/schemas/Time" }
         columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
         notices:
-          description: Warnings about the cost of the views that the script created, or about rows that a purge kept. It is absent if there are none.
+          description: Warnings about the cost of the views that the script created, about a failing source, or about rows that a purge kept. It is absent if there are none.
           type: array
           items:
             type: object
             required: [message, hint]
             properties: { message: { type: string }, hint: { type: string } }
         committed: { $ref: "#/components/schemas/Committed" }
+        stale: { type: boolean, description: Present while a source of these rows is failing. }
         next:
           description: For a read with a `limit`, the `cursor` of the next page, or null if this is the last.
           type: [string, "null"]
@@ -654,6 +676,7 @@ components:
           format: int64
           description: No row with this event time or an earlier one will be accepted. Null where no lateness is involved.
         position: { type: string, description: "This time in this answer, to resume after." }
+        stale: { type: boolean, description: Present while a source of these rows is failing. }
         suspended:
           type: array
           description: In the first such line of a subscription to `*`, the views that it leaves out.

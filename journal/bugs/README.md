@@ -521,6 +521,48 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [core-02](bug-core-02-now-from-before-an-outage.md): `now()` was the time at which an outage began
 - [Old files](bug-load-forgets-files.md): `load` repeated a file that it had not met for a week
 - [Final windows](bug-sink-deletes-final-windows.md): A sink deleted final windows when they expired
+- [connect-10](bug-connect-10-outage-loses-windows.md): An outage of the engine lost final windows
+- [connect-03](bug-connect-03-new-column-skips-windows.md): A sink that created a table or a column skipped final windows
+- [connect-12](bug-connect-12-replacement-doubles-windows.md): A replaced view wrote a final window twice
+- [connect-11](bug-connect-11-purged-windows-stay.md): A purged window stayed in sinks
+- [review-08](bug-review-08-shorter-lateness-hides-windows.md): A shorter lateness hid missed windows from a PostgreSQL sink
+- [follow-01](bug-follow-01-keyed-sink-skips-windows.md): A shorter lateness hid missed windows from a keyed sink
+- [K9](bug-K9-absent-sink-misses-windows.md): A sink that was away missed final windows for good
+- [K26](bug-K26-purge-changes-final-windows.md): Erasure and finality contradicted each other
+- [connect-06](bug-connect-06-cascade-empties-a-table.md): A change to a row deleted the rows that referred to it
+- [follow-02](bug-follow-02-child-tables-multiply-rows.md): A table with children gained a copy of its view at each change
+- [user-09](bug-user-09-open-transaction-reads-a-gap.md): An open transaction read a gap in an archive
+- [edge-06](bug-edge-06-final-window-shrinks.md): A final window shrank in an open transaction
+- [user-10](bug-user-10-purged-progress.md): A purge of an archive's progress doubled its totals
+- [user-11](bug-user-11-dropped-sink-leaves-gaps.md): The view of a dropped archive showed gaps
+- [edge-07](bug-edge-07-retention-undoes-a-replacement.md): A new retention undid the replacement of an archive's view
+- [K10](bug-K10-restored-source-drops-the-slot.md): A restored source dropped the original's replication slot
+- [tools-03](bug-tools-03-restored-sink-overwrites-windows.md): A restored sink overwrote final windows with short totals
+- [edge-10](bug-edge-10-sink-drops-leading-zeros.md): A sink stored the text '01067' as 1067
+- [edge-11](bug-edge-11-keyed-sink-in-another-format.md): A keyed sink took records of the other format for its own
+- [edge-09](bug-edge-09-narrower-key-merges-rows.md): A narrower key merged replicated rows
+- [connect-01](bug-connect-01-standby-hides-a-truncation.md): A synchronous standby hid the truncation of a partition
+- [connect-04](bug-connect-04-second-snapshot-keeps-deleted-rows.md): Rows that were deleted before Debezium's second snapshot stayed
+- [connect-05](bug-connect-05-added-partitions-reorder-a-key.md): Old versions of rows won after a topic gained partitions
+- [connect-08](bug-connect-08-debezium-loses-types.md): Debezium lost the values of several types
+- [connect-09](bug-connect-09-renamed-column-becomes-null.md): A column that was renamed behind Debezium became null
+- [connect-14](bug-connect-14-partitioned-table-stands-still.md): The copy of a partitioned table never changed
+- [follow-03](bug-follow-03-source-starts-after-the-snapshot.md): A new source began after Debezium's snapshot had expired
+- [follow-04](bug-follow-04-compaction-hides-records.md): Compaction removed unread records without a note
+- [follow-20](bug-follow-20-avro-read-as-debezium.md): Plain Avro was read with Debezium's notations
+- [follow-21](bug-follow-21-avro-aliases.md): An Avro field that was renamed with an alias became null
+- [follow-22](bug-follow-22-migrations-behind-debezium.md): Migrations behind Debezium left the table wrong
+- [edge-12](bug-edge-12-stale-large-value.md): An update took a large value from an outdated row
+- [edge-13](bug-edge-13-column-null-for-its-case.md): A replicated column stayed null for the case of its name
+- [K13](bug-K13-repeated-events.md): Debezium's repeated events took rows back
+- [K14](bug-K14-stopped-source-passes-for-fresh.md): The views of a stopped source passed for fresh
+- [K82](bug-K82-markers-look-like-lost-deletes.md): The markers of transactions stopped a healthy source
+- [outside-pg18](bug-outside-pg18-generated-columns.md): Published generated columns led to a snapshot for each commit
+- [outside-batches](bug-outside-batches-pass-the-topics-limit.md): A sink's batches passed its topic's limit
+- [connect-02](bug-connect-02-partition-attached-in-a-snapshot.md): A snapshot had a partition that was attached after it began
+- [connect-07](bug-connect-07-expired-row-lifts-the-guard.md): The delete of an expired row let a table answer without a refused one
+- [connect-15](bug-connect-15-publication-made-again.md): A source never recovered once its publication was made again
+- [connect-13](bug-connect-13-returning-row-is-refused.md): A sound row was refused when it returned to a row filter
 - [Purged values](bug-access-purged-values-in-logs.md): A purged value lived on in the audit log and the server's log
 - [The console's scripts](bug-console-scripts.md): The console ran more than was asked for, and did not say what it had committed
 - [The console's pages](bug-console-stale-state.md): The console's pages showed what was no longer so, or only a part
@@ -537,3 +579,46 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [`lag` and other short frames stored the retractions of expired rows](bug-found-862-short-frames-stored-expiries.md)
 - [A window that was partitioned by the event time kept rows that had gone](bug-found-863-a-walk-hid-rows-keyed-by-time.md)
 - [found-960](bug-found-960-syncs-blocked-a-single-threaded-runtime.md): On a single-threaded runtime, every sync of the log stopped the whole engine
+- [K1](bug-K1-start-with-a-wrong-clock.md): A wrong clock expires rows for good (K1, K2 and K3)
+- [K11](bug-K11-audit-after-the-answer.md): A crash lost the audit records of answered requests
+- [K5](bug-K5-disk-replaced-under-a-node.md): A disk that was replaced under a running node went unnoticed
+- [clients-06](bug-clients-06-time-after-a-hyphen.md): `2027-01-03-09:30:00` was stored as midnight
+- [clients-07](bug-clients-07-frame-applied-in-part.md): A frame that was applied in part was reported as refused
+- [clients-09](bug-clients-09-offset-dropped-in-text.md): One instant was stored as two times
+- [clients-14](bug-clients-14-refusal-was-not-final.md): A batch that was reported as refused was applied later
+- [clients-15](bug-clients-15-redirect-as-receipt.md): The answer to a redirected request passed for a receipt
+- [clients-19](bug-clients-19-forked-producer.md): A forked producer got receipts for batches that were not stored
+- [core-03](bug-core-03-certificate-from-the-future.md): A jump of the clock left a certificate that nobody accepted
+- [core-04](bug-core-04-stale-ticks-beside-checkpoints.md): `serve` started on stale ticks, and answered without acknowledged rows
+- [disks-04](bug-disks-04-two-histories-spliced.md): Workers went on from one history of the log into another
+- [edge-01](bug-edge-01-dbt-microbatch.md): A dbt microbatch model had only its last batch
+- [edge-02](bug-edge-02-forks-share-a-connection.md): Forked processes read each other's answers
+- [edge-03](bug-edge-03-parameter-typed-by-another-use.md): A parameter that was used twice took the wrong type
+- [edge-04](bug-edge-04-portal-sees-later-writes.md): A portal saw the writes between its `Bind` and its first fetch
+- [edge-05](bug-edge-05-dbt-renamed-source.md): Renaming a dbt model of a source counted every record twice
+- [edge-08](bug-edge-08-copy-keeps-a-quoted-null-marker.md): `COPY (NULL $$NA$$)` stored the marker as text
+- [follow-05](bug-follow-05-sweep-takes-a-nested-backup.md): A sweep deleted backups in a folder below its own
+- [follow-06](bug-follow-06-seed-takes-a-table.md): A dbt seed deleted the rows of an input table
+- [follow-09](bug-follow-09-impossible-date.md): A date that does not exist was read in another order
+- [follow-10](bug-follow-10-ambiguous-zones.md): China's `CST` was read as Chicago's
+- [operator-02](bug-operator-02-sweep-takes-the-backups.md): A cluster that was restored into its backups' prefix deleted them
+- [public-02](bug-public-02-quoted-array-is-rounded.md): A quoted array was rounded to the column beside it
+- [public-03](bug-public-03-substr-takes-a-pattern.md): `substr(text, $1)` matched a pattern
+- [public-08](bug-public-08-clauses-after-brackets.md): Clauses after brackets were applied too late
+- [public-10](bug-public-10-quoted-time-becomes-a-date.md): A quoted time beside a date lost its hours
+- [public-11](bug-public-11-prefix-operator.md): A prefix operator took too little
+- [public-17](bug-public-17-ntile-of-a-parameter.md): `ntile($1)` was said to be zero
+- [tools-02](bug-tools-02-backup-from-the-future.md): A restore took a backup from a wrong clock for the latest
+- [tools-04](bug-tools-04-stale-ticks-sweep-later-files.md): `serve` started on stale ticks, and answered without acknowledged rows
+- [user-01](bug-user-01-a-year-is-360-days.md): A retention of a year lasted 360 days
+- [user-03](bug-user-03-names-in-a-schema.md): The catalog misnamed the indexes and enums of a schema
+- [user-04](bug-user-04-old-rows-dropped-in-silence.md): Old rows were confirmed and dropped, even without a retention
+- [user-05](bug-user-05-earliness-keeps-a-row-in.md): An earliness kept earlier bad rows from being deleted
+- [user-07](bug-user-07-named-key-is-not-found.md): A primary key forgot its name
+- [user-08](bug-user-08-documented-statements.md): `CREATE TABLE t (a, b) AS` and `->>-1` were refused
+- [user-12](bug-user-12-as-of-join-of-a-date.md): `ASOF JOIN` refused a date beside a timestamp
+- [user-13](bug-user-13-retention-as-a-parameter.md): A retention given as a parameter was one second
+- [user-14](bug-user-14-set-takes-any-tokens.md): `SET` took whatever followed for its value
+- [user-15](bug-user-15-unused-parameter.md): A parameter that was never used was accepted
+- [user-16](bug-user-16-trim-ignores-its-side.md): `trim(LEADING text, characters)` trimmed both ends
+- [user-18](bug-user-18-pg-cursors.md): pandas could not stream a query object

@@ -34,6 +34,20 @@ async fn the_range_frames_of_the_first_release_are_corrected() {
 }
 
 #[tokio::test]
+async fn the_retentions_of_the_third_release_drop_no_row_too_soon() {
+    let (_folder, _server, client) = restore("retentions").await;
+    let rows = "INSERT INTO invoices VALUES (now() - interval '2555 days'), (now() - interval '2560 days');
+        INSERT INTO exact VALUES (now() - interval '99 days'), (now() - interval '100 days 1 hour');
+        INSERT INTO hourly_archive VALUES (now() - interval '364 days', 1);
+        INSERT INTO lifted VALUES ('2000-01-01'); INSERT INTO scans VALUES (now())";
+    client.sql(rows).await.expect(200);
+    for (name, count) in [("invoices", 1), ("exact", 1), ("hourly_archive", 1), ("hours", 1), ("billed", 0)] {
+        assert_eq!(client.rows(&format!("SELECT count(*) FROM {name}")).await, json!([[count]]), "{name}");
+    }
+    assert_eq!(client.rows("SELECT at::date FROM lifted ORDER BY 1").await, json!([["2000-01-01"], ["2999-01-01"]]));
+}
+
+#[tokio::test]
 async fn a_view_that_the_first_release_misread_is_corrected_or_suspended() {
     let (_folder, _server, client) = restore("misread").await;
     let suspended = [
@@ -71,12 +85,21 @@ async fn a_view_that_the_first_release_misread_is_corrected_or_suspended() {
 }
 
 #[tokio::test]
-async fn a_rule_that_the_first_release_misread_is_corrected_or_refuses_rows() {
+async fn a_rule_that_the_first_release_misread_is_corrected() {
     let (_folder, _server, client) = restore("misread").await;
     client.sql("INSERT INTO corrected (c) VALUES ('a')").await.fails(400, "check_violation");
     client.sql("INSERT INTO corrected (c) VALUES ('z')").await.expect(200);
     assert_eq!(client.rows("SELECT x FROM corrected").await, json!([["abc"]]));
 
+    // The texts of these have lost quotes, which their stored forms still have.
+    assert_eq!(client.rows("INSERT INTO doubtful VALUES (1) RETURNING x").await, json!([["a''b"]]));
+    client.sql("INSERT INTO checked VALUES ('a''b')").await.expect(200);
+    client.sql("INSERT INTO checked VALUES ('a''''b')").await.fails(400, "check_violation");
+}
+
+#[tokio::test]
+async fn a_rule_that_is_no_longer_accepted_refuses_rows_until_it_is_stated_again() {
+    let (_folder, _server, client) = restore("altered").await;
     client.sql("INSERT INTO doubtful VALUES (1, 'given')").await.expect(200);
     for (table, column, cure) in [("doubtful", "n", "SET DEFAULT"), ("checked", "x", "DROP CONSTRAINT")] {
         let inserted = client.sql(&format!("INSERT INTO {table} ({column}) VALUES ('2')")).await;
@@ -85,7 +108,7 @@ async fn a_rule_that_the_first_release_misread_is_corrected_or_refuses_rows() {
         }
     }
     client.sql("ALTER TABLE doubtful ALTER COLUMN x SET DEFAULT 'a''''b'").await.expect(200);
-    client.sql("ALTER TABLE checked DROP CONSTRAINT quotes").await.expect(200);
+    client.sql("ALTER TABLE checked DROP CONSTRAINT signed").await.expect(200);
     client.sql("INSERT INTO doubtful (n) VALUES (2); INSERT INTO checked VALUES ('2')").await.expect(200);
     assert_eq!(sorted(&client, "TABLE doubtful").await, [json!([1, "given"]), json!([2, "a''b"])]);
 }

@@ -12,7 +12,7 @@ use std::{env, fs};
 use self::source::Definitions;
 
 /// The types that are encoded with tags, and that another release may read. The types within them are found.
-const TAGGED: [&str; 17] = [
+const TAGGED: [&str; 18] = [
     "TickEntry",
     "Segment",
     "Manifest",
@@ -21,6 +21,7 @@ const TAGGED: [&str; 17] = [
     "ClusterLayout",
     "LedgerEntry",
     "Message",
+    "RememberedLoad",
     "FeedMessage",
     "BlobRequest",
     "BlobResponse",
@@ -32,7 +33,8 @@ const TAGGED: [&str; 17] = [
     "HealthResponse",
 ];
 /// The types that are encoded by position, and that cannot be computed again. `Packed` is made of the last two.
-const POSITIONAL: [&str; 5] = ["Share", "DedupState", "DetailedDedupState", "PackedColumn", "BitRows"];
+const POSITIONAL: [&str; 6] =
+    ["Share", "DedupState", "DetailedDedupState", "NotedDedupState", "PackedColumn", "BitRows"];
 /// Begins the tag under which a positional type is recorded as a whole.
 const WHOLE: &str = "positional/";
 

@@ -17,8 +17,8 @@ use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
 use crate::flow_control::admission::{AdmissionBudget, AdmissionControl};
 use crate::flow_control::tick_weight_within;
-use crate::ledger::{ConflictTracker, Ledger, Receipts};
-use crate::link::Message;
+use crate::ledger::{ConflictTracker, Ledger, Receipts, RememberedLoad};
+use crate::link::{LoadsQuestion, Message};
 use crate::segment::{BatchHeader, Header, Notice, SegmentPayload};
 use crate::{BlobName, ConnectorRecord};
 
@@ -38,7 +38,7 @@ const OVERDUE_PER_RANK: Duration = Duration::from_millis(20);
 /// may not be receiving that writer's notices.
 const OVERLOOKED: Duration = Duration::from_millis(350);
 /// A tick may have a time that is this far behind the clock, to give a transaction the stamp that it waits for. That
-/// allows for a slow append of the tick before.
+/// allows for a slow append of the tick before. Any backoff of the ticks is added.
 const MAX_BACKDATING: Duration = Duration::from_millis(250);
 /// How many notices may await admission. Further ones are dropped, and their writers repeat them.
 const MAX_WAITING: usize = 4096;
@@ -101,6 +101,7 @@ impl Proposer {
     /// Records a replica's progress report or a writer's notice.
     pub(crate) fn receive(&mut self, message: Message, now: Instant) {
         match message {
+            Message::Loads(_) => {}
             Message::Progress(report) => self.admission.receive(report, now),
             Message::Written(notice) => {
                 let name = &notice.segment;
@@ -110,6 +111,11 @@ impl Proposer {
                 }
             }
         }
+    }
+
+    /// Answers a question, unless this sequencer has yet to follow some of the ticks that it is about.
+    pub(crate) fn answer(&self, LoadsQuestion { table, before }: LoadsQuestion) -> Option<Vec<RememberedLoad>> {
+        (self.ledger.position.next >= before).then(|| self.ledger.dedup.receipts.loads_into(table))
     }
 
     /// Takes a finished snapshot, for a tick to publish.
@@ -189,7 +195,8 @@ impl Proposer {
         }
         let latest = clock?.max(position.time.next());
         self.last_clock = (latest, now);
-        let time = self.awaited_ticks().filter(|&time| latest.since(time) <= MAX_BACKDATING).fold(latest, Ord::min);
+        let earliest = latest.saturating_sub(MAX_BACKDATING + self.admission.tick_backoff());
+        let time = self.awaited_ticks().filter(|&time| time >= earliest).fold(latest, Ord::min);
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
         let throttled = budget.live_weight == 0;
