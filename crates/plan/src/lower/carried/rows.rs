@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use deltaflow_ir::Relation;
-use deltaflow_model::Code;
-use deltaflow_scalar::{Expr, Function};
+use deltaflow_scalar::Expr;
 
 use super::InPlace;
 use crate::exprs::intern;
@@ -113,11 +112,8 @@ impl CarriedRows {
 }
 
 /// Whether `expr` has errors that can become data. The planner must see through an expression of `now()` to schedule it.
-/// An error that is raised on purpose may say that rows are missing, as an archive's does, so it must not wait for a row.
 pub(super) fn can_travel(expr: &Expr) -> bool {
-    let is_of_value = |code| matches!(code, Code::MoreThanOneRow | Code::OutOfRange | Code::NotSupported);
-    let is_on_purpose = |part: &Expr| matches!(part, Expr::Call(Function::Raise(code), ..) if !is_of_value(*code));
-    may_really_fail(expr) && !expr.mentions_now() && !expr.any(&is_on_purpose)
+    may_really_fail(expr) && !expr.mentions_now()
 }
 
 pub(super) fn filtered(rows: Relation, terms: Vec<Expr>) -> Relation {
