@@ -1,5 +1,7 @@
 # Errors of rows that a join excludes
 
+Since 0.4.0 this guards only keys and the like. Other [errors travel with their rows](errors-that-travel-with-their-rows.md).
+
 **Problem.** One row of free text broke `SELECT (SELECT sum(reply::int) FROM replies r WHERE r.question = q.question) FROM questions q
 WHERE style = 'stars'`, although no outer row asked for it. PostgreSQL answers. The same held for a join's key such as `answer::int`
 beside another join, and for a `LATERAL` function under a `WHERE`.

@@ -463,6 +463,27 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [sql-23](bug-sql-23-constant-grouping-keys.md): A constant key of a ROLLUP made every equal constant null
 - [sql-24](bug-sql-24-order-of-an-answer.md): The check at a commit ignored the order of an answer
 - [sql-25](bug-sql-25-prepared-statement-and-a-new-label.md): A prepared statement refused a new label of an enum
+- [planner-01](bug-planner-01-equal-ages-do-not-tie.md): Equal ages did not tie
+- [planner-02](bug-planner-02-array-join-ignores-its-key.md): A join on an array test ignored its key
+- [planner-03](bug-planner-03-many-comparisons-with-the-clock.md): Six comparisons with `now()` were too complex
+- [follow-37](bug-follow-37-upgrade-finds-views-too-complex.md): An upgrade suspended views as too complex
+- [stress-15](bug-stress-15-long-array-stalls-a-join.md): One long array stalled its join
+- [core-06](bug-core-06-recursion-merges-outer-values.md): A correlated recursion merged equal outer values
+- [public-01](bug-public-01-lists-are-sorted-apart.md): The lists of one group were sorted apart
+- [public-06](bug-public-06-subquery-in-two-branches.md): A subquery in two branches lost both guards
+- [public-07](bug-public-07-arithmetic-does-not-guard.md): A term with arithmetic did not guard a subquery
+- [public-09](bug-public-09-rollup-key-inside-an-expression.md): A key of `ROLLUP` was found where it was not written
+- [public-12](bug-public-12-rows-with-nulls.md): Rows with nulls were tested differently
+- [public-14](bug-public-14-spread-of-tiny-floats.md): Statistics of tiny floats failed
+- [public-15](bug-public-15-similar-to-in-brackets.md): `SIMILAR TO` lost its place in brackets
+- [public-16](bug-public-16-forms-in-brackets.md): Forms in the brackets of a pattern were misread
+- [known-01](bug-known-01-first-alternative.md): A regular expression took its first alternative
+- [known-02](bug-known-02-documented-differences.md): Documented differences gave other values
+- [known-03](bug-known-03-excluded-row-breaks-a-view.md): An inner row of an as-of join broke its view
+- [follow-30](bug-follow-30-six-small-differences.md): Six small statements differed from PostgreSQL
+- [K21](bug-K21-silent-differences.md): The manual listed silent differences from PostgreSQL
+- [K22](bug-K22-errors-of-excluded-rows.md): Views failed on rows that their queries exclude
+- [K23](bug-K23-bound-of-a-period-overflows.md): A period's end failed a row without a match
 - [state-01](bug-state-01-rank-loses-ties.md): A rank lost ties when many rows expired at once
 - [state-02](bug-state-02-refill-reads-too-much.md): A LIMIT 10 was suspended when its best rows were deleted
 - [state-03](bug-state-03-window-overshoots-deleted-rows.md): A view with lag was suspended when a range of rows was deleted

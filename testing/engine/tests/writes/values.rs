@@ -209,3 +209,12 @@ fn a_view_may_compare_the_clock_with_many_values_of_a_row() {
         ask(&mut client, "DROP MATERIALIZED VIEW v").unwrap();
     }
 }
+
+#[test]
+fn many_left_joins_may_search_one_array() {
+    let joins = String::from_iter((1..=12).map(|n| format!(" LEFT JOIN d d{n} ON d{n}.k = ANY (f.tags)")));
+    same(&format!(
+        "CREATE TABLE f (tags int[]); CREATE TABLE d (k int); INSERT INTO f VALUES ('{{1}}'), ('{{2}}'); INSERT INTO d VALUES (1)
+         SELECT * FROM f {joins}"
+    ));
+}
