@@ -195,5 +195,5 @@ fn an_answer_never_depends_on_a_value_that_failed() {
         }
     }
     eprintln!("{answered} queries were answered, and {needless} more could have been.");
-    assert!(answered >= 4 * needless, "too many queries fail that PostgreSQL answers");
+    assert!(answered >= 20 * needless, "too many queries fail that PostgreSQL answers");
 }
