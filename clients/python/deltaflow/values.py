@@ -16,7 +16,7 @@ MARKED_NUMBER = re.compile(f'"{MARK}([^"]*)"')
 
 
 def to_json(value: Any) -> str:
-    """Writes JSON in which numbers of any type are numbers. Dates and the like are strings, which a column reads as its type."""
+    """Writes JSON in which numbers of any type are numbers. Dates and the like are strings."""
     return MARKED_NUMBER.sub(r"\1", json.dumps(value, default=_plain, allow_nan=False))
 
 

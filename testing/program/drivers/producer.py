@@ -8,7 +8,6 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-import pyarrow
 from deltaflow import Client, Failure, Producer
 
 answers = []

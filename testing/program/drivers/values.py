@@ -76,7 +76,8 @@ def every_type_goes_every_way():
     client.sql(";".join(f"CREATE TABLE by_{way} ({columns})" for way in ways))
     producer.insert("by_python", rows)
     expected = texts("by_python", names)
-    assert client.sql("SELECT c3, c5, c7 FROM by_python ORDER BY id").rows == [[it["c3"], it["c5"], it["c7"]] for it in rows]
+    read = client.sql("SELECT c3, c5, c7 FROM by_python ORDER BY id").rows
+    assert read == [[it["c3"], it["c5"], it["c7"]] for it in rows]
 
     producer.insert_frame("by_frame", pyarrow.Table.from_pylist(rows))
     pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows), "t.parquet")
