@@ -26,7 +26,7 @@ const TITLE_BYTES: usize = 60;
 const CHANGED: &str = "the file changed while it was read. Run this again";
 
 /// Some rows, and the hash of each.
-type HashedRows = (FileRows, Vec<u64>);
+type HashedFileRows = (FileRows, Vec<u64>);
 
 /// Sends files to one table.
 pub(super) struct FileSender {
@@ -115,7 +115,7 @@ impl FileSender {
     }
 
     /// Reads and hashes the next rows of `input` on another thread, while the last are sent.
-    fn read_ahead(&self, input: &LoadInput, width: usize) -> Result<mpsc::Receiver<Result<HashedRows>>> {
+    fn read_ahead(&self, input: &LoadInput, width: usize) -> Result<mpsc::Receiver<Result<HashedFileRows>>> {
         let hasher = ValueHasher::new(&self.fields, &self.query);
         let hashed = move |rows: FileRows| hasher.hashes(&rows, &[width]).map(|hashes| (rows, hashes.concat()));
         let mut all = block_in_place(|| self.reading.rows(input))?;
