@@ -5,6 +5,8 @@
 const TOKEN = /\\.|"|-?\d[\d.eE+-]*/g;
 /** JavaScript keeps any number of up to 15 digits and a usual size. This finds the others, and rarely something in a string. */
 const LONG_NUMBER = /[,:[]\s*-?([\d.]{16}|[\d.]{1,15}[eE][+-]?\d{3})/;
+/** A float in this form is meant to be read as the nearest one, whatever digits JavaScript would print for that. */
+const FLOAT = /^-?\d(\.\d{1,16})?e/;
 /** Marks a number that has been put in quotes for a moment. It is random, so no value in a row begins with it. */
 const MARK = `number ${Math.random()} `;
 
@@ -46,6 +48,7 @@ export function toJson(value: unknown): string {
 function isRounded(token: string): boolean {
   const significant = (number: string) => number.replace(/e.*|\D/gi, "").match(/[1-9](\d*[1-9])?/)?.[0];
   if (!LONG_NUMBER.test(`,${token}`)) return false;
+  if (FLOAT.test(token) && Number.isFinite(Number(token)) && Number(token) !== 0) return false;
   const printed = String(Number(token));
   return printed !== token && significant(printed) !== significant(token);
 }
