@@ -20,15 +20,15 @@ their queries, with that time for `now()`. The guard asks for exactly that stamp
 still there. The lead is 1.25 times what the last attempt took, plus 10 ms, and grows if it is missed.
 
 **Measurements.** A table had 300,000 rows, of which one expired every 2 ms. One client sent each statement 30 times, to a development build of `serve` on a busy machine, once with no other writer and
-once beside three producers. The figures are of one run each, with no other writer. Beside the producers they were much the same, but the last statement ran again each time, as it does for any write.
+once beside three producers. The figures are of one run each, with no other writer. Beside the producers none failed either. Statements by key ran again 2 times in 90, and the others 153 times in 150, with medians of 156 to 315 ms.
 
 | statement | failed, before | median, before | failed | ran again | median |
 | --- | --- | --- | --- | --- | --- |
-| `UPDATE`, an upsert, or `FOR UPDATE` and `UPDATE`, by key | 0 | 51 ms | 0 | never | 52 ms |
-| `UPDATE` of one hub's rows, by a scan | 0 | 54 ms | 0 | once each | 271 ms |
-| `DELETE` of the five oldest rows | 0 | 231 ms | 0 | once each | 274 ms |
-| renewal of the five oldest rows | 30 | 1,432 ms | 0 | once each | 334 ms |
-| `INSERT` from a view of counts, `FOR UPDATE` | 0 | 51 ms | 0 | once each | 184 ms |
+| `UPDATE`, an upsert, or `FOR UPDATE` and `UPDATE`, by key | 0 | 51 ms | 0 | never | 51 ms |
+| `UPDATE` of one hub's rows, by a scan | 0 | 54 ms | 0 | once in 30 | 102 ms |
+| `DELETE` of the five oldest rows | 0 | 231 ms | 0 | once each | 212 ms |
+| renewal of the five oldest rows | 30 | 1,432 ms | 0 | once each | 204 ms |
+| `INSERT` from a view of counts, `FOR UPDATE` | 0 | 51 ms | 0 | once each | 140 ms |
 | `UPDATE` of young rows in a range of keys, between `BEGIN` and `COMMIT` | 0 | 51 ms | 0 | never | 51 ms |
 
 **What it costs.** A transaction between `BEGIN` and `COMMIT` that was told a count of rows that keep expiring now fails, as it must. A checked read of a view passes once over the view's tables, and

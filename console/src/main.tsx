@@ -11,7 +11,7 @@ import { Cluster } from "./pages/Cluster";
 import { Sinks, Sources } from "./pages/Connectors";
 import { Lineage } from "./pages/Lineage";
 import { Sessions } from "./pages/Sessions";
-import { Sql } from "./pages/Sql";
+import { Sql, useRunner } from "./pages/Sql";
 import { Tables } from "./pages/Tables";
 import { Track } from "./pages/Track";
 import { Views } from "./pages/Views";
@@ -46,6 +46,7 @@ function Console({ signIn }: { signIn(token: string | null): void }) {
     (title) => hasBoard || !DEMO_PAGES.includes(title),
   );
   const [title, chosen] = usePlace(titles);
+  const runner = useRunner();
 
   if (head.failure?.status === 401) return <SignIn wasWrong={token !== null} onToken={signIn} />;
   // Without the log there is no catalog. The Cluster page needs none, and says what is wrong.
@@ -80,7 +81,7 @@ function Console({ signIn }: { signIn(token: string | null): void }) {
       {isOutage || title === "Cluster" ? (
         <Cluster catalog={catalog} />
       ) : catalog ? (
-        <Page catalog={catalog} chosen={chosen} />
+        <Page catalog={catalog} chosen={chosen} runner={runner} />
       ) : (
         <Waiting what="Connecting" />
       )}

@@ -26,6 +26,10 @@ paths:
       description: A script has no producer or sequence, so one that writes is not safe to resend.
       parameters:
         - $ref: "#/components/parameters/bigint"
+        - name: once
+          in: query
+          description: A name, a hyphen and a number. A second request with the same value gets 409, and changes no rows.
+          schema: { type: string }
         - name: application
           in: query
           description: The name under which `SHOW SESSIONS` lists the request.

@@ -541,6 +541,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retry-03](bug-retry-03-browser-cannot-reconnect.md): An `EventSource` with a self-signed token could not reconnect
 - [retry-04](bug-retry-04-upgraded-logs-share-an-identity.md): Two upgraded engines accepted each other's positions
 - [retry-05](bug-retry-05-repeatable-read-fails-for-rows-left-out.md): `REPEATABLE READ` failed for rows that it had left out
+- [console-01](bug-console-01-script-runs-twice.md): The console ran an `UPDATE` twice
+- [console-02](bug-console-02-end-restarts-the-script.md): Ending a script's session started it again
+- [console-03](bug-console-03-run-is-forgotten.md): A run was forgotten at a change of page
+- [console-04](bug-console-04-several-selections.md): The whole editor ran although a line was highlighted
 - [core-05](bug-core-05-read-of-the-catalog-goes-stale.md): A serializable transaction outlasted the absence of a table
 - [core-02](bug-core-02-now-from-before-an-outage.md): `now()` was the time at which an outage began
 - [Old files](bug-load-forgets-files.md): `load` repeated a file that it had not met for a week

@@ -67,6 +67,40 @@ test("the SQL page", async (t) => {
     assert.equal(await page.locator(".cm-line:nth-child(1) .cm-lintRange-error").count(), 0);
   });
 
+  await t.test("every highlighted part runs, and nothing else", async () => {
+    const line = (n) => page.locator(`.cm-line:nth-child(${n})`);
+    for (const [n, clickCount] of [
+      [30, 1],
+      [31, 3],
+    ]) {
+      await editor.fill(`INSERT INTO d VALUES (${n});\nDELETE FROM d;\nINSERT INTO d VALUES (${n});`);
+      await editor.press("Control+Home");
+      await editor.press("Shift+End");
+      await line(3).click({ modifiers: ["Control"], clickCount });
+      await page.keyboard.press("Control+Enter");
+      await see("Committed:");
+    }
+    await see("Committed: 2 rows written to d.");
+    assert.deepEqual([await copiesOf(1), await copiesOf(30), await copiesOf(31)], [1, 1, 2]);
+  });
+
+  await t.test("a script that is ended does not start again, and its outcome outlasts a change of page", async () => {
+    const visit = (name) => page.getByRole("link", { name, exact: true }).click();
+    await run(`INSERT INTO d VALUES (4);
+      SELECT count(*) AS endless FROM pieces a, pieces b WHERE a.n * 7 % 11 + b.n < a.n % 5`);
+    const isOurs = (row) => JSON.stringify(row).includes("AS endless");
+    let session;
+    while (!(session = (await sql(origin, "SHOW SESSIONS")).rows.find(isOurs))) await sleep(50);
+    await visit("Views");
+    await visit("SQL");
+    await button("Cancel").waitFor();
+    await visit("Views");
+    await sql(origin, `CANCEL SESSION ${session[0]}`);
+    await visit("SQL");
+    await see("The script may have committed changes.");
+    assert.equal(await copiesOf(4), 1);
+  });
+
   await t.test("a number in a jsonb keeps its digits, in an answer and in a view", async () => {
     const cells = () => page.locator("table.rows td").allTextContents();
     const documents = ['{"id":1234567890123456789}', '{"id":1234567890123456790}', "[0.12345678901234567891]"];

@@ -5,16 +5,18 @@ import { list } from "./poll";
 import type { Answer, Session } from "./types";
 
 const CANCEL_AGAIN_MS = 1000;
+const TAB = crypto.getRandomValues(new Uint32Array(2)).join("");
+let runs = 0;
 
 export class RunningScript {
   readonly answer: Promise<Answer>;
-  /** The name by which the request is found among the sessions. */
-  private readonly name = `console ${crypto.getRandomValues(new Uint32Array(2)).join("")}`;
+  /** The name by which the request is found among the sessions, and is refused if the browser sends it again. */
+  private readonly name = `console ${TAB}-${++runs}`;
   private readonly connection = new AbortController();
   private hasEnded = false;
 
   constructor(text: string) {
-    this.answer = client.sql(text, this.connection.signal, this.name).finally(() => (this.hasEnded = true));
+    this.answer = this.send(text).finally(() => (this.hasEnded = true));
   }
 
   /** Asks the engine to stop the script until it has. The request may not be listed yet, or its gateway may be slow. */
@@ -29,6 +31,12 @@ export class RunningScript {
   /** Closes the connection, after which nobody can tell what the script has committed. */
   abandon(): void {
     this.connection.abort();
+  }
+
+  private async send(body: string): Promise<Answer> {
+    const options = new URLSearchParams({ bigint: "string", application: this.name, once: this.name });
+    const init = { method: "POST", body, signal: this.connection.signal };
+    return client.parse(await (await client.request(`/v1/sql?${options}`, init)).text());
   }
 
   private async askToCancel(): Promise<void> {

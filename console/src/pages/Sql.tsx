@@ -24,25 +24,17 @@ type Outcome = {
   effect?: string;
 };
 
-export function Sql({ catalog, chosen }: { catalog: Catalog; chosen?: string }) {
-  const [text] = useState(() => sessionStorage.getItem("sql") ?? suggestion(catalog));
-  // The handlers read refs, since a second key or click may come before the page has been drawn again.
-  const script = useRef<Script>({ text, from: 0, isSelection: false });
+export type Runner = { phase?: "Running" | "Cancelling"; outcome: Outcome; run(script: Script): void; cancel(): void };
+
+/** Runs one script at a time. The console holds this and not the page, so that a run outlasts a visit to other pages. */
+export function useRunner(): Runner {
+  // The handlers read a ref, since a second key or click may come before the page has been drawn again.
   const running = useRef<RunningScript>(null);
-  const [isSelection, setSelection] = useState(false);
-  const [phase, setPhase] = useState<"Running" | "Cancelling">();
+  const [phase, setPhase] = useState<Runner["phase"]>();
   const [outcome, setOutcome] = useState<Outcome>({});
-  const watched = catalog.items.find((item) => item.name === chosen && item.kind === "materialized view");
 
-  function edit(whole: string, toRun: Script) {
-    script.current = toRun;
-    setSelection(toRun.isSelection);
-    sessionStorage.setItem("sql", whole);
-  }
-
-  async function run() {
+  async function run(sent: Script) {
     if (running.current) return;
-    const sent = script.current;
     const began = performance.now();
     running.current = new RunningScript(sent.text);
     setPhase("Running");
@@ -50,7 +42,7 @@ export function Sql({ catalog, chosen }: { catalog: Catalog; chosen?: string }) 
     try {
       const answer = await running.current.answer;
       setOutcome({ answer, tookMs: performance.now() - began, effect: answer.committed && inWords(answer.committed) });
-      if (answer.columns.length) location.hash = "#sql";
+      if (answer.columns.length && location.hash.startsWith("#sql/")) location.hash = "#sql";
     } catch (error) {
       const failure = asFailure(error);
       setOutcome({ fault: { problem: failure.problem, script: sent }, effect: effectOf(failure) });
@@ -63,6 +55,23 @@ export function Sql({ catalog, chosen }: { catalog: Catalog; chosen?: string }) 
     if (phase === "Cancelling") return running.current?.abandon();
     setPhase("Cancelling");
     running.current?.cancel();
+  }
+
+  return { phase, outcome, run, cancel };
+}
+
+export function Sql({ catalog, chosen, runner }: { catalog: Catalog; chosen?: string; runner: Runner }) {
+  const [text] = useState(() => sessionStorage.getItem("sql") ?? suggestion(catalog));
+  const script = useRef<Script>({ text, from: 0, isSelection: false });
+  const [isSelection, setSelection] = useState(false);
+  const watched = catalog.items.find((item) => item.name === chosen && item.kind === "materialized view");
+  const { phase, outcome, cancel } = runner;
+  const run = () => runner.run(script.current);
+
+  function edit(whole: string, toRun: Script) {
+    script.current = toRun;
+    setSelection(toRun.isSelection);
+    sessionStorage.setItem("sql", whole);
   }
 
   const { answer, tookMs, fault, effect } = outcome;
@@ -121,8 +130,8 @@ function inWords({ definitions, tables }: Committed): string {
 }
 
 /** Says what a script that has failed leaves behind. If the engine or its log did not answer, a commit may have gone through. */
-function effectOf({ problem: { committed }, status }: Failure): string {
-  const isInDoubt = status === 0 || status >= 500;
+function effectOf({ problem: { committed, code }, status }: Failure): string {
+  const isInDoubt = status === 0 || status >= 500 || code === "already_applied";
   const advice = "Look before you run it again.";
   if (!committed) return isInDoubt ? `The script may have committed changes. ${advice}` : "Nothing was committed.";
   return `${inWords(committed)} ${isInDoubt ? `More may have been. ${advice}` : "That stays, although the script then stopped."}`;

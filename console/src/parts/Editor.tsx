@@ -87,13 +87,11 @@ export function Editor(props: Props) {
   return <div class="editor" ref={holder} />;
 }
 
-function scriptOf({ doc, selection: { main } }: EditorState): Script {
-  const isSelection = !main.empty;
-  return {
-    text: isSelection ? doc.sliceString(main.from, main.to) : doc.toString(),
-    from: isSelection ? main.from : 0,
-    isSelection,
-  };
+function scriptOf({ doc, selection }: EditorState): Script {
+  const highlighted = selection.ranges.filter(({ empty }) => !empty);
+  if (!highlighted.length) return { text: doc.toString(), from: 0, isSelection: false };
+  const text = highlighted.map(({ from, to }) => doc.sliceString(from, to)).join("\n");
+  return { text, from: highlighted[0].from, isSelection: true };
 }
 
 /** Locates an error in the text. A syntax error gives its position, and most others quote the name at fault. */

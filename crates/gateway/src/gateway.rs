@@ -24,6 +24,7 @@ use crate::read::ANSWER_BUDGET_BYTES;
 use crate::readiness::LatestTrial;
 use crate::recent_heads::RecentHeads;
 use crate::request_memory::RequestMemory;
+use crate::single_runs::RecentRuns;
 use crate::statement_memory::StatementMemory;
 use crate::transaction_memory::TransactionMemory;
 
@@ -56,6 +57,7 @@ pub struct Parts {
     pub(crate) request_memory: RequestMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
+    pub(crate) recent_runs: RecentRuns,
     pub(crate) latest_trial: LatestTrial,
     pub(crate) intake: IntakeStats,
     pub(crate) live_queries: LiveQueries,
@@ -171,6 +173,7 @@ impl Gateway {
             answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
             arriving_bodies: ArrivingBodies::default(),
             counters: Counters::default(),
+            recent_runs: RecentRuns::default(),
             recent_heads: RecentHeads::default(),
             latest_trial: LatestTrial::default(),
             intake: IntakeStats::default(),

@@ -39,6 +39,7 @@ mod request_memory;
 mod retry;
 mod serve;
 mod session;
+mod single_runs;
 mod statement_memory;
 mod tls;
 mod transaction_memory;

@@ -95,3 +95,22 @@ async fn a_killed_server_loses_nothing_repeats_nothing_and_never_goes_back() {
         assert_eq!(changes.as_array().unwrap().last().unwrap()["changes"][1], json!([1, total]));
     }
 }
+
+#[tokio::test]
+async fn a_script_with_an_identity_commits_once_although_its_gateway_forgets_it() {
+    let data = TempDir::new().unwrap();
+    let run = |client: &Client, once: &str| {
+        send(client.request(reqwest::Method::POST, &format!("/v1/sql?once={once}")).body("INSERT INTO t VALUES (1)"))
+    };
+    let (mut child, client) = serve(data.path()).await;
+    client.sql("CREATE TABLE t (n int)").await.expect(200);
+    run(&client, "tab-1").await.expect(200);
+    run(&client, "tab-1").await.fails(409, "already_applied");
+    run(&client, "tab").await.fails(400, "bad_request");
+    child.kill().await.unwrap();
+
+    let (_child, client) = serve(data.path()).await;
+    run(&client, "tab-1").await.fails(409, "already_applied");
+    run(&client, "tab-2").await.expect(200);
+    assert_eq!(client.rows("SELECT count(*) FROM t").await, json!([[2]]));
+}

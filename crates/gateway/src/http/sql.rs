@@ -26,6 +26,8 @@ pub(super) struct SqlOptions {
     bigint: Bigints,
     /// The name under which `SHOW SESSIONS` lists the request.
     application: Option<String>,
+    /// An identity with which no second script is run.
+    once: Option<String>,
 }
 
 pub(super) async fn run(
@@ -50,7 +52,9 @@ pub(super) async fn run(
     if let Some(name) = &options.application {
         activity.name_request(name);
     }
+    let run = options.once.map(|identity| gateway.begin_run(&caller, &identity)).transpose()?;
     let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);
+    session.unclaimed_run = run;
     let response = respond(script, &mut session, options.bigint).await;
     response.map_err(|failure| failure.after(session.committed))
 }

@@ -68,6 +68,9 @@ impl SqlSession {
             let rows = self.transaction.changes.writes().iter().map(|(_, _, rows)| rows.len()).sum();
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
+        if let Some(origin) = self.unclaimed_run.take_if(|_| !self.transaction.is_empty()) {
+            self.interruptible(self.gateway.claim_run(origin, !self.transaction.changes.is_empty())).await?;
+        }
         let mut last = self.backfill_shadow_views().await?;
         self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;
         for _ in 0..MAX_RETIMINGS {

@@ -1,0 +1,63 @@
+//! Refuses a second run of a script that has an identity. A browser sends a request again if its connection closes.
+//!
+//! Invariant: of the requests with one identity, at most one commits rows, since it first uses up a producer's sequence in
+//! the log. A gateway also refuses at once the identities that it has seen itself, so a script that was stopped stays so.
+
+use std::collections::{HashSet, VecDeque};
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use deltaflow_log::{BatchFingerprint, Origin};
+use deltaflow_model::{Code, Error, Result};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Gateway;
+use crate::access::Principal;
+
+/// The identities that a gateway remembers. A browser repeats a request at once, so a few would do.
+const MAX_REMEMBERED: usize = 4096;
+/// How long definitions wait for the log to take an identity. Dropping a view may be what ends an overload.
+const DEFINITIONS_WAIT: Duration = Duration::from_secs(2);
+
+/// The hashes of the identities that this gateway has seen last, as a set and in order.
+#[derive(Default)]
+pub(crate) struct RecentRuns(Mutex<(HashSet<u64>, VecDeque<u64>)>);
+
+impl Gateway {
+    /// Begins the run with this `identity`, such as `tab-7`, unless this gateway has seen it.
+    pub(crate) fn begin_run(&self, caller: &Principal, identity: &str) -> Result<Origin> {
+        let parts = identity.rsplit_once('-').and_then(|(name, number)| Some((name, number.parse::<i64>().ok()?)));
+        let (name, sequence) =
+            parts.ok_or_else(|| Error::new(Code::BadRequest, "once must be a name, a hyphen and a number"))?;
+        let token = if let Principal::Holder(token) = caller { &*token.name } else { "" };
+        let producer = format!("{token}/sql/{:016x}", xxh3_64(name.as_bytes()));
+        let hash = xxh3_64_with_seed(producer.as_bytes(), sequence.cast_unsigned());
+        let (seen, in_order) = &mut *self.recent_runs.0.lock();
+        if !seen.insert(hash) {
+            return Err(repeated());
+        }
+        in_order.push_back(hash);
+        if in_order.len() > MAX_REMEMBERED {
+            seen.remove(&in_order.pop_front().expect("there are many"));
+        }
+        Ok(Origin { producer, sequence, digest: 0, note: None })
+    }
+
+    /// Records in the log that the run with this `origin` is about to commit, and fails if another has done so.
+    pub(crate) async fn claim_run(&self, origin: Origin, has_rows: bool) -> Result<()> {
+        let mark = self.writer.mark(None, origin, BatchFingerprint { content: [0; 16], table_name: NonZeroU64::MIN });
+        let outcome = if has_rows { Ok(mark.await) } else { tokio::time::timeout(DEFINITIONS_WAIT, mark).await };
+        match outcome {
+            Ok(Ok(receipt)) if receipt.duplicate => Err(repeated()),
+            Ok(Err(error)) if matches!(error.code, Code::AlreadyApplied | Code::SequenceConflict) => Err(repeated()),
+            Ok(Err(error)) if has_rows => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn repeated() -> Error {
+    Error::new(Code::AlreadyApplied, "this script has been sent before, and was not run again")
+        .with_detail("Its connection closed before the answer came, so the request was repeated.")
+}
