@@ -152,7 +152,9 @@ fn set_event_time(table: &mut Table, text: &str) -> Result<()> {
 }
 
 fn span(name: &str, text: &str) -> Result<Duration> {
-    spans::longest(text).filter(|span| *span <= MAX_SPAN).ok_or_else(|| {
+    // Zero needs no unit, but a retention of 0 may have been meant as none.
+    let zero = (text == "0" && name != "retention").then_some(Duration::ZERO);
+    zero.or_else(|| spans::longest(text)).filter(|span| *span <= MAX_SPAN).ok_or_else(|| {
         invalid(format!("option \"{name}\" must be an interval from zero to 1000 years, not \"{text}\""))
             .with_hint(format!("Give each number its unit, as in {name} = '6 hours'."))
     })

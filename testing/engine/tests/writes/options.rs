@@ -14,12 +14,14 @@ fn a_limit_that_is_not_plainly_a_length_of_time_is_refused() {
     let mut client = server.connect().unwrap();
     ask(&mut client, &format!("{SCANS}; INSERT INTO scans VALUES (now() - interval '2 days')")).unwrap();
     for option in ["retention", "lateness", "earliness"] {
-        for value in ["$1", "INTERVAL $1", "'$1 days'", "30", "'30'", "0", "(30)", "'1 day 12'", "@ 1", "-'1 day'"] {
+        for value in ["$1", "INTERVAL $1", "'$1 days'", "30", "'30'", "(30)", "'1 day 12'", "@ 1", "-'1 day'"] {
             assert!(ask(&mut client, &format!("ALTER TABLE scans SET ({option} = {value})")).is_err(), "{value}");
             let create = format!("CREATE TABLE t (at timestamptz) WITH (event_time = at, {option} = {value})");
             assert!(ask(&mut client, &create).is_err(), "{value}");
         }
     }
+    assert!(ask(&mut client, "ALTER TABLE scans SET (retention = 0)").is_err());
+    ask(&mut client, "ALTER TABLE scans SET (earliness = '0')").unwrap();
     for value in ["E'3 days'", "$$4 days$$", "INTERVAL '5 days'", "'P6D'", "'7 days 01:30'", "'200:00:00'"] {
         ask(&mut client, &format!("ALTER TABLE scans SET (retention = {value})")).unwrap();
     }
