@@ -32,6 +32,6 @@ and means the same after the view has been replaced.
 **Erasure and finality.** No input changes a final window, but `PURGE` and `TRUNCATE` do, in the view and in its sinks alike. A purge that left a customer's session in place would not be one. A window that had
 expired and been delivered cannot be computed again without its other rows, so it is the user's to delete.
 
-**Cost.** None of it is measured. Such a sink writes up to two small records a second to the log. A reload reads the whole table from the log if a window has expired since the sink last wrote, which for sessions is always,
-and so does a step of over 4 s for sessions. A session that would stay in its view for less than those 4 s is looked for only then. While a sink is behind, its tables take no new constraint, since the copy would lack the expired rows.
+**Cost.** None of it is measured. Such a sink writes up to two small records a second to the log. It reads the whole table from the log whenever it may have missed a window, which for sessions is after any gap of over 4 s,
+and when its view has been replaced or purged and a window has expired since it last wrote. A session that would stay in its view for less than those 4 s is looked for only then. While a sink is behind, its tables take no new constraint, since the copy would lack the expired rows.
 The records that release 0.3.0 sent to a keyed topic state no start, so a purge that empties such a window still leaves it there.

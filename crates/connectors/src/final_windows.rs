@@ -77,6 +77,11 @@ impl SinkWindows<'_> {
         let from = delivered.unwrap_or_default().min(to);
         let lost = writer.head().await?.lost_windows(self.sink.id, &view.name, windows, from);
         let until = windows.first_kept(to);
+        // A sink that has missed none of them needs them again only if a purge or another view may have changed them.
+        let is_same_view = self.reporter.coverage(&view.name).is_none_or(|coverage| coverage.view == view.id);
+        if delivered.is_some() && is_same_view && until <= lost.start {
+            return Ok(DepartedWindows { first: until, rows: None });
+        }
         let mut first = lost.end.min(until);
         let mut replay = None;
         if first < until {
@@ -184,7 +189,8 @@ impl SinkWindows<'_> {
         // Release 0.3.0 reported no coverage.
         let unreported = EventTime(if report.delivered.is_some() { i64::MIN } else { i64::MAX });
         let kept_equal = reported.map_or(unreported, |it| it.first).min(oldest).min(self.windows.first_unsealed(time));
-        let coverage = WindowCoverage { first: first.max(kept_equal), column, offset: bound.offset };
+        let coverage =
+            WindowCoverage { view: self.view.id, first: first.max(kept_equal), column, offset: bound.offset };
         Ok(WindowScope { former: reported.unwrap_or(&coverage).clone(), coverage, oldest })
     }
 }

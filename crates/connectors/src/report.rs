@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deltaflow_model::{CommitTime, Error, EventTime};
+use deltaflow_model::{CommitTime, Error, EventTime, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,8 @@ pub(crate) struct ConnectorReport {
 /// The final windows in which a sink's target equals its view.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct WindowCoverage {
+    /// The view's id, which changes when it is replaced or its tables are purged.
+    pub view: ViewId,
     /// The start of the first of them.
     pub first: EventTime,
     /// The column that tells a row's window.
