@@ -125,19 +125,26 @@ impl Position {
         for sink in catalog.connectors() {
             for view in catalog.final_views_of(sink) {
                 for table in catalog.tables_read_by(view).into_iter().filter(|table| table.retention.is_some()) {
-                    // A table that is truncated lacks nothing that it should have, whereas a copy lacks the expired rows.
-                    let is_truncated = |old: TableId| {
+                    let is_recreated = |old: TableId| {
                         catalog.table(old).is_none()
                             && before.table(table.id).is_none()
-                            && catalog.table_origin(table.id) == table.id
                             && before.table(old).is_some_and(|old| old.name == table.name)
                     };
                     let earlier = || self.expiry_holds.iter().filter(|it| it.sink == sink.id && it.view == view.name);
                     let mut hold = self.hold(sink.id, &view.name, table, self.time);
                     hold.wait = earlier().map(|it| it.wait).fold(hold.wait, Ord::max);
-                    if let Some(same) = earlier().find(|it| it.table == table.id || is_truncated(it.table)) {
+                    if let Some(same) = earlier().find(|it| it.table == table.id || is_recreated(it.table)) {
                         hold.time = same.time;
                         hold.lapses_at = same.lapses_at;
+                        // A table that is truncated lacks nothing that it should have. A copy lacks the rows that had
+                        // expired when it was read, which `check_archived` has kept before any window that the sink lacks.
+                        if same.table != table.id
+                            && catalog.table_origin(table.id) != table.id
+                            && let Ok(Some(windows)) = KeptWindows::of(catalog, view)
+                        {
+                            let first_loss = windows.departure(windows.first_open(self.held_at(same))).reached_at();
+                            hold.time = first_loss.saturating_sub(Duration::from_millis(1)).clamp(same.time, self.time);
+                        }
                     }
                     holds.push(hold);
                 }

@@ -1,6 +1,8 @@
 //! A table's limits may be altered while rows are on their way, and a sink keeps expired rows in the log's files.
 
-use deltaflow_catalog::{Archive, ArchivedWindows, Connector, ConnectorId, Flow, PostgresOutflow, View};
+use deltaflow_catalog::{
+    Archive, ArchivedWindows, Connector, ConnectorId, FinalWindows, Flow, KeptWindows, PostgresOutflow, View,
+};
 use deltaflow_ir::Operator;
 use deltaflow_model::{EventTime, ViewId};
 use tokio::time::sleep;
@@ -114,8 +116,8 @@ async fn cleared_rows_leave_the_files_and_older_ones_that_arrive_later_stay() {
     assert_eq!(server.ids_in_files().await, [2, 3]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_after_it_last_delivered() {
+/// Starts a log whose `scans` are kept for a minute, and have a view of final windows with a sink.
+async fn with_final_sink() -> (Server, ConnectorId) {
     let minute = Duration::from_secs(60);
     let table = Arc::new(Table { retention: Some(minute), ..scans() });
     let server = Server::with(Table::clone(&table)).await;
@@ -131,7 +133,14 @@ async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_aft
         table_widths: Default::default(),
         resolution: Default::default(),
         emits_final: true,
-        windows: None,
+        windows: Some(FinalWindows {
+            start_column: Some(0),
+            end_column: None,
+            slide: minute / 60,
+            size: minute / 60,
+            gap: Duration::ZERO,
+            wait: minute / 6,
+        }),
         bound_by: deltaflow_model::BinderVersion::CURRENT,
         doubt: None,
     };
@@ -141,6 +150,33 @@ async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_aft
     let sink =
         Connector { id, name: "s".into(), resource: "d".into(), endpoint: Default::default(), flow, paused: false };
     server.edit(Edit::Connect(Arc::new(sink))).await;
+    (server, id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_was_read_in_time_costs_a_sink_no_window_however_late_it_commits() {
+    let (server, id) = with_final_sink().await;
+    let read = server.writer.head().await.unwrap();
+    let old = read.catalog.table(SCANS).unwrap();
+    let copy = Arc::new(Table { id: TableId(read.catalog.next_id()), ..Table::clone(old) });
+    read.check_archived(&copy, read.time).unwrap();
+    sleep(Duration::from_secs(180)).await;
+    let later = server.writer.head().await.unwrap();
+    assert!(later.check_archived(&copy, later.time).is_err());
+
+    let edits = vec![Edit::Recreate(copy.clone()), Edit::KeepOrigin { table: copy.id, origin: SCANS }];
+    server.writer.change_catalog(CatalogChange { version: read.catalog.version(), edits }).await.unwrap().unwrap();
+    let head = server.writer.head().await.unwrap();
+    let windows =
+        KeptWindows::of(&head.catalog, head.catalog.require_materialized_view("v").unwrap()).unwrap().unwrap();
+    let lost = head.lost_windows(id, "v", &windows, read.time);
+    assert!(lost.is_empty() && lost.end > windows.first_kept(read.time), "{lost:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_after_it_last_delivered() {
+    let minute = Duration::from_secs(60);
+    let (server, id) = with_final_sink().await;
     server.writer.submit(batch(rows([(1, START), (2, START.saturating_add(minute))]))).await.unwrap();
     sleep(3 * minute).await;
     assert_eq!(server.ids_in_files().await, [1, 2]);
