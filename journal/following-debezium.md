@@ -1,7 +1,7 @@
 # Following Debezium's snapshots, order and schemas
 
 **Problem.** A source applied each event by itself. Reproductions with the real Debezium showed tables that stayed wrong after a second snapshot, new partitions or an `ALTER TABLE`.
-Only the chosen options were built, so there are no timings to compare.
+No option was timed.
 
 **What Debezium 3.7 sends**, as read from a topic. All reads of a snapshot have one `lsn`, and the first and the last are marked. A tombstone has no position. The first half of `sequence` is null after a snapshot.
 A `numeric` without a precision is described differently in a snapshot and in the stream, so only a few of the database's types are compared.
@@ -10,8 +10,8 @@ A `numeric` without a precision is described differently in a snapshot and in th
 | --- | --- |
 | Stop the source. | A restart of Debezium during its snapshot is an ordinary fault. |
 | Empty the table when the snapshot begins. | Every view would fall to nothing and grow again, and sinks would deliver that. |
-| Keep the snapshot's keys in memory. | A restart loses them, so a second way would be needed too. |
-| Record where it began, and read it again when it ends. | Chosen. It costs a second read, up to 20 bytes for each key and a scan of the table, during which the source applies nothing. A snapshot into an empty table costs nothing. |
+| Keep nothing, and read the snapshot again when it ends. | This was built first. The changes after the snapshot were applied before the old rows went, and the reproduction still found those 2 s later. |
+| Keep the snapshot's keys in memory, and read it again only after a restart. | Chosen. It costs 20 to 40 bytes for each key, outside `--memory`, and a scan of the table's keys, during which the source applies nothing. |
 
 | to order the partitions | why not |
 | --- | --- |

@@ -164,7 +164,7 @@ async fn a_default_in_a_snapshot_is_stored_only_if_nulls_are_known_to_be_kept() 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_follows_a_partitioned_one_through_a_second_snapshot() {
-    let broker = Broker::with(&["erp.public.t"]).await;
+    let broker = Broker::with(&["erp.public.t", "erp.public.rest"]).await;
     let Engine { sql, .. } = &broker.engine();
     let schema =
         "CREATE TABLE t (id serial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF t DEFAULT;

@@ -10,7 +10,7 @@ use crate::rig::TIMEOUT;
 
 #[tokio::test]
 async fn a_table_follows_the_snapshots_and_the_order_of_its_events() {
-    let broker = Broker::with(&["again", "moved", "repeated", "expired", "restarted", "early"]).await;
+    let broker = Broker::with(&["again", "moved", "repeated", "expired", "restarted", "early", "narrow"]).await;
     let mut engine = broker.engine();
     let producer = broker.producer(&[]);
     let send = |topic: &str, partition: i32, op: &str, lsn: u32, row: Value| {
@@ -64,6 +64,13 @@ async fn a_table_follows_the_snapshots_and_the_order_of_its_events() {
     sql.fails_with("expired", "offsets 0 to 0 left the topic").await;
     sql.comes_to("SELECT count(*) FROM restarted", json!([[2]])).await;
 
+    println!("two rows of a snapshot may not share a key");
+    for (mark, id) in [("first", "1"), ("last", "01")] {
+        send("narrow", 0, mark, 1, json!({"id": id}));
+    }
+    follow(&broker, sql, "narrow", "").await;
+    sql.fails_with("narrow", "two rows upstream have one key").await;
+
     println!("the readers of a stopped source are told");
     sql.run("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM expired").await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -110,7 +117,7 @@ async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows()
     let producer = broker.producer(&[]);
     let send = |topic: &str, id: u32, field: &Value| {
         let schema = json!({"fields": [{"field": "after", "fields": [field]}]});
-        let row = json!({"id": id, field["field"].as_str().unwrap(): 5});
+        let row = json!({"id": id, field["field"].as_str().unwrap(): "5"});
         producer.send(topic, 0, "", json!({"schema": schema, "payload": event("c", id, row)}).to_string());
     };
     for (name, before, ..) in &cases {

@@ -3,11 +3,12 @@
 //!
 //! Invariant: the history is committed with the offsets, so a source that starts again comes to the same conclusions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use deltaflow_model::{Code, Error, Table};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::SourceBatch;
 use super::columns::{EventColumn, EventColumns, KnownColumns};
@@ -18,6 +19,10 @@ use crate::refused::bad;
 
 /// The most upstream tables of one topic whose columns are compared. Each adds a kilobyte or two to every commit.
 const MAX_COMPARED_TABLES: usize = 64;
+
+/// A snapshot that lacks its beginning or its end is given up after this many events of the stream, so that their keys are
+/// not kept for ever. It is far more than can overtake a record on the way to Kafka.
+const MAX_LATER_EVENTS: u64 = 100_000;
 
 /// What one change event says of where it comes from.
 #[derive(Clone)]
@@ -58,6 +63,18 @@ pub(super) struct RowReplacement {
     has_last: bool,
     /// Whether its one read so far is marked as the first, as the only row of the first of several tables is.
     is_only_first: bool,
+    /// How many events of the stream have come since.
+    later_events: u64,
+}
+
+/// What one instance of a source remembers of single rows, by the hashes of their keys.
+#[derive(Default)]
+pub(super) struct RowMemory {
+    versions: RecentVersions,
+    /// The rows that have been written since the snapshot that is under way began, each with a hash of its record's key.
+    pub written: HashMap<u64, u64>,
+    /// Whether this instance saw that snapshot begin.
+    pub is_whole: bool,
 }
 
 /// What was found in the batches of one commit.
@@ -66,8 +83,8 @@ pub(super) struct EventFindings {
     /// The events from which on the table may be wrong.
     pub faults: Vec<(RecordPlace, Error)>,
     pub outdated: Vec<RecordPlace>,
-    /// Whether the snapshot that is under way began with the commit's first record.
-    pub begins_with_snapshot: bool,
+    /// Whether some of the commit's records precede the snapshot that is under way.
+    pub precedes_snapshot: bool,
 }
 
 impl EventHistory {
@@ -75,7 +92,7 @@ impl EventHistory {
     pub(super) fn follow(
         &mut self,
         batches: &[SourceBatch],
-        versions: &mut RecentVersions,
+        memory: &mut RowMemory,
         table: &Table,
         is_shared: bool,
     ) -> EventFindings {
@@ -94,26 +111,20 @@ impl EventHistory {
                 let record = batch.record(at);
                 let is_compacted = record.context.may_follow_compaction;
                 let key = key.or_else(|| batch.partial_keys.get(&at).copied());
-                let mut is_outdated =
-                    record.value.is_none() && key.is_some_and(|key| versions.is_tombstone_outdated(key, is_compacted));
+                let mut is_outdated = record.value.is_none()
+                    && key.is_some_and(|key| memory.versions.is_tombstone_outdated(key, is_compacted));
                 if let Some(facts) = batch.facts.get(&at) {
                     let is_known = self.snapshots.contains_key(&facts.table);
                     let begins_snapshot = self.follow_snapshot(facts, is_compacted);
                     if begins_snapshot {
-                        *versions = RecentVersions::default();
-                        findings.begins_with_snapshot = is_first_record;
+                        *memory = RowMemory { is_whole: true, ..RowMemory::default() };
+                        findings.precedes_snapshot = !is_first_record;
                     }
                     if is_shared || self.snapshots.len() > 1 {
                         self.replacement = None;
                         findings.faults.extend((begins_snapshot && is_known).then(|| ((index, at), cannot_replace())));
                     } else if let Some((key, version)) = key.zip(facts.version) {
-                        is_outdated = versions.is_outdated(key, version);
-                    } else if let (Some(_), Some(key), Some(record_key)) = (facts.read, key, record.key)
-                        && versions.is_read_twice(key, record_key)
-                    {
-                        let why =
-                            "two rows upstream have one key here; give the primary key its columns and types upstream";
-                        findings.faults.push(((index, at), Error::new(Code::DuplicateKey, why)));
+                        is_outdated = memory.versions.is_outdated(key, version);
                     }
 
                     let has_room = self.columns.len() < MAX_COMPARED_TABLES || self.columns.contains_key(&facts.table);
@@ -134,11 +145,25 @@ impl EventHistory {
                 findings.outdated.extend(is_outdated.then_some((index, at)));
                 if let Some(replacement) = &mut self.replacement {
                     replacement.from.entry(record.partition).or_insert(record.offset);
+                    let record_key = xxh3_64(record.key.unwrap_or_default());
+                    let other = key.and_then(|key| memory.written.insert(key, record_key));
+                    if other.is_some_and(|it| it != record_key)
+                        && batch.facts.get(&at).is_some_and(|it| it.read.is_some())
+                    {
+                        let why =
+                            "two rows upstream have one key here; give the primary key its columns and types upstream";
+                        findings.faults.push(((index, at), Error::new(Code::DuplicateKey, why)));
+                    }
                 }
                 is_first_record = false;
             }
         }
         findings
+    }
+
+    /// Whether a snapshot has been read from its beginning to its end, and has yet to replace the table's rows.
+    pub(super) fn has_ended_snapshot(&self) -> bool {
+        self.replacement.as_ref().is_some_and(|replacement| replacement.has_first && replacement.has_last)
     }
 
     /// Notes an event's place in a snapshot, and returns whether it is the first to come of a new one. If it
@@ -156,17 +181,16 @@ impl EventHistory {
                 replacement.has_last |= read.is_last;
                 replacement.is_only_first = begins && read.is_first;
             }
-            (Some(replacement), None) => replacement.has_last |= may_follow_compaction || replacement.is_only_first,
+            (Some(replacement), None) => {
+                replacement.has_last |= may_follow_compaction || replacement.is_only_first;
+                replacement.later_events += 1;
+            }
             (None, _) => {}
         }
+        if !self.has_ended_snapshot() {
+            self.replacement.take_if(|replacement| replacement.later_events > MAX_LATER_EVENTS);
+        }
         begins
-    }
-}
-
-impl RowReplacement {
-    /// Whether the snapshot has been read from its beginning to its end.
-    pub(super) fn is_due(&self) -> bool {
-        self.has_first && self.has_last
     }
 }
 

@@ -33,11 +33,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 use self::batch::{SourceBatch, SourceRecord};
-use self::history::EventFindings;
+use self::history::{EventFindings, RowMemory};
 use self::offsets::Offsets;
 use self::reader::TopicReader;
 use self::shared_keys::{SeenCreates, shared_key};
-use self::versions::RecentVersions;
 use crate::context::{ConnectorContext, required_table};
 use crate::kafka::registry::{AvroTranscoder, RegistryClient};
 use crate::offsets::{SourceCommitter, recorded_identity};
@@ -99,7 +98,7 @@ pub(crate) async fn run(
         return Err(Error::new(Code::HistoryGone, message));
     }
     let mut recorder = SourceCommitter::of_identity(context, source.id, &head);
-    let mut versions = RecentVersions::default();
+    let mut memory = RowMemory::default();
     let reader =
         match open_reader(source, inflow, &tables.rows, committed.clone(), identity.id.clone(), head.time).await {
             Ok(reader) => reader,
@@ -121,8 +120,11 @@ pub(crate) async fn run(
     };
     let committing = async {
         loop {
-            if let Some(offsets) = &mut committed {
-                replace::finish(context, source, inflow, &tables, &mut committer, offsets).await?;
+            if let Some(offsets) = committed.as_mut().filter(|offsets| offsets.history.has_ended_snapshot()) {
+                replace::delete_unwritten(context, source, inflow, &tables, &mut committer, offsets, &mut memory)
+                    .await?;
+                offsets.history.replacement = None;
+                committer.commit_rows(offsets.encode(), Vec::new()).await?;
             }
             let mut batches = Vec::new();
             read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
@@ -141,16 +143,12 @@ pub(crate) async fn run(
                     let table = tables.rows.clone();
                     let is_shared = has_several_sources(&context.writer.latest().catalog, &table);
                     let follow = move || {
-                        (offsets.history.follow(&batches, &mut versions, &table, is_shared), offsets, batches, versions)
+                        (offsets.history.follow(&batches, &mut memory, &table, is_shared), offsets, batches, memory)
                     };
-                    (findings, offsets, batches, versions) = offload(follow).await?;
+                    (findings, offsets, batches, memory) = offload(follow).await?;
                     findings.outdated.iter().for_each(|&(batch, at)| batches[batch].mark_outdated(at));
-                    if findings.begins_with_snapshot
-                        && replace::is_empty(context, &context.writer.head().await?, &tables.rows).await?
-                    {
-                        offsets.history.replacement = None;
-                    }
                 }
+                let ends_snapshot = offsets.history.has_ended_snapshot();
                 let mut batches = Arc::new(batches);
                 for decoding in 1..=MAX_DECODINGS {
                     // The records may have a column that was added after they were decoded, and that the rows therefore
@@ -175,7 +173,7 @@ pub(crate) async fn run(
                     batches = partial_updates::complete(context, &head, inflow, &tables, batches).await?;
                     let (mut shared, then_seen) = seen.find_shared_keys(context, &head, &tables.rows, &batches).await?;
                     // The row that has the key may be one that a snapshot is about to delete.
-                    shared.retain(|_| offsets.history.replacement.as_ref().is_none_or(|it| !it.is_due()));
+                    shared.retain(|_| !ends_snapshot);
                     let why_shared = shared_key();
                     let faults = Vec::from_iter(
                         shared
@@ -197,6 +195,23 @@ pub(crate) async fn run(
                         .await?;
                     }
                     refusals.retain(|(record, _)| identity.stopped_at.get(&record.partition) != Some(&record.offset));
+                    // The rows that a snapshot lacks go before the changes that follow it, unless this commit may add some.
+                    if let Some(committed) = &committed
+                        && offsets.history.has_ended_snapshot()
+                        && !findings.precedes_snapshot
+                    {
+                        replace::delete_unwritten(
+                            context,
+                            source,
+                            inflow,
+                            &tables,
+                            &mut committer,
+                            committed,
+                            &mut memory,
+                        )
+                        .await?;
+                        offsets.history.replacement = None;
+                    }
                     offsets.added_at.clone_from(&then_seen.added_at);
                     let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();
                     match commit(

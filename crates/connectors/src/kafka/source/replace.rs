@@ -1,20 +1,20 @@
 //! Deletes the rows that a snapshot of Debezium's lacks, once it has ended.
 //!
 //! Debezium streams from where its latest snapshot was taken, so it never sends the deletes before that. The snapshot's
-//! keys are read from the topic a second time, so nothing has to be kept while it arrives.
+//! keys are kept in memory, so those that came before a restart are read from the topic a second time.
 //!
 //! Invariant: a row is deleted only if no record since the snapshot's beginning has its key.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Connector, Inflow};
 use deltaflow_log::{Divert, Position};
-use deltaflow_model::{Chunk, Code, Error, Op, Result, Table, Value};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, Value};
 use itertools::Itertools;
 
 use super::batch::SourceRecord;
 use super::held_rows::{key_hash, select, sql_name};
+use super::history::RowMemory;
 use super::offsets::Offsets;
 use super::{NEW_SNAPSHOT, SourceTables, open_reader};
 use crate::context::ConnectorContext;
@@ -28,54 +28,28 @@ const MAX_COMMIT_CELLS: usize = 250_000;
 /// Keys that are too many for one answer are divided by this many digits of their hashes at most.
 const MAX_PREFIX_DIGITS: usize = 4;
 
-/// Carries out the replacement that is due at the committed `offsets`, if there is one, and commits that it is done.
-pub(super) async fn finish(
+/// Deletes the rows that have not been written since the snapshot began. The source stays at its committed `offsets`.
+pub(super) async fn delete_unwritten(
     context: &ConnectorContext,
     source: &Connector,
     inflow: &Inflow,
     tables: &SourceTables,
     committer: &mut SourceCommitter<'_>,
-    offsets: &mut Offsets,
+    offsets: &Offsets,
+    memory: &mut RowMemory,
 ) -> Result<()> {
-    let Some(replacement) = offsets.history.replacement.as_ref().filter(|it| it.is_due()) else { return Ok(()) };
     let table = &tables.rows;
     let head = context.writer.head().await?;
-    let mut from = Offsets { next: offsets.next.clone(), caught_up_at: head.time, ..Offsets::default() };
-    replacement.from.iter().for_each(|(&partition, &offset)| from.next[partition] = offset);
-
-    // Gather the keys of the snapshot, and of the changes that have followed it.
-    let reader = open_reader(source, inflow, table, Some(from), None, head.time).await?;
-    let mut kept = HashSet::new();
     let mut prefixes = vec![String::new()];
-    loop {
-        let now = head.time;
-        let batch = reader.call(move |reader| reader.next_batch(|| now)).await?;
-        let is_committed =
-            |record: &SourceRecord<'_>| offsets.next.get(record.partition).is_some_and(|&next| record.offset < next);
-        let is_lost = |(record, why): (SourceRecord<'_>, &Error)| {
-            why.code == Code::HistoryGone && !record.context.may_hide_deletes && is_committed(&record)
-        };
-        if batch.refusals().any(is_lost) {
-            if !inflow.may_diverge {
-                let message =
-                    format!("a snapshot left the topic before it had replaced the table's rows; {NEW_SNAPSHOT}");
-                return Err(Error::new(Code::HistoryGone, message));
-            }
-            prefixes.clear();
-            break;
+    if !memory.is_whole && !recall(source, inflow, table, offsets, memory, head.time).await? {
+        if !inflow.may_diverge {
+            let message = format!("a snapshot left the topic before it had replaced the table's rows; {NEW_SNAPSHOT}");
+            return Err(Error::new(Code::HistoryGone, message));
         }
-        for run in &batch.runs {
-            let rows = run.records.iter().positions(|&at| is_committed(&batch.record(at)));
-            kept.extend(rows.map(|row| key_hash(&run.rows, row, &table.key)));
-        }
-        if batch.offsets.next.iter().zip(&offsets.next).all(|(reached, next)| reached >= next) {
-            break;
-        }
+        prefixes.clear();
     }
-    drop(reader);
 
-    // Delete the table's other keys.
-    let kept = Arc::new(kept);
+    let kept = Arc::new(std::mem::take(&mut memory.written));
     let refused = tables.refused.clone();
     let now = head.time;
     let divert: Divert = Arc::new(move |untimely| {
@@ -92,7 +66,7 @@ pub(super) async fn finish(
         let kept = kept.clone();
         let find_stale = move || {
             let columns = Vec::from_iter(0..keys.width());
-            (Vec::from_iter((0..keys.len()).filter(|&row| !kept.contains(&key_hash(&keys, row, &columns)))), keys)
+            (Vec::from_iter((0..keys.len()).filter(|&row| !kept.contains_key(&key_hash(&keys, row, &columns)))), keys)
         };
         let (stale, keys) = offload(find_stale).await?;
         for rows in stale.chunks(MAX_COMMIT_CELLS.div_ceil(table.fields.len())) {
@@ -105,13 +79,41 @@ pub(super) async fn finish(
             committer.commit(offsets.encode(), vec![deletes], divert.clone(), None).await?;
         }
     }
-    offsets.history.replacement = None;
-    committer.commit_rows(offsets.encode(), Vec::new()).await
+    Ok(())
 }
 
-/// Whether `table` has no row at `head`, so that a snapshot has nothing to replace.
-pub(super) async fn is_empty(context: &ConnectorContext, head: &Position, table: &Table) -> Result<bool> {
-    Ok(select(context, head, &format!("SELECT DISTINCT true FROM {}", sql_name(table))).await?.is_empty())
+/// Adds to `memory` the rows that were written from the snapshot's beginning up to `offsets`. Returns whether the topic
+/// still had them all.
+async fn recall(
+    source: &Connector,
+    inflow: &Inflow,
+    table: &Arc<Table>,
+    offsets: &Offsets,
+    memory: &mut RowMemory,
+    now: CommitTime,
+) -> Result<bool> {
+    let mut from = Offsets { next: offsets.next.clone(), caught_up_at: now, ..Offsets::default() };
+    let beginning = offsets.history.replacement.iter().flat_map(|replacement| &replacement.from);
+    beginning.for_each(|(&partition, &offset)| from.next[partition] = offset);
+    let reader = open_reader(source, inflow, table, Some(from), None, now).await?;
+    let is_committed =
+        |record: SourceRecord<'_>| offsets.next.get(record.partition).is_some_and(|&next| record.offset < next);
+    loop {
+        let batch = reader.call(move |reader| reader.next_batch(|| now)).await?;
+        let is_lost = |(record, why): (SourceRecord<'_>, &Error)| {
+            why.code == Code::HistoryGone && !record.context.may_hide_deletes && is_committed(record)
+        };
+        if batch.refusals().any(is_lost) {
+            return Ok(false);
+        }
+        for run in &batch.runs {
+            let rows = run.records.iter().positions(|&at| is_committed(batch.record(at)));
+            memory.written.extend(rows.map(|row| (key_hash(&run.rows, row, &table.key), 0)));
+        }
+        if batch.offsets.next.iter().zip(&offsets.next).all(|(reached, next)| reached >= next) {
+            return Ok(true);
+        }
+    }
 }
 
 /// The keys of `table` at `head` whose hashes begin with `prefix`.

@@ -5,8 +5,6 @@
 
 use std::collections::HashMap;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 /// The versions of at least this many keys are kept, and of at most twice as many, which take about 25 MB.
 const KEYS_PER_GENERATION: usize = 200_000;
 
@@ -22,8 +20,6 @@ pub(super) struct EventVersion {
 #[derive(Default)]
 pub(super) struct RecentVersions {
     generations: [HashMap<u64, (EventVersion, bool)>; 2],
-    /// The hash of the record's own key, for each row that the current snapshot has read lately.
-    read: HashMap<u64, u64>,
 }
 
 impl RecentVersions {
@@ -39,15 +35,6 @@ impl RecentVersions {
         let Some((latest, is_outdated)) = self.take(key).filter(|_| !may_follow_compaction) else { return false };
         self.put(key, latest, false);
         is_outdated
-    }
-
-    /// Notes that a snapshot has read a row, and returns whether it has lately read another that has the same `key` here.
-    pub(super) fn is_read_twice(&mut self, key: u64, record_key: &[u8]) -> bool {
-        if self.read.len() == 2 * KEYS_PER_GENERATION {
-            self.read.clear();
-        }
-        let record_key = xxh3_64(record_key);
-        self.read.insert(key, record_key).is_some_and(|other| other != record_key)
     }
 
     fn take(&mut self, key: u64) -> Option<(EventVersion, bool)> {
