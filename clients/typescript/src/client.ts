@@ -20,6 +20,8 @@ export type Answer = {
   rows: Row[];
   notices?: { message: string; hint: string }[];
   committed?: Committed;
+  /** Present in a read while a source of its rows is failing. SQL gets a notice instead. */
+  stale?: true;
 };
 /** What a script has committed: its statements that changed the catalog, and its rows by their table. */
 export type Committed = { definitions: number; tables: Record<string, { written: number; deleted: number }> };

@@ -22,6 +22,8 @@ export type Progress = {
   sealed: number | null;
   /** In the first step of a subscription to `*`, the views that it leaves out, if there are any. */
   suspended?: string[];
+  /** Present while a source of the rows is failing, so that they may be out of date. */
+  stale?: true;
   /** Whether `changes` holds the whole content, as it does at the start and after an outage that was too long to resume. */
   isOpening: boolean;
   changes: Changes[];

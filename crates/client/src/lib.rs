@@ -53,6 +53,9 @@ pub struct QueryAnswer<V = serde_json::Value> {
     pub columns: Vec<AnswerColumn>,
     /// The rows, with each value as the API writes it in JSON.
     pub rows: Vec<Vec<V>>,
+    /// The warnings, such as that a source of the rows is failing. Each has a `message` and a `hint`.
+    #[serde(default)]
+    pub notices: Vec<serde_json::Value>,
 }
 
 /// A column of a [`QueryAnswer`].

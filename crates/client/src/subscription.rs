@@ -45,6 +45,8 @@ pub struct CompletedTime {
     pub changes: Vec<ViewChanges>,
     /// Whether the changes are the whole content, which takes the place of any that came before.
     pub is_opening: bool,
+    /// Whether a source of the rows is failing, so that they may be out of date.
+    pub is_stale: bool,
     position: Option<String>,
 }
 
@@ -75,6 +77,8 @@ struct SubscriptionLine {
     view: Option<String>,
     complete: Option<u64>,
     sealed: Option<u64>,
+    #[serde(default)]
+    stale: bool,
     position: Option<String>,
 }
 
@@ -234,6 +238,7 @@ impl SubscriptionLine {
                 view: Some(String::from_utf8_lossy(&rest[..end]).into()),
                 complete: None,
                 sealed: None,
+                stale: false,
                 position: None,
             });
         }
@@ -267,7 +272,9 @@ impl SubscriptionConnection {
                     self.last_progress = Instant::now();
                     self.undeclared.push(ViewChanges { view, line: text });
                 }
-                SubscriptionLine { complete: Some(complete), sealed, position, .. } if Some(complete) > known => {
+                SubscriptionLine { complete: Some(complete), sealed, stale, position, .. }
+                    if Some(complete) > known =>
+                {
                     self.last_progress = Instant::now();
                     let changes = mem::take(&mut self.undeclared);
                     return Ok(Some(CompletedTime {
@@ -275,6 +282,7 @@ impl SubscriptionConnection {
                         sealed,
                         changes,
                         is_opening: known.is_none(),
+                        is_stale: stale,
                         position,
                     }));
                 }

@@ -529,14 +529,19 @@ impl ViewFollower {
         offload_if(is_slow, || contain(write)).await.map_err(unreadable)
     }
 
+    /// Whether a source of the views' rows is failing.
+    pub(crate) fn is_stale(&self) -> bool {
+        // A query's view is not in the catalog.
+        let read = self.views.iter().flat_map(|view| &view.dependencies);
+        !deltaflow_connectors::stale_among(&self.gateway.writer.latest(), read).is_empty()
+    }
+
     async fn complete(&mut self, time: CommitTime) -> Result<Bytes> {
         let sealed = self.watermark.at(time).await?;
         let mut out = Vec::with_capacity(LINE_BYTES);
         let answer = self.live.as_ref().map_or(self.history_id, |cursor| cursor.answer_id());
         let position = ResumePoint { time, answer: Some(answer) };
-        // A query's view is not in the catalog.
-        let read = self.views.iter().flat_map(|view| &view.dependencies);
-        let is_stale = !deltaflow_connectors::stale_among(&self.gateway.writer.latest(), read).is_empty();
+        let is_stale = self.is_stale();
         self.encoding.complete(
             CompleteLine { position, sealed, is_stale, suspended: std::mem::take(&mut self.suspended) },
             &mut out,

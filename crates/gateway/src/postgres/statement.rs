@@ -56,7 +56,7 @@ impl Connection {
         Ok(StatementOutcome::Done(format!("COPY {count}")))
     }
 
-    async fn send_notices(&mut self) -> Result<(), Stop> {
+    pub(super) async fn send_notices(&mut self) -> Result<(), Stop> {
         for SqlNotice { message, hint } in std::mem::take(&mut self.session.notices) {
             let mut info = ErrorInfo::new("NOTICE".into(), SUCCESSFUL_COMPLETION.into(), message);
             info.hint = Some(hint.into());

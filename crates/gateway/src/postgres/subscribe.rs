@@ -18,7 +18,7 @@ use super::socket::{Stop, hang_up};
 use crate::follow::{CompleteLine, LineEncoding, SharedAs, ViewFollower, start_again};
 use crate::live::LiveRequest;
 use crate::operations::SessionPhase;
-use crate::session::{Subscribe, SubscribeTarget};
+use crate::session::{SqlNotice, Subscribe, SubscribeTarget};
 
 /// The first columns of every subscription. The view's own columns follow them, or [`MIXED`] if there are several
 /// views.
@@ -106,6 +106,7 @@ impl Connection {
         let mut wanted = max_rows.filter(|_| !*copy);
         // One timeout covers the whole call. It is checked only between pieces, so that no message is cut in half.
         let mut interrupted = std::pin::pin!(self.session.end_of_subscription());
+        let mut was_stale = false;
         while wanted != Some(0) {
             if unsent.is_empty() {
                 *unsent = tokio::select! {
@@ -113,6 +114,13 @@ impl Connection {
                     stop = &mut interrupted => stop,
                     piece = follower.next() => piece,
                 }?;
+                let is_stale = follower.is_stale();
+                if is_stale && !was_stale {
+                    let message = "the subscription may be out of date, since a source of its rows is failing".into();
+                    self.session.notices.push(SqlNotice { message, hint: "SHOW SOURCES says why." });
+                    self.send_notices().await?;
+                }
+                was_stale = is_stale;
             }
             let length = wanted.as_mut().map_or(unsent.len(), |wanted| length_of_first(wanted, unsent));
             self.send_encoded(&unsent.split_to(length)).await?;
