@@ -7,7 +7,7 @@ import ssl
 import threading
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any
 from urllib.parse import urlsplit
@@ -45,6 +45,8 @@ class Answer:
     time: int
     columns: list[str]
     rows: list[list[Any]]
+    notices: list[str] = field(default_factory=list, compare=False, repr=False)
+    """The warnings, such as that a source of the rows is failing."""
 
 
 class Client:
@@ -60,7 +62,8 @@ class Client:
     def sql(self, script: str, timeout_s: float | None = None) -> Answer:
         """Runs a script, and returns the result of its last statement. It is never retried, since it may not be safe to."""
         answer = self._exchange(self.connect(self.url), self.url, "/v1/sql", script.encode(), {}, timeout_s)
-        return Answer(answer["time"], [column["name"] for column in answer["columns"]], answer["rows"])
+        notices = [notice["message"] for notice in answer.get("notices", [])]
+        return Answer(answer["time"], [column["name"] for column in answer["columns"]], answer["rows"], notices)
 
     def sign_token(self, query: str, parameters: Sequence[Any] = (), expires_in_seconds: int = 300) -> str:
         """Makes a token with which a web page can subscribe to `query` with these values, and do nothing else."""

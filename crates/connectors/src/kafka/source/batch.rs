@@ -43,7 +43,7 @@ pub(super) struct SourceBatch {
     /// The change events that add a row or leave out values, by their index.
     pub notable: BTreeMap<u32, NotableEvent>,
     /// Where each change event comes from, by its index.
-    pub facts: Facts,
+    pub facts: FactsByRecord,
     /// The hash of the key of each partial update, by its index.
     pub partial_keys: BTreeMap<u32, u64>,
     /// The most that a partial update takes once it has all its values.
@@ -107,7 +107,7 @@ pub(super) struct Records {
 
 /// The index in the batch of each refused record, with what is wrong with it.
 type Malformed = Vec<(u32, Error)>;
-type Facts = BTreeMap<u32, EventFacts>;
+type FactsByRecord = BTreeMap<u32, EventFacts>;
 type Span = Option<Range<usize>>;
 
 impl SourceBatch {
@@ -342,7 +342,7 @@ impl Records {
         now: CommitTime,
         max_bytes: usize,
         notable: &mut BTreeMap<u32, NotableEvent>,
-    ) -> Result<(Vec<RowRun>, Malformed, Facts, u32)> {
+    ) -> Result<(Vec<RowRun>, Malformed, FactsByRecord, u32)> {
         let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, decoder(op, inflow, table, now), Vec::new()));
         let plain = match self.transcoded.is_empty() {
             true => Notations::plain(inflow.epoch_unit),
