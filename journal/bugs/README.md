@@ -672,3 +672,23 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [clients-20](bug-clients-20-watch-stale-order.md): `watch` kept a stale order
 - [follow-13](bug-follow-13-python-values-in-jsonb.md): Python sent numbers and booleans inside `jsonb` as strings
 - [follow-14](bug-follow-14-rounded-numbers.md): Python and `watch` rounded numbers
+- [K25](bug-K25-rows-are-not-checked-after-an-upgrade.md): Rows that a misread constraint admitted go unnoticed
+- [K79](bug-K79-upgrade-suspends-sound-definitions.md): An upgrade suspends sound definitions that have a quote
+- [clients-17](bug-clients-17-prepared-statement-keeps-old-names.md): A prepared statement gives values under the old names
+- [follow-24](bug-follow-24-upgrade-condemns-a-sound-check.md): An upgrade condemns a sound `CHECK` with renamed columns
+- [follow-27](bug-follow-27-keyed-sink-stops-after-a-new-column.md): A keyed sink stops after a new column
+- [follow-28](bug-follow-28-current-schema-is-frozen.md): `current_schema` is frozen in a default and in a view
+- [follow-29](bug-follow-29-upgrade-stops-an-archive.md): An upgrade stops an archive whose table has gained a column
+- [public-04](bug-public-04-default-current-user-is-frozen.md): `DEFAULT current_user` is always `deltaflow`
+- [public-05](bug-public-05-rules-keep-old-labels.md): A `CHECK` and a default go by an enum's old labels
+- [public-13](bug-public-13-json-of-a-row-keeps-old-names.md): The JSON of a row keeps its columns' old names
+- [retry-01](bug-retry-01-nested-backup-stops-sweeps.md): A backup beneath the folder `backups` stopped every sweep
+- [retry-02](bug-retry-02-mark-blocks-a-restart.md): A named producer could not start again at a batch that had failed
+- [retry-06](bug-retry-06-microbatch-bounds-in-a-macro.md): A microbatch model that got its bounds from a macro was frozen
+- [retry-07](bug-retry-07-old-gateway-stops-a-restored-log.md): A gateway that outlived a restore stopped the restored cluster
+- [review-05](bug-review-05-rules-keep-old-labels.md): A rule keeps an enum's old labels
+- [review-06](bug-review-06-verify-condemns-a-final-view.md): `VERIFY` condemns a sound final view
+- [review-07](bug-review-07-new-column-dooms-a-final-view.md): A new column makes the text of a final view invalid
+- [tools-01](bug-tools-01-upgrade-purges-rows-that-were-kept.md): An upgrade repeats a `PURGE`, and erases rows that it had kept
+- [user-02](bug-user-02-new-column-of-a-view-changes-its-readers.md): A view's new column changes its readers' answers
+- [user-17](bug-user-17-other-rounding-counts-as-other-columns.md): Another rounding counts as other columns

@@ -79,6 +79,7 @@ class Client:
         """
         began = time.monotonic()
         failures = 0
+        may_have_arrived = False
         while True:
             url = self.url
             # A forked process must not share its parent's connection, or each could read the other's answers.
@@ -92,8 +93,9 @@ class Client:
                     timeout_s = min(timeout_s, hedge_after_s)
                 return self._exchange(self._kept.connection, url, path, body, headers, timeout_s)
             except Failure as failure:
-                failure.was_resent = failures > 0
+                failure.was_resent = may_have_arrived
                 failure.is_in_doubt |= failure.was_resent
+                may_have_arrived = failure.is_in_doubt
                 if not failure.is_retryable or time.monotonic() - began > give_up_after_s:
                     raise
             time.sleep(pause_s(failures))
@@ -150,7 +152,11 @@ class Client:
 
 def as_failure(error: Exception) -> Failure:
     """Returns `error` itself, or for a broken connection, a failure that is worth retrying."""
-    return error if isinstance(error, Failure) else Failure({"code": "no_answer", "message": f"no answer: {error}"})
+    if isinstance(error, Failure):
+        return error
+    failure = Failure({"code": "no_answer", "message": f"no answer: {error}"})
+    failure.is_in_doubt = not isinstance(error, ConnectionRefusedError)
+    return failure
 
 
 def pause_s(failures: int) -> float:

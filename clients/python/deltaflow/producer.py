@@ -201,6 +201,10 @@ class Producer:
             if not failure.is_in_doubt or failure.is_retryable or failure.code == "already_applied":
                 raise
             refusal = failure
+        if self._is_named:
+            # Its program may start again at this sequence, which must therefore stay free.
+            message = f"an earlier attempt got no answer and may yet be applied, although a later one was refused: {refusal}"
+            raise Failure({"code": "no_answer", "message": message}) from refusal
         # An earlier copy may still be on its way, and may find the table changed. The refusal is final once the sequence is used.
         try:
             _receipt(self._client.retry(f"{path}?op=mark", b"", headers, GIVE_UP_AFTER_S))

@@ -119,6 +119,7 @@ export class Client {
    */
   async retry<T>(path: string, init: RequestInit, giveUpAfterMs: number, hedgeAfterMs = Infinity): Promise<T> {
     const began = performance.now();
+    let mayHaveArrived = false;
     for (let failures = 0; ; failures++) {
       const origin = this.origin;
       try {
@@ -128,8 +129,9 @@ export class Client {
         return await (await this.request(path, { ...init, signal })).json();
       } catch (error) {
         const failure = asFailure(error);
-        failure.wasResent = failures > 0;
+        failure.wasResent = mayHaveArrived;
         failure.isInDoubt ||= failure.wasResent;
+        mayHaveArrived = failure.isInDoubt;
         if (!failure.isRetryable || performance.now() - began > giveUpAfterMs) throw failure;
       }
       this.leave(origin);
@@ -175,7 +177,11 @@ export class Client {
 }
 
 export function asFailure(error: unknown) {
-  return error instanceof Failure ? error : new Failure({ code: "no_answer", message: "The engine doesn't answer." });
+  if (error instanceof Failure) return error;
+  const failure = new Failure({ code: "no_answer", message: "The engine doesn't answer." });
+  // Node says if nothing was sent, and a browser does not.
+  failure.isInDoubt = (error as { cause?: { code?: string } } | undefined)?.cause?.code !== "ECONNREFUSED";
+  return failure;
 }
 
 /** Waits longer after each failure, and by a random amount, so that many clients do not all come back at once. */

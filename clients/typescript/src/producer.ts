@@ -63,6 +63,11 @@ export class Producer {
     const outcome = await this.offer(path + options, batch).catch(asFailure);
     if (!(outcome instanceof Failure)) return outcome;
     if (!outcome.isInDoubt || outcome.isRetryable || outcome.problem.code === "already_applied") throw outcome;
+    if (this.isNamed) {
+      // Its program may start again at this sequence, which must therefore stay free.
+      const doubt = "An earlier attempt got no answer and may yet be applied, although a later one was refused";
+      throw new Failure({ code: "no_answer", message: `${doubt}: ${outcome.message}` });
+    }
     // An earlier copy may still be on its way, and may find the table changed. The refusal is final once the sequence is used.
     const marking = this.client.retry<Receipt>(`${path}?op=mark`, { method: "POST", headers }, GIVE_UP_AFTER_MS);
     const mark = await marking.then(checked).catch(asFailure);

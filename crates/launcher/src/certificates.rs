@@ -164,7 +164,8 @@ impl Certificates<'_> {
     pub(crate) fn renew_due(&self) -> Result<()> {
         let if_due = |certificate: &Certificate| {
             let period = certificate.tbs_certificate().validity();
-            let (start, expiry) = (period.not_before.to_system_time(), period.not_after.to_system_time());
+            let start = period.not_before.to_system_time();
+            let expiry = period.not_after.to_system_time();
             let validity = expiry.duration_since(start + BACKDATING).ok()?;
             (!(start..=expiry - validity / 3).contains(&SystemTime::now())).then_some(validity)
         };
@@ -389,7 +390,8 @@ mod tests {
         future.extended_key_usages = vec![ServerAuth, ClientAuth];
         future.not_before = (SystemTime::now() + USUAL_VALIDITY).into();
         future.not_after = (SystemTime::now() + 2 * USUAL_VALIDITY).into();
-        let (key, issuer) = (new_key().unwrap(), Issuer::new(authority(), certificates.trusted_key().unwrap()));
+        let key = new_key().unwrap();
+        let issuer = Issuer::new(authority(), certificates.trusted_key().unwrap());
         let pem = future.signed_by(&key, &issuer).unwrap().pem() + &key.serialize_pem();
         fs::write(certificates.pem("10.0.0.1"), pem).unwrap();
         certificates.check_host("10.0.0.1").unwrap_err();

@@ -35,6 +35,6 @@ impl Log {
 
     async fn report_loss(&self, saved: &Position) -> Error {
         let unexplained = || Error::new(Code::Damaged, format!("the log has lost its tick of {}", saved.time));
-        self.ticks.report_loss().await.err().unwrap_or_else(unexplained)
+        self.ticks.report_loss(None).await.err().unwrap_or_else(unexplained)
     }
 }

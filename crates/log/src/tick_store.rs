@@ -32,9 +32,9 @@ pub trait TickStore: Send + Sync + 'static {
     /// Allows the ticks before this index, which is less than the head, to be forgotten.
     async fn trim(&self, before: TickIndex) -> Result<()>;
 
-    /// Tells the store that it lacks a tick which it has shown. A store that outlasts its process then stops until an
-    /// operator has dealt with the loss, and may return the error that it stops with.
-    async fn report_loss(&self) -> Result<()> {
+    /// Tells the store that it lacks a tick which it has shown, and gives that tick if it is at hand. A store that outlasts its
+    /// process then stops until an operator has dealt with the loss, and may return the error that it stops with.
+    async fn report_loss(&self, _lost: Option<Bytes>) -> Result<()> {
         Ok(())
     }
 

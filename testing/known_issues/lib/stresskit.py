@@ -22,9 +22,9 @@ def arrow(select, first, count):
     return sink.getvalue()
 
 
-def put(addr, table, body, patience=60, query="", token=None):
+def put(addr, table, body, timeout_s=60, query="", token=None):
     """Sends one batch until it is accepted. Returns the last status and answer."""
-    end = time.time() + patience
+    end = time.time() + timeout_s
     while True:
         status, answer = send(
             addr, table, body, query=query, kind="application/vnd.apache.arrow.stream", timeout=60, token=token
@@ -34,9 +34,9 @@ def put(addr, table, body, patience=60, query="", token=None):
         time.sleep(0.2)
 
 
-def load(addr, table, select, rows, batch=50_000, first=0, patience=60, query=""):
+def load(addr, table, select, rows, batch=50_000, first=0, timeout_s=60, query=""):
     for start in range(first, first + rows, batch):
-        status, answer = put(addr, table, arrow(select, start, min(batch, first + rows - start)), patience, query)
+        status, answer = put(addr, table, arrow(select, start, min(batch, first + rows - start)), timeout_s, query)
         assert status == 200, (start, status, answer)
 
 

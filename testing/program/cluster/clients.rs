@@ -120,6 +120,7 @@ async fn the_python_producer_reports_only_outcomes_that_are_true() {
         "forked_producers_do_not_pass_for_each_other",
         "a_fork_does_not_use_its_parents_connection",
         "a_refused_batch_is_never_applied_later",
+        "a_named_producer_can_start_again_at_a_batch_that_failed",
         "a_copy_that_is_applied_after_a_refusal_gives_its_receipt",
         "a_frame_that_is_applied_in_part_says_which_rows_were",
         "late_rows_of_a_frame_keep_no_others_out",

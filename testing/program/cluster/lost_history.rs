@@ -52,6 +52,31 @@ async fn a_cluster_stops_until_an_operator_accepts_that_two_disks_were_rolled_ba
 }
 
 #[tokio::test]
+async fn a_gateway_that_outlives_its_log_does_not_stop_the_next_one() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let sql = Sql::at(cluster.listing().http[..1].to_vec());
+    sql.run(SCHEMA).await;
+    cluster.signal("gateway-1", Signal::STOP);
+    let with_disks = ["store-0", "store-1", "store-2", "etcd-0", "etcd-1", "etcd-2", "worker-0", "worker-1"];
+    cluster.kill(&[&with_disks[..], &["sequencer-0", "sequencer-1", "gateway-0"]].concat()).await;
+    with_disks.iter().for_each(|node| cluster.wipe(node));
+    let start = async {
+        cluster.try_run("up", &[]).await.ok();
+        std::future::pending().await
+    };
+    let usage = async {
+        sql.run(SCHEMA).await;
+        cluster.signal("gateway-1", Signal::CONT);
+        let has_noticed = async || cluster.log("gateway-1").contains("which this node has read").then_some(());
+        until("the gateway has noticed", has_noticed).await;
+        sql.run("UPDATE t SET id = 2").await;
+        assert_eq!(sql.rows("TABLE ids").await, json!([[2]]));
+    };
+    tokio::select! { () = usage => {}, () = start => {} }
+    assert!(!with_disks[..3].iter().any(|store| cluster.log(store).contains(LOST)));
+}
+
+#[tokio::test]
 async fn a_store_whose_disk_is_rolled_back_while_it_runs_stops_and_catches_up_at_its_next_start() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let sql = Sql::at(cluster.listing().http);

@@ -1,6 +1,7 @@
 """Checks against the engine at the given URL that the Python producer reports only outcomes that are true."""
 
 import os
+import socket
 import sys
 from datetime import datetime, timedelta, timezone
 
@@ -85,6 +86,19 @@ def a_refused_batch_is_never_applied_later():
         client.sql(cure)
         assert failure_of(holder.release).status == 409
         assert count(table) == 0 and not refusal.is_in_doubt
+
+
+def a_named_producer_can_start_again_at_a_batch_that_failed():
+    closed = socket.socket()
+    closed.bind(("127.0.0.1", 0))
+    urls = [f"http://127.0.0.1:{closed.getsockname()[1]}", client.url]
+    clients = {"unanswered": HoldsBackItsFirstRequest(client.url), "unsent": Client(urls)}
+    for name, first in clients.items():
+        first.url = first.urls[0]
+        failure = failure_of(Producer(first, name).insert, name, [{"n": 1}])
+        assert (failure.status, failure.is_in_doubt) == ((404, False) if name == "unsent" else (0, True))
+        client.sql(f"CREATE TABLE {name} (n int)")
+        assert Producer(client, name).insert(name, [{"n": 1}]).accepted == 1
 
 
 def a_copy_that_is_applied_after_a_refusal_gives_its_receipt():

@@ -44,6 +44,13 @@ answers.push(unavailable(), refusal(422, "bad_row"), refusal(409, "sequence_conf
 answers.push(Response.json({ time: 8, accepted: 1 }));
 assert.equal((await producer.insert("t", [{ a: 1 }])).accepted, 1);
 
+// A named producer leaves the sequence free for its restart. An attempt that could not connect leaves no doubt.
+answers.push(unavailable(), refusal(404, "undefined_table"));
+await assert.rejects(named.insert("t", [{ a: 1 }]), { status: 0, isInDoubt: true });
+answers.push({ then: (_, fail) => fail(new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } })) });
+answers.push(refusal(404, "undefined_table"));
+await assert.rejects(named.insert("t", [{ a: 1 }]), { status: 404, isInDoubt: false });
+
 // A gateway that falls silent is left long before the usual 5 s, but only three times in a row.
 const timeouts = [];
 AbortSignal.timeout = (ms) => (timeouts.push(ms), undefined);

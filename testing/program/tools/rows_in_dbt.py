@@ -36,6 +36,9 @@ for path, text in {
     "models/sources.yml": "sources: [{ name: public, tables: [{ name: scans, config: { event_time: at } }] }]",
     "models/batched.sql": "{{ config(materialized='incremental', " + batches + ") }}\n"
     "select at from {{ source('public', 'scans') }}",
+    "macros/start.sql": "{% macro start() %} '{{ model.batch.event_time_start if model.batch }}' {% endmacro %}",
+    "models/bounded.sql": "{{ config(materialized='incremental', " + batches + ") }}\n"
+    "select at from {{ source('public', 'scans') }} where at >= {{ start() }}",
 }.items():
     Path(path).parent.mkdir(exist_ok=True)
     Path(path).write_text(text)
@@ -46,6 +49,7 @@ cursor.execute("CREATE TABLE arrivals (id int); CREATE SOURCE trucks INTO arriva
 first = dbt("build", "--full-refresh")
 assert "whose rows may exist nowhere else" in first.stdout, first.stdout
 assert "would count twice" in first.stdout and "in its tables" in first.stdout, first.stdout
+assert "names the bounds" in first.stdout and rows("SELECT to_regclass('bounded')") == [(None,)], first.stdout
 assert rows("TABLE yards") == [(1,)]
 assert rows("SELECT count(*) FROM batched") == [(3,)], first.stdout
 

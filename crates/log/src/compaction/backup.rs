@@ -197,7 +197,8 @@ fn restarted(catalog: &Catalog) -> Result<Catalog> {
 /// The blobs that the backups in a `place` consist of.
 pub(super) async fn contents(place: &dyn BlobStore) -> Result<BTreeSet<BlobName>> {
     let mut blobs = BTreeSet::new();
-    for record in place.list(RECORDS).await? {
+    // Anything deeper is another place, whose files are all beneath it.
+    for record in place.list(RECORDS).await?.into_iter().filter(|blob| blob.as_str().matches('/').count() == 1) {
         let saved = Manifest::decode(&fetch(place, &record).await?).map_err(unreadable(&record))?;
         blobs.extend(saved.contents().cloned());
     }

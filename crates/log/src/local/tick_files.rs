@@ -142,7 +142,7 @@ impl TickStore for TickFiles {
         self.on_disk(move |disk| disk.trim(before)).await
     }
 
-    async fn report_loss(&self) -> Result<()> {
+    async fn report_loss(&self, _lost: Option<Bytes>) -> Result<()> {
         Err(self.on_disk(|disk| Ok(disk.failure.get_or_init(|| mark_history_lost(&disk.folder)).clone())).await?)
     }
 }

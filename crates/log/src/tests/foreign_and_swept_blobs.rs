@@ -91,3 +91,12 @@ async fn a_sweep_spares_backups_wherever_they_are_put_in_the_logs_place() {
         assert!(server.log.blobs.get(&copy).await.unwrap().is_some(), "{copy} was deleted");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_put_beneath_the_folder_of_records_stops_no_sweep() {
+    let (stores, server) = log_with_a_row().await;
+    server.log.put("backups/week-1/tables/1/1.0123456789abcdef.parquet".parse().unwrap(), "rows".into()).await.unwrap();
+    assert!(!stores.names("segments").is_empty());
+    sleep(UNTIL_SWEPT).await;
+    assert!(stores.names("segments").is_empty());
+}

@@ -107,10 +107,11 @@ impl ClusterLayout {
 }
 
 impl<T: TickStore> TicksWithLayout<T> {
-    async fn lost(&self, index: TickIndex) -> Error {
-        self.ticks.report_loss().await.ok();
-        Error::new(Code::Damaged, format!("the log has lost tick {index}, which this node has read"))
-            .with_hint("The witnesses stop, and their messages say what to do.")
+    async fn lost(&self, index: TickIndex, tick: Bytes) -> Error {
+        self.ticks.report_loss(Some(tick)).await.ok();
+        Error::new(Code::Damaged, format!("the log has lost tick {index}, which this node has read")).with_hint(
+            "If the log has been restored, restart this node. Otherwise the witnesses stop, and say what to do.",
+        )
     }
 }
 
@@ -159,7 +160,7 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
                 at == index && *tick != seen || at == index + 1 && !chain::may_follow(&seen, tick)
             };
             if (from..).zip(&stored).any(is_other) {
-                return Err(self.lost(index).await);
+                return Err(self.lost(index, seen).await);
             }
         }
         let last = (from..).zip(&stored).last().map(|(index, tick)| (index, tick.clone()));
@@ -169,10 +170,10 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
     }
 
     async fn head(&self) -> Result<TickIndex> {
-        let seen = self.latest.lock().as_ref().map(|&(index, _)| index);
+        let seen = self.latest.lock().clone();
         let head = self.ticks.head().await?;
         match seen {
-            Some(index) if head <= index => Err(self.lost(index).await),
+            Some((index, seen)) if head <= index => Err(self.lost(index, seen).await),
             _ => Ok(head),
         }
     }
@@ -181,8 +182,8 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
         self.ticks.trim(before).await
     }
 
-    async fn report_loss(&self) -> Result<()> {
-        self.ticks.report_loss().await
+    async fn report_loss(&self, lost: Option<Bytes>) -> Result<()> {
+        self.ticks.report_loss(lost).await
     }
 
     fn cluster_version(&self) -> u32 {

@@ -101,8 +101,8 @@ impl TickStore for Ticks {
         self.etcd.trim(before).await
     }
 
-    async fn report_loss(&self) -> Result<()> {
-        self.witnesses.report_loss().await;
+    async fn report_loss(&self, lost: Option<Bytes>) -> Result<()> {
+        self.witnesses.report_loss(lost.and_then(|tick| chain::ChainLink::of(&tick)).map(|link| link.log)).await;
         Ok(())
     }
 }

@@ -31,8 +31,8 @@ pub(crate) enum WitnessRequest {
     CatchUp,
     /// Passes on an operator's word that the witness at this address is lost.
     DeclareLost(String),
-    /// Says that the sender has seen a tick which the log now lacks. The witness stops.
-    ReportLoss,
+    /// Says that the sender has seen a tick which the log now lacks. The witness stops, unless this is the id of another log.
+    ReportLoss(Option<u64>),
 }
 
 /// The response to any request. It describes only what is synced to the witness's disk.

@@ -330,7 +330,8 @@ impl Witness {
             // The witness will trim as its peers have, once it knows that they hold the same history.
             WitnessRequest::Trim(_) => {}
             WitnessRequest::DeclareLost(address) => self.declare_lost(&address),
-            WitnessRequest::ReportLoss => {
+            WitnessRequest::ReportLoss(Some(log)) if self.ledger.borrow().log().is_some_and(|own| own != log) => {}
+            WitnessRequest::ReportLoss(_) => {
                 let folder = self.file.lock().await.folder().to_owned();
                 self.failure.set(mark_history_lost(&folder)).ok();
             }

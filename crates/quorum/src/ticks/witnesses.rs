@@ -136,8 +136,9 @@ impl Witnesses {
     }
 
     /// Tells every witness that the log has lost ticks. The log stops once two have heard.
-    pub(super) async fn report_loss(&self) {
-        let reports = (0..Self::COUNT).map(|witness| self.ask(witness, &WitnessRequest::ReportLoss));
+    pub(super) async fn report_loss(&self, log: Option<u64>) {
+        let report = WitnessRequest::ReportLoss(log);
+        let reports = (0..Self::COUNT).map(|witness| self.ask(witness, &report));
         timeout(CALL_TIMEOUT, join_all(reports)).await.ok();
     }
 

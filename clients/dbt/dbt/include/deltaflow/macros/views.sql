@@ -18,8 +18,13 @@
 {% endmaterialization %}
 
 {% materialization incremental, adapter='deltaflow' %}
-  {% if model.batch and 'model.batch' in model.raw_code %}
-    {% do exceptions.raise_compiler_error(this ~ " names the bounds of a microbatch, and a view would keep them. Leave them out.") %}
+  {% if model.batch %}
+    {% set batch, text, shift = model.batch, render(model.raw_code), modules.datetime.timedelta(days=400, hours=1) %}
+    {% do model.update(batch={'id': '', 'event_time_start': batch.event_time_start + shift, 'event_time_end': batch.event_time_end + shift}) %}
+    {% if render(model.raw_code) != text %}
+      {% do exceptions.raise_compiler_error(this ~ " names the bounds of a microbatch, and a view would keep them. Leave them out.") %}
+    {% endif %}
+    {% do model.update(batch=batch) %}
   {% endif %}
   {{ return(deltaflow_build_view('materialized_view')) }}
 {% endmaterialization %}
