@@ -21,11 +21,11 @@ Rows
 Errors
   Arrange by ()
     Failures of (in_zone(now, zone)::date)
-      [2]
+      [1]
 Errors
   Arrange by ()
     Failures of (in_zone(now, zone)::date)
-      [1]
+      [2]
 
 at 10:00
 ---
