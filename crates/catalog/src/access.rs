@@ -23,6 +23,8 @@ pub struct Access {
     roles: BTreeMap<String, Arc<Role>>,
     /// Tokens have an `Arc` of their own, so that changing a grant does not copy thousands of them.
     tokens: Arc<BTreeMap<Arc<str>, Arc<AccessToken>>>,
+    /// Whether there was a token before some edit. Releases before 0.4.0 did not record that.
+    had_tokens: bool,
 }
 
 /// The rights that the tokens of one role have.
@@ -137,6 +139,11 @@ impl Access {
         &self.tokens
     }
 
+    /// Whether a token has ever been issued. Revoking the last one must not let everyone in.
+    pub fn has_had_tokens(&self) -> bool {
+        self.had_tokens || !self.tokens.is_empty()
+    }
+
     /// Whether a role has this name, counting the built-in ones.
     pub fn has_role(&self, name: &str) -> bool {
         [ADMIN, MONITOR].contains(&name) || self.roles.contains_key(name)
@@ -144,10 +151,11 @@ impl Access {
 
     /// A copy with the roles alone. It accepts the same edits as the original, since no edit depends on a token.
     pub(crate) fn without_tokens(&self) -> Self {
-        Self { roles: self.roles.clone(), tokens: Arc::default() }
+        Self { roles: self.roles.clone(), ..Self::default() }
     }
 
     pub(crate) fn edit(&mut self, edit: &AccessEdit) -> Result<()> {
+        self.had_tokens = self.has_had_tokens();
         match edit {
             AccessEdit::SetRole(name, role) => drop(self.roles.insert(name.clone(), role.clone())),
             AccessEdit::DropRole(name) => {

@@ -59,7 +59,7 @@ async fn follow(client: &ApiClient, view: &str, shown: watch::Sender<Option<Watc
         };
         // An error is shown instead of the rows, and the view is read again, since it may recover without a change.
         table = lines.as_ref().ok().cloned();
-        let lines = lines.unwrap_or_else(|error| vec![format!("{error:#}")]);
+        let lines = lines.unwrap_or_else(|error| format!("{error:#}").lines().map(|line| text_cell(line).0).collect());
         shown.send_replace(Some(WatchedTable { lines, complete, confirmed_at }));
 
         let next_frame = Instant::now() + FRAME;

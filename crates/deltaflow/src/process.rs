@@ -71,7 +71,8 @@ pub fn run(logging: &str, size: ProcessSize, command: impl Future<Output = anyho
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // An error may quote a row, whose text must not send commands to the terminal.
+            eprintln!("error: {}", format!("{error:#}").replace(|it: char| it.is_control() && it != '\n', " "));
             ExitCode::FAILURE
         }
     }

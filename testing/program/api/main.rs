@@ -4,6 +4,7 @@ mod archives;
 mod backups;
 mod client;
 mod commands;
+mod disclosure;
 mod documents;
 mod far_dates;
 mod files;

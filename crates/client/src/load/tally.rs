@@ -83,7 +83,7 @@ impl LoadTally {
             self.refused += 1;
             self.newly_refused += 1;
             if self.newly_refused <= MAX_REFUSALS_SHOWN {
-                eprintln!("row {}: {message}", self.passed + *row as u64 + 1);
+                eprintln!("row {}: {}", self.passed + *row as u64 + 1, message.replace(char::is_control, " "));
             }
         }
     }

@@ -93,8 +93,6 @@ pub(crate) struct Authenticator {
     pub(super) own_secret: [u8; 32],
     /// Whether the gateway has read the log to its head at least once.
     pub(super) knows_tokens: AtomicBool,
-    /// Whether the catalog has had a token at any time since then.
-    pub(super) has_seen_tokens: AtomicBool,
     pub(super) accounts: Accounts,
     pub(super) signed_token_uses: SignedTokenUses,
     /// Signalled when roles or tokens change, so that tasks waiting for a revocation need not wake at every tick.
@@ -110,7 +108,6 @@ impl Authenticator {
             owner,
             own_secret,
             knows_tokens: AtomicBool::new(false),
-            has_seen_tokens: AtomicBool::new(false),
             accounts: Accounts::default(),
             signed_token_uses: SignedTokenUses::default(),
             changes: watch::Sender::new(()),

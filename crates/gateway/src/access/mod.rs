@@ -38,19 +38,12 @@ use crate::Gateway;
 const LEARN_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl Gateway {
-    /// Whether the gateway accepts clients without a token. It does not if the catalog has tokens, even when this
+    /// Whether the gateway accepts clients without a token. It does not if there has ever been one, even when this
     /// gateway was started without one of its own, nor before it has [learned](Self::learn_tokens) whether that is so.
     pub(crate) fn is_open(&self) -> bool {
-        self.authenticator.owner.is_none() && self.authenticator.knows_tokens.load(Acquire) && !self.note_tokens()
-    }
-
-    /// Whether the catalog has tokens, or had some earlier. Revoking the last one must not let everyone in.
-    fn note_tokens(&self) -> bool {
-        let has_tokens = !self.writer.latest().catalog.access().tokens().is_empty();
-        if has_tokens {
-            self.authenticator.has_seen_tokens.store(true, Release);
-        }
-        has_tokens || self.authenticator.has_seen_tokens.load(Acquire)
+        self.authenticator.owner.is_none()
+            && self.authenticator.knows_tokens.load(Acquire)
+            && !self.writer.latest().catalog.access().has_had_tokens()
     }
 
     /// A secret that the gateways share and that only administrators can know. It comes from the server's own token, or
@@ -180,7 +173,6 @@ impl Gateway {
                 next_expiry =
                     access.tokens().values().filter_map(|token| token.expires_at).filter(|&expiry| expiry > time).min();
                 self.authenticator.accounts.close_revoked(&access);
-                self.note_tokens();
                 known = access;
                 self.authenticator.changes.send_replace(());
             }

@@ -313,7 +313,16 @@ impl WorkText {
     fn listed(&self) -> String {
         match self {
             Self::Sql(text) => shortened(&secret::redacted(text)),
-            Self::Request(method, uri) => shortened(&format!("{method} {uri}")),
+            Self::Request(method, uri) => {
+                // Any other option may hold a row's values, as parameters, defaults, filters and cursors do.
+                let shown = |option: &str| match option.split_once('=') {
+                    Some((name, _)) if !matches!(name, "views" | "query" | "op") => format!("{name}=..."),
+                    _ => option.into(),
+                };
+                let options =
+                    uri.query().map(|all| format!("?{}", Vec::from_iter(all.split('&').map(shown)).join("&")));
+                shortened(&format!("{method} {}{}", uri.path(), options.unwrap_or_default()))
+            }
         }
     }
 }

@@ -87,8 +87,8 @@ fn a_rule_follows_the_new_labels_of_an_enum() {
 fn a_constant_of_an_enum_follows_its_labels_and_outlives_its_name() {
     expect(
         "CREATE TYPE state AS ENUM ('moving')
-        CREATE MATERIALIZED VIEW valid AS SELECT pg_input_is_valid('held', 'state') AS v, TRY_CAST('held' AS state)::text AS c
-        CREATE MATERIALIZED VIEW first AS SELECT enum_first(NULL::state)::text
+        CREATE MATERIALIZED VIEW valid AS VALUES (pg_input_is_valid('held', 'state'), TRY_CAST('held' AS state)::text)
+        CREATE MATERIALIZED VIEW first AS VALUES (enum_first(NULL::state)::text)
         ALTER TYPE state ADD VALUE 'held'
         TABLE valid => t,held
         DROP TYPE state; CREATE TYPE state AS ENUM ('other')
