@@ -18,7 +18,8 @@ exclusions need no rules, because they simply do not read the value. Whatever th
 - We put a projection between the union and the window of an as-of join, and lowering then broke its ties the other way. A story caught it.
 - An archive's view raises its error in a `NOT EXISTS`, which then waited for a row that never came. An uncorrelated `raise_error` stays eager.
 
-**Cost.** A query in which nothing can fail keeps its plan, and so does one whose errors lowering already leaves above its joins. No recorded plan changed. Beneath a join, a sum that can only overflow
+**Cost.** A query in which nothing can fail keeps its plan, and so does one whose errors lowering already leaves above its joins. No recorded plan changed, nor any of the 46 views of Marrow's that come from no template.
+Of TPC-DS's 99 plans, 18 changed in length: 17 by between -29% and +12%, and query 18 from 150 lines to 284. Beneath a join or a `LIMIT`, a sum that can only overflow
 keeps one or two more words for each group. Any other aggregate that can fail gains a top 1 and a join, each with a row for each group. An `EXISTS` with a filter that can fail becomes a left join.
 Each such expression is computed once, and no longer a second time for its errors. None of this was timed.
 
@@ -27,11 +28,11 @@ PostgreSQL, and in PostgreSQL again with four numbers in that text's place.
 
 | the nest | before | now |
 | --- | --- | --- |
-| answers, as it would for all four numbers | 854 | 1,077 |
+| answers, as it would for all four numbers | 854 | 1,095 |
 | answers otherwise | not checked | 0 |
 | fails, and its answer depends on the number | 293 | 293 |
-| fails as PostgreSQL does, though the four answers agree | 180 | 104 |
-| fails where PostgreSQL answers | 173 | 26 |
+| fails as PostgreSQL does, though the four answers agree | 180 | 97 |
+| fails where PostgreSQL answers | 173 | 15 |
 
-No nest that answered before fails now. Of the 26, we read the 14 shortest. Most compare the value of an as-of join, which has since been made to travel. The others have a key that can fail, an `EXCEPT` or a window.
+No nest that answered before fails now. The shortest of the 15 have a key or a compared value that can fail, an `EXCEPT` or a window.
 [The manual](../docs/reference/sql.md#differences-from-postgresql) lists what cannot wait.

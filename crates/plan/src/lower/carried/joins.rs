@@ -196,9 +196,12 @@ fn side_by_side(left: &DeferredRows, right: &DeferredRows) -> DeferredRows {
     }
 }
 
-/// For each relation: how many inputs its joins have, and which of those each of its columns is computed from.
+/// How many inputs the joins of a relation have, and which of those each of its columns is computed from.
+type JoinedInputs = (usize, Rc<[BTreeSet<usize>]>);
+
+/// The [`JoinedInputs`] of each relation that has been asked about.
 #[derive(Default)]
-pub(super) struct ColumnSources(HashMap<Relation, (usize, Rc<[BTreeSet<usize>]>)>);
+pub(super) struct ColumnSources(HashMap<Relation, JoinedInputs>);
 
 impl ColumnSources {
     /// The columns of `relation` that some of these `terms` compare with `now()`, or between two inputs of a join.
@@ -239,7 +242,7 @@ impl ColumnSources {
         expr.columns().into_iter().flat_map(|column| columns[column].clone()).collect()
     }
 
-    fn of(&mut self, relation: &Relation) -> (usize, Rc<[BTreeSet<usize>]>) {
+    fn of(&mut self, relation: &Relation) -> JoinedInputs {
         if let Some(known) = self.0.get(relation) {
             return known.clone();
         }
