@@ -692,3 +692,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tools-01](bug-tools-01-upgrade-purges-rows-that-were-kept.md): An upgrade repeats a `PURGE`, and erases rows that it had kept
 - [user-02](bug-user-02-new-column-of-a-view-changes-its-readers.md): A view's new column changes its readers' answers
 - [user-17](bug-user-17-other-rounding-counts-as-other-columns.md): Another rounding counts as other columns
+- [known-07](bug-known-07-a-view-outlives-its-owners-grant.md): A role reads through its own view after its grant is revoked (K34)
+- [known-08](bug-known-08-a-restart-opens-the-server.md): A restart opens a server whose last token was revoked (K33)
+- [stress-05](bug-stress-05-errors-send-escape-codes.md): An error sends a row's escape codes to the terminal
+- [stress-12](bug-stress-12-sessions-show-parameters.md): `SHOW SESSIONS` shows the values in a URL

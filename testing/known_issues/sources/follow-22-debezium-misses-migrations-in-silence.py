@@ -1,22 +1,10 @@
-"""Behind Debezium, three ordinary migrations leave the table wrong for good, and neither the source nor the guide says
-so.
+"""Behind Debezium, a migration that no event shows leaves the table wrong for good, while its source runs.
 
-Promise P209 (docs/guides/kafka.md, "CDC with Debezium"): with the guide's configuration, a table that follows Debezium
-ends equal to the one upstream. The guide lists what no event shows, and names only a skipped truncation and a NaN.
-
-Steps: Debezium has the shipped configuration, and `publish.via.partition.root` for connect-14. Upstream, one table
-gains a column with a default, one has a column converted from euros to cents by `USING`, and one loses a partition.
-Then a row of each is updated. With CONTROL=1 each change is made by UPDATE or DELETE instead.
-
-Expected: equal tables, or a source that stops. The events that follow the first two migrations have another schema.
-Seen: all three tables differ, one of them by mixing euros and cents. Each source is `running`, with nothing refused.
-
-Cause (read): PostgreSQL sends no changes for these statements. `DebeziumEvents` in
-crates/connectors/src/kafka/source/debezium.rs does not compare an event's schema with the one before. No event can show
-the third, so only the guide can warn of it.
+Steps: three tables upstream are migrated. One gains a column with a default, one has a column converted, and one loses
+a partition. With CONTROL=1 the same changes are made row by row.
+Expected: each table here equals its original, or its source stops.
 """
 
-import os
 
 from followkit import BROKERS, CONTROL, Debezium, Kafka, connector, session
 from rig import Postgres, Serve, must, say, until, verdict
@@ -64,13 +52,4 @@ for table in tables:
     upstream = [amount for (amount,) in db.execute(f"SELECT amount FROM {table} ORDER BY id")]
     if here(table) != upstream and not connector(A, table + "_cdc")["error"]:
         wrong[table] = f"{here(table)} for {upstream}"
-guide = (
-    open(os.environ["DELTAFLOW_SOURCE"] + "/docs/guides/kafka.md")
-    .read()
-    .partition("### CDC with Debezium")[2]
-    .partition("## Sinks")[0]
-)
-if "ALTER" in guide and "partition" in guide:
-    say("the guide warns of these:", wrong)
-    wrong = {}
 verdict(wrong, f"tables that differ while their source runs: {wrong}")
