@@ -5,9 +5,8 @@ a partition. With CONTROL=1 the same changes are made row by row.
 Expected: each table here equals its original, or its source stops.
 """
 
-
 from followkit import BROKERS, CONTROL, Debezium, Kafka, connector, session
-from rig import Postgres, Serve, must, say, until, verdict
+from rig import Postgres, Serve, must, until, verdict
 
 postgres = Postgres()
 db = session(postgres)
