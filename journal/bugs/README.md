@@ -484,6 +484,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [K21](bug-K21-silent-differences.md): The manual listed silent differences from PostgreSQL
 - [K22](bug-K22-errors-of-excluded-rows.md): Views failed on rows that their queries exclude
 - [K23](bug-K23-bound-of-a-period-overflows.md): A period's end failed a row without a match
+- [K24](bug-K24-partial-sums-overflow.md): Whether a sum overflows depends on how its rows are divided
 - [state-01](bug-state-01-rank-loses-ties.md): A rank lost ties when many rows expired at once
 - [state-02](bug-state-02-refill-reads-too-much.md): A LIMIT 10 was suspended when its best rows were deleted
 - [state-03](bug-state-03-window-overshoots-deleted-rows.md): A view with lag was suspended when a range of rows was deleted
