@@ -186,9 +186,7 @@ impl SinkWindows<'_> {
         let column = self.view.fields[bound.column].name.clone();
         let report = self.reporter.read();
         let reported = report.coverage.get(&self.view.name);
-        // Release 0.3.0 reported no coverage.
-        let unreported = EventTime(if report.delivered.is_some() { i64::MIN } else { i64::MAX });
-        let kept_equal = reported.map_or(unreported, |it| it.first).min(oldest).min(self.windows.first_unsealed(time));
+        let kept_equal = reported.map_or(oldest, |it| it.first.min(oldest)).min(self.windows.first_unsealed(time));
         let coverage =
             WindowCoverage { view: self.view.id, first: first.max(kept_equal), column, offset: bound.offset };
         Ok(WindowScope { former: reported.unwrap_or(&coverage).clone(), coverage, oldest })

@@ -73,6 +73,15 @@ impl PostgresConnection {
         Ok(self.query(sql).await?.rows.into_iter().flatten().next().flatten())
     }
 
+    /// Goes back to a `savepoint`, whether or not the last statement failed.
+    pub(super) async fn roll_back_to(&mut self, savepoint: &str) -> Result<()> {
+        // A failed statement leaves the end of its reply unread, and that has no rows.
+        if self.query(&format!("ROLLBACK TO {savepoint}; SELECT 1")).await?.rows.is_empty() {
+            self.reply().await?;
+        }
+        Ok(())
+    }
+
     /// Runs a `COPY` or a `START_REPLICATION` until data may flow.
     pub(super) async fn begin_copy(&mut self, sql: impl AsRef<[u8]>) -> Result<()> {
         self.send_query(sql.as_ref()).await?;

@@ -91,8 +91,13 @@ impl Binder<'_> {
             other => return Err(unsupported(other)),
         };
         let Grouping { mut keys, mut sets, mut constants } = Grouping::default();
+        let mut in_some_sets = Vec::new();
         for item in items {
+            let named_before = self.level().grouped_outputs.len();
             let more = self.sets_of(item, &mut keys, outputs)?;
+            if more.len() > 1 {
+                in_some_sets.extend_from_slice(&self.level().grouped_outputs[named_before..]);
+            }
             check_count(sets.len() * more.len())?;
             work::spend(sets.len() * more.len() * keys.len());
             sets = iproduct!(&sets, &more).map(|(these, those)| these | those).collect();
@@ -103,7 +108,8 @@ impl Binder<'_> {
 
         // To PostgreSQL two outputs are two keys, even if they are equal, and which one a third mention reads is not defined.
         let named = Vec::from_iter(self.level().grouped_outputs.iter().unique().map(|&at| &outputs[at].expr));
-        if sets.len() > 1 && !named.iter().all_unique() {
+        let may_be_left_out = |key: &&Expr| in_some_sets.iter().any(|&at| outputs[at].expr == **key);
+        if !self.is_only_described() && named.iter().duplicates().any(may_be_left_out) {
             return Err(unsupported("one expression as two keys of grouping sets")
                 .with_hint("Give it its two names in a subquery, and group by those."));
         }

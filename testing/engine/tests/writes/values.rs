@@ -64,6 +64,17 @@ fn a_prepared_statement_finds_the_keys_of_its_grouping_sets() {
 }
 
 #[test]
+fn keys_of_grouping_sets_may_differ_only_in_their_parameters_or_be_in_every_set() {
+    let server = server();
+    let mut client = server.connect().unwrap();
+    let sql = "SELECT a + $1, a + $2 FROM (VALUES (1)) v (a) GROUP BY ROLLUP (1, 2) ORDER BY 1, 2";
+    let rows = client.query(sql, &[&1_i32, &2_i32]).unwrap();
+    let rows = Vec::<[Option<i32>; 2]>::from_iter(rows.iter().map(|row| [row.get(0), row.get(1)]));
+    assert_eq!(rows, [[Some(2), Some(3)], [Some(2), None], [None, None]]);
+    assert_eq!(client.query("SELECT 0, 0 FROM (VALUES (1)) v (a) GROUP BY 1, 2, ROLLUP (a)", &[]).unwrap().len(), 2);
+}
+
+#[test]
 fn one_expression_is_refused_as_two_keys_of_grouping_sets() {
     let server = server();
     let sql = "SELECT a AS x, a AS y FROM (VALUES (1)) v (a) GROUP BY GROUPING SETS ((x), (y))";

@@ -49,6 +49,29 @@ async fn a_change_to_a_row_sets_off_no_foreign_key() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_referenced_row_may_get_a_new_parent_or_the_unique_value_of_a_deleted_row() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let tables = "CREATE SCHEMA live; CREATE TABLE live.tree (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+        parent int REFERENCES live.tree ON DELETE CASCADE, code int UNIQUE)";
+    database.run(tables).await;
+    sql.run(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, parent int, code int); CREATE MATERIALIZED VIEW tree AS TABLE t;
+         CREATE SINK trees FROM tree INTO POSTGRES ({}, schema = 'live')",
+        database.options()
+    ))
+    .await;
+    for statements in [
+        "INSERT INTO t VALUES (1, 1, 10), (2, 1, 20), (3, 1, 30)",
+        "INSERT INTO t VALUES (4, 4, 40); UPDATE t SET parent = 4; DELETE FROM t WHERE id = 1",
+        "DELETE FROM t WHERE id = 2; UPDATE t SET code = 20 WHERE id = 3",
+    ] {
+        sql.run(&format!("BEGIN; {statements}; COMMIT")).await;
+        database.is_delivered(sql, "tree", "id parent code").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_that_would_not_hold_what_is_written_stops_its_sink() {
     let functions = "
         CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';

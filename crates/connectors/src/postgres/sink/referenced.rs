@@ -4,11 +4,11 @@
 //! temporary table, and those whose key is there already are updated in place.
 
 use deltaflow_cluster::RowSet;
-use deltaflow_model::Result;
+use deltaflow_model::{Field, Result, Type};
 use itertools::Itertools;
 
 use super::table::SinkTable;
-use crate::postgres::connection::PostgresConnection;
+use crate::postgres::connection::{PostgresConnection, malformed};
 use crate::postgres::identifier;
 
 /// The rows of `pg_constraint` for foreign keys that change their own rows when the row that they refer to is deleted.
@@ -78,37 +78,43 @@ impl SinkTable {
         Ok(order)
     }
 
-    /// Copies the `rows` that have positive diffs to the temporary table, and gives their values to the rows that have
-    /// their keys and meet the `condition`. Returns how many those are.
-    pub(super) async fn update(
+    /// Copies the `rows` that have positive diffs to the temporary table, if there is one.
+    pub(super) async fn stage(&self, connection: &mut PostgresConnection, rows: &RowSet) -> Result<()> {
+        let Some(key) = &self.key else { return Ok(()) };
+        self.copy(connection, &key.staging, rows).await.map(drop)
+    }
+
+    /// Gives the values of the staged rows to those that have their keys and meet the `condition`, and inserts the ones whose
+    /// keys are new. Returns how many it has updated and inserted.
+    pub(super) async fn upsert(
         &self,
         connection: &mut PostgresConnection,
         key: &ReferencedKey,
-        rows: &RowSet,
         condition: &str,
-    ) -> Result<u64> {
-        self.copy(connection, &key.staging, rows).await?;
-        let update = format!(
-            "UPDATE ONLY {} AS stored SET {} FROM {} AS new WHERE {} AND {condition}",
-            self.relation,
-            self.columns().map(|column| format!("{column} = new.{column}")).join(", "),
-            key.staging,
-            key.is_equal()
-        );
-        Ok(connection.query(&update).await?.changed)
-    }
-
-    /// Inserts the rows of the temporary table that [`Self::update`] has found no place for, and returns how many.
-    pub(super) async fn insert_staged(&self, connection: &mut PostgresConnection, key: &ReferencedKey) -> Result<u64> {
+    ) -> Result<(u64, u64)> {
         let relation = &self.relation;
-        let insert = format!(
-            "INSERT INTO {relation} ({}) OVERRIDING SYSTEM VALUE SELECT * FROM {} AS new \
-             WHERE NOT EXISTS (SELECT FROM ONLY {relation} AS stored WHERE {})",
+        let staging = &key.staging;
+        let is_equal = key.is_equal();
+        // Equal keys may differ in form, as 1.0 and 1.00 do. Integers cannot, and an identity column may not be set.
+        let may_differ = |(column, field): &(String, &Field)| {
+            !(key.columns.contains(column) && matches!(field.ty, Type::Int2 | Type::Int4 | Type::Int8))
+        };
+        let settings = self.columns().zip(&self.view.fields).filter(may_differ);
+        let settings = settings.map(|(column, _)| format!("{column} = new.{column}")).join(", ");
+        let matches = format!("{staging} AS new WHERE {is_equal} AND {condition}");
+        let update = match settings.is_empty() {
+            true => format!("SELECT FROM ONLY {relation} AS stored, {matches}"),
+            false => format!("UPDATE ONLY {relation} AS stored SET {settings} FROM {matches} RETURNING 1"),
+        };
+        // Foreign keys are checked at the end of a statement, so a row may come to refer to a new one of its own table.
+        let statement = format!(
+            "WITH updated AS ({update}), inserted AS (INSERT INTO {relation} ({}) OVERRIDING SYSTEM VALUE \
+             SELECT * FROM {staging} AS new WHERE NOT EXISTS (SELECT FROM ONLY {relation} AS stored WHERE {is_equal}) RETURNING 1) \
+             SELECT (SELECT count(*) FROM updated), (SELECT count(*) FROM inserted)",
             self.columns().join(", "),
-            key.staging,
-            key.is_equal()
         );
-        Ok(connection.query(&insert).await?.changed)
+        let counts = connection.query(&statement).await?.rows.into_iter().flatten();
+        counts.filter_map(|count| count?.parse().ok()).collect_tuple().ok_or_else(malformed)
     }
 }
 

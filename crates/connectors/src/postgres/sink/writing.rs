@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use deltaflow_cluster::RowSet;
 use deltaflow_model::{Code, Error, Result};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use super::table::{INDEX_PREFIX, SinkTable};
 use crate::postgres::connection::PostgresConnection;
@@ -29,42 +29,66 @@ pub(super) async fn write(
 ) -> Result<bool> {
     SinkTable::lock_all(connection, tables).await?;
     let steps = Vec::from_iter(order.iter().filter_map(|&at| Some((&tables[at], writes[at].as_ref()?))));
+    // A row must let go of another before that is deleted. But one that takes over a unique value must wait for the delete.
+    if steps.iter().any(|(table, _)| table.key.is_some()) {
+        connection.query("SAVEPOINT unwritten").await?;
+        match write_in_order(connection, &steps, true).await {
+            Ok(is_whole) => return Ok(is_whole),
+            Err(error) => connection.roll_back_to("unwritten").await.map_err(|_| error)?,
+        }
+    }
+    write_in_order(connection, &steps, false).await
+}
+
+/// Deletes from the referring tables first, and then adds to the others first. If it `upserts_first`, the tables with a
+/// referenced key get their new rows before all that.
+async fn write_in_order(
+    connection: &mut PostgresConnection,
+    steps: &[(&SinkTable, &TableWrite)],
+    upserts_first: bool,
+) -> Result<bool> {
     // A foreign key acts through triggers too.
     let has_triggers = steps.iter().any(|(table, _)| table.has_triggers());
     let mut expected = if has_triggers { rows_written(connection).await? } else { BTreeMap::new() };
 
-    // A row lets go of another before that is deleted, and is inserted after the one that it refers to.
-    let mut updated = vec![0; steps.len()];
-    for (&(table, write), updated) in steps.iter().zip(&mut updated) {
-        if let Some(key) = &table.key {
-            *updated = table.update(connection, key, &write.rows, write.replacing.as_deref().unwrap_or("true")).await?;
-        }
+    let mut added = Vec::new();
+    for &(table, write) in steps {
+        table.stage(connection, &write.rows).await?;
+        added.push(if upserts_first && table.key.is_some() {
+            Some(add(connection, table, write).await?)
+        } else {
+            None
+        });
     }
-    for (&(table, write), &updated) in steps.iter().zip(&updated).rev() {
-        let deleted = match &write.replacing {
+    let mut deleted = Vec::new();
+    for &(table, write) in steps.iter().rev() {
+        deleted.push(match &write.replacing {
             Some(condition) => table.delete_where(connection, condition).await?,
             None => table.delete(connection, &write.rows).await?,
+        });
+    }
+    for (&(table, write), added, deleted) in izip!(steps, added, deleted.into_iter().rev()).collect_vec() {
+        let retracted = if write.replacing.is_none() { Some(table.copies(&write.rows, -1).await?) } else { None };
+        let lacks_rows = |updated| retracted.is_some_and(|retracted| updated + deleted != retracted);
+        let (updated, inserted) = match added {
+            Some(counts) => counts,
+            // A row that someone has changed could be in the way of a new one.
+            None if table.key.is_none() && lacks_rows(0) => (0, 0),
+            None => add(connection, table, write).await?,
         };
-        if write.replacing.is_none() && updated + deleted != table.copies(&write.rows, -1).await? {
+        if lacks_rows(updated) {
             tracing::warn!("table \"{}\" lacks rows that its sink wrote, and is loaded again", table.name());
             return Ok(false);
         }
-        if let Some(condition) = write.replacing.as_ref().filter(|_| table.has_row_triggers)
-            && table.count(connection, condition).await? > updated
-        {
-            return Err(table.unfit("a trigger keeps rows from being deleted"));
-        }
-        expected.entry(table.id.clone()).or_default().1 += updated + deleted;
-    }
-    for (&(table, write), &updated) in steps.iter().zip(&updated) {
-        let inserted = match &table.key {
-            Some(key) => table.insert_staged(connection, key).await?,
-            None => table.copy(connection, &table.relation, &write.rows).await?,
-        };
         if updated + inserted != table.copies(&write.rows, 1).await? {
             return Err(table.unfit("a trigger or a key keeps some of the view's rows out of it"));
         }
-        expected.entry(table.id.clone()).or_default().1 += inserted;
+        if let Some(condition) = write.replacing.as_ref().filter(|_| table.has_row_triggers)
+            && table.count(connection, condition).await? > updated + inserted
+        {
+            return Err(table.unfit("a trigger keeps rows from being deleted"));
+        }
+        expected.entry(table.id.clone()).or_default().1 += updated + deleted + inserted;
     }
 
     if !has_triggers {
@@ -86,6 +110,14 @@ pub(super) async fn write(
         }
     }
     Ok(true)
+}
+
+/// Writes the rows that have positive diffs, and returns how many it has updated and inserted.
+async fn add(connection: &mut PostgresConnection, table: &SinkTable, write: &TableWrite) -> Result<(u64, u64)> {
+    match &table.key {
+        Some(key) => table.upsert(connection, key, write.replacing.as_deref().unwrap_or("true")).await,
+        None => Ok((0, table.copy(connection, &table.relation, &write.rows).await?)),
+    }
 }
 
 /// For the table of every sink in the database, by its id: its name, and a count that grows by one for each of its rows
