@@ -39,6 +39,10 @@ async fn a_role_reads_its_own_views_only_while_it_may_read_what_they_read() {
             tokio::time::timeout(std::time::Duration::from_secs(300), ended).await.unwrap();
         }
     }
+
+    depot.owner.sql("REVOKE SELECT ON scans FROM analyst").await.expect(200);
+    ada.sql("CREATE OR REPLACE MATERIALIZED VIEW other AS TABLE wages").await.expect(200);
+    ada.sql("TABLE other").await.expect(200);
 }
 
 #[tokio::test]

@@ -342,6 +342,30 @@ async fn a_load_that_an_earlier_release_began_goes_on() {
 }
 
 #[tokio::test]
+async fn an_earlier_releases_mark_stands_for_just_the_file_that_it_loaded() {
+    let landing = Landing::new("n int").await;
+    let put_at_time_zero = |text: &str| {
+        landing.put("a.csv", text);
+        let path = landing.folder.path().join("a.csv").canonicalize().unwrap();
+        std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        format!("{} 0", path.display())
+    };
+    let mark = 1 << 62 | xxh3_64_with_seed(put_at_time_zero("n\n1\n").as_bytes(), 0) >> 2;
+    landing.load_as_before(b"n\n1\n", "t", "text/csv", b"n\n1\n").await;
+    let origin = landing.engine.get("/v1/catalog").await.expect(200)["items"][0]["origin"].as_u64().unwrap();
+    let producer = format!("load-{:016x}", xxh3_64_with_seed(b"n\n1\n", origin));
+    let request = landing.engine.batch("t?op=mark", "text/csv", Vec::new());
+    send(request.header("Deltaflow-Producer", producer).header("Deltaflow-Sequence", mark)).await.expect(200);
+
+    landing.engine.sql("ALTER TABLE t RENAME n TO id").await.expect(200);
+    landing.put("b.csv", "id\n2\n");
+    landing.load(&["."]).await.unwrap();
+    put_at_time_zero("id\n3\n");
+    landing.load(&["."]).await.unwrap();
+    assert_eq!(landing.engine.rows("SELECT id FROM t ORDER BY id").await, json!([[1], [2], [3]]));
+}
+
+#[tokio::test]
 async fn a_table_that_has_a_log_of_its_files_is_refused() {
     let landing = Landing::new("n int, day int").await;
     for (format, log) in [

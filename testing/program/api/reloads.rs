@@ -114,6 +114,23 @@ async fn an_untouched_file_stays_loaded_when_its_column_is_renamed() {
     landing.put("b.csv", "id\n2\n");
     landing.load(&["."]).await.unwrap();
     assert_eq!(landing.rows().await, json!([[1, null], [2, null]]));
+
+    let fetched_again = fs::File::open(landing.folder.path().join("a.csv")).unwrap();
+    fetched_again.set_modified(std::time::UNIX_EPOCH).unwrap();
+    landing.put("c.csv", "id\n3\n");
+    landing.load(&[".", "--ignore-extra-columns", "--skip-copies"]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([[1, null], [2, null], [3, null]]));
+}
+
+#[tokio::test]
+async fn a_table_with_a_key_takes_the_whole_of_an_export_that_has_grown() {
+    let landing = Landing::new("id int PRIMARY KEY").await;
+    for export in ["id\n1\n2\n", "id\n1\n2\n3\n"] {
+        landing.engine.sql("DELETE FROM t WHERE true").await.expect(200);
+        landing.put("hubs.csv", export);
+        landing.load(&["hubs.csv"]).await.unwrap();
+    }
+    assert_eq!(landing.engine.rows("SELECT id FROM t ORDER BY id").await, json!([[1], [2], [3]]));
 }
 
 #[tokio::test]

@@ -72,11 +72,22 @@ impl EarlierLoads {
         earlier
     }
 
+    pub(super) fn has_marks(&self) -> bool {
+        !self.marks.is_empty()
+    }
+
     /// The name for the record of `input`, if its mark shows that all of it has been loaded.
-    pub(super) fn adopt_marked(&mut self, input: &LoadInput) -> Result<Option<String>> {
+    pub(super) fn adopt_marked(&mut self, input: &LoadInput, sender: &FileSender) -> Result<Option<String>> {
         let Some(identity) = input.identity()? else { return Ok(None) };
         let mark = FIRST_FILE_MARK | (xxh3_64(identity.as_bytes()) >> 2) as i64;
         let Some(&hash) = self.marks.get(&mark) else { return Ok(None) };
+        let Some(batch) = sender.reading.batches(input)?.next().transpose()? else { return Ok(None) };
+        let partitions = input.written_partitions()?;
+        let is_marked = |&content: &u64| [content, with_partitions(content, &partitions)].contains(&hash);
+        // Some tools give every file the same time, so another may have had this mark.
+        if content_hashes(&batch, sender).is_ok_and(|contents| !contents.iter().any(is_marked)) {
+            return Ok(None);
+        }
         let name = self.furthest(hash).map_or_else(|| format!("{hash} {mark}"), |(name, _)| name);
         Ok(Some(self.close(hash, &name)))
     }

@@ -232,13 +232,15 @@ impl LoadInput {
     /// The input's place. This reads a local file, since some tools give every file the same time.
     pub(super) fn place(&self) -> Result<Option<FilePlace>> {
         let Some((location, (_, written))) = self.location()?.zip(self.whereabouts()?) else { return Ok(None) };
-        let mut version = Xxh3::with_seed(written as u64);
+        let mut version = Xxh3::new();
         match self {
             Self::File(path) => copy_and_hash(File::open(path)?, io::sink(), &mut version)?,
-            Self::Object { object, .. } => version.update(object.e_tag.as_deref().unwrap_or_default().as_bytes()),
+            Self::Object { object, .. } => {
+                version.update(object.e_tag.as_ref().unwrap_or(&written.to_string()).as_bytes())
+            }
             Self::Stream { .. } => {}
         }
-        Ok(Some(FilePlace(location, version.digest())))
+        Ok(Some(FilePlace(location, version.digest(), written as u64)))
     }
 
     /// A hash of the input's bytes, if it is a stream.

@@ -152,10 +152,20 @@ impl Loader {
     /// Loads one file after another, up to the first that cannot be read or has a malformed row.
     async fn load_all(&mut self, inputs: &[LoadInput]) -> Result<LoadTally> {
         // A file counts as moved only if it is not at its old place too, so all are read before any is judged.
-        let widths = self.records.widths();
+        let mut widths = self.records.widths();
+        // A marked file must be decoded in order to get a record, and its survey shows whether it can be.
+        if widths.is_empty() && self.earlier.has_marks() {
+            widths.push(self.sender.fields.len());
+        }
         let surveys = block_in_place(|| inputs.iter().map(|input| self.survey(input, &widths)).collect_vec());
         let mut total = LoadTally::default();
         for (input, survey) in inputs.iter().zip(surveys) {
+            if survey.is_err()
+                && matches!(block_in_place(|| self.earlier.adopt_marked(input, &self.sender)), Ok(Some(_)))
+            {
+                println!("{input}: loaded by an earlier release");
+                continue;
+            }
             let (survey, marked) =
                 survey.with_context(|| format!("in {input}: nothing was loaded, because it cannot be read"))?;
             self.sender.enter(input)?;
@@ -178,7 +188,7 @@ impl Loader {
     fn survey(&mut self, input: &LoadInput, widths: &[usize]) -> Result<(FileSurvey, Option<String>)> {
         self.sender.enter(input)?;
         let survey = self.sender.survey(input, &self.records, widths)?;
-        let marked = if self.records.claim(&survey) { None } else { self.earlier.adopt_marked(input)? };
+        let marked = if self.records.claim(&survey) { None } else { self.earlier.adopt_marked(input, &self.sender)? };
         Ok((survey, marked.filter(|name| !self.records.has_name(name))))
     }
 

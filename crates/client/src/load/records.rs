@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::summary::RowsSummary;
 
 /// A note has the latest of its file's places, up to this many, so that it stays within the engine's limit.
-const MAX_PLACES: usize = 16;
+const MAX_PLACES: usize = 10;
 /// Files from different places may share fewer rows than this by chance.
 const MIN_SHARED_ROWS: usize = 2;
 
@@ -46,9 +46,9 @@ pub(super) struct FileNote {
     pub is_finished: bool,
 }
 
-/// The hashes of where a file is, and of its bytes and the time at which they were written.
+/// The hashes of where a file is, and of its bytes, and the time at which those were written.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct FilePlace(pub u64, pub u64);
+pub(super) struct FilePlace(pub u64, pub u64, pub u64);
 
 /// The point from which a file is sent.
 #[derive(Clone)]
@@ -129,12 +129,12 @@ impl FileRecords {
         self.records.iter().map(|record| record.note.sent.width).unique().collect()
     }
 
-    /// The survey of a file that has not been touched since all of it was sent. Its rows are not read again, since the
+    /// The survey of a file whose bytes are the same as when all of it was sent. Its rows are not read again, since the
     /// table or the options may no longer suit them.
     pub(super) fn untouched(&self, place: FilePlace) -> Option<FileSurvey> {
         let note = &self.records[*self.by_place.get(&place.0)?].note;
         let survey = || FileSurvey { place: Some(place), rows: note.sent.rows, traces: [note.sent.digest].into() };
-        (note.is_finished && note.places.contains(&place)).then(survey)
+        (note.is_finished && note.places.iter().any(|known| (known.0, known.1) == (place.0, place.1))).then(survey)
     }
 
     pub(super) fn has_trace(&self, trace: u64) -> bool {
@@ -166,7 +166,7 @@ impl FileRecords {
             let note = note(at);
             let has_grown = file.rows > note.sent.rows;
             let is_untouched = file.place.is_some_and(|place| note.places.contains(&place));
-            let is_certain = !note.is_finished || own.is_some() && (has_grown || is_untouched);
+            let is_certain = !note.is_finished || own.is_some() && (has_grown && !self.replaces_rows || is_untouched);
             if is_certain || self.skips_copies || self.label.is_some() {
                 self.claimed.insert(at);
                 return Ok(Some(self.records[at].clone()));

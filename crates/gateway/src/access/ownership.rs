@@ -67,7 +67,9 @@ impl Rights {
                 Ok(())
             }
             Edit::Replace(view) => {
-                self.check_owner(&view.name, whole).and_then(|()| self.check_definition(view, visible))
+                self.check_owner(&view.name, whole).and_then(|()| self.check_definition(view, visible))?;
+                owner.grants.entry(view.name.clone()).or_default().insert(Privilege::Select);
+                Ok(())
             }
             Edit::Drop(name) => self.check_owner(name, whole),
             // This only carries a suspension over to a view that the statement replaces.

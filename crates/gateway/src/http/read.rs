@@ -75,6 +75,7 @@ pub(super) async fn view(
                 }
                 other => other,
             };
+            options.check_not_too_early(as_of)?;
             match query {
                 Some(query) => gateway.read_page_of_view(&caller, &head, view, query, freshness, as_of).await,
                 None => {
@@ -183,13 +184,14 @@ impl ReadOptions {
                 }
             }
         }
-        if let Some(as_of) = options.as_of.filter(|&as_of| as_of < options.not_before) {
-            let message = format!("as_of is {as_of}, but the read must not be earlier than {}", options.not_before);
-            return Err(
-                Error::new(Code::BadRequest, message).with_hint("Give a later as_of, or leave one of them out.")
-            );
-        }
+        options.check_not_too_early(options.as_of)?;
         Ok(options)
+    }
+
+    fn check_not_too_early(&self, as_of: Option<CommitTime>) -> Result<()> {
+        let Some(as_of) = as_of.filter(|&as_of| as_of < self.not_before) else { return Ok(()) };
+        let message = format!("as_of is {as_of}, but the read must not be earlier than {}", self.not_before);
+        Err(Error::new(Code::BadRequest, message).with_hint("Give a later as_of, or leave one of them out."))
     }
 
     /// The position whose catalog the read uses, how recent its answer must be, and the caller's rights.

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use deltaflow_catalog::Catalog;
 use deltaflow_cluster::Content;
-use deltaflow_ir::{Operator, Relation, Window};
+use deltaflow_ir::{JoinType, Operator, Relation, Window};
 use deltaflow_model::{Chunk, CommitTime, EventTime, Result, Table, TableId, Type};
-use deltaflow_scalar::{Comparison, Expr};
+use deltaflow_scalar::{Comparison, Expr, work};
 
 use super::state::{Block, SqlSession};
 use crate::lookup::within_planning_limits;
@@ -146,17 +146,40 @@ impl SqlSession {
     }
 }
 
-/// A condition that cannot fail, and without which a row of `table` does not get past the first operator that reads it.
+/// A condition that cannot fail, and without which a row of `table` makes no difference to the rows of `query`.
 fn own_filter(query: &Relation, table: TableId) -> Option<Expr> {
-    let is_table = |input: &Relation| matches!(input.operator(), Operator::Table(read) if read.id == table);
-    let condition = |reader: &Relation| {
-        let Operator::Filter { predicate, .. } = reader.operator() else { return None };
-        let mut terms = predicate.clone().fold().conjuncts();
+    let mut conditions = Vec::new();
+    // Each relation, and some terms that its rows must meet in order to matter.
+    let mut unvisited = vec![(query.clone(), Vec::<Expr>::new())];
+    while let Some((relation, mut terms)) = unvisited.pop() {
+        work::spend(1 + terms.len());
         terms.retain(|term| !term.can_fail() && !term.mentions_now());
-        (!terms.is_empty()).then(|| Expr::and(terms))
-    };
-    let readers = query.parts().into_iter().filter(|part| part.operator().inputs().into_iter().any(is_table));
-    readers.map(condition).collect::<Option<Vec<_>>>().filter(|conditions| !conditions.is_empty()).map(Expr::or)
+        match relation.operator() {
+            Operator::Table(read) if read.id == table && terms.is_empty() => return None,
+            Operator::Table(read) if read.id == table => conditions.push(Expr::and(terms)),
+            Operator::Filter { input, predicate } => {
+                terms.extend(predicate.clone().fold().conjuncts());
+                unvisited.push((input.clone(), terms));
+            }
+            Operator::Project { input, exprs } => {
+                let inlined = terms.into_iter().map(|term| term.substitute(|at, _| exprs[at].clone()));
+                unvisited.push((input.clone(), inlined.collect()));
+            }
+            Operator::Join { left, right, kind, on } if *kind != JoinType::Full => {
+                let split = left.width();
+                let mut of_right = Vec::new();
+                if *kind == JoinType::Inner {
+                    terms.extend(on.clone().fold().conjuncts());
+                    of_right.extend(terms.iter().filter(|term| term.columns().first() >= Some(&split)).cloned());
+                }
+                terms.retain(|term| term.columns().last() < Some(&split));
+                unvisited.push((left.clone(), terms));
+                unvisited.push((right.clone(), of_right.into_iter().map(|term| term.remap(|at| at - split)).collect()));
+            }
+            other => unvisited.extend(other.inputs().into_iter().map(|input| (input.clone(), Vec::new()))),
+        }
+    }
+    (!conditions.is_empty()).then(|| Expr::or(conditions))
 }
 
 /// Keeps those of the `rows` of `table` that are left once the event times through `cutoff` have expired.

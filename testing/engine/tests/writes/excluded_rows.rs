@@ -197,3 +197,15 @@ fn an_answer_never_depends_on_a_value_that_failed() {
     eprintln!("{answered} queries were answered, and {needless} more could have been.");
     assert!(answered >= 20 * needless, "too many queries fail that PostgreSQL answers");
 }
+
+#[test]
+fn a_subquery_that_could_fail_still_guards_a_key() {
+    let queries = [
+        "SELECT id, size FROM costs LEFT JOIN depots ON depot = note::int WHERE $",
+        "SELECT id, size FROM costs JOIN depots ON depot = note::int WHERE $",
+        "SELECT * FROM (SELECT van, note::int, count(*) FROM costs GROUP BY 1, 2) q WHERE $",
+        "SELECT id FROM costs WHERE note::int IN (SELECT depot FROM depots) AND $",
+    ];
+    let guarded = |query: &str| query.replace('$', "van IN (SELECT depot FROM depots WHERE 2 / size = 2)");
+    assert_eq!(wrong_over_fleet(queries.map(guarded)), [""; 0]);
+}

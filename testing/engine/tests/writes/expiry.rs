@@ -188,9 +188,11 @@ fn a_repeatable_read_is_repeated_or_refused_after_an_expiry() {
 
 #[test]
 fn a_repeatable_read_outlasts_the_rows_that_it_leaves_out() {
-    let mut depot = Depot::with(SPARSE);
-    let report = "SELECT count(*) FROM t WHERE at > now() - interval '10 minutes'";
-    depot.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {report}"));
-    depot.wait_a_minute();
-    assert_eq!(depot.run(report)[0], "1");
+    for from in ["t", "(VALUES (0)) v (n) JOIN t USING (n)", "(SELECT at, k FROM t) s LEFT JOIN u USING (k)"] {
+        let mut depot = Depot::with(SPARSE);
+        let report = &format!("SELECT count(*) FROM {from} WHERE at > now() - interval '10 minutes'");
+        depot.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {report}"));
+        depot.wait_a_minute();
+        assert_eq!(depot.run(report)[0], "1");
+    }
 }

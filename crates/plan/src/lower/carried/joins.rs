@@ -154,11 +154,13 @@ impl ErrorCarrier {
         let on = keys.iter().enumerate().map(equality).chain(terms.iter().map(|term| inline(term, &left.columns)));
         let least = column(found.width() - 1);
         let doubt = remaining_doubt(least.clone());
-        let is_kept = match kind {
-            JoinType::Semi => !least.test_null(),
-            _ => Expr::or([least.test_null(), !doubt.clone().test_null()]),
+        let rows = match kind {
+            JoinType::Semi => left.guarded().join(found.clone(), JoinType::Inner, Expr::and(on)),
+            _ => {
+                let is_kept = Expr::or([least.test_null(), !doubt.clone().test_null()]);
+                left.guarded().join(found.clone(), JoinType::Left, Expr::and(on)).filter(is_kept)
+            }
         };
-        let rows = left.guarded().join(found.clone(), JoinType::Left, Expr::and(on)).filter(is_kept);
         let mut kept = DeferredRows { rows, is_changed: true, ..left.clone() };
         kept.doubt(doubt);
         Some(kept)
