@@ -94,8 +94,12 @@ async fn a_sweep_spares_backups_wherever_they_are_put_in_the_logs_place() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_that_is_put_beneath_the_folder_of_records_stops_no_sweep() {
+    let place = backups().await;
     let (stores, server) = log_with_a_row().await;
-    server.log.put("backups/week-1/tables/1/1.0123456789abcdef.parquet".parse().unwrap(), "rows".into()).await.unwrap();
+    for blob in ["backups", "snapshots", "tables"].into_iter().flat_map(|folder| place.names(folder)) {
+        let content = place.log().blobs.get(&blob).await.unwrap().unwrap();
+        server.log.put(format!("backups/week-1/{blob}").parse().unwrap(), content).await.unwrap();
+    }
     assert!(!stores.names("segments").is_empty());
     sleep(UNTIL_SWEPT).await;
     assert!(stores.names("segments").is_empty());
