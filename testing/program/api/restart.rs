@@ -114,3 +114,13 @@ async fn a_script_with_an_identity_commits_once_although_its_gateway_forgets_it(
     run(&client, "tab-2").await.expect(200);
     assert_eq!(client.rows("SELECT count(*) FROM t").await, json!([[2]]));
 }
+
+#[tokio::test]
+async fn a_script_with_an_identity_that_has_committed_nothing_is_not_run_again() {
+    let data = TempDir::new().unwrap();
+    let (_child, client) = serve(data.path()).await;
+    let run = || send(client.request(reqwest::Method::POST, "/v1/sql?once=tab-1").body("INSERT INTO t VALUES (1)"));
+    run().await.fails(400, "undefined_table");
+    client.sql("CREATE TABLE t (n int)").await.expect(200);
+    run().await.fails(409, "already_applied");
+}

@@ -6,7 +6,15 @@ import { Client, Producer } from "../../../clients/typescript/dist/index.js";
 
 const answers = [];
 const bodies = [];
-globalThis.fetch = async (_, { body }) => (bodies.push(body), answers.shift());
+globalThis.fetch = async (url, { body }) => {
+  // The producer would take an exception for a broken connection, and try again for ten minutes.
+  if (answers.length === 0) {
+    console.error(`no request was expected, but one went to ${url}`);
+    process.exit(1);
+  }
+  bodies.push(body);
+  return answers.shift();
+};
 const producer = new Producer(new Client({ urls: ["http://127.0.0.1:1"] }));
 
 answers.push(Response.json({ time: 7, accepted: 1 }));

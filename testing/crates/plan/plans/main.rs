@@ -3,6 +3,7 @@
 mod database;
 mod growth;
 mod isolation;
+mod long_arrays;
 mod replanning;
 mod standing;
 mod stories;

@@ -194,3 +194,12 @@ fn a_repeatable_read_outlasts_the_rows_that_it_leaves_out() {
     depot.wait_a_minute();
     assert_eq!(depot.run(report)[0], "1");
 }
+
+#[test]
+fn a_tables_own_filter_does_not_fail_on_an_expiring_row_that_a_join_excludes() {
+    let mut depot = Depot::with(SPARSE);
+    depot.run("UPDATE t SET n = 5 WHERE k = 2; INSERT INTO u VALUES (2)");
+    depot.run(&format!("BEGIN; {SERIALIZABLE}"));
+    assert_eq!(depot.run("DELETE FROM u WHERE k IN (SELECT k FROM t WHERE 10 / n = 2) RETURNING k")[0], "2");
+    depot.run("COMMIT");
+}

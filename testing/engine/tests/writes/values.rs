@@ -58,9 +58,13 @@ fn a_key_of_grouping_sets_is_read_only_where_it_is_written() {
 #[test]
 fn a_prepared_statement_finds_the_keys_of_its_grouping_sets() {
     let server = server();
-    let sql = "SELECT a + 1 FROM (VALUES (1)) v (a) WHERE a + 1 > $1 GROUP BY ROLLUP (a + 1) ORDER BY 1";
-    let rows = server.connect().unwrap().query(sql, &[&0_i32]).unwrap();
-    assert_eq!(Vec::<Option<i32>>::from_iter(rows.iter().map(|row| row.get(0))), [Some(2), None]);
+    for sql in [
+        "SELECT a + 1 FROM (VALUES (1)) v (a) WHERE a + 1 > $1 GROUP BY ROLLUP (a + 1) ORDER BY 1",
+        "SELECT DISTINCT 2 AS c FROM (VALUES (1)) v (a) WHERE a > $1 GROUP BY ROLLUP (c) ORDER BY c",
+    ] {
+        let rows = server.connect().unwrap().query(sql, &[&0_i32]).unwrap();
+        assert_eq!(Vec::<Option<i32>>::from_iter(rows.iter().map(|row| row.get(0))), [Some(2), None], "{sql}");
+    }
 }
 
 #[test]

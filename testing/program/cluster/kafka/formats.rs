@@ -385,3 +385,25 @@ async fn a_keyed_sink_sends_again_the_rows_that_a_former_one_wrote_in_the_other_
         super::until("the row is in the new format", is_sent).await;
     }
 }
+
+#[tokio::test]
+async fn a_source_reads_plain_avro_by_its_aliases_and_takes_no_string_for_base64() {
+    let broker = Broker::with(&["prices"]).await;
+    let registry = Registry::start(broker.ports.first + 4).await;
+    let Engine { sql, .. } = &broker.engine();
+    let fields = json!([{"name": "net", "type": "int", "aliases": ["price"]}, {"name": "label", "type": "string"}]);
+    let schema = json!({"type": "record", "name": "r", "fields": fields});
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = client.post(format!("{}/subjects/prices-value/versions", registry.url));
+    let request =
+        request.header("Content-Type", "application/json").body(json!({"schema": schema.to_string()}).to_string());
+    assert_eq!(request.send().await.unwrap().text().await.unwrap(), r#"{"id":1}"#);
+    let producer = broker.producer(&[]);
+    producer.send("prices", 0, "", b"\0\0\0\0\x01\x0a\x08DE12");
+
+    let source =
+        format!("CREATE SOURCE s INTO t FROM KAFKA ({}, avro_registry = '{}')", broker.topic("prices"), registry.url);
+    sql.run(&format!("CREATE TABLE t (price int, label bytea); {source}")).await;
+    sql.comes_to("SELECT count(*) FROM t", json!([[1]])).await;
+    assert_eq!(sql.rows("SELECT price, label::text FROM t").await, json!([[5, r"\x44453132"]]));
+}
