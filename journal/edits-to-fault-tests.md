@@ -196,3 +196,26 @@ A plain `PURGE` [no longer starts every worker again](purging-without-a-pause.md
 | One test in `poison.rs`, one of lookups during a replay, and the script of found-673 send `PURGE REBUILD`. | Yes. That is the mechanism that each tests, and their assertions are the same. |
 | The test of an interrupted `cluster up` sets `HTTPS_PROXY` to a dead address. | Yes. It only adds a way to fail. |
 | The oracle has a second kind of script, and the model of flow control takes a replica's speed. | Yes. The old tests have the same seeds, speed and limits. |
+
+## From d3a58c7e to 7c511c39: the fixes of 0.4.0
+
+A model that wrote none of the edits read them, and did not run these tests. Another such model read the last two rows. The fault suite and the quorum's tests have no changed case.
+**No limit, timeout or seed has changed.** The history checker has more load. Five edits check less than before in some respect, and are marked below.
+
+| edit | is it as strict? |
+| --- | --- |
+| The simulation, and the tests of the log and of the cluster, fill new fields of `Origin`, `Purge` and `View`. | Yes. Their draws and assertions are the same. |
+| The mutant `unarchived-rows-are-discarded` follows its line to `expiry_holds.rs`. | It is the same bug, and names the same tests. Every mutant's patch still applies. |
+| The history checker gained the clients of `passing_time.py`, their checks and one lie. It keeps the original running during the restore, and resumes its subscriptions at the restored server. | Yes. Every old client and check stays. The new clients always run, so a seed has more load than it had. |
+| Four tests of a sink that has missed final windows expect those windows, where they expected it to stop. | Yes, for the new promise, and their waits are the same. The PostgreSQL test also sets the sink's progress back ten minutes, and requires the stop. |
+| The two of those for Kafka look for one record. | **Less in one respect.** They no longer make a keyed sink stop, and only PostgreSQL's test expects the new error. `windows/absences.rs` compares every window in each kind of sink. |
+| The reader of topics takes a tombstone for a null value, where it panicked. | Yes. The keyed topics that it now reads have them, and one in a topic of changes still fails. |
+| Debezium's change of key with a dropped column first expects the source to stop, and then sets `on_divergence`. | Yes. The stop is new, and the final row is the same. |
+| `statements_and_portals_count_against_a_roles_memory_until_they_are_closed` expects the refusal at `Bind`, and at least one portal where it expected two. | Yes. The old count included the refused portal. Both require one to succeed and one of ten to be refused, under the same limit. |
+| The test of Parquet files with 2 GiB in a column loads each of two files once. | **No.** It lost the second load, which had to add nothing, the number of the first refused row, and the loads after a column is renamed or added. Only the refusal of a wide first batch went with its mechanism. Its name still says "loaded once". |
+| A load that stops at a huge row now carries on once that is mended. | **Slightly less.** It checks the counts that `load` prints, and no longer the table's. |
+| `a_file_is_marked_with_its_table` is deleted. | **Slightly less.** That mark gave way to a note. The log's test of how long a file is remembered still builds only the old mark. |
+| A file that an earlier release loaded without its partition no longer keeps out an equal file of another partition. Other tests of `load` expect new words, and one adds `--skip-copies`. | Yes. They compare the table's rows as before. |
+| The rules of 0.1.0 that lost quotes are now expected to be corrected. | Yes. The refusals and their cures moved to a test with another backup. |
+| `drivers/producer.py` and `producer.mjs` expect `already_applied` after a lost attempt. | Yes. They are as strict or stricter. |
+| `writes/expiry.rs` dropped `rows_that_expire_in_a_stream_can_be_changed`. | It is stricter on safety, but **that test had five cases that had to commit**. `api/steady_expiry.rs` now covers single statements and scripts. |
