@@ -21,6 +21,22 @@ that attacks on them led to. Commit c6e07695 has most of those, but none after f
 
 So the job takes 3 to 8% more CPU, and its p99 is at most 3 ms longer. We did not find out which fixes account for that, and did no tuning.
 
+### The fixes of 0.4.0
+
+Commits d3a58c7e and 7c511c39 took turns at `deltaflow bench --rate 400000 --seconds 25 --barcodes --lateness 15 --retention 20 --warmup 25`, without and with `--nodes 12`, three times each, on an idle machine with 32 cores.
+All twelve runs took the full rate and gave the right answers. The later commit lacks the fixes whose ids begin with `inflow`, `query`, `record` and `windows`.
+
+| | p50, ms | p99, ms | worst, ms | cores | peak memory, GB |
+| --- | --- | --- | --- | --- | --- |
+| d3a58c7e, one process | 79, 85, 82 | 117, 123, 155 | 141, 147, 242 | 5.4, 6.0, 5.7 | 3.1, 3.2, 3.1 |
+| 7c511c39, one process | 83, 81, 84 | 122, 118, 127 | 171, 137, 163 | 5.7, 5.6, 5.9 | 3.2, 3.1, 3.2 |
+| d3a58c7e, twelve nodes | 98, 90, 94 | 148, 131, 143 | 184, 181, 189 | 15.0, 13.2, 14.1 | 7.9, 7.7, 7.8 |
+| 7c511c39, twelve nodes | 91, 89, 93 | 133, 132, 135 | 153, 167, 165 | 13.5, 13.2, 13.3 | 7.8, 7.8, 7.8 |
+
+No cost shows, though three runs could hide a few percent. The cluster's better figures are no gain: the host's other tenants took more from the earlier commit's runs.
+
+Elsewhere, [several lists in one group](bugs/bug-query-02-several-lists-are-slow.md) take ten to thirty times as long, and `deltaflow load` reads a new file two or three times.
+
 ## While nodes fail
 
 The referee ran three times on commit e45dea68, with twelve nodes on one idle machine, for 45 s at 400,000 scans a second, with `--faults kill,pause,cut`. Each run passed.

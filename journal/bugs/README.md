@@ -697,3 +697,22 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [known-08](bug-known-08-a-restart-opens-the-server.md): A restart opens a server whose last token was revoked (K33)
 - [stress-05](bug-stress-05-errors-send-escape-codes.md): An error sends a row's escape codes to the terminal
 - [stress-12](bug-stress-12-sessions-show-parameters.md): `SHOW SESSIONS` shows the values in a URL
+- [inflow-01](bug-inflow-01-new-column-stays-null.md): A new export did not fill a new column
+- [inflow-02](bug-inflow-02-grown-export-loads-its-tail.md): A new export for a table with a key loaded only its last rows
+- [inflow-03](bug-inflow-03-old-file-stops-a-folder.md): A file that 0.3.0 had loaded stopped the load of its folder
+- [inflow-04](bug-inflow-04-mark-of-another-file.md): A new file passed for one that 0.3.0 had loaded
+- [inflow-05](bug-inflow-05-same-bytes-load-twice.md): A file that was fetched again was loaded twice after a column was renamed
+- [inflow-07](bug-inflow-07-snapshot-deletes-another-tables-rows.md): After the upgrade, a snapshot deleted the rows of another upstream table
+- [inflow-08](bug-inflow-08-future-record-holds-its-partition.md): A record that was dated in the future held up its partition
+- [query-01](bug-query-01-rollup-of-two-parameters.md): Grouping sets were refused for keys that differed only in a parameter
+- [query-02](bug-query-02-several-lists-are-slow.md): Several lists in one group are far slower than in 0.3.0
+- [query-03](bug-query-03-subquery-stops-guarding.md): A subquery that could fail no longer guarded a join's key
+- [record-01](bug-record-01-once-after-a-run-without-rows.md): A script with `once` can run again if its first run changed nothing
+- [record-02](bug-record-02-filter-above-a-join.md): `REPEATABLE READ` failed for old rows that a filter above a join left out
+- [record-03](bug-record-03-repeatable-read-of-a-large-timed-view.md): `REPEATABLE READ` can give two answers for a large view that time changes
+- [record-04](bug-record-04-replaced-view-stays-closed.md): A role could not read a view that it replaced after a revocation
+- [record-05](bug-record-05-as-of-before-not-before.md): A read stated a time before its `not_before`
+- [record-06](bug-record-06-slow-clock-renews-a-certificate.md): A clock that is over a year behind replaces a sound certificate
+- [windows-01](bug-windows-01-order-of-a-sinks-writes.md): A sink failed on valid changes to a table that a foreign key refers to
+- [windows-02](bug-windows-02-upgrade-deletes-delivered-windows.md): The upgrade deleted final windows that a sink had kept
+- [windows-03](bug-windows-03-new-sink-of-sessions-stops.md): A sink of final sessions that is created again stops needlessly

@@ -283,6 +283,14 @@ fn label_hashes(labels: Option<&str>) -> Vec<u32> {
     labels.iter().flat_map(|labels| labels.split(',')).map(|label| hash([label]) as u32).collect()
 }
 
+/// The [upstream table](EventFacts::table) for which Debezium would name a `topic` so, unless it routes its events.
+pub(super) fn table_named_by(topic: &str) -> Option<u32> {
+    let (rest, table) = topic.rsplit_once('.')?;
+    let (name, schema) = rest.rsplit_once('.')?;
+    let as_in_events = [name, schema, table].map(|part| format!("\"{part}\""));
+    Some(hash(as_in_events.iter().map(String::as_str)) as u32)
+}
+
 /// A hash that is stored, and so must never change.
 fn hash<'a>(texts: impl IntoIterator<Item = &'a str>) -> u64 {
     texts.into_iter().fold(0, |seed, text| xxh3_64_with_seed(text.as_bytes(), seed))

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::SourceBatch;
 use super::columns::{EventColumn, EventColumns, KnownColumns};
+use super::debezium::table_named_by;
 use super::held_rows::key_hash;
 use super::shared_keys::RecordPlace;
 use super::versions::{EventVersion, RecentVersions};
@@ -52,6 +53,8 @@ pub(super) struct EventHistory {
     snapshots: BTreeMap<u32, Option<u64>>,
     columns: BTreeMap<u32, KnownColumns>,
     pub replacement: Option<RowReplacement>,
+    /// Whether an earlier release, which kept no history, has read some of the topic.
+    has_unknown_past: bool,
 }
 
 /// A snapshot that has begun, at whose end the rows that it lacks must go.
@@ -95,7 +98,9 @@ impl EventHistory {
         memory: &mut RowMemory,
         table: &Table,
         is_shared: bool,
+        topic: &str,
     ) -> EventFindings {
+        let namesake = table_named_by(topic);
         let mut findings = EventFindings::default();
         let mut compared: Option<(u32, &Arc<[EventColumn]>)> = None;
         let mut is_first_record = true;
@@ -114,13 +119,13 @@ impl EventHistory {
                 let mut is_outdated = record.value.is_none()
                     && key.is_some_and(|key| memory.versions.is_tombstone_outdated(key, is_compacted));
                 if let Some(facts) = batch.facts.get(&at) {
-                    let is_known = self.snapshots.contains_key(&facts.table);
+                    let is_known = self.has_unknown_past || self.snapshots.contains_key(&facts.table);
                     let begins_snapshot = self.follow_snapshot(facts, is_compacted);
                     if begins_snapshot {
                         *memory = RowMemory { is_whole: true, ..RowMemory::default() };
                         findings.precedes_snapshot = !is_first_record;
                     }
-                    if is_shared || self.snapshots.len() > 1 {
+                    if is_shared || self.may_have_several_tables(namesake) {
                         self.replacement = None;
                         findings.faults.extend((begins_snapshot && is_known).then(|| ((index, at), cannot_replace())));
                     } else if let Some((key, version)) = key.zip(facts.version) {
@@ -161,6 +166,16 @@ impl EventHistory {
         findings
     }
 
+    /// Reads a stored history, which earlier releases lack.
+    pub(super) fn decode(stored: Option<&str>) -> serde_json::Result<Self> {
+        stored.map_or_else(|| Ok(Self { has_unknown_past: true, ..Self::default() }), serde_json::from_str)
+    }
+
+    /// Whether the topic may have had events of more than one upstream table. It has not if it is named for the only one.
+    fn may_have_several_tables(&self, namesake: Option<u32>) -> bool {
+        self.snapshots.len() > 1 || self.has_unknown_past && self.snapshots.keys().next().copied() != namesake
+    }
+
     /// Whether a snapshot has been read from its beginning to its end, and has yet to replace the table's rows.
     pub(super) fn has_ended_snapshot(&self) -> bool {
         self.replacement.as_ref().is_some_and(|replacement| replacement.has_first && replacement.has_last)
@@ -198,4 +213,19 @@ fn cannot_replace() -> Error {
     let message = "Debezium has taken another snapshot, and the rows that it lacks cannot be told from those of the \
         table's other sources or upstream tables; give each of those a table of its own";
     Error::new(Code::NotSupported, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_routed_topic_that_an_earlier_release_has_read_may_have_several_tables() {
+        let own = table_named_by("eu.erp.public.orders");
+        for (stored, expected) in [(None, [false, true]), (Some("{}"), [false, false])] {
+            let mut history = EventHistory::decode(stored).unwrap();
+            history.snapshots.insert(own.unwrap(), None);
+            assert_eq!([own, table_named_by("orders")].map(|it| history.may_have_several_tables(it)), expected);
+        }
+    }
 }

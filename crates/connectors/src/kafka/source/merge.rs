@@ -42,6 +42,9 @@ struct MergedPartition {
     end: i64,
     /// The records before this offset had been written when that sample was asked for.
     covered: i64,
+    /// What `covered` and `end` were in the oldest sample whose records have not all been given.
+    overdue: i64,
+    rivals_end: i64,
 }
 
 impl PartitionMerge {
@@ -82,12 +85,17 @@ impl PartitionMerge {
 
     /// Takes the `ends` of all partitions, which were asked for after the last record was pushed.
     pub(super) fn sample(&mut self, ends: &[i64]) {
+        let has_overdue = self.fronts().any(|record| self.is_overdue(record));
         for (index, &end) in ends.iter().enumerate() {
             if index == self.0.len() {
                 self.0.push(MergedPartition { first_end: end, ..MergedPartition::default() });
             }
             let partition = &mut self.0[index];
             partition.covered = std::mem::replace(&mut partition.end, end).max(partition.reached);
+            if !has_overdue {
+                partition.overdue = partition.covered;
+                partition.rivals_end = end;
+            }
         }
     }
 
@@ -121,7 +129,18 @@ impl PartitionMerge {
     }
 
     fn earliest(&self) -> Option<&PolledRecord<'static>> {
-        self.0.iter().filter_map(|partition| partition.waiting.front()).min_by_key(|record| record.timestamp_ms)
+        // A record that is dated in the future need not wait for those that are known to have been written after it.
+        let rivals = self.fronts().filter(|record| record.digest.0 < self.0[record.partition].rivals_end);
+        let overdue = rivals.min_by_key(|record| record.timestamp_ms).filter(|record| self.is_overdue(record));
+        overdue.or_else(|| self.fronts().min_by_key(|record| record.timestamp_ms))
+    }
+
+    fn fronts(&self) -> impl Iterator<Item = &PolledRecord<'static>> {
+        self.0.iter().filter_map(|partition| partition.waiting.front())
+    }
+
+    fn is_overdue(&self, record: &PolledRecord<'_>) -> bool {
+        record.digest.0 < self.0[record.partition].overdue
     }
 
     fn partition(&mut self, index: usize) -> &mut MergedPartition {
@@ -133,5 +152,30 @@ impl PartitionMerge {
 impl PolledRecord<'_> {
     fn bytes(&self) -> usize {
         size_of::<Self>() + self.parts.iter().flatten().map(|part| part.len()).sum::<usize>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_that_is_dated_in_the_future_waits_only_for_those_that_may_be_older() {
+        let record = |partition, offset: i64, timestamp_ms| PolledRecord {
+            partition,
+            digest: serde_json::from_value(serde_json::json!([offset, 0])).unwrap(),
+            timestamp_ms,
+            parts: [None, None],
+            context: RecordContext::default(),
+        };
+        let mut merge = PartitionMerge::default();
+        merge.push(record(0, 0, i64::MAX));
+        let mut given = Vec::new();
+        for offset in 0..4 {
+            merge.push(record(1, offset, offset));
+            merge.sample(&[1, offset + 1]);
+            given.extend(merge.pop().map(|record| record.partition));
+        }
+        assert_eq!(given, [1, 0, 1, 1]);
     }
 }

@@ -142,8 +142,14 @@ pub(crate) async fn run(
                 if inflow.envelope == Envelope::Debezium {
                     let table = tables.rows.clone();
                     let is_shared = has_several_sources(&context.writer.latest().catalog, &table);
+                    let topic = source.resource.clone();
                     let follow = move || {
-                        (offsets.history.follow(&batches, &mut memory, &table, is_shared), offsets, batches, memory)
+                        (
+                            offsets.history.follow(&batches, &mut memory, &table, is_shared, &topic),
+                            offsets,
+                            batches,
+                            memory,
+                        )
                     };
                     (findings, offsets, batches, memory) = offload(follow).await?;
                     findings.outdated.iter().for_each(|&(batch, at)| batches[batch].mark_outdated(at));

@@ -57,7 +57,7 @@ impl Offsets {
             caught_up_at: CommitTime(lines.next().unwrap_or("0").parse().expect(IS_VALID)),
             added_at: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
             compacted_before: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
-            history: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
+            history: EventHistory::decode(lines.next()).expect(IS_VALID),
         })
     }
 
