@@ -219,3 +219,5 @@ A model that wrote none of the edits read them, and did not run these tests. Ano
 | The rules of 0.1.0 that lost quotes are now expected to be corrected. | Yes. The refusals and their cures moved to a test with another backup. |
 | `drivers/producer.py` and `producer.mjs` expect `already_applied` after a lost attempt. | Yes. They are as strict or stricter. |
 | `writes/expiry.rs` dropped `rows_that_expire_in_a_stream_can_be_changed`. | It is stricter on safety, but **that test had five cases that had to commit**. `api/steady_expiry.rs` now covers single statements and scripts. |
+
+After that reading, the test of 2 GiB in a column got back its second load and the number of its first refused row.

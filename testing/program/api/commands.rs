@@ -315,8 +315,13 @@ fn parquet_with_two_gibibytes(wide: Range<i32>) -> Vec<u8> {
 async fn parquet_files_with_two_gibibytes_in_a_column_are_loaded_once() {
     for wide in [10..210, 25_010..25_210] {
         let engine = Engine::with(SCHEMA).await;
-        let report = load(&engine, "t.parquet", parquet_with_two_gibibytes(wide), &["--skip-bad-rows"]).await;
+        let first_refusal = format!("row {}: ", wide.start + 1);
+        let file = parquet_with_two_gibibytes(wide);
+        let report = load(&engine, "t.parquet", &file, &["--skip-bad-rows"]).await;
+        assert!(report.contains(&first_refusal), "{report}");
         assert!(report.contains("\n40,800 rows loaded, 0 loaded before, 200 refused\n"), "{report}");
+        let report = load(&engine, "t.parquet", &file, &["--skip-bad-rows", "--skip-copies"]).await;
+        assert!(report.contains("0 rows loaded, 40,800 loaded before"), "{report}");
         assert!(engine.get("/v1/views/totals").await.text.contains("[[40800,40800]]"));
     }
 }

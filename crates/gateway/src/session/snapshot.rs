@@ -10,10 +10,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Item, View};
-use deltaflow_cluster::RowSet;
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Reading;
-use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, ViewId};
 use deltaflow_sql::{SelectSource, Statement};
 use foldhash::HashMap;
 
@@ -124,11 +123,16 @@ impl SqlSession {
         let view = self.view(id);
         let content = self.gateway.view_content(self.transaction.head(), &view, self.freshness(), Some(time));
         let rows = self.interruptible(content).await?.rows;
-        let is_small = |rows: &RowSet| rows.chunk().diffs().iter().sum::<i64>() <= MAX_ROWS;
-        if rows.is_large() || rows.value_bytes() > MAX_VALUE_BYTES || !is_small(&rows) {
+        if rows.value_bytes() > MAX_VALUE_BYTES {
             return Err(changed());
         }
-        Ok(constant_of(view.relation.types().to_vec(), rows.chunk()))
+        let gather = move || {
+            let pieces = Vec::from_iter(rows.stream());
+            let rows = if pieces.is_empty() { rows.chunk().filter(|_| false) } else { Chunk::concat(&pieces) };
+            let is_small = rows.diffs().iter().sum::<i64>() <= MAX_ROWS;
+            is_small.then(|| constant_of(view.relation.types().to_vec(), &rows)).ok_or_else(changed)
+        };
+        self.gateway.interpret(&self.caller, gather).await
     }
 }
 

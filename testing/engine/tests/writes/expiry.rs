@@ -205,3 +205,19 @@ fn a_tables_own_filter_does_not_fail_on_an_expiring_row_that_a_join_excludes() {
     assert_eq!(depot.run("DELETE FROM u WHERE k IN (SELECT k FROM t WHERE 10 / n = 2) RETURNING k")[0], "2");
     depot.run("COMMIT");
 }
+
+#[test]
+fn a_repeatable_read_of_a_view_of_the_clock_stays_the_same_for_tens_of_thousands_of_rows() {
+    let mut depot = Depot::with(SPARSE);
+    depot
+        .run("CREATE TABLE offers AS SELECT k, now() + k * interval '10 ms' AS until FROM generate_series(1, 40000) k");
+    depot.run("CREATE MATERIALIZED VIEW valid AS SELECT k FROM offers WHERE until > now()");
+    depot.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    let first = depot.run("SELECT count(*) FROM valid");
+    depot.clock.set(NOON.saturating_add(Duration::from_secs(20)));
+    let began = Instant::now();
+    while ask(&mut depot.other, "SELECT now() >= '2030-01-01 12:00:20'").unwrap()[0] != "t" {
+        assert!(began.elapsed() < Duration::from_mins(1));
+    }
+    assert_eq!(depot.run("SELECT count(*) FROM valid"), first);
+}
