@@ -639,6 +639,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [public-17](bug-public-17-ntile-of-a-parameter.md): `ntile($1)` was said to be zero
 - [tools-02](bug-tools-02-backup-from-the-future.md): A restore took a backup from a wrong clock for the latest
 - [tools-04](bug-tools-04-stale-ticks-sweep-later-files.md): `serve` started on stale ticks, and answered without acknowledged rows
+- [tools-05](bug-tools-05-catalog-queries-too-complex.md): Tools' queries of the catalog were refused as too complex
 - [user-01](bug-user-01-a-year-is-360-days.md): A retention of a year lasted 360 days
 - [user-03](bug-user-03-names-in-a-schema.md): The catalog misnamed the indexes and enums of a schema
 - [user-04](bug-user-04-old-rows-dropped-in-silence.md): Old rows were confirmed and dropped, even without a retention

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{Graph, JoinType, Node, NodeId, Operator, Relation};
 use deltaflow_model::{Code, CommitTime, Error, Field, Result, Table, TableId, Type, ViewId};
-use deltaflow_scalar::Expr;
+use deltaflow_scalar::{Expr, work};
 
 use crate::Planner;
+use crate::lower::carries_errors;
 use crate::prepare::prepare;
 
 /// The maximum number of `UNION ALL` branches once all shared inputs are expanded. A worker passes each branch's rows
@@ -24,6 +25,9 @@ const MAX_EXPRESSION_HEIGHT: usize = 600;
 /// The maximum depth of a relation, in operators. The binder allows 200, and a transaction that reads its own changes
 /// adds more below those.
 const MAX_RELATION_HEIGHT: usize = 300;
+/// The further budget of a query whose errors travel with their rows. That adds columns and operators for which its text
+/// does not pay. See `journal/bugs/bug-tools-05-catalog-queries-too-complex.md`.
+const CARRYING_UNITS: usize = 120_000_000;
 
 /// Refuses a query that is too costly to plan. `now` is `None` for a materialized view, and the approximate time of
 /// execution for an ad-hoc query.
@@ -35,6 +39,9 @@ pub fn check_cost(catalog: &Catalog, relation: &Relation, now: Option<CommitTime
     // In an ad-hoc query, `now()` is a constant if the cluster has one shard and advances if it has several. Try both.
     let moving = prepare(&relation, None);
     let fixed = now.map(|_| prepare(&relation, now)).filter(|fixed| *fixed != moving);
+    if carries_errors(&moving) {
+        work::grant(CARRYING_UNITS);
+    }
     let planner = Planner::default();
     for prepared in fixed.into_iter().chain([moving]) {
         let (graph, _) = planner.plan_unshared(prepared);

@@ -23,6 +23,8 @@ const BINDING_UNITS_PER_BYTE: usize = 600;
 /// The part of that budget which a statement has under any meter. It is enough to copy each value a few times.
 const UNMETERED_UNITS_PER_TOKEN: usize = 1_200;
 const UNMETERED_UNITS_PER_BYTE: usize = 16;
+/// The further budget for planning a query of the system catalog.
+const SYSTEM_CATALOG_UNITS: usize = 120_000_000;
 
 /// Runs `parse` within the budget for a script whose tokens cost `pass_units` to read once.
 pub(crate) fn for_parsing<T>(pass_units: usize, parse: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -39,6 +41,11 @@ pub(crate) fn for_binding<T>(tokens: usize, text_bytes: usize, bind: impl FnOnce
     let most = meter::room_bytes().map_or(usize::MAX, |room_bytes| unmetered.saturating_add(room_bytes));
     work::within(BINDING_BASE_UNITS + most.min(BINDING_UNITS_PER_BYTE * text_bytes), bind)
         .unwrap_or_else(|| Err(too_complex("Planning it and computing its constants would take too long.")))
+}
+
+/// Extends the budget for the system catalog, whose views, functions and rows become part of a statement that reads it.
+pub(crate) fn add_system_catalog() {
+    work::grant(SYSTEM_CATALOG_UNITS);
 }
 
 /// Extends the budget for binding by the text of `view` and of the plain views under it, which become part of the

@@ -58,6 +58,9 @@ impl Parsed {
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
             let (mut statement, mentions, reads_catalog) = syntax.bind(settings, catalog, parameters, invocation)?;
+            if reads_catalog {
+                crate::budget::add_system_catalog();
+            }
             let fixes_now = invocation.fixes_now || matches!(statement, Statement::Write(_));
             match &mut statement {
                 Statement::Select { source: SelectSource::Query { relation, .. }, .. }

@@ -72,6 +72,11 @@ pub(crate) struct Lowered {
     shared_expressions: HashMap<NodeId, NodeId>,
 }
 
+/// Whether the plan of a prepared relation has hidden columns for errors that travel with their rows.
+pub(crate) fn carries_errors(relation: &Relation) -> bool {
+    carried::carry_errors(relation) != *relation
+}
+
 /// Plans a relation that has been [prepared](crate::prepare).
 pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
     let relation = join::regroup_joins(&rewrite::forgive_compared_values(relation));

@@ -1,7 +1,9 @@
 //! Plans grow with the text of a query, even where a naive planner's would grow exponentially.
 
 use deltaflow_ir::Node;
+use deltaflow_model::CommitTime;
 use deltaflow_plan::Planner;
+use deltaflow_sql::parse;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -43,6 +45,40 @@ fn a_long_chain_of_outer_joins() {
     let joins = (1..=30).map(|at| format!("LEFT JOIN t t{at} ON t{at}.a = t{}.b", at - 1)).join(" ");
     let database = Database::with(&format!("{TABLE} CREATE MATERIALIZED VIEW v AS SELECT t30.b FROM t t0 {joins}"));
     assert!(database.nodes() < 500, "{} nodes", database.nodes());
+}
+
+/// This is how pgcli lists the columns of foreign keys.
+#[test]
+fn two_ordered_arrays_that_are_unnested_side_by_side_are_planned() {
+    let names = |key: &str, table: &str| {
+        format!(
+            "unnest((SELECT array_agg(attname ORDER BY i)
+             FROM (SELECT unnest({key}) AS attnum, generate_subscripts({key}, 1) AS i) x
+             JOIN pg_attribute a USING (attnum) WHERE a.attrelid = k.{table}))"
+        )
+    };
+    let query = format!(
+        "SELECT ps.nspname, p.relname, {}, cs.nspname, c.relname, {} FROM pg_constraint k
+         JOIN pg_class p ON p.oid = k.confrelid JOIN pg_namespace ps ON ps.oid = p.relnamespace
+         JOIN pg_class c ON c.oid = k.conrelid JOIN pg_namespace cs ON cs.oid = c.relnamespace WHERE k.contype = 'f'",
+        names("confkey", "confrelid"),
+        names("conkey", "conrelid"),
+    );
+    parse(&query).unwrap()[0].bind(&Database::with(TABLE).catalog, &[], CommitTime(0)).unwrap();
+}
+
+/// This is how TypeORM lists the columns of a table.
+#[test]
+fn a_query_that_calls_many_functions_of_the_system_catalog_is_planned() {
+    let table = |at| format!("CREATE TABLE t{at} (a int PRIMARY KEY, b text, c numeric(5, 2), d varchar(4));");
+    let database = Database::with(&(0..6).map(table).join(""));
+    let query = "SELECT c.*, format_type(a.atttypid, a.atttypmod), (udt_schema || '.' || udt_name)::regtype::text,
+            col_description((quote_ident(table_schema) || '.' || quote_ident(table_name))::regclass::oid, ordinal_position)
+        FROM information_schema.columns c LEFT JOIN pg_attribute a ON a.attname = column_name AND a.attrelid = (
+            SELECT r.oid FROM pg_class r LEFT JOIN pg_namespace s ON s.oid = r.relnamespace
+            WHERE r.relname = table_name AND s.nspname = table_schema)
+        WHERE table_schema = 'public' AND table_name = 't0'";
+    parse(query).unwrap()[0].bind(&database.catalog, &[], CommitTime(0)).unwrap();
 }
 
 #[test]
