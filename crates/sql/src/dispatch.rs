@@ -59,7 +59,7 @@ impl Parsed {
         self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
             let (mut statement, mentions, reads_catalog) = syntax.bind(settings, catalog, parameters, invocation)?;
             if reads_catalog {
-                crate::budget::add_system_catalog();
+                budget::add_system_catalog();
             }
             let fixes_now = invocation.fixes_now || matches!(statement, Statement::Write(_));
             match &mut statement {
