@@ -7,7 +7,7 @@
 **Cause.** The budget for planning, 60 million units and a little for each byte of text, did not pay for two things that the engine adds to a query.
 - [Errors that travel with their rows](../errors-that-travel-with-their-rows.md). Lowering pgcli's query takes 32 to 48 million units without them, and 64 to 128 million with them.
 - The system catalog's views, functions and rows. No error travels in TypeORM's query, whose cost grows with the catalog. We did not find which change since d3a58c7e took it over the limit.
-  That release refused it too with 13 tables of four columns. It now passes with 40, and a catalog that is large enough still has it refused.
+  That release refused it too with 13 tables of four columns. It now passes with 100, and is still refused with 200.
 
 **Fix.** Each of the two adds 120 million units to the budget. So a statement that has both may plan for five times as long before it is refused. This was not timed.
 
