@@ -247,7 +247,7 @@ impl StraySearch {
 
 /// The column of the operator's input that decides which rows have a value in its output `column`. Dropping the input
 /// rows with some value there affects only the output rows with that value.
-fn source_of(operator: &Operator, column: usize) -> Option<usize> {
+pub(super) fn source_of(operator: &Operator, column: usize) -> Option<usize> {
     let is_copied = match operator {
         Operator::Aggregate { keys, .. } => return keys.get(column).copied(),
         Operator::Top { window, .. } | Operator::Number { window, .. } => window.group.contains(&column),

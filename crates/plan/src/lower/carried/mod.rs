@@ -23,6 +23,7 @@
 
 mod grouping;
 mod joins;
+mod padding;
 mod rows;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -43,6 +44,14 @@ type InPlace = BTreeSet<usize>;
 
 /// Returns a relation with the same rows, whose errors are raised as late as they can be.
 pub(super) fn carry_errors(relation: &Relation) -> Relation {
+    // A query in which no error travels keeps its plan.
+    if with_late_errors(relation) == *relation {
+        return relation.clone();
+    }
+    with_late_errors(&padding::without_rejected_padding(relation))
+}
+
+fn with_late_errors(relation: &Relation) -> Relation {
     let mut carrier = ErrorCarrier::default();
     for part in relation.parts() {
         let is_below = part.operator().inputs().into_iter().any(|input| carrier.fallible.contains(input));
