@@ -717,3 +717,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [windows-01](bug-windows-01-order-of-a-sinks-writes.md): A sink failed on valid changes to a table that a foreign key refers to
 - [windows-02](bug-windows-02-upgrade-deletes-delivered-windows.md): The upgrade deleted final windows that a sink had kept
 - [windows-03](bug-windows-03-new-sink-of-sessions-stops.md): A sink of final sessions that is created again stops needlessly
+- [query-04](bug-query-04-where-no-longer-guards-a-left-join.md): `WHERE` no longer guarded an outer join's condition
+- [query-05](bug-query-05-grouped-extract-is-not-found.md): A grouped `extract` is not found beneath a cast
