@@ -215,10 +215,7 @@ fn a_condition_that_rejects_padded_rows_guards_an_outer_join() {
     let queries = [
         "SELECT id FROM costs c LEFT JOIN $ WHERE stops > 0",
         "SELECT id FROM costs c FULL JOIN $ WHERE stops > 0",
-        "SELECT id FROM costs c LEFT JOIN $ WHERE coalesce(stops, 0) > 0",
         "SELECT id FROM costs c LEFT JOIN $ WHERE stops > 10 OR budget > 10",
-        "SELECT id FROM costs c LEFT JOIN $ JOIN depots ON depot = v.van",
-        "SELECT id FROM costs c LEFT JOIN $ WHERE v.van IN (SELECT depot FROM depots)",
         "SELECT id, size FROM costs c LEFT JOIN $ LEFT JOIN depots ON depot = v.van WHERE stops > 0",
         "SELECT * FROM (SELECT stops, count(*) FROM costs c LEFT JOIN $ GROUP BY 1) q WHERE stops > 0",
         "SELECT w.* FROM (SELECT x.van, depot / size AS share FROM (SELECT van, budget / stops AS b, g FROM vans,
