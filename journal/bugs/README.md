@@ -719,3 +719,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [windows-03](bug-windows-03-new-sink-of-sessions-stops.md): A sink of final sessions that is created again stops needlessly
 - [query-04](bug-query-04-where-no-longer-guards-a-left-join.md): `WHERE` no longer guarded an outer join's condition
 - [query-05](bug-query-05-grouped-extract-is-not-found.md): A grouped `extract` is not found beneath a cast
+- [ci-01](bug-ci-01-dropped-source-leaves-its-slot.md): A source that was dropped just after its first snapshot left its slot behind

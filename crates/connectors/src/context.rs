@@ -1,10 +1,10 @@
 //! What a connector needs from the node that runs it.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
-use deltaflow_catalog::{Catalog, Item};
+use deltaflow_catalog::{Catalog, Connector, Item};
 use deltaflow_cluster::Replicas;
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result, Table};
@@ -18,6 +18,8 @@ pub struct ConnectorContext {
     pub replicas: Replicas,
     /// The node's counts of input rows, to which sources add their own.
     pub rows: Arc<RowCounters>,
+    /// The sources whose slots this node has named. One may be dropped before the catalog is next looked at.
+    pub slot_owners: Arc<Mutex<Vec<Arc<Connector>>>>,
 }
 
 /// Counts the input rows that a node has handled since it started, for its metrics.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Connector, Flow};
 use deltaflow_model::Result;
+use itertools::Itertools;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -40,7 +41,10 @@ async fn follow_catalog(context: ConnectorContext, address: String) -> Infallibl
         let catalog = context.writer.latest().catalog;
         tasks.retain(|name, (connector, _)| catalog.connector(name).is_some_and(|it| it.has_settings_of(connector)));
         // Release what dropped connectors hold in other systems. Every gateway tries, since any of them may be down.
-        for dropped in known.iter().filter(|known| catalog.connectors().all(|connector| connector.id != known.id)) {
+        let is_dropped = |known: &Connector| catalog.connectors().all(|connector| connector.id != known.id);
+        let owners = || context.slot_owners.lock().expect("nothing panics under this lock");
+        let with_slots = Vec::from_iter(owners().extract_if(.., |owner| is_dropped(owner)));
+        for dropped in with_slots.iter().chain(&known).filter(|it| is_dropped(it)).unique_by(|it| it.id) {
             tokio::spawn(postgres::source::release_slot(dropped.clone()));
         }
         known = catalog.connectors().cloned().collect();

@@ -22,6 +22,7 @@ impl Gateway {
     async fn serve_all(self, http: Listener, postgres: Listener) -> Infallible {
         let address = http.address().map(|address| address.to_string()).unwrap_or_default();
         let context = ConnectorContext {
+            slot_owners: Default::default(),
             writer: self.writer.clone(),
             replicas: self.replicas.clone(),
             rows: self.counters.rows.clone(),

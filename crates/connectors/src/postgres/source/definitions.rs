@@ -81,6 +81,8 @@ impl PostgresSource<'_> {
                 self.swapping(&draft.catalog, inflow, state)?;
             }
             if let Some(position) = draft.commit(self.context).await? {
+                let named = position.catalog.connector(&self.connector.name).filter(|_| inflow.state.slot.is_none());
+                self.context.slot_owners.lock().expect("nothing panics under this lock").extend(named.cloned());
                 return Ok(position);
             }
         }
