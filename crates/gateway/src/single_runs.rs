@@ -1,7 +1,7 @@
 //! Refuses a second run of a script that has an identity. A browser sends a request again if its connection closes.
 //!
-//! Invariant: of the requests with one identity, at most one commits rows, since it first uses up a producer's sequence in
-//! the log. A gateway also refuses at once the identities that it has seen itself, so a script that was stopped stays so.
+//! Invariant: of the requests with one identity, at most one runs a statement that writes, since it first uses up a producer's
+//! sequence in the log. A gateway also refuses at once the identities that it has seen itself, so a script that was stopped stays so.
 
 use std::collections::{HashSet, VecDeque};
 use std::num::NonZeroU64;
@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use deltaflow_log::{BatchFingerprint, Origin};
 use deltaflow_model::{Code, Error, Result};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -19,6 +21,9 @@ use crate::access::Principal;
 const MAX_REMEMBERED: usize = 4096;
 /// How long definitions wait for the log to take an identity. Dropping a view may be what ends an overload.
 const DEFINITIONS_WAIT: Duration = Duration::from_secs(2);
+
+/// The log's answer to a run that has asked for its identity.
+pub(crate) type RunClaim = Shared<BoxFuture<'static, Result<()>>>;
 
 /// The hashes of the identities that this gateway has seen last, as a set and in order.
 #[derive(Default)]
@@ -44,15 +49,25 @@ impl Gateway {
         Ok(Origin { producer, sequence, digest: 0, note: None })
     }
 
-    /// Records in the log that the run with this `origin` is about to commit, and fails if another has done so.
-    pub(crate) async fn claim_run(&self, origin: Origin, has_rows: bool) -> Result<()> {
-        let mark = self.writer.mark(None, origin, BatchFingerprint { content: [0; 16], table_name: NonZeroU64::MIN });
-        let outcome = if has_rows { Ok(mark.await) } else { tokio::time::timeout(DEFINITIONS_WAIT, mark).await };
-        match outcome {
-            Ok(Ok(receipt)) if receipt.duplicate => Err(repeated()),
-            Ok(Err(error)) if matches!(error.code, Code::AlreadyApplied | Code::SequenceConflict) => Err(repeated()),
-            Ok(Err(error)) if has_rows => Err(error),
-            _ => Ok(()),
+    /// Records in the log that the run with this `origin` has begun, and fails if another has done so. Unless the run
+    /// `writes` rows, it may begin while the log takes no input. It then gets the claim, to await before it commits any.
+    pub(crate) async fn claim_run(&self, origin: Origin, writes: bool) -> Result<Option<RunClaim>> {
+        let writer = self.writer.clone();
+        let claim = async move {
+            match writer.mark(None, origin, BatchFingerprint { content: [0; 16], table_name: NonZeroU64::MIN }).await {
+                Ok(receipt) if receipt.duplicate => Err(repeated()),
+                Err(error) if matches!(error.code, Code::AlreadyApplied | Code::SequenceConflict) => Err(repeated()),
+                outcome => outcome.map(drop),
+            }
+        };
+        if writes {
+            return claim.await.map(|()| None);
+        }
+        let claim = claim.boxed().shared();
+        match tokio::time::timeout(DEFINITIONS_WAIT, claim.clone()).await {
+            Ok(Ok(())) => Ok(None),
+            Ok(Err(error)) if error.code == Code::AlreadyApplied => Err(error),
+            _ => Ok(Some(claim)),
         }
     }
 }

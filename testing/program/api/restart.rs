@@ -118,9 +118,22 @@ async fn a_script_with_an_identity_commits_once_although_its_gateway_forgets_it(
 #[tokio::test]
 async fn a_script_with_an_identity_that_has_committed_nothing_is_not_run_again() {
     let data = TempDir::new().unwrap();
-    let (_child, client) = serve(data.path()).await;
-    let run = || send(client.request(reqwest::Method::POST, "/v1/sql?once=tab-1").body("INSERT INTO t VALUES (1)"));
-    run().await.fails(400, "undefined_table");
+    let run = |client: &Client, number: usize| {
+        let script = ["INSERT INTO t VALUES (2)", "TRUNCATE t", "DELETE FROM t WHERE n = 1"][number];
+        send(client.request(reqwest::Method::POST, &format!("/v1/sql?once=tab-{number}")).body(script))
+    };
+    let (mut child, client) = serve(data.path()).await;
+    run(&client, 0).await.fails(400, "undefined_table");
+    run(&client, 1).await.fails(400, "undefined_table");
     client.sql("CREATE TABLE t (n int)").await.expect(200);
-    run().await.fails(409, "already_applied");
+    run(&client, 0).await.fails(409, "already_applied");
+    run(&client, 2).await.expect(200);
+    client.sql("INSERT INTO t VALUES (1)").await.expect(200);
+    child.kill().await.unwrap();
+
+    let (_child, client) = serve(data.path()).await;
+    for number in 0..3 {
+        run(&client, number).await.fails(409, "already_applied");
+    }
+    assert_eq!(client.rows("TABLE t").await, json!([[1]]));
 }

@@ -6,6 +6,7 @@ use axum::Extension;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
 use deltaflow_codec::json::Bigints;
+use deltaflow_log::Origin;
 use deltaflow_model::{Chunk, Code, Error, Result};
 use serde::Deserialize;
 
@@ -54,13 +55,17 @@ pub(super) async fn run(
     }
     let run = options.once.map(|identity| gateway.begin_run(&caller, &identity)).transpose()?;
     let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);
-    session.unclaimed_run = run;
-    let response = respond(script, &mut session, options.bigint).await;
+    let response = respond(script, run, &mut session, options.bigint).await;
     response.map_err(|failure| failure.after(session.committed))
 }
 
-async fn respond(script: String, session: &mut SqlSession, bigints: Bigints) -> Result<Response, HttpFailure> {
-    let answer = run_script(script, session).await.map_err(HttpFailure::of_statement)?;
+async fn respond(
+    script: String,
+    run: Option<Origin>,
+    session: &mut SqlSession,
+    bigints: Bigints,
+) -> Result<Response, HttpFailure> {
+    let answer = run_script(script, run, session).await.map_err(HttpFailure::of_statement)?;
     let notices = (!session.notices.is_empty()).then(|| ("notices", serde_json::json!(session.notices)));
     let committed = (!session.committed.is_empty()).then(|| ("committed", serde_json::json!(session.committed)));
     // The script has one answer, so a refusal would also hide the commits of its earlier statements.
@@ -69,13 +74,16 @@ async fn respond(script: String, session: &mut SqlSession, bigints: Bigints) -> 
     Ok(answer::respond(answer, [notices, committed].into_iter().flatten(), bigints, (None, room)).await?)
 }
 
-async fn run_script(script: String, session: &mut SqlSession) -> Result<Answer> {
+async fn run_script(script: String, run: Option<Origin>, session: &mut SqlSession) -> Result<Answer> {
     let calls = session.parse(script).await?;
     let Some((last, earlier)) = calls.split_last() else {
         return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));
     };
     if calls.iter().any(|call| call.parsed.declared_cursor().is_some()) {
         return Err(no_cursors());
+    }
+    if let Some(origin) = run {
+        session.claim_run(origin, &calls).await?;
     }
     for call in earlier {
         answerable(session.execute_unseen(call).await?)?;

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
-use deltaflow_log::{Position, TICK, TableLease};
+use deltaflow_log::{Origin, Position, TICK, TableLease};
 use deltaflow_model::{Code, Error, Result, Table, TableId};
 use deltaflow_sql::Invocation;
 use futures::FutureExt;
@@ -40,6 +40,15 @@ const STAMP_LEADS: [(f64, u64); 4] = [(1.25, 10), (1.5, 100), (2.0, 500), (3.0, 
 pub(crate) const MAX_RETIMINGS: usize = 3;
 
 impl SqlSession {
+    /// Uses up the [identity](crate::single_runs) of the script with these `calls`, unless it only reads.
+    pub(crate) async fn claim_run(&mut self, origin: Origin, calls: &[StatementCall]) -> Result<()> {
+        if !calls.iter().all(|call| call.parsed.changes_nothing()) {
+            let writes = calls.iter().any(|call| call.parsed.writes() || call.parsed.fills_table());
+            self.pending_claim = self.interruptible(self.gateway.claim_run(origin, writes)).await?;
+        }
+        Ok(())
+    }
+
     /// Commits the transaction, and leaves it empty whether or not that succeeds. If the statements had to run again,
     /// returns the new outcome of the last one, if it has a new one.
     pub(super) async fn commit(&mut self) -> Result<Option<StatementOutcome>> {
@@ -68,8 +77,8 @@ impl SqlSession {
             let rows = self.transaction.changes.writes().iter().map(|(_, _, rows)| rows.len()).sum();
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
-        if let Some(origin) = self.unclaimed_run.take_if(|_| !self.transaction.is_empty()) {
-            self.interruptible(self.gateway.claim_run(origin, !self.transaction.changes.is_empty())).await?;
+        if let Some(claim) = self.pending_claim.clone().filter(|_| !self.transaction.changes.is_empty()) {
+            self.interruptible(claim).await?;
         }
         let mut last = self.backfill_shadow_views().await?;
         self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::View;
-use deltaflow_log::{Origin, Position};
+use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result, Value, ViewId};
 use deltaflow_sql::{CopyIn, CursorCommand, Resuming, Settings, Spelling};
 use serde::Serialize;
@@ -18,6 +18,7 @@ use crate::follow::ReaderRoom;
 use crate::live::QueryText;
 use crate::operations::SessionActivity;
 use crate::read::{Answer, Freshness};
+use crate::single_runs::RunClaim;
 
 /// One client's SQL session: its open transaction, its settings and its savepoints.
 pub(crate) struct SqlSession {
@@ -45,8 +46,8 @@ pub(crate) struct SqlSession {
     pub(super) room_for_answer: Option<ReaderRoom>,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
-    /// The [identity](crate::single_runs) of the script, if it has one and has committed nothing yet.
-    pub(crate) unclaimed_run: Option<Origin>,
+    /// The claim to the script's [identity](crate::single_runs), if the log has yet to grant it.
+    pub(super) pending_claim: Option<RunClaim>,
     /// The session's entry in the gateway's list, through which its statements are shown and cancelled.
     pub activity: Arc<SessionActivity>,
 }
@@ -138,7 +139,7 @@ impl SqlSession {
             has_ever_committed: false,
             committed: CommittedWork::default(),
             notices: Vec::new(),
-            unclaimed_run: None,
+            pending_claim: None,
             activity,
         }
     }

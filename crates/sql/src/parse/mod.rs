@@ -247,6 +247,14 @@ impl Parsed {
             && !self.writes()
     }
 
+    /// Whether the statement is known to change neither rows nor definitions.
+    pub fn changes_nothing(&self) -> bool {
+        use Syntax::*;
+        self.is_query()
+            || matches!(self.syntax, ExplainQuery { .. } | ExplainView { .. } | Verify(_) | Session(_) | Operate(_))
+            || matches!(self.syntax, List(_) | ListConnectors(_) | ListBackfills)
+    }
+
     /// Whether the statement binds to a [`Statement::Write`](crate::Statement::Write).
     pub fn writes(&self) -> bool {
         use ast::{SetExpr, Statement::*};
