@@ -138,10 +138,13 @@ impl Mirror {
         stream::iter(workers).map(ask).buffered(STATS_AT_ONCE).filter_map(std::future::ready).collect().await
     }
 
-    /// The sketches of `tables` from those workers of the first few leaf shards that answer in time.
-    pub(crate) async fn sketches(&self, tables: Vec<TableId>, at_least: CommitTime) -> Vec<TableSketch> {
-        /// Rows are dealt to shards by a hash, so this many shards are a fair sample, however large the cluster is.
-        const SAMPLED_SHARDS: usize = 4;
+    /// The sketches of `tables` from those workers of the first `max_shards` leaf shards that answer in time.
+    pub(crate) async fn sketches(
+        &self,
+        tables: Vec<TableId>,
+        at_least: CommitTime,
+        max_shards: usize,
+    ) -> Vec<TableSketch> {
         let topology = self.topology.borrow().clone();
         let request = &WorkerRequest::Sketches { tables, at_least };
         let ask = |worker: &WorkerAddress| {
@@ -153,7 +156,7 @@ impl Mirror {
                 }
             }
         };
-        let shards = 0..self.sharding.leaves.min(SAMPLED_SHARDS);
+        let shards = 0..self.sharding.leaves.min(max_shards);
         let asked: FuturesUnordered<_> = shards.flat_map(|shard| topology.shard(shard)).map(ask).collect();
         asked.concat().await
     }

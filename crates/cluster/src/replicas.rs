@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::{RowStore, statistics_of};
+use deltaflow_dataflow::{RowStore, TableSketch, have_kept_rows, statistics_of};
 use deltaflow_ir::{Relation, Sharding, Statistics};
 use deltaflow_log::Writer;
 use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
@@ -180,11 +180,33 @@ impl Replicas {
     /// Measures `tables`, if possible as of the tick `at_least` or later. It takes half a second at most, and leaves
     /// out the tables about which no worker has answered by then.
     pub async fn statistics(&self, tables: Vec<TableId>, at_least: CommitTime) -> Statistics {
-        statistics_of(match &*self.location {
+        /// Rows are dealt to shards by a hash, so this many shards are a fair sample, however large the cluster is.
+        const SAMPLED_SHARDS: usize = 4;
+        statistics_of(self.sketches(&tables, at_least, SAMPLED_SHARDS).await)
+    }
+
+    /// Whether the workers know that no row of these `tables` has expired after `from` and by `through`. A replica must
+    /// have reached that time already.
+    pub async fn have_kept_rows(&self, tables: &[TableId], from: CommitTime, through: CommitTime) -> bool {
+        /// A worker that is busy may miss one request, or have yet to reach a table that the read did not need.
+        const MAX_REQUESTS: usize = 20;
+        for _ in 0..MAX_REQUESTS {
+            if let Some(have_kept) =
+                have_kept_rows(&self.sketches(tables, through, usize::MAX).await, tables, from, through)
+            {
+                return have_kept;
+            }
+            tokio::time::sleep(deltaflow_log::TICK).await;
+        }
+        false
+    }
+
+    async fn sketches(&self, tables: &[TableId], at_least: CommitTime, max_shards: usize) -> Vec<TableSketch> {
+        match &*self.location {
             _ if tables.is_empty() => Vec::new(),
-            ReplicaLocation::Local(replica, _) => sketch_tables(&replica.health, &tables, at_least).await,
-            ReplicaLocation::Remote(pools) => pools.serving().sketches(tables, at_least).await,
-        })
+            ReplicaLocation::Local(replica, _) => sketch_tables(&replica.health, tables, at_least).await,
+            ReplicaLocation::Remote(pools) => pools.serving().sketches(tables.to_vec(), at_least, max_shards).await,
+        }
     }
 
     /// Resolves if a local replica stops for good, after which the process should exit. Remote replicas are replaced

@@ -44,7 +44,7 @@ pub use protocol::{
 };
 pub use row_set::{EncodedRows, RowSet, RowSorter, RowStore, RowStream, SortedRun, SortedRunBuilder, SpilledBytes};
 pub use shard_exchange::ExchangeMessage;
-pub use table_sketch::{TableSketch, TableSketches, statistics_of};
+pub use table_sketch::{TableSketch, TableSketches, have_kept_rows, statistics_of};
 
 /// The size that one view's distinct errors may have at any time. A reader sees only the first, so a feed never spills them.
 pub const MAX_ERROR_BYTES: usize = 32 << 20;

@@ -3,9 +3,11 @@
 //! Each worker keeps a [`TableSketch`] of its partition of each table. Distinct values are counted by HyperLogLog, whose
 //! sketches can be merged, so [`statistics_of`] can combine those of any number of workers, shards and replicas.
 //!
-//! Invariant: a sketch takes a bounded amount of memory, is never saved, and has no effect on what the engine reports.
+//! A sketch also says since when no row has expired, which [`have_kept_rows`] tells a transaction.
+//!
+//! Invariant: a sketch takes a bounded amount of memory, is never saved, and has no effect on the rows of any view.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use deltaflow_ir::{Place, Statistics, TableStatistics};
@@ -42,6 +44,8 @@ pub struct TableSketch {
     /// whenever twice as many rows as the partition holds have been inserted, and only two generations are kept.
     current: Generation,
     previous: Option<Generation>,
+    /// No row has expired after the first of these times and by the second.
+    without_expiry: (CommitTime, CommitTime),
 }
 
 /// The part of a table that one worker holds.
@@ -121,6 +125,7 @@ impl TableSketch {
             key: table.key.clone(),
             current: Generation::new(table.fields.len().min(MAX_COLUMNS)),
             previous: None,
+            without_expiry: (now, now),
         };
         for piece in content {
             sketch.record(&piece);
@@ -166,6 +171,54 @@ impl TableSketch {
             add(&mut self.current.keys, &self.key);
         }
     }
+}
+
+/// Takes the rows that have `expired` by `now` into `sketch` as they pass.
+pub(crate) fn record_expiry(
+    sketch: &SharedSketch,
+    now: CommitTime,
+    mut expired: impl Iterator<Item = Chunk> + 'static,
+) -> Box<dyn Iterator<Item = Chunk>> {
+    let sketch = Arc::clone(sketch);
+    sketch.lock().advance_to(now);
+    Box::new(std::iter::from_fn(move || {
+        let piece = expired.next();
+        match &piece {
+            Some(rows) if rows.is_empty() => {}
+            Some(rows) => {
+                let mut sketch = sketch.lock();
+                sketch.record(rows);
+                sketch.without_expiry = (now, now);
+            }
+            None => sketch.lock().without_expiry.1 = now,
+        }
+        piece
+    }))
+}
+
+/// Whether no row of these `tables` has expired after `from` and by `through`. It is false if a worker has lost a row since,
+/// or has started since, and no other speaks for its partition. It is `None` if some partition has yet to be heard from.
+pub fn have_kept_rows(
+    sketches: &[TableSketch],
+    tables: &[TableId],
+    from: CommitTime,
+    through: CommitTime,
+) -> Option<bool> {
+    let has_kept = |&table: &TableId| {
+        let vouches =
+            |it: &&TableSketch| it.table == table && it.without_expiry.0 <= from && it.without_expiry.1 >= through;
+        let partitions = BTreeSet::from_iter(sketches.iter().filter(vouches).map(|it| it.partition));
+        // Replicas of different sizes divide a shard differently, and any one division will do.
+        let is_whole = |it: &&TablePartition| {
+            (0..it.workers).all(|worker| partitions.contains(&TablePartition { worker, ..**it }))
+        };
+        let shards = partitions.iter().filter(is_whole).map(|it| (it.shards, it.shard)).unique();
+        shards.counts_by(|(shards, _)| shards).into_iter().any(|(shards, whole)| shards == whole)
+    };
+    if tables.iter().all(has_kept) {
+        return Some(true);
+    }
+    sketches.iter().any(|it| it.without_expiry.0 > from).then_some(false)
 }
 
 impl Generation {

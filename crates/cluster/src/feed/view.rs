@@ -140,6 +140,12 @@ impl ViewFeed {
         content.map_err(|reason| if reason == RowStore::NO_ROOM { unreadable(reason) } else { self.fail(&reason) })
     }
 
+    /// Whether the view has changed after `from` and by `through`. Fails with [`Code::HistoryGone`] if that is too long ago.
+    pub async fn has_changed(&self, from: CommitTime, through: CommitTime) -> Result<bool> {
+        self.reach(through).await?;
+        self.with_history(from, |history| history.between(from, through).next().is_some())
+    }
+
     /// About the most memory that one reader of the view's content holds at a time.
     pub fn reading_bytes(&self) -> usize {
         let estimate = |history: &History| {

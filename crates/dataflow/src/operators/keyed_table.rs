@@ -15,7 +15,7 @@ use super::keyed_revision::{KeyedChanges, revise_in_batches};
 use super::table::RUN_WEIGHT;
 use super::table::admission::TableAdmission;
 use super::{ByRole, Intake, PhysicalOperator, Pieces, StateRole, first_input};
-use crate::table_sketch::{SharedSketch, TableSketch};
+use crate::table_sketch::{SharedSketch, TableSketch, record_expiry};
 
 #[derive(Clone)]
 pub(super) struct KeyedTableOperator {
@@ -27,10 +27,8 @@ pub(super) struct KeyedTableOperator {
 
 impl PhysicalOperator for KeyedTableOperator {
     fn step(&mut self, now: CommitTime, sent: Vec<Vec<Chunk>>) -> Pieces {
-        self.sketch.lock().advance_to(now);
-        let sketch = Arc::clone(&self.sketch);
         let expired = self.expiry.as_ref().map(|expiry| expiry.expire(now)).into_iter().flatten();
-        let expired = expired.inspect(move |expired| _ = (!expired.is_empty()).then(|| sketch.lock().record(expired)));
+        let expired = record_expiry(&self.sketch, now, expired);
         // The rows that expire go first, so an upsert finds only rows that its changes may retract.
         let Self { table, rows, expiry, sketch } = self.clone();
         let revise = move || {

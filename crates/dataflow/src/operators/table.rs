@@ -27,7 +27,7 @@ use self::admission::{Expiries, TableAdmission};
 use super::schedule;
 use super::{ByRole, Intake, PhysicalOperator, Pieces, StateRole, first_input, one};
 use crate::PIECE_WEIGHT;
-use crate::table_sketch::{SharedSketch, TableSketch};
+use crate::table_sketch::{SharedSketch, TableSketch, record_expiry};
 
 /// The weight of the changes that are applied to a table's rows at once.
 pub(super) const RUN_WEIGHT: usize = 4 * PIECE_WEIGHT;
@@ -105,9 +105,7 @@ impl PhysicalOperator for TableOperator {
             KeylessRows::Lasting(_) => (Box::new(std::iter::empty()), None),
         };
         let admission = TableAdmission::new(&self.table, now, &expiries, &self.sketch);
-        let sketch = Arc::clone(&self.sketch);
-        sketch.lock().advance_to(now);
-        let expired = due.inspect(move |expired| sketch.lock().record(expired));
+        let expired = record_expiry(&self.sketch, now, due);
         let has_deletes = || !self.table.append_only && sent.diffs().iter().any(|&diff| diff < 0);
         let changes = match &self.rows {
             KeylessRows::Expiring(rows, _) | KeylessRows::Lasting(rows) if has_deletes() => add_and_remove(rows, &sent),

@@ -8,15 +8,15 @@
 //! Invariant: before that time, the same rows of each table get past its own filter, so it does not matter what the
 //! queries do with them. See `journal/transactions-beside-expiry.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::Catalog;
 use deltaflow_cluster::Content;
 use deltaflow_ir::{JoinType, Operator, Relation, Window};
-use deltaflow_model::{Chunk, CommitTime, EventTime, Result, Table, TableId, Type};
-use deltaflow_scalar::{Comparison, Expr, work};
+use deltaflow_model::{Chunk, CommitTime, EventTime, Result, Table, TableId, Type, Value};
+use deltaflow_scalar::{Comparison, Expr, Function, work};
 
 use super::state::{Block, SqlSession};
 use crate::lookup::within_planning_limits;
@@ -36,6 +36,8 @@ pub(super) struct ReadDeadlines {
     /// The tables that were read through something that may change at every tick, or `None` for such a thing that matters
     /// whichever tables do.
     clocked: BTreeSet<Option<TableId>>,
+    /// The queries that have read all the rows that they would have at the snapshot, so that `expiries` covers those.
+    whole: HashSet<Relation>,
 }
 
 impl ReadDeadlines {
@@ -52,7 +54,7 @@ impl ReadDeadlines {
     }
 
     /// When the first row expires that is known to have been read from these `tables`.
-    pub(super) fn first_expiry(&self, tables: &[TableId]) -> Option<CommitTime> {
+    fn first_expiry(&self, tables: &[TableId]) -> Option<CommitTime> {
         tables.iter().filter_map(|table| self.expiries.get(table)).min().copied()
     }
 
@@ -63,6 +65,11 @@ impl ReadDeadlines {
         {
             self.note_expiry(table.id, table.expires_at(EventTime(oldest)));
         }
+    }
+
+    /// Notes that `query` has missed no row of the snapshot.
+    pub(super) fn note_whole(&mut self, query: Relation) {
+        self.whole.insert(query);
     }
 
     fn note_expiry(&mut self, table: TableId, time: CommitTime) {
@@ -102,13 +109,38 @@ impl SqlSession {
     /// Notes that `query` is about to scan the tables that it names.
     pub(super) async fn rely_on_scans(&mut self, query: &Relation) -> Result<()> {
         for table in expiring_tables(&self.transaction.head().catalog, query) {
-            let query = query.clone();
-            let id = table.id;
-            let find = move || Ok(within_planning_limits(|| own_filter(&query, id)));
-            let filter = self.gateway.interpret(&self.caller, find).await?;
+            let filter = self.find_own_filter(query, table.id).await?;
             self.rely_on_rows(&table, filter, true).await?;
         }
         Ok(())
+    }
+
+    /// Whether `query` is known to need none of the snapshot's rows of `table` that have expired by `time`.
+    pub(super) async fn outlasts_expiry(&self, query: &Relation, table: &Table, time: CommitTime) -> Result<bool> {
+        let current = self.transaction.head().catalog.table(table.id);
+        let earlier = self.transaction.snapshot.as_ref().and_then(|(_, catalog)| catalog.table(table.id));
+        let Some(table) = current.filter(|_| current == earlier) else { return Ok(false) };
+        let deadlines = &self.transaction.read_set.deadlines;
+        if deadlines.whole.contains(query) && deadlines.first_expiry(&[table.id]).is_none_or(|first| first > time) {
+            return Ok(true);
+        }
+        let (event_time, last) = table.event_time.zip(table.expired_through(time)).expect("the table has a retention");
+        let leaves_them_out = |term: &Expr| {
+            let Expr::Call(Function::Compare(comparison), sides, _) = term else { return false };
+            match (comparison, &sides[..]) {
+                (Comparison::Gt | Comparison::Ge, [Expr::Column(column, _), Expr::Literal(Value::Word(bound), _)])
+                | (Comparison::Lt | Comparison::Le, [Expr::Literal(Value::Word(bound), _), Expr::Column(column, _)]) => {
+                    *column == event_time && *bound > last.0
+                }
+                _ => false,
+            }
+        };
+        Ok(self.find_own_filter(query, table.id).await?.is_some_and(|it| it.conjuncts().iter().any(leaves_them_out)))
+    }
+
+    async fn find_own_filter(&self, query: &Relation, table: TableId) -> Result<Option<Expr>> {
+        let query = query.clone();
+        self.gateway.interpret(&self.caller, move || Ok(within_planning_limits(|| own_filter(&query, table)))).await
     }
 
     /// Notes a read of all the rows of `table`, or of those that pass a `filter`. This must come before the read, which may
@@ -201,8 +233,12 @@ pub(super) fn expired_at_stamp(table: &Table, stamp: CommitTime) -> Option<Event
 /// Whether the answer of `query` may change, or may have changed, although nobody writes.
 pub(crate) fn changes_with_time(catalog: &Catalog, query: &Relation) -> bool {
     let expires = |table: &Arc<Table>| table.retention.is_some() || table.formerly_expired_through().is_some();
-    ids_under(catalog, query).into_iter().filter_map(|id| catalog.table(id)).any(expires)
-        || catalog.views_under(query).into_values().chain([query]).any(|query| clocked_tables(catalog, query).is_some())
+    ids_under(catalog, query).into_iter().filter_map(|id| catalog.table(id)).any(expires) || reads_clock(catalog, query)
+}
+
+/// Whether `query` uses `now()`, directly or through views.
+pub(super) fn reads_clock(catalog: &Catalog, query: &Relation) -> bool {
+    catalog.views_under(query).into_values().chain([query]).any(|query| clocked_tables(catalog, query).is_some())
 }
 
 /// If `query` itself uses `now()`, and not only a view that it reads, the tables whose rows it uses that on.
@@ -213,7 +249,7 @@ pub(super) fn clocked_tables(catalog: &Catalog, query: &Relation) -> Option<BTre
 }
 
 /// The tables that `query` reads, directly or through views.
-fn ids_under(catalog: &Catalog, query: &Relation) -> BTreeSet<TableId> {
+pub(super) fn ids_under(catalog: &Catalog, query: &Relation) -> BTreeSet<TableId> {
     catalog.views_under(query).into_values().chain([query]).flat_map(named_tables).collect()
 }
 

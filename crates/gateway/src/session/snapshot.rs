@@ -1,24 +1,24 @@
 //! `REPEATABLE READ`: answers each read of a transaction as of its first.
 //!
 //! Tables keep no history, so a later read is made as usual, and the log is then asked whether any table behind it has
-//! been written to since. If one has, the read is made again from the history of its materialized views. Nothing is
-//! leased, so a transaction that only reads delays no writer. One that writes is checked as a serializable one is.
+//! been written to since. If one has, or if time may have changed the answer, the read is made again from the history of
+//! its materialized views. Nothing is leased, so a transaction that only reads delays no writer. One that writes is checked as a serializable one is.
 //!
 //! Invariant: until the transaction changes something, an answer that the client sees holds at the snapshot's time.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Item, View};
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Reading;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, TableId, ViewId};
 use deltaflow_sql::{SelectSource, Statement};
 use foldhash::HashMap;
+use futures::FutureExt;
 
 use super::call::{BoundCall, StatementCall};
 use super::commit::conflict;
-use super::expiry::changes_with_time;
+use super::expiry::{clocked_tables, ids_under, reads_clock};
 use super::overlay::constant_of;
 use super::state::{Block, SqlSession, StatementOutcome};
 use super::transaction::Step;
@@ -65,21 +65,18 @@ impl SqlSession {
         }
         let (time, _) = *self.transaction.snapshot.get_or_insert((answer.time, catalog));
         if answer.time == time || matches!(source, SelectSource::Rows(_)) {
+            if let SelectSource::Query { relation, .. } = source {
+                self.transaction.read_set.deadlines.note_whole(relation);
+            }
             return Ok(outcome);
         }
         let tables = Vec::from_iter(items.iter().filter_map(Item::as_table).map(|table| table.id));
-        let has_expired = self.transaction.read_set.deadlines.first_expiry(&tables).is_some_and(|at| at <= answer.time);
-        let is_timed =
-            |view: &Arc<View>| view.materialized && changes_with_time(self.transaction.catalog(), &view.relation);
-        let may_have_changed = items.iter().filter_map(Item::as_view).any(is_timed);
         let reading = Some(Reading { tables, time, expires: None });
-        let has_changed =
-            has_expired || self.gateway.writer.transact_if(Vec::new(), items, reading, None).await?.is_none();
-        if has_changed || may_have_changed {
+        if self.gateway.writer.transact_if(Vec::new(), items, reading, None).await?.is_none()
+            || self.may_have_aged(&source, answer.time).await?
+        {
             *answer = match self.read_history(answer, source, time).await {
-                Err(error) if matches!(error.code, Code::HistoryGone | Code::Conflict) => {
-                    return if has_changed { Err(changed()) } else { Ok(outcome) };
-                }
+                Err(error) if matches!(error.code, Code::HistoryGone | Code::Conflict) => return Err(changed()),
                 earlier => earlier?,
             };
             // A commit that runs the statement again must compare with the answer that the client gets.
@@ -88,6 +85,57 @@ impl SqlSession {
             }
         }
         Ok(outcome)
+    }
+
+    /// Whether the passing of time may have changed the answer of `source` between the snapshot and `answered_at`.
+    async fn may_have_aged(&mut self, source: &SelectSource, answered_at: CommitTime) -> Result<bool> {
+        let (time, then) = self.transaction.snapshot.clone().expect("the transaction has read");
+        let from = time.min(answered_at);
+        let through = time.max(answered_at);
+        let catalog = self.transaction.head().catalog.clone();
+        let query = match source {
+            SelectSource::Rows(_) => return Ok(false),
+            SelectSource::Query { relation, .. } => relation.clone(),
+            &SelectSource::View(id) => Operator::View { id, types: self.view(id).relation.types().to_vec() }.into(),
+        };
+        if clocked_tables(&catalog, &query).is_some() {
+            return Ok(true);
+        }
+        let expires =
+            |id: &TableId| [&then, &catalog].iter().any(|it| it.table(*id).is_some_and(|it| it.retention.is_some()));
+        // These are the tables for which only the workers can tell.
+        let mut doubtful = BTreeSet::new();
+        for part in query.parts() {
+            match part.operator() {
+                Operator::Table(table)
+                    if expires(&table.id) && !self.outlasts_expiry(&query, table, through).await? =>
+                {
+                    doubtful.insert(table.id);
+                }
+                &Operator::View { id, .. } => {
+                    let tables = Vec::from_iter(ids_under(&catalog, part).into_iter().filter(expires));
+                    let is_clocked = reads_clock(&catalog, part);
+                    if tables.is_empty() && !is_clocked {
+                        continue;
+                    }
+                    let replicas = &self.gateway.replicas;
+                    let has_changed = async { replicas.view(id, through).await?.has_changed(from, through).await };
+                    match self.interruptible(replicas.while_live(has_changed)).await {
+                        Ok(false) => {}
+                        Err(error) if error.code != Code::HistoryGone => return Err(error),
+                        Err(_) if !is_clocked => doubtful.extend(tables),
+                        _ => return Ok(true),
+                    }
+                }
+                _ => {}
+            }
+        }
+        let doubtful = Vec::from_iter(doubtful);
+        if !self.interruptible(self.gateway.replicas.have_kept_rows(&doubtful, from, through).map(Ok)).await? {
+            return Ok(true);
+        }
+        self.transaction.read_set.deadlines.note_whole(query);
+        Ok(false)
     }
 
     /// Computes the `latest` answer of `source` again, from what its views held at `time`.
@@ -166,6 +214,6 @@ fn means_the_same(earlier: &Item, later: &Item) -> bool {
 
 fn changed() -> Error {
     conflict()
-        .with_detail("A table that this statement reads has changed since the transaction's first read.")
+        .with_detail("What this statement reads has changed or expired since the transaction's first read.")
         .with_hint("Use READ COMMITTED, or read only small materialized views, within a minute of the first.")
 }

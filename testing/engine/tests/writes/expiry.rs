@@ -23,15 +23,14 @@ struct Depot {
     client: postgres::Client,
     other: postgres::Client,
     clock: Arc<ScriptedClock>,
-    _server: TestServer,
+    server: TestServer,
 }
 
 impl Depot {
     fn with(rows: &str) -> Self {
         let clock = Arc::new(ScriptedClock::new(NOON));
         let server = TestServer::start(2, clock.clone()).unwrap();
-        let mut depot =
-            Self { client: server.connect().unwrap(), other: server.connect().unwrap(), clock, _server: server };
+        let mut depot = Self { client: server.connect().unwrap(), other: server.connect().unwrap(), clock, server };
         depot.run(&format!(
             "CREATE TABLE t (k int PRIMARY KEY, n int, at timestamptz) WITH (event_time = 'at', retention = '1 hour');
             CREATE MATERIALIZED VIEW keys AS SELECT k FROM t; CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM keys;
@@ -45,8 +44,14 @@ impl Depot {
     }
 
     fn wait_a_minute(&mut self) {
-        self.clock.set(NOON.saturating_add(Duration::from_mins(1)));
-        let has_passed = |_| ask(&mut self.other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] == "t";
+        self.wait(60);
+    }
+
+    /// Moves the clock to so many `seconds` after noon.
+    fn wait(&mut self, seconds: u64) {
+        self.clock.set(NOON.saturating_add(Duration::from_secs(seconds)));
+        let question = format!("SELECT now() >= timestamptz '2030-01-01 12:00' + interval '{seconds} s'");
+        let has_passed = |_| ask(&mut self.other, &question).unwrap()[0] == "t";
         let began = Instant::now();
         assert!((0..).take_while(|_| began.elapsed() < Duration::from_mins(1)).any(has_passed));
     }
@@ -214,10 +219,39 @@ fn a_repeatable_read_of_a_view_of_the_clock_stays_the_same_for_tens_of_thousands
     depot.run("CREATE MATERIALIZED VIEW valid AS SELECT k FROM offers WHERE until > now()");
     depot.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
     let first = depot.run("SELECT count(*) FROM valid");
-    depot.clock.set(NOON.saturating_add(Duration::from_secs(20)));
-    let began = Instant::now();
-    while ask(&mut depot.other, "SELECT now() >= '2030-01-01 12:00:20'").unwrap()[0] != "t" {
-        assert!(began.elapsed() < Duration::from_mins(1));
-    }
+    depot.wait(20);
     assert_eq!(depot.run("SELECT count(*) FROM valid"), first);
+}
+
+#[test]
+fn a_repeatable_read_is_refused_if_time_has_changed_what_no_history_can_answer() {
+    let reads = [
+        ("SELECT count(*) FROM t", None),
+        ("SELECT count(*) FROM t WHERE k = 1", None),
+        ("SELECT count(*) FROM keys LEFT JOIN u USING (k)", None),
+        ("SELECT count(*) FROM valid", None),
+        ("SELECT count(*) FROM t WHERE at > '2030-01-01 11:30'", Some("1")),
+        ("SELECT count(*) FROM young", Some("1")),
+        ("SELECT count(*) FROM copied, young", Some("1")),
+        ("SELECT count(*) FROM lasting", Some("60000")),
+    ];
+    let mut depot = Depot::with(SPARSE);
+    depot.run(
+        "CREATE TABLE young (at timestamptz) WITH (event_time = 'at', retention = '1 hour');
+        CREATE MATERIALIZED VIEW copied AS TABLE young;
+        CREATE VIEW many AS SELECT at FROM young, generate_series(1, 300) a, generate_series(1, 200) b;
+        CREATE MATERIALIZED VIEW valid AS SELECT at FROM many WHERE at > now() - interval '30 s';
+        CREATE MATERIALIZED VIEW lasting AS SELECT at FROM many WHERE at > now() - interval '30 min';
+        INSERT INTO young VALUES (now())",
+    );
+    depot.run("SELECT count(*) FROM valid; SELECT count(*) FROM lasting; TABLE copied");
+    let mut readers = reads.map(|_| depot.server.connect().unwrap());
+    for reader in &mut readers {
+        ask(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM t WHERE k = 2").unwrap();
+    }
+    depot.wait(40);
+    for (reader, (query, count)) in readers.iter_mut().zip(reads) {
+        let answer = ask(reader, query).map(|rows| rows[0].clone());
+        assert_eq!(answer, count.map(String::from).ok_or("40001".into()), "{query}");
+    }
 }
