@@ -34,5 +34,6 @@ mod thread;
 pub use context::{ConnectorContext, RowCounters};
 #[cfg(feature = "kafka")]
 pub use kafka::limits::KafkaLimits;
+pub use postgres::source::check_dropped_sources;
 pub use runner::serve;
 pub use status::{ConnectorStatus, list, stale_among};

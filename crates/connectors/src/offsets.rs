@@ -94,6 +94,11 @@ pub(crate) fn committed_note(position: &Position, source: ConnectorId) -> Option
     Some(str::from_utf8(&record.note).expect("a source writes its offsets as text"))
 }
 
+/// How many records a Kafka `source` had noted as refused at `position`.
+pub(crate) fn committed_refusals(position: &Position, source: ConnectorId) -> u64 {
+    committed_note(position, source).and_then(|note| note.lines().nth(6)?.parse().ok()).unwrap_or(0)
+}
+
 /// What `source` had recorded at `position` about the identity of the other side, if anything.
 pub(crate) fn recorded_identity(position: &Position, source: ConnectorId) -> Option<&[u8]> {
     position.connector_records.get(identity_id(source)).map(|(record, _)| &record.note[..])

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use deltaflow_catalog::ConnectorId;
 use deltaflow_ir::{Aggregate, AggregateFunction, Operator, Relation};
 use deltaflow_log::Write;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, Value, ValueRef};
@@ -10,6 +11,7 @@ use deltaflow_scalar::Expr;
 use tokio::time::{Instant, sleep};
 
 use crate::context::{ConnectorContext, required_table};
+use crate::offsets::committed_refusals;
 use crate::report::StatusReporter;
 
 /// The longest key, value or message that is stored. It is Kafka's usual limit on a record, so few are ever truncated.
@@ -48,11 +50,17 @@ pub(crate) fn write<'a>(table: &Table, refused: impl Iterator<Item = RefusedReco
 
 /// Keeps reporting how many rows the table with this `name` has. The table is read, in place of a tally of what was
 /// written to it, so that the count survives every failure, and falls as users delete the rows that they have dealt with.
-pub(crate) async fn keep_counting(context: &ConnectorContext, name: &str, reporter: &StatusReporter) -> Infallible {
+pub(crate) async fn keep_counting(
+    context: &ConnectorContext,
+    source: ConnectorId,
+    name: &str,
+    reporter: &StatusReporter,
+) -> Infallible {
     loop {
         let began = Instant::now();
+        let refusals = committed_refusals(&context.writer.latest(), source);
         match count(context, name).await {
-            Ok(rows) => reporter.refused_rows(rows),
+            Ok(rows) => reporter.refused_rows(rows, refusals),
             Err(error) => tracing::debug!("cannot count the rows of \"{name}\": {error}"),
         }
         sleep((100 * began.elapsed()).clamp(MIN_COUNT_PAUSE, MAX_COUNT_PAUSE)).await;

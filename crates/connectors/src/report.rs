@@ -38,6 +38,9 @@ pub(crate) struct ConnectorReport {
     pub behind: Option<SourceLag>,
     /// For a source, how many rows its table of refused records had when they were last counted.
     pub refused_rows: Option<u64>,
+    /// For a Kafka source, how many refusals its offsets had noted before that count.
+    #[serde(default)]
+    pub counted_refusals: u64,
     /// For a sink, the time up to which it has delivered the view's changes.
     pub delivered: Option<CommitTime>,
     /// For a keyed sink, what the view's checksum at that time has gained since the last record, as its windows expired.
@@ -113,9 +116,11 @@ impl StatusReporter {
         self.progress(ConnectorReport { state: ConnectorState::Running, behind: Some(lag), ..Default::default() });
     }
 
-    /// Reports how many rows a source's table of refused records has.
-    pub(crate) fn refused_rows(&self, rows: u64) {
-        self.report.lock().refused_rows = Some(rows);
+    /// Reports how many rows a source's table of refused records has, after so many `refusals`.
+    pub(crate) fn refused_rows(&self, rows: u64, refusals: u64) {
+        let mut report = self.report.lock();
+        report.refused_rows = Some(rows);
+        report.counted_refusals = refusals;
     }
 
     /// Reports that a sink is running, and has delivered all changes up to `time`.
@@ -170,7 +175,8 @@ impl StatusReporter {
     fn progress(&self, next: ConnectorReport) {
         let mut report = self.report.lock();
         let coverage = std::mem::take(&mut report.coverage);
-        *report = ConnectorReport { refused_rows: report.refused_rows, coverage, ..next };
+        let ConnectorReport { refused_rows, counted_refusals, .. } = *report;
+        *report = ConnectorReport { refused_rows, counted_refusals, coverage, ..next };
     }
 }
 

@@ -64,7 +64,8 @@ async fn stand_by(context: ConnectorContext, connector: Arc<Connector>, candidat
     loop {
         let reporter = candidate.win(&context.writer, connector.id).await;
         tracing::info!("running {} \"{}\"", connector.kind(), connector.name);
-        let counting = async { Some(refused::keep_counting(&context, connector.refused()?, &reporter).await) };
+        let counting =
+            async { Some(refused::keep_counting(&context, connector.id, connector.refused()?, &reporter).await) };
         tokio::select! {
             () = candidate.hold(&context.writer, connector.id, &reporter) => {}
             never = run_with_retries(&context, &connector, &reporter) => match never {},

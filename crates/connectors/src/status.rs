@@ -1,13 +1,13 @@
 //! The status of each connector. It is read from the log, so every gateway reports the same.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Item};
+use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Flow, Item};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Field, Value};
 
 use crate::lease::ConnectorLease;
-use crate::offsets::committed_offsets;
+use crate::offsets::{committed_offsets, committed_refusals};
 use crate::report::{ConnectorReport, ConnectorState, SourceLag};
 
 /// A connector's state and progress, as of one position in the log.
@@ -62,17 +62,42 @@ impl ConnectorStatus {
     }
 }
 
-/// Those of the tables and views with these `names` that get rows from a source which is failing at `position`.
-pub fn stale_among<'a>(position: &Position, names: impl IntoIterator<Item = &'a String>) -> Vec<&'a String> {
+/// Those of the tables and views with these `names` that may lack some of a source's rows at `position`, each with what is
+/// the matter with that source, such as `is failing`.
+pub fn stale_among<'a>(
+    position: &Position,
+    names: impl IntoIterator<Item = &'a String>,
+) -> Vec<(&'a String, &'static str)> {
     let catalog = &position.catalog;
-    let sources = catalog.connectors().filter(|connector| connector.kind() == ConnectorKind::Source);
-    let failing = sources.filter(|source| ConnectorStatus::of(source, position).error().is_some());
-    let stopped = BTreeSet::from_iter(failing.flat_map(|source| source.relations()));
-    let is_stale = |name: &&String| match catalog.get(name) {
-        Some(Item::View(view)) => catalog.tables_read_by(view).iter().any(|table| stopped.contains(&*table.name)),
-        _ => stopped.contains(name.as_str()),
+    let mut troubles = BTreeMap::new();
+    for source in catalog.connectors().filter(|connector| connector.kind() == ConnectorKind::Source) {
+        if let Some(trouble) = trouble_of(source, position) {
+            troubles.extend(source.relations().into_iter().map(|table| (table, trouble)));
+        }
+    }
+    if troubles.is_empty() {
+        return Vec::new();
+    }
+    let trouble_behind = |name: &String| match catalog.get(name) {
+        Some(Item::View(view)) => catalog.tables_read_by(view).iter().find_map(|it| troubles.get(&*it.name).copied()),
+        _ => troubles.get(name.as_str()).copied(),
     };
-    if stopped.is_empty() { Vec::new() } else { names.into_iter().filter(is_stale).collect() }
+    names.into_iter().filter_map(|name| Some((name, trouble_behind(name)?))).collect()
+}
+
+fn trouble_of(source: &Connector, position: &Position) -> Option<&'static str> {
+    let report = ConnectorStatus::of(source, position).report;
+    let has_refused = report.refused_rows > Some(0);
+    match &source.flow {
+        _ if source.paused => Some("is paused"),
+        _ if report.error.is_some() => Some("is failing"),
+        Flow::PostgresSource(inflow) if !inflow.state.is_loaded => Some("is loading a snapshot"),
+        Flow::PostgresSource(inflow) if !(inflow.sets_rows_aside && has_refused) => None,
+        _ if has_refused || committed_refusals(position, source.id) > report.counted_refusals => {
+            Some("has set records aside")
+        }
+        _ => None,
+    }
 }
 
 /// Returns the rows of `SHOW SOURCES` or `SHOW SINKS`, whose `fields` come from the binder.

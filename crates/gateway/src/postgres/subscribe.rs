@@ -116,7 +116,7 @@ impl Connection {
                 }?;
                 let is_stale = follower.is_stale();
                 if is_stale && !was_stale {
-                    let message = "the subscription may be out of date, since a source of its rows is failing".into();
+                    let message = "the subscription may be out of date, since it may lack some rows of a source".into();
                     self.session.notices.push(SqlNotice { message, hint: "SHOW SOURCES says why." });
                     self.send_notices().await?;
                 }

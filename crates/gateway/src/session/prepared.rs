@@ -3,6 +3,7 @@
 //! Invariant: a kept plan is used only with the catalog version and the settings that it was made for. Grants are part
 //! of the catalog, so the caller's rights need no second check.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_ir::Relation;
@@ -44,6 +45,8 @@ struct PreparedLookup {
     order: Vec<SortKey>,
     /// Whether the query uses `now()`, which the plan takes to be the time of each execution.
     reads_clock: bool,
+    /// The names of the tables that it reads, directly or through views.
+    tables: BTreeSet<String>,
 }
 
 impl SqlSession {
@@ -72,8 +75,12 @@ impl SqlSession {
             None => Arc::new(self.plan_generically(call).await?),
         };
         *cache.0.lock() = CachedPlan::Planned(generic.clone());
-        let Some(PreparedLookup { plan, fields, order, reads_clock }) = &generic.lookup else { return Ok(None) };
-        if *reads_clock && self.block == Block::Open {
+        let Some(PreparedLookup { plan, fields, order, reads_clock, tables }) = &generic.lookup else {
+            return Ok(None);
+        };
+        // The usual way of running a statement gives the notices, since it knows the names that the caller may see.
+        let is_stale = !deltaflow_connectors::stale_among(self.transaction.head(), tables).is_empty();
+        if is_stale || *reads_clock && self.block == Block::Open {
             return Ok(None);
         }
 
@@ -133,7 +140,8 @@ impl SqlSession {
             let reads_clock =
                 |part: &Relation| part.operator().clone().exprs_mut().iter().any(|expr| expr.mentions_now());
             let reads_clock = relation.parts().into_iter().any(reads_clock);
-            Some(PreparedLookup { plan: plan_lookup(&catalog, &relation, &[])?, fields, order, reads_clock })
+            let tables = catalog.tables_under(&relation);
+            Some(PreparedLookup { plan: plan_lookup(&catalog, &relation, &[])?, fields, order, reads_clock, tables })
         };
         let lookup = self.gateway.interpret(&self.caller, move || Ok(contain(plan).ok().flatten())).await?;
         Ok(GenericPlan { catalog_version, settings: self.settings.clone(), lookup })

@@ -111,10 +111,10 @@ impl SqlSession {
         Ok(outcome)
     }
 
-    /// Gives a notice for each of the tables and views with these `names` whose source is failing.
+    /// Gives a notice for each of the tables and views with these `names` that may lack some of a source's rows.
     fn warn_of_stopped_sources(&mut self, names: &BTreeSet<String>) {
-        for name in deltaflow_connectors::stale_among(&self.gateway.writer.latest(), names) {
-            let message = format!("\"{name}\" may be out of date, since a source of its rows is failing");
+        for (name, trouble) in deltaflow_connectors::stale_among(&self.gateway.writer.latest(), names) {
+            let message = format!("\"{name}\" may be out of date, since a source of its rows {trouble}");
             if self.notices.iter().all(|notice| notice.message != message) {
                 self.notices.push(SqlNotice { message, hint: "SHOW SOURCES says why." });
             }

@@ -545,6 +545,7 @@ impl Transaction {
 
     /// The definitions' edits, with the plans of the views that they create.
     async fn planned_change(&mut self) -> Result<CatalogChange> {
+        deltaflow_connectors::check_dropped_sources(&self.head, &self.edits, &self.catalog)?;
         let mut draft = self.catalog.clone();
         let drop_edits = self.shadow_views.as_ref().map(|it| it.drop_edits(&draft)).unwrap_or_default();
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;

@@ -100,6 +100,63 @@ async fn a_table_follows_the_snapshots_and_the_order_of_its_events() {
 }
 
 #[tokio::test]
+async fn a_source_recalls_what_it_did_not_see_and_its_readers_are_told_what_they_lack() {
+    let broker = Broker::with(&["shards", "single", "repeated", "scans"]).await;
+    let mut engine = broker.engine();
+    let producer = broker.producer(&[]);
+    let send = |topic: &str, table: &str, op: &str, lsn: u32, id: u32| {
+        let mut event = event(op, lsn, json!({"id": id, "v": lsn.to_string()}));
+        event["source"]["table"] = table.into();
+        producer.send(topic, 0, &json!({"id": id}).to_string(), event.to_string());
+        producer.flush();
+    };
+
+    println!("a repeated event does not take its row back after a restart");
+    (1..=2).for_each(|lsn| send("repeated", "t", "u", lsn, 1));
+    follow(&broker, &engine.sql, "repeated", "").await;
+    engine.sql.comes_to("SELECT v FROM repeated", json!([["2"]])).await;
+    engine.crash_and_restart().await;
+    let sql = &engine.sql;
+    send("repeated", "t", "u", 1, 1);
+
+    println!("a source that skipped some records deletes rows only if those were all of the snapshot's table");
+    for (topic, other) in [("shards", "west"), ("single", "east")] {
+        send(topic, "east", "c", 1, 1);
+        send(topic, other, "c", 2, 2);
+        follow(&broker, sql, topic, "").await;
+        sql.comes_to(&format!("SELECT count(*) FROM {topic}"), json!([[2]])).await;
+        let options = broker.topic(topic) + ", format = 'debezium', start = 'latest'";
+        sql.run(&format!("DROP SOURCE {topic}; CREATE SOURCE {topic} INTO {topic} FROM KAFKA ({options})")).await;
+        sql.shows(topic, |line| line["offsets"][0] == 2).await;
+        send(topic, "east", "last", 3, 1);
+    }
+    sql.comes_to("SELECT v FROM single", json!([["3"]])).await;
+    sql.fails_with("shards", "another snapshot").await;
+    assert_eq!(sql.rows("SELECT count(*) FROM shards").await, json!([[2]]));
+    sql.shows("repeated", |line| line["offsets"][0] == 3).await;
+    assert_eq!(sql.rows("SELECT v FROM repeated").await, json!([["2"]]));
+
+    println!("readers are told of a pause, and of a record that was set aside until it has been dealt with");
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let is_told = async |query: &'static str| {
+        let request = http.post(format!("http://127.0.0.1:{}/v1/sql", broker.ports.first + 3)).body(query);
+        request.send().await.unwrap().text().await.unwrap().contains("may be out of date")
+    };
+    sql.run("ALTER SOURCE single PAUSE").await;
+    assert!(is_told("TABLE single").await);
+    [r#"{"id": "none"}"#, r#"{"id": 2}"#].into_iter().for_each(|record| producer.send("scans", 0, "", record));
+    sql.run(&format!(
+        "CREATE TABLE scans (id int); CREATE SOURCE scans INTO scans FROM KAFKA ({})",
+        broker.topic("scans")
+    ))
+    .await;
+    sql.comes_to("TABLE scans", json!([[2]])).await;
+    assert!(is_told("TABLE scans").await);
+    sql.run("DELETE FROM scans_refused").await;
+    until("the notice ends", async || (!is_told("TABLE scans").await).then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows() {
     let field = |name: &str, kind: &str, optional: bool| json!({"field": name, "type": kind, "optional": optional});
     let labels = |allowed: &str| json!({"field": "v", "type": "string", "parameters": {"allowed": allowed}});

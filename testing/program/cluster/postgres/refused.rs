@@ -128,13 +128,17 @@ async fn the_count_of_refused_rows_follows_snapshots_truncations_and_options() {
     database.run("TRUNCATE offers; INSERT INTO offers VALUES (NULL), (NULL)").await;
     database.is_replicated(sql, "offers", "due").await;
 
-    println!("a table that has left the publication, or whose source is dropped, is an ordinary table");
+    println!("a table that has left the publication, or whose source is dropped, is not taken for whole");
     database.run("INSERT INTO offers VALUES ('infinity'); INSERT INTO days VALUES ('infinity')").await;
     lacks(sql, "TABLE days", "days", 1).await;
     database.run("ALTER PUBLICATION erp DROP TABLE days").await;
-    until("the table answers", async || sql.0.sql("TABLE days").await.ok()).await;
+    sql.shows("erp", |line| !line["tables"].to_string().contains("days")).await;
+    lacks(sql, "TABLE days", "days", 1).await;
+    sql.run("TRUNCATE days").await;
+    assert_eq!(sql.rows("TABLE days").await, json!([]));
     lacks(sql, "TABLE counted", "offers", 1).await;
-    sql.run("DROP SOURCE erp").await;
+    assert!(sql.0.sql("DROP SOURCE erp").await.is_err_and(|error| error.to_string().contains("lacks rows")));
+    sql.run("ALTER SOURCE erp SET (on_refused = 'set_aside'); DROP SOURCE erp").await;
     assert_eq!(sql.rows("TABLE counted").await, json!([[2]]));
 }
 

@@ -176,6 +176,18 @@ impl SourceBatch {
         self.records.get(at)
     }
 
+    /// For each record that came from the topic, the hash of its row's key, if that could be read.
+    pub(super) fn keys(&self, table: &Table) -> Vec<Option<u64>> {
+        let mut keys = vec![None; self.received as usize];
+        self.partial_keys.iter().for_each(|(&at, &key)| keys[at as usize] = Some(key));
+        for run in &self.runs {
+            for (row, &at) in run.records.iter().enumerate() {
+                keys[at as usize] = Some(key_hash(&run.rows, row, &table.key));
+            }
+        }
+        keys
+    }
+
     /// The refused records, each with the reason.
     pub(super) fn refusals(&self) -> impl Iterator<Item = (SourceRecord<'_>, &Error)> {
         self.malformed.iter().map(|(at, why)| (self.record(*at), why))

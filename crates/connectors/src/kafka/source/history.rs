@@ -13,7 +13,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::batch::SourceBatch;
 use super::columns::{EventColumn, EventColumns, KnownColumns};
 use super::debezium::table_named_by;
-use super::held_rows::key_hash;
 use super::shared_keys::RecordPlace;
 use super::versions::{EventVersion, RecentVersions};
 use crate::refused::bad;
@@ -53,8 +52,13 @@ pub(super) struct EventHistory {
     snapshots: BTreeMap<u32, Option<u64>>,
     columns: BTreeMap<u32, KnownColumns>,
     pub replacement: Option<RowReplacement>,
-    /// Whether an earlier release, which kept no history, has read some of the topic.
+    /// Whether the table may have rows of upstream tables that `snapshots` lacks. It had rows when the source skipped some
+    /// records, or an earlier release, which kept no history, has read those.
     has_unknown_past: bool,
+    /// Whether what is left of those records has been searched for such tables.
+    has_read_past: bool,
+    /// A version that every repeated event precedes.
+    pub latest_version: EventVersion,
 }
 
 /// A snapshot that has begun, at whose end the rows that it lacks must go.
@@ -73,7 +77,9 @@ pub(super) struct RowReplacement {
 /// What one instance of a source remembers of single rows, by the hashes of their keys.
 #[derive(Default)]
 pub(super) struct RowMemory {
-    versions: RecentVersions,
+    pub versions: RecentVersions,
+    /// The latest version that earlier instances have applied, for as long as `versions` lacks theirs.
+    pub forgotten_through: Option<EventVersion>,
     /// The rows that have been written since the snapshot that is under way began, each with a hash of its record's key.
     pub written: HashMap<u64, u64>,
     /// Whether this instance saw that snapshot begin.
@@ -105,17 +111,9 @@ impl EventHistory {
         let mut compared: Option<(u32, &Arc<[EventColumn]>)> = None;
         let mut is_first_record = true;
         for (index, batch) in batches.iter().enumerate() {
-            let mut keys = vec![None; batch.received as usize];
-            for run in &batch.runs {
-                run.records
-                    .iter()
-                    .enumerate()
-                    .for_each(|(row, &at)| keys[at as usize] = Some(key_hash(&run.rows, row, &table.key)));
-            }
-            for (at, key) in (0..).zip(keys) {
+            for (at, key) in (0..).zip(batch.keys(table)) {
                 let record = batch.record(at);
                 let is_compacted = record.context.may_follow_compaction;
-                let key = key.or_else(|| batch.partial_keys.get(&at).copied());
                 let mut is_outdated = record.value.is_none()
                     && key.is_some_and(|key| memory.versions.is_tombstone_outdated(key, is_compacted));
                 if let Some(facts) = batch.facts.get(&at) {
@@ -123,6 +121,7 @@ impl EventHistory {
                     let begins_snapshot = self.follow_snapshot(facts, is_compacted);
                     if begins_snapshot {
                         *memory = RowMemory { is_whole: true, ..RowMemory::default() };
+                        self.latest_version = EventVersion::default();
                         findings.precedes_snapshot = !is_first_record;
                     }
                     if is_shared || self.may_have_several_tables(namesake) {
@@ -130,6 +129,7 @@ impl EventHistory {
                         findings.faults.extend((begins_snapshot && is_known).then(|| ((index, at), cannot_replace())));
                     } else if let Some((key, version)) = key.zip(facts.version) {
                         is_outdated = memory.versions.is_outdated(key, version);
+                        self.latest_version = self.latest_version.join(version);
                     }
 
                     let has_room = self.columns.len() < MAX_COMPARED_TABLES || self.columns.contains_key(&facts.table);
@@ -168,7 +168,28 @@ impl EventHistory {
 
     /// Reads a stored history, which earlier releases lack.
     pub(super) fn decode(stored: Option<&str>) -> serde_json::Result<Self> {
-        stored.map_or_else(|| Ok(Self { has_unknown_past: true, ..Self::default() }), serde_json::from_str)
+        stored.map_or_else(|| Ok(Self::of_unknown_past()), serde_json::from_str)
+    }
+
+    /// The history of a table whose rows came from records that were not followed.
+    pub(super) fn of_unknown_past() -> Self {
+        Self { has_unknown_past: true, ..Self::default() }
+    }
+
+    /// Whether the topic's earlier records must be searched before a snapshot may delete rows.
+    pub(super) fn needs_past(&self) -> bool {
+        self.has_unknown_past && !self.has_read_past
+    }
+
+    /// Notes an upstream table that such a record belongs to.
+    pub(super) fn note_table(&mut self, table: u32) {
+        self.snapshots.entry(table).or_default();
+    }
+
+    /// Notes the end of that search. If the topic `is_whole`, every upstream table is known now.
+    pub(super) fn note_past_read(&mut self, is_whole: bool) {
+        self.has_read_past = true;
+        self.has_unknown_past = !is_whole;
     }
 
     /// Whether the topic may have had events of more than one upstream table. It has not if it is named for the only one.

@@ -14,6 +14,7 @@ mod history;
 mod merge;
 mod offsets;
 mod partial_updates;
+mod past;
 mod reader;
 mod replace;
 mod shared_keys;
@@ -33,8 +34,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 use self::batch::{SourceBatch, SourceRecord};
-use self::history::{EventFindings, RowMemory};
+use self::history::{EventFindings, EventHistory, RowMemory};
 use self::offsets::Offsets;
+use self::past::TopicPast;
 use self::reader::TopicReader;
 use self::shared_keys::{SeenCreates, shared_key};
 use crate::context::{ConnectorContext, required_table};
@@ -98,7 +100,8 @@ pub(crate) async fn run(
         return Err(Error::new(Code::HistoryGone, message));
     }
     let mut recorder = SourceCommitter::of_identity(context, source.id, &head);
-    let mut memory = RowMemory::default();
+    let forgotten_through = committed.as_ref().map(|it| it.history.latest_version);
+    let mut memory = RowMemory { forgotten_through, ..RowMemory::default() };
     let reader =
         match open_reader(source, inflow, &tables.rows, committed.clone(), identity.id.clone(), head.time).await {
             Ok(reader) => reader,
@@ -130,8 +133,15 @@ pub(crate) async fn run(
             read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
             room.add_permits(batches.iter().map(room_for).sum());
             let last = &batches[batches.len() - 1];
-            let history = committed.as_ref().map(|it| it.history.clone()).unwrap_or_default();
-            let mut offsets = Offsets { added_at: seen.added_at.clone(), history, ..last.offsets.clone() };
+            let history = match &committed {
+                Some(committed) => committed.history.clone(),
+                None if inflow.envelope == Envelope::Debezium && held_rows::has_rows(context, &tables.rows).await? => {
+                    EventHistory::of_unknown_past()
+                }
+                None => EventHistory::default(),
+            };
+            let refusals = committed.as_ref().map_or(0, |it| it.refusals);
+            let mut offsets = Offsets { added_at: seen.added_at.clone(), history, refusals, ..last.offsets.clone() };
             let records_behind = last.records_behind;
             if identity.id.is_none() && last.topic_id.is_some() {
                 identity.id.clone_from(&last.topic_id);
@@ -140,6 +150,13 @@ pub(crate) async fn run(
             if committed.as_ref() != Some(&offsets) {
                 let mut findings = EventFindings::default();
                 if inflow.envelope == Envelope::Debezium {
+                    let mut next = offsets.next.clone();
+                    for record in batches.iter().flat_map(|batch| (0..batch.received).map(|at| batch.record(at))) {
+                        next[record.partition] = next[record.partition].min(record.offset);
+                    }
+                    let now = context.writer.latest().time;
+                    let past = TopicPast { source, inflow, table: &tables.rows, next: &next, now };
+                    past.recall_for(&batches, &mut offsets.history, &mut memory).await?;
                     let table = tables.rows.clone();
                     let is_shared = has_several_sources(&context.writer.latest().catalog, &table);
                     let topic = source.resource.clone();
@@ -218,6 +235,7 @@ pub(crate) async fn run(
                         .await?;
                         offsets.history.replacement = None;
                     }
+                    offsets.refusals = committed.as_ref().map_or(0, |it| it.refusals) + refusals.len() as u64;
                     offsets.added_at.clone_from(&then_seen.added_at);
                     let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();
                     match commit(

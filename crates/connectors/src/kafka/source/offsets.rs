@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::history::EventHistory;
-use crate::offsets::committed_note;
+use crate::offsets::{committed_note, committed_refusals};
 
 /// How far a source has read.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,6 +26,8 @@ pub(super) struct Offsets {
     /// For each partition whose next records may have replaced ones that compaction removed unread, where those end.
     pub compacted_before: BTreeMap<usize, i64>,
     pub history: EventHistory,
+    /// How many records the source has set aside, apart from those that were only too late or too early.
+    pub refusals: u64,
 }
 
 /// Where the commit before a change is in PostgreSQL's WAL, and where the change itself is. Transactions overlap in the
@@ -58,6 +60,7 @@ impl Offsets {
             added_at: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
             compacted_before: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
             history: EventHistory::decode(lines.next()).expect(IS_VALID),
+            refusals: committed_refusals(position, source),
         })
     }
 
@@ -68,9 +71,10 @@ impl Offsets {
         let added_at = serde_json::json!(self.added_at);
         let compacted_before = serde_json::json!(self.compacted_before);
         format!(
-            "{next}\n{last}\n{}\n{added_at}\n{compacted_before}\n{}",
+            "{next}\n{last}\n{}\n{added_at}\n{compacted_before}\n{}\n{}",
             self.caught_up_at.0,
-            serde_json::json!(self.history)
+            serde_json::json!(self.history),
+            self.refusals
         )
     }
 

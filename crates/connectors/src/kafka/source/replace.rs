@@ -10,13 +10,13 @@ use std::sync::Arc;
 use deltaflow_catalog::{Connector, Inflow};
 use deltaflow_log::{Divert, Position};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, Value};
-use itertools::Itertools;
 
 use super::batch::SourceRecord;
 use super::held_rows::{key_hash, select, sql_name};
 use super::history::RowMemory;
 use super::offsets::Offsets;
-use super::{NEW_SNAPSHOT, SourceTables, open_reader};
+use super::past::TopicPast;
+use super::{NEW_SNAPSHOT, SourceTables};
 use crate::context::ConnectorContext;
 use crate::offsets::SourceCommitter;
 use crate::postgres::identifier;
@@ -92,28 +92,11 @@ async fn recall(
     memory: &mut RowMemory,
     now: CommitTime,
 ) -> Result<bool> {
-    let mut from = Offsets { next: offsets.next.clone(), caught_up_at: now, ..Offsets::default() };
+    let mut from = offsets.next.clone();
     let beginning = offsets.history.replacement.iter().flat_map(|replacement| &replacement.from);
-    beginning.for_each(|(&partition, &offset)| from.next[partition] = offset);
-    let reader = open_reader(source, inflow, table, Some(from), None, now).await?;
-    let is_committed =
-        |record: SourceRecord<'_>| offsets.next.get(record.partition).is_some_and(|&next| record.offset < next);
-    loop {
-        let batch = reader.call(move |reader| reader.next_batch(|| now)).await?;
-        let is_lost = |(record, why): (SourceRecord<'_>, &Error)| {
-            why.code == Code::HistoryGone && !record.context.may_hide_deletes && is_committed(record)
-        };
-        if batch.refusals().any(is_lost) {
-            return Ok(false);
-        }
-        for run in &batch.runs {
-            let rows = run.records.iter().positions(|&at| is_committed(batch.record(at)));
-            memory.written.extend(rows.map(|row| (key_hash(&run.rows, row, &table.key), 0)));
-        }
-        if batch.offsets.next.iter().zip(&offsets.next).all(|(reached, next)| reached >= next) {
-            return Ok(true);
-        }
-    }
+    beginning.for_each(|(&partition, &offset)| from[partition] = offset);
+    let past = TopicPast { source, inflow, table, next: &offsets.next, now };
+    past.read(from, |_, key, _| memory.written.extend(key.map(|key| (key, 0)))).await
 }
 
 /// The keys of `table` at `head` whose hashes begin with `prefix`.

@@ -1,15 +1,17 @@
 //! Finds the events that are older than one which their row has had already, as those are that Debezium repeats after a crash.
 //!
-//! Invariant: an event is passed over only if a later one of the same key has been applied. So forgetting a key, as a
-//! restart does, lets a row go back for a moment but loses nothing.
+//! Invariant: an event is passed over only if a later one of the same key has been applied. So forgetting a key
+//! lets a row go back for a moment but loses nothing.
 
 use std::collections::HashMap;
 
+use serde::{Deserialize, Serialize};
+
 /// The versions of at least this many keys are kept, and of at most twice as many, which take about 25 MB.
-const KEYS_PER_GENERATION: usize = 200_000;
+pub(super) const KEYS_PER_GENERATION: usize = 200_000;
 
 /// When PostgreSQL made a change.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct EventVersion {
     pub lsn: u64,
     pub last_commit: u64,
@@ -50,9 +52,18 @@ impl RecentVersions {
 }
 
 impl EventVersion {
+    /// A version that whatever precedes either of the two precedes too.
+    pub(super) fn join(self, other: Self) -> Self {
+        Self {
+            lsn: self.lsn.max(other.lsn),
+            last_commit: self.last_commit.max(other.last_commit),
+            committed_ms: self.committed_ms.max(other.committed_ms),
+        }
+    }
+
     /// All three measures must agree. An insert may be logged before the delete that it waits for, Debezium may give an
     /// old last commit after a restart, and another server has other positions.
-    fn precedes(&self, other: &Self) -> bool {
+    pub(super) fn precedes(&self, other: &Self) -> bool {
         self.lsn < other.lsn && self.last_commit <= other.last_commit && self.committed_ms <= other.committed_ms
     }
 }

@@ -17,6 +17,7 @@ use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type};
 use super::PostgresSource;
 use super::draft::CatalogDraft;
 use super::inheritance::{define_unions, local_names};
+use super::missing::MissingRows;
 use super::publication::{PublicationChange, PublishedTable, compare};
 use super::text_columns::check_text_is_confirmed;
 use super::types::{local_type, qualified, sql_name};
@@ -63,7 +64,12 @@ impl PostgresSource<'_> {
                 tables.push(table);
             }
             for left in inflow.state.tables.iter().filter(|old| tables.iter().all(|new| new.name != old.name)) {
-                draft.apply(Edit::LiftGuard(left.name.clone()))?;
+                // A table that lacks rows goes on failing its readers, until it is emptied or dropped.
+                if inflow.sets_rows_aside
+                    || !MissingRows::at(&head, self.connector.id).any_in(&head.catalog, &left.name)
+                {
+                    draft.apply(Edit::LiftGuard(left.name.clone()))?;
+                }
             }
             self.check_unfilled_are_empty(&head, &tables).await?;
 

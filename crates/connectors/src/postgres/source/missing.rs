@@ -9,8 +9,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltaflow_catalog::ConnectorId;
+use deltaflow_catalog::{Catalog, ConnectorId, Edit, Flow};
 use deltaflow_log::{Position, Write};
+use deltaflow_model::{Code, Error, Result, TableId};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -75,6 +76,11 @@ impl MissingRows {
         !self.counts.is_empty()
     }
 
+    /// Whether the table that `catalog` has under this `name` lacks a row.
+    pub(super) fn any_in(&self, catalog: &Catalog, name: &str) -> bool {
+        catalog.get(name).is_some_and(|table| self.counts.contains_key(&table.id()))
+    }
+
     pub(super) fn of(&self, target: &TargetTable) -> u64 {
         self.counts.get(&target.table.id.0).copied().unwrap_or(0)
     }
@@ -95,6 +101,30 @@ impl MissingRows {
              mend or delete {pronoun} in PostgreSQL"
         ))))
     }
+}
+
+/// Fails if `edits`, which turn the catalog at `head` into `after`, drop a source but keep a table whose reads it makes
+/// fail. Those would then be answered without the missing rows.
+pub fn check_dropped_sources(head: &Position, edits: &[Edit], after: &Catalog) -> Result<()> {
+    let mut altered = BTreeMap::new();
+    for edit in edits {
+        if let Edit::Connect(source) = edit {
+            altered.insert(&source.name, source);
+        }
+        if let Edit::Disconnect(name) = edit
+            && let Some(source) = altered.get(name).copied().or(head.catalog.connector(name))
+            && let Flow::PostgresSource(inflow) = &source.flow
+            && !inflow.sets_rows_aside
+            && let Some(table) = MissingRows::at(head, source.id).counts.keys().find_map(|&id| after.table(TableId(id)))
+        {
+            let message = format!("table \"{}\" lacks rows that source \"{name}\" has refused", table.name);
+            return Err(Error::new(Code::DependentObjects, message).with_hint(
+                "Mend them in PostgreSQL, or drop the table too. To keep it without them, first run ALTER SOURCE ... SET \
+                 (on_refused = 'set_aside').",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// The hash of a key, unless its row was too large to receive.

@@ -40,6 +40,7 @@ use parking_lot::Mutex;
 
 use self::encoding::DatabaseEncoding;
 use self::missing::MissingRows;
+pub use self::missing::check_dropped_sources;
 use self::publication::PublicationChange;
 use self::rows::TupleValue;
 pub(crate) use self::slot::release_slot;
