@@ -51,7 +51,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
     match function {
         Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical | LengthClass => true,
         Parameter | Relabel | OrNull | Failure => true,
-        FitLength | Raise(_) | FailWith | Record => false,
+        FitLength | Raise(_) | FailWith | Record | RecordField(_) => false,
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),
         Math(function) => is_total_math(function, arguments, ty),

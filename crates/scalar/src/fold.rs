@@ -25,6 +25,12 @@ impl Expr {
                 self.evaluate_constant().map_or(self, |value| Self::Literal(value, ty))
             }
             Self::Call(_, _, ty) if self.propagates_null(&|_| false) => Self::null(ty),
+            Self::Call(Function::RecordField(position), ref record, ty)
+                if let Self::Call(Function::Record, fields, _) = &record[0]
+                    && let Some(field) = fields.get(usize::from(position)).filter(|field| field.ty() == ty) =>
+            {
+                field.clone()
+            }
             Self::Call(Function::Not, mut negated, _) => fold_not(negated.remove(0)),
             Self::Call(Function::Cast, mut arguments, ty) if arguments[0].ty() == ty => arguments.remove(0),
             _ => self,

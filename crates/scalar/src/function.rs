@@ -78,6 +78,8 @@ pub enum Function {
     OrNull,
     /// See [`Expr::failure`](crate::Expr::failure).
     Failure,
+    /// See [`Expr::record_field`](crate::Expr::record_field).
+    RecordField(u8),
     /// Fails with the error that [`Expr::failure`](crate::Expr::failure) has described, unless that is null.
     FailWith,
 }
@@ -166,6 +168,8 @@ pub enum ListFunction {
     Entry,
     /// See [`Expr::list_join`](crate::Expr::list_join).
     Join,
+    /// See [`Expr::list_digest`](crate::Expr::list_digest).
+    Digest,
 }
 
 /// The functions and operators of `json` and `jsonb`.

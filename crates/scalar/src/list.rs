@@ -31,6 +31,11 @@ impl Expr {
         step(ListFunction::Key { descending, nulls_first }, vec![self.canonical()])
     }
 
+    /// A sort key that tells apart any two rows that differ in the stored forms of these `values`.
+    pub fn list_digest(values: Vec<Self>) -> Self {
+        step(ListFunction::Digest, values)
+    }
+
     /// The entry for this text under the sort `keys` from [`Expr::list_key`]. It is null if the text is null.
     pub fn list_entry(self, keys: Vec<Self>) -> Self {
         step(ListFunction::Entry, [vec![self], keys].concat())

@@ -20,6 +20,7 @@ impl Expr {
                 choices.iter().all(nullable)
             }
             Self::Call(Function::IsNull | Function::Same | Function::Record, ..) => false,
+            Self::Call(Function::RecordField(_), ..) => true,
             Self::Call(Function::Json(JsonFunction::Member | JsonFunction::Step | JsonFunction::AsText), ..)
             | Self::Call(Function::Array(ArrayFunction::Subscript | ArrayFunction::ArrayPosition), ..)
             | Self::Call(
@@ -62,7 +63,7 @@ impl Expr {
                 | Function::Same
                 | Function::Record
                 | Function::Failure
-                | Function::List(ListFunction::Key { .. }),
+                | Function::List(ListFunction::Key { .. } | ListFunction::Digest),
                 ..,
             ) => false,
             Self::Call(

@@ -1,6 +1,6 @@
 //! Rows as values, such as `(a, b)` in `count(DISTINCT (a, b))`.
 //!
-//! A record can be compared, sorted and printed, but not taken apart. It is stored as a sort key in letters, a space,
+//! A record can be compared, sorted and printed. Its fields have no types. It is stored as a sort key in letters, a space,
 //! and its text. Only the key counts in comparisons, so `(1.0)` equals `(1.00)`.
 
 use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
@@ -16,6 +16,11 @@ impl Expr {
             return Err(Error::new(Code::NotSupported, "a row without columns is not supported"));
         }
         Ok(Self::Call(Function::Record, fields, Type::Record).fold_top())
+    }
+
+    /// The field of a record at this `position`, which was made from a value of type `ty`.
+    pub fn record_field(self, position: u8, ty: Type) -> Self {
+        Self::Call(Function::RecordField(position), vec![self], ty).fold_top()
     }
 
     /// `self IS NULL` if `is_null` is set, and otherwise `self IS NOT NULL`. A record passes only if all its fields do.
@@ -45,8 +50,14 @@ pub(crate) fn key(record: &[u8]) -> &[u8] {
     &record[..record.iter().position(|&byte| byte == b' ').unwrap_or(0)]
 }
 
-/// Appends a record in PostgreSQL's binary format. The types of its fields are not stored, so each is sent as a text.
-pub(crate) fn print_binary(record: &[u8], out: &mut Vec<u8>) {
+/// Reads the field at `position` as a value of type `ty`.
+pub(crate) fn field(record: &[u8], position: u8, ty: Type) -> Result<Value> {
+    let Some(Some(field)) = texts(record).into_iter().nth(position.into()) else { return Ok(Value::Null) };
+    text::parse(&String::from_utf8_lossy(&field), ty, &mut Vec::new()).map(ValueRef::to_value)
+}
+
+/// The text of each field that is not null.
+fn texts(record: &[u8]) -> Vec<Option<Vec<u8>>> {
     let mut rest = &record[key(record).len() + " (".len()..record.len() - ")".len()];
     let mut fields = vec![None::<Vec<u8>>];
     let mut is_quoted = false;
@@ -63,6 +74,12 @@ pub(crate) fn print_binary(record: &[u8], out: &mut Vec<u8>) {
             _ => field.push(byte),
         }
     }
+    fields
+}
+
+/// Appends a record in PostgreSQL's binary format. The types of its fields are not stored, so each is sent as a text.
+pub(crate) fn print_binary(record: &[u8], out: &mut Vec<u8>) {
+    let fields = texts(record);
     out.extend((fields.len() as u32).to_be_bytes());
     for field in fields {
         out.extend(postgres::about(Type::Text).oid.to_be_bytes());

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Edit, Item};
 use deltaflow_ir::Operator;
-use deltaflow_model::{Code, Error, Result};
-use deltaflow_scalar::drift;
+use deltaflow_model::{Chunk, Code, Error, Field, Result, Table, Type};
+use deltaflow_scalar::{Coercion, Expr, Map, drift};
 use deltaflow_sql::{Invocation, SelectSource, Statement};
 
 use super::call::{BoundCall, CatalogLookups, StatementCall};
@@ -39,7 +39,7 @@ impl SqlSession {
         let query = StatementCall { parsed: Arc::new(query), ..call.clone() };
         let BoundCall { statement, mentions, lookups, .. } =
             self.transaction.bind_invoked(&query, Invocation { fixes_now: true, ..invocation }).await?;
-        let Statement::Select { mut source, locks, .. } = statement else {
+        let Statement::Select { mut source, fields, locks, .. } = statement else {
             return Err(Error::new(Code::NotSupported, "filling a table from anything but a query is not supported"));
         };
         // The definition is bound again whenever the catalog changes, and must go on meaning this table.
@@ -57,8 +57,9 @@ impl SqlSession {
                 .head()
                 .check_archived(&table, time.max(self.transaction.read_set.rerun.stamp.unwrap_or(time)))?;
         }
-        let rows = rows.project(0..width);
+        let mut rows = rows.project(0..width);
         if !is_copy {
+            rows = with_padding(&rows, &fields, &table)?;
             drift::check_stored(&table, &rows, None)?;
         }
         let count: i64 = rows.diffs().iter().sum();
@@ -76,4 +77,15 @@ impl SqlSession {
         self.transaction.changes.add(table, &rows, RowOrigin::Computed)?;
         Ok(StatementOutcome::Done(format!("SELECT {count}")))
     }
+}
+
+/// The `rows` of a query with these `fields`, as `table` stores them. A `char(n)` that loses its length keeps its spaces.
+fn with_padding(rows: &Chunk, fields: &[Field], table: &Table) -> Result<Chunk> {
+    let stored = |(column, (given, stored)): (usize, (&Field, &Field))| match stored.ty.element().unwrap_or(stored.ty) {
+        Type::Char(None) => Expr::Column(column, given.ty).cast(stored.ty, Coercion::Explicit),
+        _ => Ok(Expr::Column(column, given.ty)),
+    };
+    let project = fields.iter().zip(&table.fields).enumerate().map(stored).collect::<Result<_>>()?;
+    let padded = Map { filter: Vec::new(), project }.prepare().apply(rows);
+    padded.failures.into_iter().next().map_or(Ok(padded.rows), |(_, error)| Err(error))
 }

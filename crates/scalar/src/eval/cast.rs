@@ -10,6 +10,9 @@ use crate::numeric::{self, Numeric};
 use crate::types::{TypeFamily, is_subtype};
 use crate::{Expr, Interval, array, check_range, errors, json, text};
 
+/// The length at which PostgreSQL cuts a `name`.
+const MAX_NAME_BYTES: usize = 63;
+
 pub(super) fn cast(call: &Call<'_>) -> Evaluated {
     let from = call.type_of(0);
     let to = call.ty;
@@ -23,6 +26,7 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
             match to {
                 Type::Varchar(Some(length)) => text::first_chars(text, length as usize),
                 Type::Char(Some(length)) => text::first_chars(text, length as usize).trim_end_matches(' '),
+                Type::Name => &text[..text.floor_char_boundary(MAX_NAME_BYTES)],
                 Type::SingleByte => text::first_chars(text, 1),
                 _ => text,
             }

@@ -2,6 +2,7 @@
 
 use deltaflow_model::{Code, Error, ValueRef};
 use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::Evaluated;
 use super::call::{Call, written};
@@ -16,6 +17,18 @@ pub(super) fn apply(function: ListFunction, call: &Call<'_>) -> Evaluated {
                 ValueRef::Word(word) => write_key(&(word ^ i64::MIN).to_be_bytes(), descending, out),
                 ValueRef::Bytes(bytes) => write_key(bytes, descending, out),
             })
+        }),
+        ListFunction::Digest => call.leniently(|row| {
+            let digest = call.columns.iter().enumerate().fold(0_u128, |digest, (argument, _)| {
+                let hash = match call.reader(argument).read(row) {
+                    ValueRef::Null => 0,
+                    ValueRef::Word(word) => xxh3_128(&word.to_le_bytes()),
+                    ValueRef::Bytes(bytes) => xxh3_128(bytes),
+                };
+                xxh3_128([digest, hash].map(u128::to_le_bytes).as_flattened())
+            });
+            // Each character has six bits, and sorts after the space that ends the keys.
+            written(move |out| out.extend((0..128).step_by(6).map(|shift| b'0' + (digest >> shift & 63) as u8)))
         }),
         ListFunction::Entry => call.strictly(|row| {
             let part = move |argument| call.reader(argument).read::<&[u8]>(row);

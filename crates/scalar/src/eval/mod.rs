@@ -250,6 +250,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Cast => cast::cast(call),
         Function::FitLength => cast::fit_length(call),
         Function::Relabel | Function::OrNull => call.unchanged(),
+        Function::RecordField(position) => call.map(|record: &[u8]| crate::record::field(record, position, call.ty)),
         Function::Record => call.leniently(|row| {
             crate::record::of((0..call.columns.len()).map(|field| (call.reader(field).read(row), call.type_of(field))))
         }),

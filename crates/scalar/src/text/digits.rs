@@ -84,43 +84,45 @@ pub(crate) fn scan_number(text: &str, template: &str) -> Result<Option<Numeric>>
     let template = NumberTemplate::parse(template)?;
     let mut rest = text.chars().peekable();
     let mut digits = String::new();
-    let mut is_negative = false;
-    let mut take_sign = |rest: &mut std::iter::Peekable<std::str::Chars<'_>>| {
-        is_negative |= matches!(rest.next_if(|c| "+-<".contains(*c)), Some('-' | '<'));
-    };
+    let mut sign = None;
+    let is_sign = |c: &char| matches!(c, '+' | '-');
+    let is_filler = |c: &char| !c.is_ascii_digit() && !".,+-".contains(*c);
+    let has_fixed_sign = template.places.iter().any(|place| matches!(place, NumberPlace::FixedSign(..)));
     for &place in &template.places {
         match place {
             NumberPlace::Nine | NumberPlace::Zero | NumberPlace::Point => {
                 rest.next_if_eq(&' ');
-                if digits.is_empty() {
-                    take_sign(&mut rest);
+                if sign.is_none() && digits.is_empty() {
+                    sign = rest.next_if(|c| is_sign(c) || *c == '<' && template.has(NumberPlace::Brackets));
                 }
                 let decimals = digits.split_once('.').map(|(_, decimals)| decimals.len());
-                match rest.next() {
-                    Some(digit @ '0'..='9') if decimals.is_none_or(|count| count < template.fraction.len()) => {
-                        digits.push(digit)
-                    }
-                    Some('.') if decimals.is_none() && template.has(NumberPlace::Point) => digits.push('.'),
-                    _ => {}
-                }
-                if !digits.is_empty()
-                    && template
-                        .places
-                        .iter()
-                        .any(|place| matches!(place, NumberPlace::Sign | NumberPlace::FixedSign(..)))
-                {
-                    take_sign(&mut rest);
+                let next = rest.next();
+                let taken = next.filter(|next| match next {
+                    '0'..='9' => decimals.is_none_or(|count| count < template.fraction.len()),
+                    _ => *next == '.' && decimals.is_none() && template.has(NumberPlace::Point),
+                });
+                digits.extend(taken);
+                // `S` finds a sign just after a digit, and the other patterns find one in a digit's place.
+                if sign.is_none() && !matches!(&*digits, "" | ".") {
+                    sign = match taken {
+                        Some(_) => rest.next_if(|c| is_sign(c) && template.has(NumberPlace::Sign)),
+                        None => next.filter(|c| is_sign(c) && has_fixed_sign),
+                    };
                 }
             }
             // With `FM`, PostgreSQL leaves the comma to the next place of a digit.
             NumberPlace::Comma if template.has(NumberPlace::Tight) => {}
             NumberPlace::Comma => drop(rest.next_if_eq(&',')),
-            NumberPlace::FixedSign(..) => take_sign(&mut rest),
-            NumberPlace::Literal(' ') => drop(rest.next_if(|c| !c.is_ascii_digit() && !".,+-".contains(*c))),
+            NumberPlace::FixedSign(positive, negative) => {
+                let own = rest.next_if(|c| [positive, negative].contains(c) || is_filler(c));
+                sign = own.filter(is_sign).or(sign);
+            }
+            NumberPlace::Literal(' ') => drop(rest.next_if(is_filler)),
             NumberPlace::Literal(_) => drop(rest.next()),
             NumberPlace::Sign | NumberPlace::Brackets | NumberPlace::Ordinal { .. } | NumberPlace::Tight => {}
         }
     }
+    let is_negative = matches!(sign, Some('-' | '<'));
     let number = || Numeric::parse(&digits).map(|number| if is_negative { number.negate() } else { number });
     (!template.places.is_empty()).then(number).transpose()
 }

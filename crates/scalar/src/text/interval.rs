@@ -63,7 +63,10 @@ struct Total {
 
 impl Total {
     fn add_words(&mut self, mut text: &str) -> Option<()> {
+        // PostgreSQL lets a clock replace the time that follows it, such as the 12 hours of `1:00 1.5 days`.
+        let mut micros_after_clock = None;
         loop {
+            micros_after_clock.is_none_or(|micros| micros == self.micros).then_some(())?;
             let sign = take(&mut text, |c| c == '+' || c == '-');
             let amount = take(&mut text, |c| c.is_ascii_digit() || matches!(c, '.' | ':' | '-'));
             let negative = ["", "+", "-"].contains(&sign).then_some(sign == "-")?;
@@ -71,6 +74,7 @@ impl Total {
                 return self.finish(text).filter(|()| sign.is_empty());
             } else if amount.contains(':') {
                 self.add_clock(negative, amount)?;
+                micros_after_clock = Some(self.micros);
             } else if let Some((years, months)) = amount.split_once('-') {
                 months.parse::<u8>().ok().filter(|&months| months < 12)?;
                 self.add(negative, years, Unit::Year)?;

@@ -131,7 +131,7 @@ impl ScannedTime {
         let (part, value) = match field {
             Field::Year(width) | Field::IsoYear(width) => {
                 let year = number(width as usize)?;
-                self.has_short_year = width < 4;
+                self.has_short_year = width <= 2;
                 (Part::Year, if width < 4 && before - rest.len() < 4 { near_2020(year) } else { year })
             }
             Field::YearWithComma => {
@@ -182,12 +182,17 @@ impl ScannedTime {
         if let Some(day) = self.get(Part::JulianDay) {
             return NaiveDate::from_epoch_days((day - JULIAN_EPOCH).try_into().ok()?);
         }
-        let year = match (self.get(Part::Century), self.get(Part::Year)) {
-            (Some(century), Some(year)) if self.has_short_year => 100 * (century - 1) + (year + 99) % 100 + 1,
+        // PostgreSQL takes a zero for a part that is missing, and counts a negative century back from Christ.
+        let [century, year] = [Part::Century, Part::Year].map(|part| self.get(part).filter(|&it| it != 0));
+        let era = if self.get(Part::Era) == Some(1) { -1 } else { 1 };
+        let year = match (century.map(|century| era * century), year) {
+            (Some(century), Some(year)) if self.has_short_year => {
+                century.signum() * (100 * (century.abs() - 1) + (year + 99) % 100 + 1)
+            }
+            (Some(century @ ..0), None) => 100 * century,
             (Some(century), None) => 100 * (century - 1) + 1,
-            (_, year) => year.unwrap_or(0),
+            (_, year) => era * year.unwrap_or(0),
         };
-        let year = if self.get(Part::Era) == Some(1) { -year } else { year };
         let year = i32::try_from(year + i64::from(year < 0)).ok()?;
         let after = |date: NaiveDate, days: i64| date.checked_add_days(Days::new(days.try_into().ok()?));
         let week_start = |week: i64| 7 * (week - 1) + 1;

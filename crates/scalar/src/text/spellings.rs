@@ -207,6 +207,8 @@ impl DateFields {
                     self.written.fraction = time % SECOND;
                 }
             }
+            // PostgreSQL takes `PM-2` for a zone in POSIX's form, which nobody means.
+            "am" | "pm" | "bc" | "ad" | "at" | "on" if rest.starts_with('-') => return None,
             "am" | "pm" => self.is_afternoon.replace(word == "pm").is_none().then_some(())?,
             "bc" => first_time(&mut self.is_before_christ)?,
             "ad" | "at" | "on" => {}
@@ -215,7 +217,7 @@ impl DateFields {
                 self.date(take(rest, |c| c.is_ascii_alphanumeric() || "-/._".contains(c)))?;
             }
             _ if let Some(month) = month(word) => self.month_name(month)?,
-            _ if DAYS.iter().any(|day| abbreviates(word, day)) => {}
+            _ if DAYS.iter().any(|day| abbreviates(word, day)) => (!rest.starts_with('-')).then_some(())?,
             _ => {
                 *rest = whole;
                 first_time(&mut self.has_zone)?;

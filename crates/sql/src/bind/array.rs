@@ -171,21 +171,19 @@ impl Binder<'_> {
         }
     }
 
-    /// Binds `(record).field`. A record that a subquery selected has one column for each field, named `record.field`.
-    fn field(&mut self, record: &ast::Expr, field: &str) -> Result<Expr> {
-        match record {
-            ast::Expr::Function(call) if gives_records(&call.name) => {
-                let missing =
-                    || Error::new(Code::UndefinedColumn, format!("{} gives no column \"{field}\"", call.name));
-                let found = self.each_row_of(call)?.into_iter().find(|(name, _)| *name == field);
-                found.map(|(_, expr)| expr).ok_or_else(missing)
-            }
-            ast::Expr::Identifier(name) => self.column(&format!("{}.{field}", names::folded(name))),
-            ast::Expr::CompoundIdentifier(path) if let [range, name] = &path[..] => {
-                self.qualified_column(&[names::folded(range)], &format!("{}.{field}", names::folded(name)))
-            }
-            _ => Err(unsupported(format_args!("a field of {record}"))),
+    /// Binds `(record).field`.
+    fn field(&mut self, syntax: &ast::Expr, field: &str) -> Result<Expr> {
+        let missing = || Error::new(Code::UndefinedColumn, format!("{syntax} has no column \"{field}\""));
+        if let ast::Expr::Function(call) = syntax
+            && gives_records(&call.name)
+        {
+            let found = self.each_row_of(call)?.into_iter().find(|(name, _)| *name == field);
+            return found.map(|(_, expr)| expr).ok_or_else(missing);
         }
+        let record = self.expr(syntax)?;
+        let fields = self.fields_of_value(&record).ok_or_else(|| unsupported(format_args!("a field of {syntax}")))?;
+        let (position, &(_, ty)) = (0..).zip(fields).find(|(_, (name, _))| *name == field).ok_or_else(missing)?;
+        Ok(record.record_field(position, ty))
     }
 }
 

@@ -87,7 +87,7 @@ impl Binder<'_> {
 
 /// The type of a cast whose text is not at hand, as in a view. The binder makes casts of its own to the others.
 fn of_cast(ty: Type) -> Option<DeclaredType> {
-    matches!(ty, Type::Varchar(_)).then_some(DeclaredType { ty, time_precision: None })
+    matches!(ty, Type::Varchar(_) | Type::Char(_)).then_some(DeclaredType { ty, time_precision: None })
 }
 
 fn agreed(mut types: impl Iterator<Item = Option<DeclaredType>>) -> Option<DeclaredType> {

@@ -123,6 +123,14 @@ impl Binder<'_> {
 
     pub(super) fn cast_to(&mut self, value: BoundOperand, to: &ast::DataType) -> Result<Expr> {
         let ty = self.type_named(to)?;
+        // Only a cast cuts a name. A bare literal stays whole, so that it finds a long identifier in the catalog.
+        let value = match value {
+            BoundOperand::Quoted(_) if ty.element().unwrap_or(ty) == Type::Name => {
+                let text = ty.element().and(Type::Text.array()).unwrap_or(Type::Text);
+                self.coerce(value, text, Coercion::Explicit)?.into()
+            }
+            other => other,
+        };
         let cast = self.coerce(value, ty, Coercion::Explicit)?;
         Ok(types::time_precision(to).into_iter().fold(cast, Expr::round_time))
     }

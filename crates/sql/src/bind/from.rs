@@ -54,6 +54,9 @@ impl Binder<'_> {
         let titles = renamed(query.fields.iter().map(|field| field.name.clone()).collect(), alias)?;
         for (field, title) in query.fields.iter().zip(titles) {
             let variable = self.new_variable(name.iter().chain([&title]).join("."), field.nullable);
+            if let Some(fields) = self.fields_of_column(&query.relation, variables.len()) {
+                self.record_fields.insert(variable.read(field.ty), fields.clone());
+            }
             variables.push(variable);
             columns.push(ScopeColumn { name: title, expr: variable.read(field.ty) });
         }

@@ -41,6 +41,9 @@ impl Binder<'_> {
         for expr in later {
             self.read_keys(expr, &varying);
             unmark(expr);
+            if sets.len() == 1 {
+                read_widened_keys(expr, &varying)?;
+            }
             for variable in self.variables_behind(expr) {
                 if input.has(variable) && keys.iter().all(|(_, key)| *key != variable) {
                     let in_every_set = (0..keys.len()).filter(|key| sets.iter().all(|set| set.contains(key)));
@@ -175,6 +178,15 @@ impl Binder<'_> {
             expr.children_mut().for_each(|child| self.read_keys(child, keys));
         }
     }
+}
+
+/// Finds the keys that are integers cast to numerics, as `extract` is. A cast or a comparison of one reads the integer itself.
+fn read_widened_keys(expr: &mut Expr, keys: &Keys) -> Result<()> {
+    match keys.iter().find(|(key, _)| key.widened_integer() == Some(expr)) {
+        Some((key, variable)) => *expr = variable.read(key.ty()).cast(expr.ty(), Coercion::Explicit)?,
+        None => expr.children_mut().try_for_each(|child| read_widened_keys(child, keys))?,
+    }
+    Ok(())
 }
 
 /// The value of `grouping(arguments)` for the rows of one grouping set.

@@ -73,7 +73,10 @@ impl Binder<'_> {
     /// `NOT (a LIKE b)`, but does not read the key `a LIKE b`. A cast is found even if it is implicit, as in PostgreSQL.
     pub(super) fn marked_as_written(&self, expr: Expr) -> Expr {
         let has_sets = self.levels.last().is_some_and(|level| level.has_sets);
-        if !has_sets || matches!(expr, Expr::Column(..) | Expr::Call(Function::Cast, ..)) || expr.columns().is_empty() {
+        // The mark also keeps a cast or a comparison from looking through a key such as `extract(...)`, to its integer.
+        let is_cast = matches!(expr, Expr::Call(Function::Cast, ..))
+            && !matches!(expr.widened_integer(), Some(Expr::Call(Function::Time(_), ..)));
+        if !has_sets || is_cast || matches!(expr, Expr::Column(..)) || expr.columns().is_empty() {
             return expr;
         }
         let ty = expr.ty();

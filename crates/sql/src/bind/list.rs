@@ -29,6 +29,8 @@ pub(super) struct ListCall {
     value: Expr,
     /// The text that the list has for the value.
     written: Expr,
+    /// A value that decides that text, and that is no dearer to compute.
+    content: Expr,
 }
 
 impl Binder<'_> {
@@ -123,7 +125,8 @@ impl Binder<'_> {
         let known = aggregates.iter().find(is_same).map(|&(variable, _)| variable);
         let variable = known.unwrap_or_else(|| self.add_aggregate(name, list, owner));
         if !arguments.distinct {
-            self.levels[owner].lists.insert(variable, ListCall { keys, value: value.clone(), written });
+            let content = if name.ends_with("object_agg") { written.clone() } else { value.clone() };
+            self.levels[owner].lists.insert(variable, ListCall { keys, value: value.clone(), written, content });
         }
         let joined = variable.read(ty).list_join(separator);
         if name == "string_agg" {
@@ -155,23 +158,21 @@ impl Binder<'_> {
     }
 }
 
-/// Sort keys that tell apart any two rows that differ in one of the `lists`.
+/// Sort keys that tell apart any two rows that differ in one of the `lists`: the first value under each filter, and then a
+/// digest of all the values. So an entry does not grow with the number of lists.
 fn shared_keys(lists: &[(&mut Aggregate, &ListCall)]) -> Result<Vec<Expr>> {
+    // A value is computed only for the rows that its own list takes, and only that list reports its errors.
+    let taken = |call: &Aggregate, argument: &Expr| {
+        Aggregate { argument: argument.clone(), ..call.clone() }.filtered_argument().or_null()
+    };
     let mut keys = Vec::new();
-    let mut digests = Vec::new();
-    for (call, list) in lists {
-        // A value is computed only for the rows that its own list takes, and only that list reports its errors.
-        let [value, written] = [&list.value, &list.written]
-            .map(|argument| Aggregate { argument: argument.clone(), ..(*call).clone() }.filtered_argument().or_null());
-        if value.ty().layout() == Layout::Word {
-            keys.push(value.list_key(false, false));
-        } else {
-            keys.push(Expr::call("left", vec![value.list_key(false, false), Expr::number(SHARED_KEY_CHARACTERS)?])?);
-            digests.push(Expr::call("md5", vec![written])?.list_key(false, false));
-        }
+    for (call, list) in lists.iter().unique_by(|(call, _)| &call.filter) {
+        let key = taken(call, &list.value).list_key(false, false);
+        keys.push(match list.value.ty().layout() {
+            Layout::Word => key,
+            Layout::Bytes => Expr::call("left", vec![key, Expr::number(SHARED_KEY_CHARACTERS)?])?,
+        });
     }
-    if !digests.is_empty() {
-        keys.push(Expr::call("md5", vec![Expr::parse("", Type::Text)?.list_entry(digests)])?);
-    }
+    keys.push(Expr::list_digest(lists.iter().map(|(call, list)| taken(call, &list.content)).collect()));
     Ok(keys)
 }

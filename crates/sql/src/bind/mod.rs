@@ -119,6 +119,10 @@ pub(crate) struct Binder<'a> {
     subqueries: BTreeMap<Variable, Subquery>,
     /// The columns of the queries so far that were written as casts.
     cast_columns: HashMap<(deltaflow_ir::Relation, usize), DeclaredType>,
+    /// The fields of each record that a set-returning function has made, and of each column that reads one.
+    record_fields: HashMap<Expr, RecordFields>,
+    /// The same for the columns of the queries so far.
+    record_columns: HashMap<(deltaflow_ir::Relation, usize), RecordFields>,
     /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
     emits_final: bool,
     /// The windows that `EMIT FINAL` was applied to, if they are of a kind that can be archived.
@@ -132,6 +136,9 @@ pub(crate) struct Binder<'a> {
     /// statement has been found to need one.
     marks_rows: bool,
 }
+
+/// The name and the type of each field of a record.
+type RecordFields = Vec<(&'static str, Type)>;
 
 /// What `$1`, `$2` and so on stand for.
 pub(crate) enum QueryParameters<'a> {
@@ -227,6 +234,8 @@ impl<'a> Binder<'a> {
             parameter_variables: 0,
             subqueries: BTreeMap::new(),
             cast_columns: HashMap::new(),
+            record_fields: HashMap::new(),
+            record_columns: HashMap::new(),
             emits_final: false,
             final_windows: None,
             windows: None,

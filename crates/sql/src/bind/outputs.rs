@@ -24,11 +24,7 @@ impl Binder<'_> {
             let earlier = outputs.len();
             match item {
                 SelectItem::UnnamedExpr(ast::Expr::Function(call)) if gives_records(&call.name) => {
-                    let fields = self.each_row_of(call)?.into_iter().map(|(_, field)| field);
-                    outputs.push(ScopeColumn {
-                        name: names::parts(&call.name).pop().unwrap_or_default(),
-                        expr: Expr::record(fields.collect())?,
-                    });
+                    outputs.push(self.record_output(call, names::parts(&call.name).pop().unwrap_or_default())?);
                 }
                 SelectItem::UnnamedExpr(value) => {
                     let expr = self.output(value)?;
@@ -37,11 +33,8 @@ impl Binder<'_> {
                 SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
                     return Err(syntax(format!("syntax error at or near {alias}")));
                 }
-                // A record cannot be taken apart later, so each of its fields is a column.
                 SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), alias } if gives_records(&call.name) => {
-                    let column =
-                        |(field, expr)| ScopeColumn { name: format!("{}.{field}", names::folded(alias)), expr };
-                    outputs.extend(self.each_row_of(call)?.into_iter().map(column));
+                    outputs.push(self.record_output(call, names::folded(alias))?);
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     outputs.push(ScopeColumn { name: names::folded(alias), expr: self.output(expr)? });
@@ -74,6 +67,14 @@ impl Binder<'_> {
             }
         }
         Ok(outputs)
+    }
+
+    fn record_output(&mut self, call: &ast::Function, name: String) -> Result<ScopeColumn> {
+        let columns = self.each_row_of(call)?;
+        let fields = columns.iter().map(|(field, value)| (*field, value.ty())).collect();
+        let expr = Expr::record(columns.into_iter().map(|(_, value)| value).collect())?;
+        self.record_fields.insert(expr.clone(), fields);
+        Ok(ScopeColumn { name, expr })
     }
 }
 

@@ -3,14 +3,15 @@
 //! The functions of JSON take such a row apart here, where the names of its columns are known. Anywhere else it becomes
 //! a record, which can only be compared and printed.
 
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Result, Type};
-use deltaflow_scalar::Expr;
+use deltaflow_scalar::{Expr, work};
 use itertools::Itertools;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::Binder;
 use super::operand::BoundOperand;
 use super::scope::Presence;
+use super::{Binder, RecordFields};
 use crate::errors::unsupported;
 use crate::names;
 
@@ -86,6 +87,29 @@ impl Binder<'_> {
             Some(row) => row.into_json(ty).map(BoundOperand::Typed),
             None => self.operand(syntax),
         }
+    }
+
+    /// The fields of `value`, if it is a record that a set-returning function of this statement has made.
+    pub(super) fn fields_of_value(&self, value: &Expr) -> Option<&RecordFields> {
+        (value.ty() == Type::Record).then(|| self.record_fields.get(value))?
+    }
+
+    /// The same for a `column` of a query's `relation`.
+    pub(super) fn fields_of_column(&self, relation: &Relation, column: usize) -> Option<&RecordFields> {
+        if self.record_columns.is_empty() || relation.types().get(column) != Some(&Type::Record) {
+            return None;
+        }
+        work::spend(size_of::<Operator>());
+        self.record_columns.get(&(relation.clone(), column)).or_else(|| match relation.operator() {
+            Operator::Project { input, exprs } if let Expr::Column(column, _) = exprs[column] => {
+                self.fields_of_column(input, column)
+            }
+            Operator::Top { input, .. } | Operator::Filter { input, .. } => self.fields_of_column(input, column),
+            Operator::Union { inputs } => {
+                inputs.iter().map(|input| self.fields_of_column(input, column)).all_equal_value().ok()?
+            }
+            _ => None,
+        })
     }
 
     fn whole_row(&mut self, path: &[String]) -> Result<WrittenRow> {

@@ -112,6 +112,8 @@ impl Binder<'_> {
         let distinct = self.distinct(select.distinct.as_ref(), &outputs)?;
         outputs.iter_mut().for_each(|output| self.follow_other_uses(&mut output.expr));
         order.iter_mut().for_each(|term| self.follow_other_uses(&mut term.expr));
+        let fields_of = |(at, output): (usize, &ScopeColumn)| Some((at, self.fields_of_value(&output.expr)?.clone()));
+        let records = Vec::from_iter(outputs.iter().enumerate().filter_map(fields_of));
         let mut finish = Finish { outputs, order, carried: InputOrder::default(), distinct };
         finish.check_order()?;
         let mut input_order = self.level().scope.order.clone();
@@ -148,6 +150,7 @@ impl Binder<'_> {
             rows = self.with_series(rows, series)?;
         }
         let query = self.finish(rows, finish)?;
+        self.record_columns.extend(records.into_iter().map(|(at, fields)| ((query.relation.clone(), at), fields)));
         let casts = std::mem::take(&mut self.level().cast_outputs);
         self.cast_columns.extend(casts.into_iter().map(|(at, declared)| ((query.relation.clone(), at), declared)));
         Ok(query)

@@ -33,10 +33,7 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
             let query = binder.query(query)?;
             table.fields = query.fields.into_iter().map(copied).try_collect()?;
             for (position, field) in table.fields.iter_mut().enumerate() {
-                // The rows are stored as the query gives them, and a `char(n)` is stored without its padding.
-                if !matches!(field.ty.element().unwrap_or(field.ty), Type::Char(_)) {
-                    field.ty = unconstrained(field.ty);
-                }
+                field.ty = unconstrained(field.ty);
                 let declared = binder.declared_type(&query.relation, position);
                 if let Some(declared) = declared.filter(|declared| unconstrained(declared.ty) == field.ty) {
                     field.ty = declared.ty;

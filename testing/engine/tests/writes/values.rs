@@ -233,3 +233,64 @@ fn many_left_joins_may_search_one_array() {
          SELECT * FROM f {joins}"
     ));
 }
+
+#[test]
+fn a_pair_from_a_set_returning_function_is_one_column() {
+    same(
+        r#"CREATE TABLE t (n int, j jsonb)
+         INSERT INTO t VALUES (1, '{"a": 1, "b c": "x,\"y", "": null}'), (2, '{"z": [1]}')
+         SELECT jsonb_each(j) AS e FROM t
+         SELECT *, q, (e).key, (q.e).value -> 0 FROM (SELECT n, jsonb_each(j) AS e FROM t) q
+         SELECT b, (a).value IS NULL FROM (SELECT DISTINCT jsonb_each_text(j) AS e, 5 FROM t) q (a, b)
+         SELECT m, (e).key FROM (SELECT jsonb_each(j) AS e, -n AS m FROM t ORDER BY 2 LIMIT 1) q
+         WITH w AS (SELECT jsonb_each(j) AS e FROM t) SELECT (e).value FROM (SELECT * FROM w UNION ALL TABLE w) q
+         INSERT INTO t VALUES (3, jsonb_build_object('long', repeat('x', 100000)))
+         SELECT length((e).value) FROM (SELECT jsonb_each_text(j) AS e FROM t) q"#,
+    );
+}
+
+#[test]
+fn a_cast_cuts_a_name_and_a_computed_char_has_no_length() {
+    same(&format!(
+        "SELECT repeat('é', 40)::name, '{0}'::name, '{{{0}}}'::name[]
+         CREATE TABLE t AS SELECT 'ab'::char(4) AS x
+         CREATE VIEW v AS SELECT max(x) AS m, array_agg(x) AS a, min(x)::char(3) AS k FROM t
+         CREATE TABLE copied AS TABLE v
+         INSERT INTO copied VALUES ('z', '{{z}}', 'z'), ('longer', '{{longer}}', NULL)
+         TABLE copied",
+        "x".repeat(70)
+    ));
+}
+
+#[test]
+fn templates_read_signs_and_centuries_as_postgresql_does() {
+    same("SELECT x, t, to_number(x, t) FROM unnest('{-12,12-,12+,<12>,1-,-1+,1.2-}'::text[]) x, unnest('{999,99S,99MI,99PL,SG99,99PR,99.9MI}'::text[]) t
+         SELECT c, y, e, w, to_date(c || y || e, 'CC ' || w || ' BC') FROM unnest('{21,-6,00}'::text[]) c, unnest('{/00,/05,/105}'::text[]) y, unnest('{/AD,/BC}'::text[]) e, unnest('{YY,YYY}'::text[]) w");
+}
+
+#[test]
+fn a_time_that_postgresql_reads_in_a_way_that_nobody_means_is_refused() {
+    let server = server();
+    for value in ["timestamptz '2020-01-02 10:00 PM-2'", "time '10:00 PM-2'", "interval '1:00 1.5 days'"] {
+        assert!(ask(&mut server.connect().unwrap(), &format!("SELECT {value}")).unwrap_err().starts_with("22"));
+    }
+}
+
+#[test]
+fn a_grouped_extract_is_found_beneath_a_cast_and_a_comparison() {
+    same("CREATE TABLE t AS SELECT date '2020-12-30' + n AS d FROM generate_series(1, 3) n
+         SELECT extract(year FROM d)::int, count(*) FROM t GROUP BY extract(year FROM d) HAVING extract(year FROM d) = 2021
+         SELECT extract(year FROM d)::float8, extract(year FROM d) < 2021 FROM t GROUP BY CUBE (d, extract(year FROM d))");
+}
+
+#[test]
+fn a_sum_over_a_join_overflows_only_if_its_total_does() {
+    let server = server();
+    let client = &mut server.connect().unwrap();
+    let tables = "CREATE TABLE m AS SELECT 1 AS k FROM generate_series(1, 2000);
+        CREATE TABLE a AS SELECT i, CASE WHEN i <= 4 THEN 2000000000 ELSE -2000000000 END AS v FROM generate_series(1, 8) i";
+    ask(client, tables).unwrap();
+    let sum = "SELECT sum(v) FROM a, m x, m y, m z";
+    assert_eq!(ask(client, sum).unwrap()[0], "0");
+    assert_eq!(ask(client, &format!("{sum} WHERE v > 0")), Err("22003".into()));
+}

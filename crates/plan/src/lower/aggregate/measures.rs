@@ -38,11 +38,14 @@ pub(in crate::lower) enum MeasureKind {
 }
 
 /// Returns the measures, and each call as an expression over `keys` columns followed by one for each measure. In a
-/// group with no rows, which only a keyless aggregate has, every measure is null.
-pub(super) fn decompose(calls: &[Aggregate], keys: usize) -> (Vec<Measure>, Vec<Expr>) {
+/// group with no rows, which only a keyless aggregate has, every measure is null. If it `widens`, every `sum` of integers
+/// is kept as a numeric.
+pub(super) fn decompose(calls: &[Aggregate], keys: usize, widens: bool) -> (Vec<Measure>, Vec<Expr>) {
     let mut measures = Vec::new();
-    let results =
-        calls.iter().map(|call| MeasureBuilder { measures: &mut measures, keys, distinct: None }.call(call)).collect();
+    let results = calls
+        .iter()
+        .map(|call| MeasureBuilder { measures: &mut measures, keys, distinct: None }.call(call, widens))
+        .collect();
     (measures, results)
 }
 
@@ -51,7 +54,7 @@ pub(super) fn decompose(calls: &[Aggregate], keys: usize) -> (Vec<Measure>, Vec<
 /// `fold` is called for each measure that the aggregate needs, with a constructor for the [`Fold`] and the expression
 /// to fold. It returns an expression that reads the fold's result.
 pub fn aggregate_over_frame(aggregate: &Aggregate, mut fold: impl FnMut(fn(usize) -> Fold, Expr) -> Expr) -> Expr {
-    let (measures, results) = decompose(std::slice::from_ref(aggregate), 0);
+    let (measures, results) = decompose(std::slice::from_ref(aggregate), 0, false);
     let keep = |Measure { kind, of, .. }| match kind {
         MeasureKind::Sum => fold(Fold::Sum, of),
         MeasureKind::List | MeasureKind::Percentile(_) | MeasureKind::Mode { .. } => {
@@ -98,7 +101,7 @@ struct MeasureBuilder<'a> {
 
 impl MeasureBuilder<'_> {
     /// Adds the measures that `call` needs, and returns the expression that computes its result from them.
-    fn call(mut self, call: &Aggregate) -> Expr {
+    fn call(mut self, call: &Aggregate, widens: bool) -> Expr {
         use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, List, Max, Min, Mode, Percentile, Sum, Total};
         let mut value = call.filtered_argument();
         let original = value.clone();
@@ -123,6 +126,7 @@ impl MeasureBuilder<'_> {
             BoolAnd => !self.any(!value),
             BoolOr => self.any(value),
             Sum if is_numeric => self.numeric_sum(value, original),
+            Sum if widens && call.ty() == Type::Int8 => cast(self.wide_sum(value), Type::Int8),
             Sum | Total => self.total(value, call.ty()),
             Avg if is_numeric => self.numeric_sum(value, original).mean(self.count(is_present.clone())),
             Avg if matches!(value.ty(), Type::Float4 | Type::Float8) => {

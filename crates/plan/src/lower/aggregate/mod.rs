@@ -2,10 +2,11 @@
 //! for each minimum or maximum, and a `Percentiles` for all those of one argument. Each of these has a row for every
 //! group, and they are joined on the keys.
 
+mod copies;
 mod early;
 mod measures;
 
-use deltaflow_ir::{Aggregate, JoinKind, Node, Ranking, Relation, Window};
+use deltaflow_ir::{Aggregate, AggregateFunction, JoinKind, Node, Ranking, Relation, Window};
 use deltaflow_model::{SortKey, Type, Value};
 use deltaflow_scalar::{Expr, INTEGER_SUM_TYPE, Map};
 
@@ -48,7 +49,11 @@ impl Lowering<'_> {
         let needed = Needed::new(columns_read(&request).into_iter().chain(0..keys.len()).collect());
         let calls: Vec<Aggregate> =
             needed.0[keys.len()..].iter().map(|column| calls[column - keys.len()].clone()).collect();
-        let (measures, results) = decompose(&calls, keys.len());
+        let sums_words = |call: &Aggregate| {
+            call.function == AggregateFunction::Sum && matches!(call.argument.ty(), Type::Int2 | Type::Int4)
+        };
+        let widens = calls.iter().any(sums_words) && copies::may_be_multiplied(input);
+        let (measures, results) = decompose(&calls, keys.len(), widens);
         let arguments = measures.iter().map(|measure| measure.distinct.as_ref().unwrap_or(&measure.of).clone());
         let wanted = Map { filter, project: key_exprs.into_iter().chain(arguments).collect() };
 
