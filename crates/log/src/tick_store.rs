@@ -38,6 +38,11 @@ pub trait TickStore: Send + Sync + 'static {
         Ok(())
     }
 
+    /// How many shards have workers in other processes, which may be away while this one runs.
+    fn remote_shards(&self) -> usize {
+        0
+    }
+
     /// The [cluster version](deltaflow_wire::release) of the latest tick that this process has heard of. A log that only
     /// one process uses has that process's version.
     fn cluster_version(&self) -> u32 {

@@ -48,6 +48,26 @@ impl Bucket {
         bucket.list_with_delimiter(None).await.map_err(|error| invalid(&error.to_string()))?;
         Ok(Self(bucket))
     }
+
+    /// Reads a blob once, and does not verify it.
+    async fn read(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        let key = key(name);
+        match first_answer(RESEND_AFTER, || self.0.get(&key)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => found.map_err(failed)?.bytes().await.map(Some).map_err(failed),
+        }
+    }
+
+    /// The size with which the bucket lists a blob, if it does. A log that names a blob always has some files, so a folder
+    /// that lists none is taken to be out of reach.
+    async fn listed_bytes(&self, name: &BlobName) -> Result<Option<u64>> {
+        let folder = name.as_str().rsplit_once('/').map(|(folder, _)| Path::from(folder));
+        let objects: Vec<_> = self.0.list(folder.as_ref()).try_collect().await.map_err(failed)?;
+        if objects.is_empty() && self.0.list(None).try_next().await.map_err(failed)?.is_none() {
+            return Err(unavailable("the bucket lists none of the cluster's files"));
+        }
+        Ok(objects.iter().find(|object| object.location.as_ref() == name.as_str()).map(|object| object.size))
+    }
 }
 
 #[async_trait]
@@ -59,12 +79,18 @@ impl BlobStore for Bucket {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let key = key(name);
-        let bytes = match first_answer(RESEND_AFTER, || self.0.get(&key)).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(failed)?.bytes().await.map_err(failed)?,
-        };
-        name.verify(&bytes).map(|()| Some(bytes))
+        let first = self.read(name).await?;
+        if first.as_ref().is_some_and(|bytes| name.verify(bytes).is_ok()) {
+            return Ok(first);
+        }
+        // A proxy that has lost its route says that every file is missing, or sends a page of its own. So a loss is believed
+        // only if a listing and a second read bear it out.
+        let listed_bytes = self.listed_bytes(name).await?;
+        match self.read(name).await? {
+            Some(bytes) if listed_bytes == Some(bytes.len() as u64) => name.verify(&bytes).map(|()| Some(bytes)),
+            None if listed_bytes.is_none() => Ok(None),
+            _ => Err(unavailable(format!("the bucket does not return {name} as it lists it"))),
+        }
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {

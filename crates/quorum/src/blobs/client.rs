@@ -13,7 +13,7 @@ use deltaflow_ir::Place;
 use deltaflow_log::{BlobName, BlobStore, Shares};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_wire::verify;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
@@ -66,10 +66,20 @@ impl Stores {
         Self { own_zone, ..self }
     }
 
-    /// Fails unless every store that `layout` assigns blobs to answers.
+    /// Fails unless the stores that `layout` assigns blobs to answer. Those of one zone need not, unless they are new, since
+    /// every blob has two stores elsewhere. The stores of a lost zone can thus be replaced one after another.
     pub(crate) async fn check_reachable(&self, layout: &ClusterLayout) -> Result<()> {
         let stores = self.under(Arc::new(layout.clone()));
-        try_join_all(layout.active_stores().map(|store| stores.ask(store, &BlobRequest::Ping))).await.map(drop)
+        let ping = async |store| Some((store, stores.ask(store, &BlobRequest::Ping).await.err()?));
+        let silent = Vec::from_iter(join_all(layout.active_stores().map(ping)).await.into_iter().flatten());
+        let current = self.layout().get();
+        let numbers = || silent.iter().map(|(store, _)| store);
+        match silent.last() {
+            Some((_, error)) if !current.share_a_zone(numbers()) || !layout.share_a_zone(numbers()) => {
+                Err(error.clone())
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn layout(&self) -> &CurrentLayout {

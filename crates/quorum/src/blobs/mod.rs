@@ -10,6 +10,7 @@
 
 mod bucket;
 mod client;
+mod copy_backoff;
 mod recent;
 mod repair;
 mod store;

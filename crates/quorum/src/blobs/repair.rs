@@ -23,6 +23,8 @@ use crate::{ClusterLayout, unavailable};
 
 const REPAIR_EVERY: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// The pause doubles up to this while repairs keep failing, since each has every other store list all its blobs.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
 /// How many blobs are copied concurrently. Most are small segments, whose cost is the wait for two syncs.
 const COPIES_AT_ONCE: usize = 32;
 const READS_AT_ONCE: usize = 8;
@@ -188,25 +190,36 @@ impl Store {
         Ok(())
     }
 
-    /// Copies a blob from any of its assigned stores that can read it, even one that does not list it, including this
-    /// one.
+    /// Copies a blob from any store that can read it, even one that does not list it, including this one. An operator may
+    /// have put a lost file into a store that it is not assigned to.
     async fn fetch(self: &Arc<Self>, name: &BlobName) -> Result<()> {
         let lost = || Error::new(Code::Damaged, format!("no store has {name}"));
-        let bytes = self.peers.get(name).await?.ok_or_else(lost)?;
-        self.write(name.clone(), bytes).await
+        let fetch = async {
+            let mut found = self.peers.get(name).await?;
+            let peers = self.peers.current();
+            let mut stores = Vec::from_iter(peers.layout.member_stores());
+            assigned_stores(name, &peers.layout).for_each(|assigned| stores.retain(|&store| store != assigned));
+            while let Some(store) = stores.pop().filter(|_| found.is_none()) {
+                found = peers.read_from(store, name).await.unwrap_or_default();
+            }
+            found.ok_or_else(lost).map(Some)
+        };
+        self.copy_backoff.copy(fetch, |bytes| self.write(name.clone(), bytes)).await
     }
 
     /// Repairs periodically, and at once whenever a loss is suspected or the layout changes.
     pub(super) async fn keep_repairing(self: &Arc<Self>) {
+        let mut pause = RETRY_AFTER;
         loop {
             match self.repair_once().await {
-                Ok(()) => {}
+                Ok(()) => pause = RETRY_AFTER,
                 Err(error) if error.code == Code::Damaged => {
                     tracing::error!("this store cannot catch up without an old disk or a backup: {error}");
                 }
                 Err(error) => tracing::debug!("repair is incomplete: {error}"),
             }
-            sleep(RETRY_AFTER).await;
+            sleep(pause).await;
+            pause = MAX_RETRY_AFTER.min(2 * pause);
             let repaired_under = self.losses.borrow().layout_version;
             let mut losses = self.losses.subscribe();
             let mut layouts = self.peers.layout().subscribe();
@@ -256,16 +269,19 @@ impl Store {
 
     /// Copies a blob from the first of `holders` that can supply it.
     async fn copy(self: &Arc<Self>, peers: &StoreSet, name: BlobName, holders: Vec<usize>) -> Result<()> {
-        let mut outcome = Ok(());
-        for holder in holders {
-            match peers.read_from(holder, &name).await {
-                Ok(Some(bytes)) => return self.write(name, bytes).await,
-                // The blob was deleted after it was listed, or this holder's copy is damaged.
-                Ok(None) => {}
-                Err(error) if error.code == Code::Damaged => {}
-                Err(error) => outcome = Err(error),
+        let fetch = async {
+            let mut outcome = Ok(None);
+            for holder in holders {
+                match peers.read_from(holder, &name).await {
+                    Ok(Some(bytes)) => return Ok(Some(bytes)),
+                    // The blob was deleted after it was listed, or this holder's copy is damaged.
+                    Ok(None) => {}
+                    Err(error) if error.code == Code::Damaged => {}
+                    Err(error) => outcome = Err(error),
+                }
             }
-        }
-        outcome
+            outcome
+        };
+        self.copy_backoff.copy(fetch, |bytes| self.write(name.clone(), bytes)).await
     }
 }

@@ -13,6 +13,7 @@ use deltaflow_wire::{Accept, ClusterId, Replies};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
+use super::copy_backoff::CopyBackoff;
 use super::recent::{Blob, Recent};
 use super::repair::RepairProgress;
 use super::{BlobRequest, BlobResponse, StoreProtocol, Stores};
@@ -32,12 +33,15 @@ pub struct Store {
     pub(super) inventory: Mutex<BTreeSet<BlobName>>,
     /// The blobs of the inventory whose last read failed without showing whether they are intact.
     pub(super) unreadable: Mutex<BTreeSet<BlobName>>,
+    /// The blobs that have left the inventory, but that the disk has failed to delete. No sweep will name them again.
+    undeleted: Mutex<BTreeSet<BlobName>>,
     pub(super) needed: tokio::sync::Mutex<NeededBlobs>,
     pub(super) progress: Mutex<RepairProgress>,
     pub(super) losses: watch::Sender<SuspectedLosses>,
     /// Set once every file has been read since the start.
     pub(super) scrubbed: SetOnce<()>,
     pub(super) repairing: tokio::sync::Mutex<()>,
+    pub(super) copy_backoff: CopyBackoff,
     recent: Mutex<Recent>,
     writes: Arc<Semaphore>,
     /// The witness that shares this store's disk.
@@ -79,11 +83,13 @@ impl Store {
             disk,
             inventory,
             unreadable: Mutex::default(),
+            undeleted: Mutex::default(),
             needed: needed.into(),
             progress: Mutex::default(),
             losses: watch::Sender::new(SuspectedLosses { raised: 1, settled: 0, layout_version: 0 }),
             scrubbed: SetOnce::new(),
             repairing: Default::default(),
+            copy_backoff: CopyBackoff::default(),
             recent: Mutex::default(),
             writes: Arc::new(Semaphore::new(MAX_WRITES_AT_ONCE)),
             witness: OnceLock::new(),
@@ -166,16 +172,21 @@ impl Store {
             BlobRequest::Delete(_) if self.witness.get().is_some_and(|witness| !witness.is_in_step()) => {
                 Err(unavailable(format!("store {} has yet to compare its log with the others'", self.number)))
             }
-            BlobRequest::Delete(names) => {
-                for name in &names {
-                    self.inventory.lock().remove(name);
-                    self.recent.lock().remove(name);
-                }
-                self.disk.delete(&names).await.map(|()| BlobResponse::Done)
-            }
+            BlobRequest::Delete(names) => self.delete(names).await.map(|()| BlobResponse::Done),
             BlobRequest::Ping => Ok(BlobResponse::Done),
             BlobRequest::Repair => self.repair_own_share().await.map(|()| BlobResponse::Done),
         }
+    }
+
+    /// Deletes these blobs, and those whose deletion has failed before.
+    async fn delete(&self, mut names: Vec<BlobName>) -> Result<()> {
+        for name in &names {
+            self.inventory.lock().remove(name);
+            self.recent.lock().remove(name);
+        }
+        let undeleted = std::mem::take(&mut *self.undeleted.lock());
+        names.extend(undeleted.into_iter().filter(|name| !self.inventory.lock().contains(name)));
+        self.disk.delete(&names).await.inspect_err(|_| self.undeleted.lock().extend(names))
     }
 
     /// The version of the current layout, if the store has caught up under it and suspects no loss.

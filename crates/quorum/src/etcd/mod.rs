@@ -17,10 +17,11 @@ use bytes::Bytes;
 use deltaflow_log::TickIndex;
 use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 pub use self::api::Endpoint;
 use self::api::{RangeResponse, Txn, base64, endpoint_at};
@@ -45,12 +46,26 @@ pub struct Etcd {
     prefix: Arc<str>,
 }
 
-/// The outcome of a compare-and-swap on the head of the log.
-pub(crate) enum Swap {
-    /// The index holds this tick, which may be another sequencer's. It is `None` if the tick has been trimmed.
-    Taken(Option<Bytes>),
-    /// etcd's head is this index, which is before the one that was asked for.
-    Behind(TickIndex),
+/// The value of the head key as one member has it, if it has the key. A damaged one need not be a number.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct StoredHead(Option<Bytes>);
+
+/// What a member holds after a compare-and-swap on the head of the log.
+pub(crate) struct Swap {
+    /// The tick at the index, which may be another sequencer's.
+    pub(crate) tick: Option<Bytes>,
+    pub(crate) head: StoredHead,
+}
+
+impl StoredHead {
+    pub(crate) fn at(head: TickIndex) -> Self {
+        Self((head > 0).then(|| head.to_string().into()))
+    }
+
+    /// The index that the value stands for, unless it is not a number.
+    pub(crate) fn index(&self) -> Option<TickIndex> {
+        self.0.as_ref().map_or(Some(0), |digits| str::from_utf8(digits).ok()?.parse().ok())
+    }
 }
 
 impl Etcd {
@@ -73,12 +88,12 @@ impl Etcd {
     }
 
     /// Stores `tick` at `index` and makes it the last tick, if etcd's head is `head`. The operation is idempotent.
-    pub(crate) async fn swap(&self, head: TickIndex, index: TickIndex, tick: &Bytes) -> Result<Swap> {
+    pub(crate) async fn swap(&self, head: &StoredHead, index: TickIndex, tick: &Bytes) -> Result<Swap> {
         let head_key = self.head_key();
         let tick_key = self.tick_key(index);
-        let is_head = match head {
-            0 => json!({"key": head_key, "target": "VERSION", "version": 0}),
-            _ => json!({"key": head_key, "target": "VALUE", "value": base64(head.to_string())}),
+        let is_head = match &head.0 {
+            None => json!({"key": head_key, "target": "VERSION", "version": 0}),
+            Some(value) => json!({"key": head_key, "target": "VALUE", "value": base64(value)}),
         };
         let request = json!({
             "compare": [is_head],
@@ -90,19 +105,44 @@ impl Etcd {
         });
         let txn: Txn = self.call("kv/txn", &request).await?;
         if txn.succeeded {
-            return Ok(Swap::Taken(Some(tick.clone())));
+            return Ok(Swap { tick: Some(tick.clone()), head: StoredHead::at(index + 1) });
         }
-        let mut ranges = txn.responses.into_iter().map(|response| response.response_range);
-        let head = parse_head(ranges.next().unwrap_or_default())?;
-        Ok(if head > index {
-            Swap::Taken(ranges.next().and_then(RangeResponse::into_value))
-        } else {
-            Swap::Behind(head)
-        })
+        let mut values = txn.responses.into_iter().map(|response| response.response_range.into_value());
+        let head = StoredHead(values.next().flatten());
+        Ok(Swap { tick: values.next().flatten(), head })
     }
 
-    pub(crate) async fn head(&self) -> Result<TickIndex> {
-        parse_head(self.call("kv/range", &json!({"key": self.head_key()})).await?)
+    /// The index of the next tick. It fails unless this process reaches a member that has a quorum.
+    pub async fn head(&self) -> Result<TickIndex> {
+        parse_head(self.call("kv/range", &json!({"key": self.head_key()})).await?).inspect_err(|_| self.pass_over())
+    }
+
+    /// Has the next call begin with another member than the one that answered last, whose data may be damaged.
+    pub(crate) fn pass_over(&self) {
+        self.favourite.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Whether the member with this number has another head than all the others, which agree. Each member applies every
+    /// change to its own database, and that has no checksums.
+    pub async fn is_at_odds(&self, member: usize) -> bool {
+        let count = self.endpoints.lock().len();
+        let others = async || -> Option<Vec<TickIndex>> {
+            let answers = join_all((0..count).filter(|&other| other != member).map(|other| self.read_head_at(other)));
+            answers.await.into_iter().map(|answer| parse_head(answer?).ok()).collect()
+        };
+        // The head moves meanwhile, so a sound member's lies between what the others have before and afterwards.
+        let Some(before) = others().await.and_then(|heads| heads.into_iter().max()) else { return false };
+        let Some(own) = self.read_head_at(member).await else { return false };
+        let Some(after) = others().await.and_then(|heads| heads.into_iter().min()) else { return false };
+        before <= after && !parse_head(own).is_ok_and(|own| (before..=after).contains(&own))
+    }
+
+    async fn read_head_at(&self, member: usize) -> Option<RangeResponse> {
+        let endpoints = self.endpoints.lock().clone();
+        timeout(CALL_TIMEOUT, endpoints.get(member)?.call("kv/range", &json!({"key": self.head_key()})))
+            .await
+            .ok()?
+            .ok()
     }
 
     /// Reads consecutive ticks starting at `from`. The result is empty if etcd lacks that tick.
@@ -154,7 +194,6 @@ impl Etcd {
 }
 
 fn parse_head(range: RangeResponse) -> Result<TickIndex> {
-    let Some(digits) = range.into_value() else { return Ok(0) };
-    let head = str::from_utf8(&digits).ok().and_then(|digits| digits.parse().ok());
+    let head = StoredHead(range.into_value()).index();
     head.ok_or_else(|| Error::new(Code::Damaged, "the head of the log in etcd is not a number"))
 }

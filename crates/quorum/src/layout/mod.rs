@@ -109,6 +109,7 @@ impl ClusterLayout {
     pub fn check_successor(&self, next: &Self) -> Result<()> {
         let changed = |these: &[String], those: &[String]| these.iter().zip(those).filter(|(a, b)| a != b).count();
         let zones: Option<BTreeSet<_>> = next.active_stores().map(|store| next.store_zones.get(&store)).collect();
+        let retired = || next.retired_stores.difference(&self.retired_stores);
         let rules = [
             (next.version > self.version, "`layout-version` must rise"),
             (next.bucket == self.bucket, "the `bucket` cannot change"),
@@ -117,7 +118,10 @@ impl ClusterLayout {
                 "new `stores` go at the end of the list, and the others stay in it",
             ),
             (next.retired_stores.is_superset(&self.retired_stores), "a retired store cannot return"),
-            (next.retired_stores.len() <= self.retired_stores.len() + 1, "only one store can be retired at a time"),
+            (
+                retired().count() <= 1 || self.share_a_zone(retired()),
+                "only one store, or the stores of one zone, can be retired at a time",
+            ),
             (next.bucket.is_some() || next.active_stores().count() >= COPIES, "three stores must stay"),
             (
                 next.store_zones.is_empty() || zones.is_some_and(|it| it.len() >= COPIES),
@@ -137,6 +141,11 @@ impl ClusterLayout {
     pub fn is_later_than(&self, other: &Self) -> bool {
         let order = |layout: &Self| (layout.version, layout.lineage.vacant_witness.is_none(), layout.cluster_version);
         order(self) > order(other)
+    }
+
+    /// Whether these stores are all in one zone, so that no blob is assigned to more than one of them.
+    pub(crate) fn share_a_zone<'a>(&self, stores: impl Iterator<Item = &'a usize>) -> bool {
+        matches!(stores.map(|store| self.store_zones.get(store)).all_equal_value(), Ok(Some(_)))
     }
 
     /// The numbers of the stores that may hold blobs.

@@ -186,6 +186,10 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
         self.ticks.report_loss(lost).await
     }
 
+    fn remote_shards(&self) -> usize {
+        self.layout.get().shards
+    }
+
     fn cluster_version(&self) -> u32 {
         self.layout.get().cluster_version.max(OLDEST_PEER_VERSION)
     }

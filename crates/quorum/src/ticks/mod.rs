@@ -21,13 +21,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_log::{Appended, TickIndex, TickStore};
 use deltaflow_model::Result;
+use deltaflow_wire::verify;
 use tokio::time::timeout;
 
 pub use witness::Witness;
 pub use witnesses::Witnesses;
 
 use crate::ClusterLayout;
-use crate::etcd::{Etcd, Swap};
+use crate::etcd::{Etcd, StoredHead, Swap};
 
 /// The time after which an append is reported as in doubt. Several of etcd's elections fit in it.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,21 +55,28 @@ impl Ticks {
         {
             self.witnesses.await_others(vacant, index - 1).await?;
         }
-        let mut head = index;
+        let mut expected = StoredHead::at(index);
         loop {
-            match self.etcd.swap(head, index, ours).await? {
-                // Offer the chosen tick even if it is another sequencer's, which may have died before it could do so.
-                Swap::Taken(Some(chosen)) => break self.witnesses.offer(index, chosen),
-                Swap::Taken(None) => break,
-                Swap::Behind(shortened) => {
-                    // etcd's head is moved forward only over ticks that stand.
-                    if self.witnesses.read(index - 1).await.is_err() {
-                        break;
-                    }
-                    tracing::error!("etcd has forgotten ticks {shortened} to {}; the witnesses have not", index - 1);
-                    head = shortened;
-                }
+            let Swap { tick, head } = self.etcd.swap(&expected, index, ours).await?;
+            let is_sound =
+                |chosen: &Bytes| head.index() > Some(index) && verify(chosen).is_ok() == verify(ours).is_ok();
+            // Offer the chosen tick even if it is another sequencer's, which may have died before it could do so.
+            if let Some(chosen) = tick.filter(is_sound) {
+                break self.witnesses.offer(index, chosen);
             }
+            // The tick has been trimmed, or etcd has forgotten, or the member's data is damaged. etcd's head is moved only
+            // to the end of the ticks that stand. If that has it choose twice, the witnesses keep one tick.
+            let is_taken = head.index().is_none_or(|head| head >= index) && self.witnesses.head().await? > index;
+            if is_taken || index > 0 && self.witnesses.read(index - 1).await.is_err() {
+                break;
+            }
+            match head.index().filter(|&shortened| shortened < index) {
+                Some(shortened) => {
+                    tracing::error!("etcd has forgotten ticks {shortened} to {}; the witnesses have not", index - 1);
+                }
+                None => tracing::error!("a member of etcd has damaged data at tick {index}, which is being put right"),
+            }
+            expected = head;
         }
         Ok(self.witnesses.read(index).await.ok().and_then(|ticks| ticks.into_iter().next()))
     }
