@@ -32,7 +32,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(400);
 /// How many workers are asked for their statistics at a time. They are asked only on demand.
 const STATS_AT_ONCE: usize = 4;
 const STATS_TIMEOUT: Duration = Duration::from_millis(500);
-/// A view that the disk had no room for is fetched again after this long. The wait doubles while that keeps failing,
+/// A view that the disk has refused or lost is fetched again after this long. The wait doubles while that keeps failing,
 /// since each attempt sends the view whole and begins the other transfers again.
 const MIN_REFETCH_WAIT: Duration = Duration::from_secs(5);
 const MAX_REFETCH_WAIT: Duration = Duration::from_secs(320);
@@ -188,7 +188,7 @@ async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_
     }
 }
 
-/// Has the views that the disk refused fetched again, until the disk takes them.
+/// Has the views that the disk refused or lost fetched again, until the disk keeps them.
 async fn keep_refetching(feed: Feed) {
     let mut wait = MIN_REFETCH_WAIT;
     loop {

@@ -33,7 +33,7 @@ impl Protocol for WorkerProtocol {
 }
 
 /// A worker's name, its machine, and where it listens.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WorkerAddress {
     /// The name of the worker's node, such as `worker-0`.
     pub name: String,

@@ -42,7 +42,11 @@ pub fn no_replica() -> Error {
 
 /// The error for a reader whose work on a view's rows has failed for this `reason`.
 pub fn unreadable(reason: String) -> Error {
-    let code = if reason == RowStore::NO_ROOM { Code::Overloaded } else { Code::Damaged };
+    let code = match reason.as_str() {
+        RowStore::NO_ROOM => Code::Overloaded,
+        reason if reason.starts_with(RowStore::READ_FAILED) => Code::Unavailable,
+        _ => Code::Damaged,
+    };
     Error::new(code, format!("the view cannot be read on this node: {reason}")).with_hint("Try another node.")
 }
 

@@ -42,6 +42,7 @@ impl Replicas {
     pub fn local(host: Host, threads: usize) -> Self {
         let health = SharedHealth::default();
         let (replica, mut runner) = Replica::new(&host, health.clone());
+        let replica_feed = replica.feed.clone();
         let task = BackgroundTask::spawn(async move {
             if threads == 0 {
                 return std::future::pending().await;
@@ -55,7 +56,8 @@ impl Replicas {
                 let writer = Writer::start(host.log.clone(), host.link.clone());
                 let ending = runner.lead(&host, writer, incarnation, host.shape(threads), restored, None).await;
                 if host.memory.damaged_reads() > damaged_reads {
-                    // The damaged file has been deleted, so the next start uses another checkpoint or the log.
+                    // A damaged file has been deleted, so the next start uses another checkpoint or the log.
+                    replica_feed.refetch_refused();
                     tracing::warn!("starting again, since {ending}");
                 } else if ending != superseded() {
                     return ending;

@@ -190,7 +190,9 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
         }
         ClusterCommand::SetZones { dir, zones } => {
             LocalCluster::open(&dir)?.set_zones(&zones, announce_step).await?;
-            println!("the zones are set; once that is so on every machine, any one can be lost");
+            println!(
+                "the zones are set; once that is so on every machine, `deltaflow cluster status` says which could be lost"
+            );
             Ok(())
         }
         ClusterCommand::Upgrade { dir, workers } => {

@@ -156,18 +156,26 @@ impl Certificates<'_> {
     /// Gives each certificate that this authority has signed a new key and this `validity`. Returns their files.
     pub fn renew_all(&self, validity: Duration) -> Result<Vec<PathBuf>> {
         self.trusted_key()?;
-        self.renew(|_| Some(validity))
+        self.renew(|_| Some(CertificateDates::from_now(validity)))
     }
 
-    /// Renews the certificates that have a third of their validity left, for as long again, and those that a wrong
-    /// clock has dated in the future. It does nothing where the authority's key is missing.
+    /// Renews the certificates that have a third of their validity left, for as long again, and those that have yet to
+    /// begin. It does nothing where the authority's key is missing.
+    ///
+    /// Either this clock or the one that dated the old certificate may be wrong, so the new one covers the old one's dates too.
     pub(crate) fn renew_due(&self) -> Result<()> {
+        self.renew_due_at(SystemTime::now())
+    }
+
+    fn renew_due_at(&self, now: SystemTime) -> Result<()> {
         let if_due = |certificate: &Certificate| {
-            let period = certificate.tbs_certificate().validity();
-            let start = period.not_before.to_system_time();
-            let expiry = period.not_after.to_system_time();
-            let validity = expiry.duration_since(start + BACKDATING).ok()?;
-            (!(start..=expiry - validity / 3).contains(&SystemTime::now())).then_some(validity)
+            let CertificateDates { start, expiry, validity } = CertificateDates::of(certificate)?;
+            let widened = CertificateDates {
+                start: start.min(now - BACKDATING).max(SystemTime::UNIX_EPOCH),
+                expiry: expiry.max(now + validity),
+                validity,
+            };
+            (!(start..=expiry - validity / 3).contains(&now)).then_some(widened)
         };
         if self.authority_key().exists() {
             self.renew(if_due)?;
@@ -175,8 +183,8 @@ impl Certificates<'_> {
         Ok(())
     }
 
-    /// Renews each of this authority's certificates for which `validity_for` returns a validity.
-    fn renew(&self, validity_for: impl Fn(&Certificate) -> Option<Duration>) -> Result<Vec<PathBuf>> {
+    /// Renews each of this authority's certificates for which `dates_for` returns dates.
+    fn renew(&self, dates_for: impl Fn(&Certificate) -> Option<CertificateDates>) -> Result<Vec<PathBuf>> {
         let mut renewed = Vec::new();
         for entry in fs::read_dir(self.0)? {
             let file = entry?.path();
@@ -185,11 +193,11 @@ impl Certificates<'_> {
             }
             let Ok(der) = CertificateDer::from_pem_file(&file) else { continue };
             let Ok(old) = Certificate::from_der(&der) else { continue };
-            if let Some(validity) = validity_for(&old)
+            if let Some(dates) = dates_for(&old)
                 && self.has_signed(&der, &old)?
                 && let Some(names) = names_in(&old)
             {
-                self.draft(SECRET, &self.sign(&file, names, validity, is_for_a_member(&old))?)?.persist(&file)?;
+                self.draft(SECRET, &self.sign(&file, names, dates, is_for_a_member(&old))?)?.persist(&file)?;
                 renewed.push(file);
             }
         }
@@ -223,12 +231,12 @@ impl Certificates<'_> {
         if file.try_exists()? {
             return Ok(());
         }
-        self.create(file, SECRET, &self.sign(file, names, validity, true)?)
+        self.create(file, SECRET, &self.sign(file, names, CertificateDates::from_now(validity), true)?)
     }
 
     /// Makes the content of `file`: a certificate for these `names`, and its new key. Only if it `may_call` nodes
     /// does the certificate make its holder a member of the cluster, and the one for clients never does.
-    fn sign(&self, file: &Path, names: Vec<String>, validity: Duration, may_call: bool) -> Result<String> {
+    fn sign(&self, file: &Path, names: Vec<String>, dates: CertificateDates, may_call: bool) -> Result<String> {
         let signer = self.trusted_key().with_context(|| format!("cannot make {}", file.display()))?;
         let issuer = Issuer::new(authority(), signer);
         let mut certificate = CertificateParams::new(names.clone())?;
@@ -236,7 +244,9 @@ impl Certificates<'_> {
         certificate.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         certificate.extended_key_usages =
             if may_call && file != self.pem(CLIENTS) { vec![ServerAuth, ClientAuth] } else { vec![ServerAuth] };
-        set_validity(&mut certificate, validity);
+        dates.apply_to(&mut certificate);
+        let validity = format!("{}{}", CertificateDates::VALIDITY_LABEL, dates.validity.as_secs());
+        certificate.distinguished_name.push(DnType::OrganizationalUnitName, validity);
         certificate.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         Ok(certificate.signed_by(&key, &issuer)?.pem() + &key.serialize_pem())
@@ -277,7 +287,7 @@ impl Certificates<'_> {
 fn authority() -> CertificateParams {
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, AUTHORITY_NAME);
-    set_validity(&mut authority, AUTHORITY_VALIDITY);
+    CertificateDates::from_now(AUTHORITY_VALIDITY).apply_to(&mut authority);
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     authority
@@ -302,10 +312,37 @@ fn verify_chain(
     Ok(verify_server_cert_signed_by_trust_anchor(&own.try_into()?, roots, intermediates, time, algorithms)?)
 }
 
-fn set_validity(certificate: &mut CertificateParams, validity: Duration) {
-    let now = SystemTime::now();
-    certificate.not_before = (now - BACKDATING).into();
-    certificate.not_after = (now + validity).into();
+/// When a certificate is valid.
+struct CertificateDates {
+    start: SystemTime,
+    expiry: SystemTime,
+    /// How far ahead each renewal puts the expiry. The subject states it, since the dates of a renewed certificate do not.
+    validity: Duration,
+}
+
+impl CertificateDates {
+    /// Comes before the validity in a certificate's subject.
+    const VALIDITY_LABEL: &str = "renewal seconds ";
+
+    fn from_now(validity: Duration) -> Self {
+        let now = SystemTime::now();
+        Self { start: now - BACKDATING, expiry: now + validity, validity }
+    }
+
+    fn of(certificate: &Certificate) -> Option<Self> {
+        let period = certificate.tbs_certificate().validity();
+        let start = period.not_before.to_system_time();
+        let expiry = period.not_after.to_system_time();
+        let span = expiry.duration_since(start + BACKDATING).ok()?;
+        let subject = certificate.tbs_certificate().subject().to_string();
+        let stated_s = subject.split([',', '=']).find_map(|part| part.strip_prefix(Self::VALIDITY_LABEL)?.parse().ok());
+        Some(Self { start, expiry, validity: stated_s.map_or(span, Duration::from_secs).min(span) })
+    }
+
+    fn apply_to(&self, certificate: &mut CertificateParams) {
+        certificate.not_before = self.start.into();
+        certificate.not_after = self.expiry.into();
+    }
 }
 
 /// When the first of the certificates in `pem` expires.
@@ -400,6 +437,19 @@ mod tests {
         certificates.renew_due().unwrap();
         certificates.check_host("10.0.0.1").unwrap();
         assert_eq!(fs::read(certificates.pem("10.0.0.2")).unwrap(), sound);
+    }
+
+    #[test]
+    fn a_renewal_by_a_wrong_clock_leaves_a_certificate_that_is_valid_by_the_right_one() {
+        let folder = certified();
+        let certificates = Certificates(folder.path());
+        let now = SystemTime::now();
+        for wrong in [now - 2 * USUAL_VALIDITY, SystemTime::UNIX_EPOCH, now + 2 * USUAL_VALIDITY] {
+            certificates.renew_due_at(wrong).unwrap();
+            certificates.check_host("10.0.0.1").unwrap();
+        }
+        let expiry = earliest_expiry(&fs::read(certificates.pem("10.0.0.1")).unwrap()).unwrap();
+        assert!((now + 3 * USUAL_VALIDITY).duration_since(expiry).unwrap() <= Duration::from_secs(1));
     }
 
     #[test]

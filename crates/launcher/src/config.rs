@@ -103,7 +103,12 @@ impl ClusterConfig {
     /// Parses a configuration file, without [checking](Self::check) it.
     pub fn read(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        toml::from_str(&text).with_context(|| format!("{} does not describe a cluster", path.display()))
+        Self::parse(&text).with_context(|| format!("{} does not describe a cluster", path.display()))
+    }
+
+    /// Parses the text of a configuration file.
+    pub fn parse(text: &str) -> Result<Self> {
+        Ok(toml::from_str(text)?)
     }
 
     /// Fails, naming the key at fault, unless the configuration describes a cluster that can run.
@@ -145,8 +150,23 @@ impl ClusterConfig {
         self.etcd_urls.iter().try_for_each(|url| self.security.check_url(url))
     }
 
-    /// Fails unless running nodes can switch from this configuration to `next`.
-    pub fn check_change(&self, next: &Self) -> Result<()> {
+    /// Fails unless one edit may turn this configuration into `next` while nodes run.
+    pub(crate) fn check_change(&self, next: &Self) -> Result<()> {
+        self.check_keeps_workers(next, usize::MAX)
+    }
+
+    /// Fails unless the running node `own` can switch from this configuration to `next`, whichever edits it has missed.
+    /// Those may have drained any worker but the first of each shard, and put another in its place.
+    pub fn check_adoptable(&self, next: &Self, own: NodeName) -> Result<()> {
+        self.check_keeps_workers(next, self.shards())?;
+        if let (Ok(now), Ok(next)) = (self.address(own), next.address(own)) {
+            ensure!(now == next, "it puts {own} at {next}, and this node listens at {now}");
+        }
+        Ok(())
+    }
+
+    /// Fails unless `next` describes the same cluster, with the first `count` workers in their places if it has them.
+    fn check_keeps_workers(&self, next: &Self, count: usize) -> Result<()> {
         next.check()?;
         ensure!(self.name == next.name, "a cluster's `name` can't change");
         if next.layout_version() != self.layout_version() {
@@ -154,7 +174,7 @@ impl ClusterConfig {
             return Ok(());
         }
         next.check_layout(&self.layout())?;
-        let are_in_place = self.workers.iter().zip(&next.workers).all(|(now, next)| now == next);
+        let are_in_place = self.workers.iter().zip(&next.workers).take(count).all(|(now, next)| now == next);
         ensure!(are_in_place, "workers can be added and removed only at the end of their list");
         Ok(())
     }

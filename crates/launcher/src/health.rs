@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{NodeLiveness, NodeUsage};
+use deltaflow_quorum::etcd::Etcd;
 use deltaflow_quorum::{ClusterLayout, CurrentLayout, Witnesses};
 use deltaflow_wire::release::OLDEST_PEER_VERSION;
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies, WireError};
@@ -20,6 +21,7 @@ use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use crate::reach::reachable;
 use crate::{Address, ClusterConfig, NodeName, NodeRole, Program};
 
 /// `Ok` if a node has caught up, or else the reason why it has not.
@@ -72,6 +74,8 @@ enum HealthRequest {
     /// Tells a sequencer of a layout that the log has yet to take up.
     Propose(Box<ClusterLayout>),
     Config,
+    /// Asks which of these nodes the node can connect to.
+    Reach(Vec<NodeName>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +91,7 @@ enum HealthResponse {
     Proposed,
     /// The node's configuration, in the format of its file.
     Config(Option<String>),
+    Reached(Vec<NodeName>),
 }
 
 /// Serves the health protocol for `node` until dropped, answering with the results of `check` and `layout`.
@@ -118,6 +123,10 @@ pub async fn serve<F>(
                 ready(HealthResponse::Proposed).boxed()
             }
             HealthRequest::Config => ready(HealthResponse::Config(toml::to_string(&*configured.borrow()).ok())).boxed(),
+            HealthRequest::Reach(names) => {
+                let config = configured.borrow().clone();
+                async move { HealthResponse::Reached(reachable(&config, names).await) }.boxed()
+            }
         };
         let progress = progress.clone();
         async move {
@@ -233,15 +242,35 @@ pub(crate) async fn ask_for_config(config: &ClusterConfig, node: NodeName) -> Op
     }
 }
 
-/// Fails if `node` is a worker whose file does not put the workers in the zones that `config` does. Its replicas may
-/// then be in any zones, although it has caught up.
-pub async fn check_zones(config: &ClusterConfig, node: NodeName, limit: Duration) -> CaughtUp {
-    if config.zones.is_empty() || node.role != NodeRole::Worker {
+/// Those of `others` that `node` can connect to. There are none unless it answers within `limit`.
+pub(crate) async fn ask_what_it_reaches(
+    config: &ClusterConfig,
+    node: NodeName,
+    others: &[NodeName],
+    limit: Duration,
+) -> Vec<NodeName> {
+    match timeout(limit, call(config, node, HealthRequest::Reach(others.to_vec()), drop)).await {
+        Ok(Ok(HealthResponse::Reached(names))) => names,
+        _ => Vec::new(),
+    }
+}
+
+/// Fails if the file of `node` lists other nodes for it to call than `config` does, or puts the workers in other zones. It may
+/// then know of only one replica or one sequencer, or form replicas in any zones, although it has caught up.
+pub async fn check_file(config: &ClusterConfig, node: NodeName, limit: Duration) -> CaughtUp {
+    if !matches!(node.role, NodeRole::Gateway | NodeRole::Worker) {
         return Ok(());
     }
     let its = timeout(limit, ask_for_config(config, node)).await.ok().flatten().ok_or(NO_PROGRESS_HEARD)?;
+    if its.workers != config.workers || its.sequencers != config.sequencers {
+        return Err("its configuration lists other workers or sequencers than this machine's".into());
+    }
     let agrees = config.workers.iter().all(|worker| its.zone_of(&worker.host) == config.zone_of(&worker.host));
-    if agrees { Ok(()) } else { Err("it has other zones; run `deltaflow cluster set-zones` on its machine".into()) }
+    if agrees || node.role != NodeRole::Worker {
+        Ok(())
+    } else {
+        Err("it has other zones; run `deltaflow cluster set-zones` on its machine".into())
+    }
 }
 
 /// Asks whether `node` has caught up, and waits for the answer however long that takes.
@@ -253,7 +282,7 @@ pub async fn ask(config: &ClusterConfig, node: NodeName) -> CaughtUp {
 pub async fn check_alive(config: &ClusterConfig, node: NodeName) -> Result<(), String> {
     if node.role == NodeRole::Etcd {
         let is_left_out = is_left_out_of_etcd(config, node).await;
-        return if is_left_out { Err("the other members have a quorum without it".into()) } else { Ok(()) };
+        return if is_left_out { Err("it does not follow the other members".into()) } else { Ok(()) };
     }
     let address = config.address(node).map_err(|error| error.to_string())?;
     // A silent name server would look like a silent node.
@@ -267,12 +296,17 @@ pub async fn check_alive(config: &ClusterConfig, node: NodeName) -> Result<(), S
 }
 
 /// Whether this etcd member alone fails its check. A member that was unreachable while the others compacted their log
-/// never follows them again.
+/// never follows them again, and nor does one whose data is damaged.
 pub(crate) async fn is_left_out_of_etcd(config: &ClusterConfig, node: NodeName) -> bool {
     let fits_the_symptom = async |(number, member): (usize, &Address)| {
         member.as_etcd_member().check().await.is_err() == (number == node.number)
     };
     !join_all(config.etcd.iter().enumerate().map(fits_the_symptom)).await.contains(&false)
+        || has_damaged_data(config, node).await
+}
+
+async fn has_damaged_data(config: &ClusterConfig, member: NodeName) -> bool {
+    Etcd::new(&config.etcd_client_urls(&config.layout()), &config.name).is_at_odds(member.number).await
 }
 
 /// Waits for a node's answer for at most `limit`, and otherwise fails with how far the node has got.
@@ -305,6 +339,9 @@ async fn ask_noting_progress(config: &ClusterConfig, node: NodeName, progress: &
     let address = config.address(node).map_err(|error| error.to_string())?;
     if node.role == NodeRole::Etcd {
         address.as_etcd_member().check().await.map_err(|error| error.to_string())?;
+        if has_damaged_data(config, node).await {
+            return Err("its data differs from that of the other members; restart it".into());
+        }
         let layout = match config.layout_version() {
             0 => config.layout(),
             _ => ask_for_layout(config).await.ok_or("cannot reach any of the log's witnesses")?,

@@ -4,7 +4,6 @@
 //! what it is given, and nobody needs to know which sequencer is leading. The one exception is a question about loaded
 //! files, which any sequencer answers that has followed the log far enough.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::TableId;
@@ -12,7 +11,7 @@ use deltaflow_wire::{Accept, Client, ClusterId, Format, Protocol};
 use futures::future::select_all;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::progress::Report;
 use crate::segment::Notice;
@@ -25,11 +24,16 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// A connection to every sequencer. It is cheap to clone.
 #[derive(Clone)]
 pub struct SequencerLink {
-    queues: Arc<[mpsc::Sender<Message>]>,
-    /// A client for each sequencer that is in another process.
-    clients: Arc<[Client<Notices>]>,
+    routes: watch::Receiver<SequencerRoutes>,
     /// Takes the questions for a sequencer in this process.
     questions: Option<mpsc::Sender<OpenQuestion>>,
+}
+
+/// The ways to one list of sequencers.
+struct SequencerRoutes {
+    queues: Vec<mpsc::Sender<Message>>,
+    /// A client for each sequencer that is in another process.
+    clients: Vec<Client<Notices>>,
 }
 
 /// Asks which files have been loaded into a table.
@@ -61,21 +65,39 @@ impl Protocol for Notices {
     type Response = Vec<RememberedLoad>;
 }
 
-impl SequencerLink {
-    /// A link to the sequencers that [`serve`](Self::serve) at these addresses.
-    pub fn connect(addresses: impl IntoIterator<Item = String>, cluster: ClusterId) -> Self {
-        let clients: Arc<[_]> = addresses.into_iter().map(|address| Client::on_demand(address, cluster)).collect();
+impl SequencerRoutes {
+    fn to(addresses: impl IntoIterator<Item = String>, cluster: ClusterId) -> Self {
+        let clients = Vec::from_iter(addresses.into_iter().map(|address| Client::on_demand(address, cluster)));
         let queue = |client: &Client<Notices>| {
             let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
             tokio::spawn(forward(receiver, client.clone()));
             sender
         };
-        Self { queues: clients.iter().map(queue).collect(), clients, questions: None }
+        Self { queues: clients.iter().map(queue).collect(), clients }
+    }
+}
+
+impl SequencerLink {
+    /// A link to the sequencers that [`serve`](Self::serve) at these addresses.
+    pub fn connect(addresses: impl IntoIterator<Item = String>, cluster: ClusterId) -> Self {
+        Self { routes: watch::channel(SequencerRoutes::to(addresses, cluster)).1, questions: None }
+    }
+
+    /// Like [`connect`](Self::connect), for a list of addresses that may change.
+    pub fn follow(mut addresses: watch::Receiver<Vec<String>>, cluster: ClusterId) -> Self {
+        let (publish, routes) = watch::channel(SequencerRoutes::to(addresses.borrow_and_update().clone(), cluster));
+        tokio::spawn(async move {
+            while addresses.changed().await.is_ok() && !publish.is_closed() {
+                publish.send_replace(SequencerRoutes::to(addresses.borrow_and_update().clone(), cluster));
+            }
+        });
+        Self { routes, questions: None }
     }
 
     /// Whether the connection to every sequencer has failed. That shows only while messages are being sent.
     pub fn is_cut_off(&self) -> bool {
-        !self.clients.is_empty() && self.clients.iter().all(Client::has_failed)
+        let clients = &self.routes.borrow().clients;
+        !clients.is_empty() && clients.iter().all(Client::has_failed)
     }
 
     /// Passes on whatever other processes send to `listener`. Never returns.
@@ -96,14 +118,16 @@ impl SequencerLink {
     pub(crate) fn local() -> (Self, mpsc::Receiver<Message>, mpsc::Receiver<OpenQuestion>) {
         let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
         let (asker, questions) = mpsc::channel(CALLS_IN_FLIGHT);
-        (Self { queues: Arc::new([sender]), clients: Arc::new([]), questions: Some(asker) }, receiver, questions)
+        let routes = watch::channel(SequencerRoutes { queues: vec![sender], clients: Vec::new() }).1;
+        (Self { routes, questions: Some(asker) }, receiver, questions)
     }
 
     /// Asks every sequencer, again and again, until one answers.
     pub(crate) async fn ask(&self, question: LoadsQuestion) -> Vec<RememberedLoad> {
+        let clients = &self.routes.borrow().clients.clone();
         let insist = |sequencer: usize| async move {
             loop {
-                let answer = match self.clients.get(sequencer) {
+                let answer = match clients.get(sequencer) {
                     Some(client) => client.call(&Message::Loads(question)).await.ok(),
                     None => self.ask_here(question).await.ok(),
                 };
@@ -113,7 +137,7 @@ impl SequencerLink {
                 }
             }
         };
-        select_all((0..self.clients.len().max(1)).map(|sequencer| insist(sequencer).boxed())).await.0
+        select_all((0..clients.len().max(1)).map(|sequencer| insist(sequencer).boxed())).await.0
     }
 
     fn ask_here(&self, question: LoadsQuestion) -> oneshot::Receiver<Vec<RememberedLoad>> {
@@ -125,7 +149,7 @@ impl SequencerLink {
     }
 
     pub(crate) fn send(&self, message: &Message) {
-        for sequencer in self.queues.iter() {
+        for sequencer in &self.routes.borrow().queues {
             sequencer.try_send(message.clone()).ok();
         }
     }

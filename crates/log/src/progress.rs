@@ -16,8 +16,8 @@ const REPEAT_EVERY: Duration = Duration::from_millis(200);
 pub const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// It is kept for this long if no other replica has taken its place, since its checkpoint is then the only one that
 /// would be left if the shard's other replica died. That is enough for a machine to reboot or be repaired by hand. At
-/// 400,000 rows a second it keeps a few gigabytes of log.
-pub const ABSENCE_TIMEOUT: Duration = Duration::from_secs(600);
+/// 400,000 rows a second it keeps a few gigabytes of log. The minute beyond the ten that are promised is for the restart.
+pub const ABSENCE_TIMEOUT: Duration = Duration::from_mins(11);
 
 /// Tells the sequencers of a replica's progress, until dropped. None of its calls block.
 pub struct Progress {

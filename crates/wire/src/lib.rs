@@ -29,7 +29,7 @@ pub use client::{Client, Responses};
 pub use duplex::Duplex;
 pub use envelope::{Format, FormatError, verify};
 pub use server::{Replies, serve};
-pub use transport::{Accept, Socket, dial_through};
+pub use transport::{Accept, Socket, accepts, dial_through};
 
 /// The messages of one kind of conversation, which are [tagged](deltaflow_tagged).
 ///

@@ -46,6 +46,11 @@ pub(crate) async fn connect(address: &str) -> io::Result<Socket> {
     }
 }
 
+/// Whether a connection to `address` is accepted. The system does that for a paused process too.
+pub async fn accepts(address: &str) -> bool {
+    connect(address).await.is_ok()
+}
+
 impl Socket {
     /// Adds TLS, if this process has an identity. `callee` is the dialled address, or `None` for an accepted
     /// connection.

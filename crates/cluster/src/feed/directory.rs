@@ -28,10 +28,10 @@ impl ViewDirectory {
         Feed { listing: Arc::default(), directory: self.clone() }
     }
 
-    /// The view with this `id`, which is created if there is none. One that the disk had no room for is replaced.
+    /// The view with this `id`, which is created if there is none. One that the disk has refused or lost is replaced.
     pub(super) fn view(&self, id: ViewId) -> Arc<ViewFeed> {
         let mut views = self.views.lock();
-        views.get(&id).and_then(Weak::upgrade).filter(|view| !view.had_no_room()).unwrap_or_else(|| {
+        views.get(&id).and_then(Weak::upgrade).filter(|view| !view.is_lost_by_disk()).unwrap_or_else(|| {
             let view = Arc::new(ViewFeed::new(id, self.store.clone()));
             views.insert(id, Arc::downgrade(&view));
             view

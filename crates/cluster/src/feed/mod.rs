@@ -121,12 +121,12 @@ impl Feed {
         });
     }
 
-    /// Empties the views that this feed's disk had no room for, and says whether there were any. Every
+    /// Empties the views that this feed's disk has refused or lost, and says whether there were any. Every
     /// [`FeedReceiver`] then asks for a new connection, over which those views are sent whole.
     pub(crate) fn refetch_refused(&self) -> bool {
         self.listing.send_if_modified(|listing| {
             let refused =
-                Vec::from_iter(listing.views.values().filter(|view| view.had_no_room()).map(|view| view.id()));
+                Vec::from_iter(listing.views.values().filter(|view| view.is_lost_by_disk()).map(|view| view.id()));
             for &id in &refused {
                 Arc::make_mut(&mut listing.views).insert(id, self.directory.view(id));
                 Arc::make_mut(&mut listing.refetched).insert(id);

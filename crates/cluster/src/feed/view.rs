@@ -162,12 +162,12 @@ impl ViewFeed {
     /// The reason why the view has failed in this feed, if it has. Unlike a suspension, this is not recorded in the
     /// log.
     pub(crate) fn failure(&self) -> Option<Error> {
-        self.ending().filter(|ending| ending.code == Code::Damaged || *ending == stopped(RowStore::NO_ROOM))
+        self.ending().filter(|ending| ending.code == Code::Damaged || is_of_the_disk(ending))
     }
 
-    /// Whether the view has failed in this feed because the disk would not take its rows.
-    pub(super) fn had_no_room(&self) -> bool {
-        self.failure().is_some_and(|failure| failure == stopped(RowStore::NO_ROOM))
+    /// Whether the view has failed in this feed because the disk would not take its rows, or give them back.
+    pub(super) fn is_lost_by_disk(&self) -> bool {
+        self.failure().is_some_and(|failure| is_of_the_disk(&failure))
     }
 
     /// Whether the view has failed in this feed because its replicas disagree about its content.
@@ -470,14 +470,19 @@ fn history_gone(wanted: CommitTime, since: CommitTime) -> Error {
 }
 
 const HOW_TO_RESTART: &str = "To have it computed again, run ALTER MATERIALIZED VIEW ... SUSPEND, and then RESUME.";
+const SEE_TO_THE_DISK: &str = "Try another node. If this lasts, see whether this one's disk is full or failing.";
 const ONE_IS_WRONG: &str = "One of the two has computed a wrong answer, and there is no telling which.";
 
 fn stopped(reason: &str) -> Error {
     let message = format!("the view was stopped: {reason}");
-    if reason == RowStore::NO_ROOM {
-        return Error::new(Code::Unavailable, message).with_hint("Try another node, or make room on this one's disk.");
+    if reason == RowStore::NO_ROOM || reason.starts_with(RowStore::READ_FAILED) {
+        return Error::new(Code::Unavailable, message).with_hint(SEE_TO_THE_DISK);
     }
     Error::new(Code::Damaged, message).with_hint(HOW_TO_RESTART)
+}
+
+fn is_of_the_disk(ending: &Error) -> bool {
+    ending.hint.as_deref() == Some(SEE_TO_THE_DISK)
 }
 
 fn disagreement(time: CommitTime) -> Error {

@@ -45,8 +45,8 @@ pub(crate) struct TableClient {
 /// What is known of one shard's replicas.
 #[derive(Default)]
 struct ShardReplicas {
-    /// A client for each worker, by its address.
-    clients: HashMap<String, Client<WorkerProtocol>>,
+    /// A client for each worker. An address may pass to a worker of another name, which it greets otherwise.
+    clients: HashMap<WorkerAddress, Client<WorkerProtocol>>,
     /// Each replica, by the rank of its leader.
     replicas: BTreeMap<usize, Arc<KnownReplica>>,
     /// The rank of the leader whose replica last answered first. It is asked first, which also keeps its cache warm.
@@ -126,8 +126,8 @@ impl TableClient {
     fn survey(&self, shard: usize, known: &mut ShardReplicas) {
         let topology = self.topology.borrow();
         let client_of = |worker: &WorkerAddress| {
-            let client = known.clients.get(&worker.control).cloned();
-            (worker.control.clone(), client.unwrap_or_else(|| worker.client(topology.cluster)))
+            let client = known.clients.get(worker).cloned();
+            (worker.clone(), client.unwrap_or_else(|| worker.client(topology.cluster)))
         };
         let by_rank = Vec::from_iter(topology.shard(shard).map(client_of));
         known.clients = by_rank.iter().cloned().collect();

@@ -266,7 +266,13 @@ async fn invite(
 /// Loads this process's state, and then connects it to the others, which waits for them to have loaded theirs.
 async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -> Result<(Shape, Restored), Ending> {
     let restored = match &config.start_from {
-        None => Restored::default(),
+        None => {
+            let mut empty = Restored::default();
+            if process == 0 && node.host.place.is_whole() && node.host.is_serving() {
+                empty.ends_an_outage = !conditions(node, node.shard()).await.iter().any(|other| other.is_current);
+            }
+            empty
+        }
         Some(CheckpointChoice { checkpoint, sources }) => {
             let download = |part: PartId| recovery::download(node, &config.shard[sources[part.process]], part);
             let restored = restore(&node.host, *checkpoint, config.incarnation, process, &node.health, download).await;

@@ -72,8 +72,8 @@ struct WorkerNode {
     cluster: ClusterId,
     name: String,
     host: Host,
-    /// A client for each other worker, by address, so that successive polls reuse their connections.
-    peers: parking_lot::Mutex<HashMap<String, Client<WorkerProtocol>>>,
+    /// A client for each other worker, so that successive polls reuse their connections.
+    peers: parking_lot::Mutex<HashMap<WorkerAddress, Client<WorkerProtocol>>>,
     slot_assignment: SlotAssignment,
     exchange: TcpListener,
     /// The replica that this worker leads, if any, and the ranks of its members.
@@ -203,7 +203,7 @@ impl WorkerNode {
     }
 
     fn peer(&self, worker: &WorkerAddress) -> Client<WorkerProtocol> {
-        self.peers.lock().entry(worker.control.clone()).or_insert_with(|| worker.client(self.cluster)).clone()
+        self.peers.lock().entry(worker.clone()).or_insert_with(|| worker.client(self.cluster)).clone()
     }
 }
 

@@ -21,7 +21,7 @@ use crate::Host;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// The log's latest build for this `pool` of workers.
-pub(super) async fn latest(writer: &Writer, pool: usize) -> Build {
+async fn latest(writer: &Writer, pool: usize) -> Build {
     head(writer).await.catalog.build(pool)
 }
 
@@ -55,6 +55,21 @@ pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> R
     progress.keep_from(build.base);
     let gone = || Error::new(Code::HistoryGone, "the log no longer has the tables that the other replicas began from");
     Ok((build, host.log.base_at(build.base).await?.ok_or_else(gone)?))
+}
+
+/// Returns the latest build, and the tables for a replica that has no other shard to agree with. If it `ends_an_outage`,
+/// they are from before the views stopped, though from no earlier than the build.
+pub(super) async fn begin_alone(host: &Host, writer: &Writer, ends_an_outage: bool) -> Result<(Build, Base)> {
+    let build = latest(writer, host.pool()).await;
+    let usual = host.log.base().await?;
+    if ends_an_outage
+        && let next = host.log.base_before_pins().await?.max(build.base)
+        && next < usual.position.next
+        && let Some(base) = host.log.base_at(next).await?
+    {
+        return Ok((build, base));
+    }
+    Ok((build, usual))
 }
 
 /// Starts a new build in place of `old`, unless another replica already has.

@@ -44,6 +44,7 @@ use tokio::sync::{mpsc, watch};
 pub(crate) use self::build::{head, rebuild, superseded};
 use self::driver::Driver;
 pub(crate) use self::handle::Replica;
+use self::opening::ReplicaOrigin;
 pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{PartOutcome, Process, STATS_EVERY};
 use self::publisher::Publisher;
@@ -88,7 +89,7 @@ impl ReplicaRunner {
         others: Option<OtherReplicas<'_>>,
     ) -> Error {
         let Self { replica, requests, other_parts, .. } = self;
-        let Restored { part, ledger, progress } = restored;
+        let Restored { part, ledger, progress, ends_an_outage } = restored;
         let is_from_tables = part.head.is_none();
         let has_kept_state = !is_from_tables && part.workers.iter().all(|worker| worker.rescaling.is_none());
         let rebuilding_since = (!has_kept_state).then(Instant::now);
@@ -99,11 +100,13 @@ impl ReplicaRunner {
         let (mut process, saver) =
             Process::start(host, incarnation, shape, part.workers, ledger, &replica.health, publish);
         failed_starts::note_start(host, &writer, others).await;
-        let opened =
-            match opening::open(part.head, host, incarnation, &writer, &progress, &mut process, &publisher).await {
-                Ok(opened) => opened,
-                Err(error) => return error,
-            };
+        let origin =
+            part.head.map_or(ReplicaOrigin::Tables { ends_an_outage }, |head| ReplicaOrigin::Checkpoint(head.into()));
+        let opened = match opening::open(origin, host, incarnation, &writer, &progress, &mut process, &publisher).await
+        {
+            Ok(opened) => opened,
+            Err(error) => return error,
+        };
 
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_within(opened.position.clone(), host.place, host.memory.budget_bytes());

@@ -35,6 +35,14 @@ pub(crate) struct Restored {
     pub(crate) ledger: CheckpointLedger,
     /// Keeps the log from trimming the ticks that follow the checkpoint. Only the first process has it.
     pub(super) progress: Option<Progress>,
+    /// Whether the views have stopped, so that gateways may lack their changes since the last checkpoints.
+    pub(crate) ends_an_outage: bool,
+}
+
+/// What a replica's views begin from.
+pub(super) enum ReplicaOrigin {
+    Checkpoint(Box<CheckpointHead>),
+    Tables { ends_an_outage: bool },
 }
 
 /// The position and plans of a replica that is ready to read ticks.
@@ -75,7 +83,12 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Option<Download>>>
     let states = parts.iter_mut().flat_map(|(process, old)| (*process * threads..).zip(old.part.workers.drain(..)));
     let workers = WorkerState::rescale(states.collect(), processes * threads, replica.threads);
     let Restored { part, progress, .. } = parts.into_iter().next().map(|(_, first)| first).unwrap_or_default();
-    Ok(Restored { part: CheckpointPart { workers, ..part }, ledger: CheckpointLedger::default(), progress })
+    Ok(Restored {
+        part: CheckpointPart { workers, ..part },
+        ledger: CheckpointLedger::default(),
+        progress,
+        ends_an_outage: false,
+    })
 }
 
 async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result<Restored> {
@@ -87,7 +100,7 @@ async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result
         None => None,
     };
     let (part, ledger) = loading.finish(host.memory.clone()).await?;
-    Ok(Restored { part, ledger, progress })
+    Ok(Restored { part, ledger, progress, ends_an_outage: false })
 }
 
 /// Checks that the checkpoint at `position` belongs to this log and its latest build, and retains the ticks that follow
@@ -103,9 +116,9 @@ async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<P
     progress.ok_or_else(|| io::Error::other("the replicas have started again since it was taken"))
 }
 
-/// Installs the views in the engine, starting from the checkpoint's `head`, or without one from the log's tables.
+/// Installs the views in the engine, starting from their `origin`.
 pub(super) async fn open(
-    head: Option<CheckpointHead>,
+    origin: ReplicaOrigin,
     host: &Host,
     incarnation: Incarnation,
     writer: &Writer,
@@ -113,18 +126,19 @@ pub(super) async fn open(
     process: &mut Process,
     publisher: &Publisher,
 ) -> Result<Opened> {
-    let opening = if head.is_some() { Opening::Changes } else { Opening::Content };
-    let (mut opened, held, mut views) = match head {
-        Some(CheckpointHead { build, position, views, messages, .. }) => {
+    let opening = if matches!(origin, ReplicaOrigin::Checkpoint(_)) { Opening::Changes } else { Opening::Content };
+    let (mut opened, held, mut views) = match origin {
+        ReplicaOrigin::Checkpoint(head) => {
+            let CheckpointHead { build, position, views, messages, .. } = *head;
             let (opened, held) = plan(position, build, host, writer).await?;
             let position = &opened.position;
             publisher.exchange.open(build, process.inbox(), messages, position.time.next());
             publisher.exchange.note_saved(position.time);
             (opened, held, views)
         }
-        None => {
+        ReplicaOrigin::Tables { ends_an_outage } => {
             let (build, base) = match host.place.is_whole() {
-                true => (build::latest(writer, host.pool()).await, host.log.base().await?),
+                true => build::begin_alone(host, writer, ends_an_outage).await?,
                 false => build::join(host, writer, progress).await?,
             };
             progress.keep_from(base.position.next);

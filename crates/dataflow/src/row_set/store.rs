@@ -65,6 +65,9 @@ impl RowStore {
     /// The reason with which work fails if the store cannot take its rows.
     pub const NO_ROOM: &str = "its rows do not fit in memory, and the disk has no room for them";
 
+    /// How the reason begins with which work fails if the disk does not return its rows. That is no fault of any view's.
+    pub const READ_FAILED: &str = "its rows cannot be read back from disk";
+
     /// The store that takes its share of `memory`, and spills where that does.
     pub fn new(memory: &Arc<MemoryBudget>) -> Self {
         Self(Arc::clone(memory))
@@ -161,13 +164,13 @@ impl SpilledBytes {
 }
 
 impl StoredBytes {
-    /// If the disk has lost the bytes, that fails only the work at hand, since they belong to one view.
+    /// If the disk has lost the bytes, that fails the work at hand. Its node then fetches or computes them again.
     pub(super) fn read(&self) -> Bytes {
         match &self.place {
             BytesPlace::Memory(bytes) => bytes.clone(),
             BytesPlace::Disk(spilled) => match self.store.0.read_spilled(spilled) {
                 Ok(bytes) => bytes.into(),
-                Err(error) => containment::fail(format!("its rows cannot be read back from disk: {error}")),
+                Err(error) => containment::fail(format!("{}: {error}", RowStore::READ_FAILED)),
             },
         }
     }

@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use deltaflow_cluster::{Sharding, Topology, WorkerAddress};
 use deltaflow_launcher::{ClusterConfig, NodeName, WorkerPool};
@@ -20,8 +20,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A node's latest configuration and layout.
 pub(super) struct LiveConfiguration {
     file: Option<PathBuf>,
-    /// The modification time of the file when it was last read.
-    read_at: Mutex<Option<SystemTime>>,
+    own_name: NodeName,
+    /// The text of the file when it was last read, or the reason why it was not adopted.
+    last_read: Mutex<Result<String, String>>,
     latest: watch::Sender<ClusterConfig>,
     pub(super) layout: CurrentLayout,
     /// The functions that are called with each new configuration and layout.
@@ -32,14 +33,26 @@ type Observer = Box<dyn Fn(&ClusterConfig, &ClusterLayout) + Send>;
 
 impl LiveConfiguration {
     /// Starts from `cluster_config`, and follows the `file` that it was read from, if it did not come from flags.
-    pub(super) fn start(cluster_config: ClusterConfig, file: Option<PathBuf>, layout: CurrentLayout) -> Arc<Self> {
+    pub(super) fn start(
+        own_name: NodeName,
+        cluster_config: ClusterConfig,
+        file: Option<PathBuf>,
+        layout: CurrentLayout,
+    ) -> Arc<Self> {
         let mut layouts = layout.subscribe();
         let latest = watch::Sender::new(cluster_config);
-        let live = Arc::new(Self { file, read_at: Mutex::default(), latest, layout, observers: Mutex::default() });
+        let live = Arc::new(Self {
+            file,
+            own_name,
+            last_read: Mutex::new(Err(String::new())),
+            latest,
+            layout,
+            observers: Mutex::default(),
+        });
         let followed = live.clone();
         tokio::spawn(async move {
             loop {
-                followed.refresh();
+                followed.refresh().ok();
                 if tokio::time::timeout(LOOK_EVERY, layouts.changed()).await.is_ok() {
                     followed.notify();
                 }
@@ -57,10 +70,10 @@ impl LiveConfiguration {
         self.latest.subscribe()
     }
 
-    /// Brings everything that is derived from the file or the layout up to date, and fails if the log has yet to state
-    /// the file's layout. A health check that follows a change must be answered for the new configuration.
+    /// Brings everything that is derived from the file or the layout up to date, and fails if the file is refused or the log has yet to state
+    /// its layout. A health check that follows a change must be answered for the new configuration.
     pub(super) fn check_in_force(&self) -> Result<(), String> {
-        self.refresh();
+        self.refresh()?;
         let configured = self.latest.borrow().layout_version();
         if self.layout.get().version < configured {
             return Err(format!("the log has yet to take up layout {configured}"));
@@ -122,29 +135,40 @@ impl LiveConfiguration {
         observers.iter().for_each(|observer| observer(&self.latest.borrow(), &self.layout.get()));
     }
 
-    fn refresh(&self) {
-        let Some(file) = &self.file else { return };
-        let written = file.metadata().and_then(|file| file.modified()).ok();
-        let mut read_at = self.read_at.lock().expect("nothing panics while holding this lock");
-        if std::mem::replace(&mut *read_at, written) == written {
-            return;
-        }
-        let present = self.get();
-        let checked = |next: ClusterConfig| {
-            let next = ClusterConfig { security: present.security.clone(), ..next };
-            present.check_change(&next)?;
-            next.check_layout(&self.layout.get())?;
-            next.check_exposure().map(|()| next)
-        };
-        match ClusterConfig::read(file).and_then(checked) {
-            Ok(next) if next == present => {}
-            Ok(next) => {
-                tracing::info!("{} has changed, and now lists {} nodes", file.display(), next.nodes().count());
-                self.latest.send_replace(next);
-                self.notify();
+    /// Adopts the file as it is now, or says why it cannot. A file that was refused is judged again each time, since the
+    /// reason may pass. Its time of modification is not relied on, since two edits can have the same.
+    fn refresh(&self) -> Result<(), String> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let mut last_read = self.last_read.lock().expect("nothing panics while holding this lock");
+        let read = || {
+            let text = std::fs::read_to_string(file)?;
+            if last_read.as_ref() != Ok(&text) {
+                self.adopt(ClusterConfig::parse(&text)?)?;
             }
-            Err(error) => tracing::warn!("ignoring the change to {}: {error:#}", file.display()),
+            anyhow::Ok(text)
+        };
+        let outcome = read().map_err(|error| format!("ignoring the change to {}: {error:#}", file.display()));
+        if let Err(refusal) = &outcome
+            && outcome != *last_read
+        {
+            tracing::warn!("{refusal}");
         }
+        *last_read = outcome;
+        last_read.as_ref().map(drop).map_err(|refusal| format!("it is {}", refusal.replace('\n', " ")))
+    }
+
+    fn adopt(&self, next: ClusterConfig) -> anyhow::Result<()> {
+        let present = self.get();
+        let next = ClusterConfig { security: present.security.clone(), ..next };
+        if next != present {
+            present.check_adoptable(&next, self.own_name)?;
+            next.check_layout(&self.layout.get())?;
+            next.check_exposure()?;
+            tracing::info!("the configuration has changed, and now lists {} nodes", next.nodes().count());
+            self.latest.send_replace(next);
+            self.notify();
+        }
+        Ok(())
     }
 }
 

@@ -130,7 +130,7 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
         process::use_huge_pages(false);
     }
 
-    let live = LiveConfiguration::start(cluster_config, config, layout);
+    let live = LiveConfiguration::start(name, cluster_config, config, layout);
     let node = NodeProcess::new(name, address, listen_address, data, live.clone(), identity);
     let serving = async {
         match name.role {

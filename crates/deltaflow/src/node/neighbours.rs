@@ -60,7 +60,7 @@ impl Neighbours for ConfiguredNeighbours {
             let worker = pool.names().skip(shard).step_by(pool.shards()).find(|worker| well.contains(worker));
             let Some(worker) = worker else { return false };
             let caught_up = health::ask_within(&config, worker, HEALTH_TIMEOUT);
-            tokio::try_join!(caught_up, health::check_zones(&config, worker, HEALTH_TIMEOUT)).is_ok()
+            tokio::try_join!(caught_up, health::check_file(&config, worker, HEALTH_TIMEOUT)).is_ok()
         };
         let whole = join_all((0..pool.shards()).map(is_whole)).await;
         let is_well = |name| well.contains(&name) && pool.index_of(name).is_none_or(|it| whole[it % pool.shards()]);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress, NodeReports};
-use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER};
+use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER, check_reach};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
@@ -163,12 +163,16 @@ impl NodeProcess {
         tokio::spawn(sequencer.link().serve(listen(self.listen_address.first()).await?, self.cluster()));
         let check = {
             let sequencer = sequencer.clone();
+            let etcd = self.etcd();
             move || {
+                let etcd = etcd.clone();
                 let sequencer = sequencer.clone();
                 let witness = witness.clone();
                 async move {
                     let followed = caught_up(sequencer.catch_up().await);
-                    has_witnessed_all(witness).await.and(followed)
+                    has_witnessed_all(witness).await.and(followed)?;
+                    // A standby follows the log through the witnesses alone.
+                    etcd.head().await.map(drop).map_err(|error| format!("it could not lead: {}", error.message))
                 }
             }
         };
@@ -329,13 +333,18 @@ impl NodeProcess {
         F: Future<Output = CaughtUp> + Send + 'static,
     {
         let live = self.live.clone();
+        let name = self.name;
         let check = move || {
             let explained = |pending| match proposal.as_ref().map(|proposal| proposal.borrow().clone()) {
                 Some(Err(reason)) => format!("{pending}: {reason}"),
                 _ => pending,
             };
             let checking = live.check_in_force().map_err(explained).map(|()| check());
-            async move { checking?.await }
+            let live = live.clone();
+            async move {
+                checking?.await?;
+                check_reach(&live.get(), name).await
+            }
         };
         let witness = self.witness.get().cloned();
         let layout = move || witness.as_ref()?.layout();
@@ -412,7 +421,8 @@ impl NodeProcess {
     }
 
     fn link(&self) -> SequencerLink {
-        SequencerLink::connect(self.cluster_config.sequencers.iter().map(Address::first), self.cluster())
+        let addresses = self.live.derive(|config, _| config.sequencers.iter().map(Address::first).collect());
+        SequencerLink::follow(addresses, self.cluster())
     }
 }
 

@@ -270,9 +270,9 @@ impl LocalCluster {
                 Err("paused: send it SIGCONT".into())
             } else if process.is_none_or(LaunchedProcess::is_alive) {
                 let caught_up = health::ask_within(&self.config, name, STATUS_TIMEOUT);
-                let (caught_up, zoned) =
-                    tokio::join!(caught_up, health::check_zones(&self.config, name, STATUS_TIMEOUT));
-                caught_up.and(zoned)
+                let (caught_up, agrees) =
+                    tokio::join!(caught_up, health::check_file(&self.config, name, STATUS_TIMEOUT));
+                caught_up.and(agrees)
             } else if has_full_disk(&self.folder.join(name.to_string())) {
                 Err("not running, and its disk is full".into())
             } else {
@@ -438,7 +438,8 @@ fn write_config(folder: &Path, config: &ClusterConfig) -> Result<()> {
     let mut draft = File::create(folder.join(CONFIG_FILE).with_extension("draft"))?;
     draft.write_all(toml::to_string_pretty(config)?.as_bytes())?;
     draft.sync_all()?;
-    Ok(fs::rename(folder.join(CONFIG_FILE).with_extension("draft"), folder.join(CONFIG_FILE))?)
+    fs::rename(folder.join(CONFIG_FILE).with_extension("draft"), folder.join(CONFIG_FILE))?;
+    Ok(File::open(folder)?.sync_all()?)
 }
 
 /// Whether the disk under `folder` has so little room that a node could not even keep its own records there.

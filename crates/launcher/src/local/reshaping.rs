@@ -9,16 +9,21 @@
 use std::fs;
 use std::future::ready;
 use std::io::ErrorKind;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use deltaflow_quorum::ClusterLayout;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{ASKED_AT_ONCE, LocalCluster, POLL_EVERY, REPORT_EVERY, write_config};
 use crate::{
     Address, ClusterConfig, ClusterZone, JoiningStore, LeavingStore, NodeName, NodeRole, Reshard, WorkerPool, health,
 };
+
+/// A store that is being started answers well within this time.
+const SILENT_AFTER: Duration = Duration::from_secs(8);
 
 impl LocalCluster {
     /// Changes the number of shards. New workers compute every view beside the old ones, and then take over from them.
@@ -45,8 +50,21 @@ impl LocalCluster {
         announce: impl Fn(&str),
     ) -> Result<()> {
         self.check_layout().await?;
-        self.change_config(self.config.with_stores_changed(joining, leaving, self.own_host(0))?)?;
+        let next = self.config.with_stores_changed(joining, leaving, self.own_host(0))?;
+        self.check_log_can_follow(&next).await?;
+        self.change_config(next)?;
         self.start_dead(|_| true)?;
+        if let Some(lost) = leaving.filter(|leaving| leaving.lost) {
+            self.await_layout(NodeRole::Store).await?;
+            // No store catches up while another is silent, so the command for the zone's last store does the waiting.
+            if let Some(other) = self.silent_store_in_zone_of(lost.name, joining).await {
+                announce(&format!(
+                    "{other}, in the same zone, is down too. Files have two copies until it is started, or replaced with --lost"
+                ));
+                self.check_is_recorded().await?;
+                return self.remove_strays().await.map(drop);
+            }
+        }
         announce("the stores are copying the files that are now assigned to them");
         // If the command was run earlier on another machine, that may have stopped the retiring store by now.
         let leaving = leaving.map(|leaving| leaving.name);
@@ -64,6 +82,35 @@ impl LocalCluster {
         self.remove_strays().await.map(drop)
     }
 
+    /// A store that shares the zone of the `lost` one and has long been silent, other than the one that is `joining`.
+    async fn silent_store_in_zone_of(&self, lost: NodeName, joining: Option<&JoiningStore>) -> Option<NodeName> {
+        let zone = self.config.zone_of(&self.config.stores[lost.number].host)?;
+        let if_silent = async |name: NodeName| {
+            let answering = async {
+                while health::ask_for_config(&self.config, name).await.is_none() {
+                    sleep(POLL_EVERY).await;
+                }
+            };
+            timeout(SILENT_AFTER, answering).await.is_err().then_some(name)
+        };
+        let in_zone = self.config.store_zones().into_iter().filter(|(_, its)| its == zone);
+        let names = in_zone.map(|(number, _)| NodeName { role: NodeRole::Store, number });
+        let others = names.filter(|&name| joining.is_none_or(|joining| joining.name != name));
+        join_all(others.map(if_silent)).await.into_iter().flatten().next()
+    }
+
+    /// Fails if the log could never go on to the layout of `next`, because an earlier change has yet to take effect.
+    async fn check_log_can_follow(&self, next: &ClusterConfig) -> Result<()> {
+        self.certify()?;
+        match health::ask_for_layout(&self.config).await {
+            Some(recorded) if recorded.version < self.config.layout_version() => {
+                let hint = "an earlier change has yet to take effect, so see that through first";
+                recorded.check_successor(&next.layout()).map_err(|error| anyhow!("{}\nhint: {hint}.", error.message))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Moves an etcd node to `address`, where it joins the other two as a new member. `announce` is told of each step.
     pub async fn move_etcd(&mut self, name: NodeName, address: &Address, announce: impl Fn(&str)) -> Result<()> {
         self.check_layout().await?;
@@ -71,6 +118,7 @@ impl LocalCluster {
         self.start_dead(|node| node != name)?;
         if next != self.config {
             next.check()?;
+            self.check_log_can_follow(&next).await?;
             let others = Vec::from_iter(self.named(NodeRole::Etcd).into_iter().filter(|&other| other != name));
             self.keep_running_until_caught_up(&others).await?;
             announce(&format!("removing {name} from {}", self.config.address(name)?));
@@ -89,6 +137,16 @@ impl LocalCluster {
         self.check_layout().await?;
         self.certify()?;
         let steps = self.config.steps_to_zones(zones)?;
+        // Machines are named before nodes go there, perhaps in place of a lost zone's. Nothing could catch up until then.
+        let named = self.config.with_zones(zones)?;
+        let hosts = || self.config.nodes().map(|(_, address)| &address.host);
+        let names_no_node = !hosts().any(|host| zones.iter().any(|zone| zone.hosts.contains(host)));
+        if hosts().all(|host| named.zone_of(host) == self.config.zone_of(host))
+            && (names_no_node || named != self.config)
+        {
+            announce("no node changes its zone");
+            return self.change_config(named);
+        }
         self.start_dead(|_| true)?;
         for next in steps {
             // The log takes one step at a time, and an interrupted command may have left one pending.
@@ -179,20 +237,25 @@ impl LocalCluster {
 
     /// Waits until the nodes of `role` have caught up under the configuration's layout.
     pub(super) async fn await_layout_and(&self, role: NodeRole) -> Result<()> {
-        let version = self.config.layout_version();
-        let names = self.named(role);
+        self.await_layout(role).await?;
+        self.await_nodes(&self.named(role)).await
+    }
+
+    /// Starts the nodes of `role`, and waits until the log states the configuration's layout.
+    async fn await_layout(&self, role: NodeRole) -> Result<()> {
         // A new store must be running before the log takes up a layout that names it.
-        self.start(&self.among_own(&names), None)?;
-        // The sequencers are asked only so that the operator is told what keeps them from changing the layout.
+        self.start(&self.among_own(&self.named(role)), None)?;
+        // The sequencers are asked only so that the operator is told what keeps them from changing the layout. One is enough.
         let explain = async {
-            self.keep_running_until_caught_up(&self.named(NodeRole::Sequencer)).await?;
+            let sequencers = self.named(NodeRole::Sequencer);
+            let outcomes = join_all(sequencers.chunks(1).map(|one| self.keep_running_until_caught_up(one))).await;
+            outcomes.into_iter().reduce(Result::or).expect("a cluster has a sequencer")?;
             std::future::pending().await
         };
         tokio::select! {
-            recorded = self.await_version(version) => drop(recorded?),
-            outcome = explain => return outcome,
+            recorded = self.await_version(self.config.layout_version()) => recorded.map(drop),
+            outcome = explain => outcome,
         }
-        self.await_nodes(&names).await
     }
 
     /// Waits until these nodes have caught up, and keeps running both them and the nodes that they may depend on.

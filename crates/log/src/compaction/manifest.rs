@@ -128,15 +128,15 @@ impl Manifest {
         old_enough.cloned().unwrap_or_else(|| self.oldest())
     }
 
-    /// A base that no pin precedes, unless that is older than the log is kept for an absent replica.
+    /// A base that no pin precedes, or else the oldest that is as recent as an absent replica's checkpoint can be.
     ///
     /// It is the second oldest snapshot, since the oldest may be deleted before a new pin takes effect. Only at the start
     /// of the log has there been no snapshot to spare.
     pub(super) fn base_before_pins(&self) -> SnapshotRef {
         let usual = self.base();
-        let before_pins = self.earlier.get(usize::from(self.oldest().generation > 0));
+        let mut candidates = self.earlier.iter().skip(usize::from(self.oldest().generation > 0));
         let is_recent = |it: &SnapshotRef| self.position.running - it.running <= ABSENCE_TIMEOUT;
-        before_pins.filter(|it| it.next < usual.next && is_recent(it)).cloned().unwrap_or(usual)
+        candidates.find(|it| it.next < usual.next && is_recent(it)).cloned().unwrap_or(usual)
     }
 
     pub(super) fn base_at(&self, next: TickIndex) -> Option<SnapshotRef> {

@@ -180,8 +180,8 @@ impl AdmissionControl {
         expired.collect_vec().iter().for_each(|id| _ = self.replicas.remove(id));
     }
 
-    /// Whether the log is still kept for `reporter`. It is kept for longer for one of a pair of replicas, for as long
-    /// as its shard is short of a replica.
+    /// Whether the log is still kept for `reporter`. It is kept for longer for a replica, for as long as its
+    /// shard has none, or has one in place of a pair.
     fn still_pins(&self, reporter: &Reporter, now: Instant) -> bool {
         let silent_for = now - reporter.last_heard;
         if silent_for < RESTART_TIMEOUT || silent_for >= ABSENCE_TIMEOUT || reporter.report.applied.is_none() {
@@ -194,7 +194,8 @@ impl AdmissionControl {
         let peers = || self.replicas.values().filter(is_peer);
         // A lone replica that restarts has a new id, and must not be taken for the peer of its former self.
         let had_peer = peers().any(|peer| peer.first_heard + REPORT_TIMEOUT < reporter.last_heard);
-        had_peer && peers().filter(|peer| now - peer.last_heard < REPORT_TIMEOUT).count() < 2
+        let is_last = peers().all(|peer| peer.last_heard < reporter.last_heard + REPORT_TIMEOUT);
+        is_last || had_peer && peers().filter(|peer| now - peer.last_heard < REPORT_TIMEOUT).count() < 2
     }
 
     /// How many of the ticks before `next` are still to be applied by the slowest shard, taking the fastest replica of
@@ -305,9 +306,12 @@ impl AdmissionControl {
         self.loads.iter().filter(move |load| load.index + lag >= next)
     }
 
-    /// The first tick that some replica may still need. That is tick 0 until every replica has had time to report.
-    pub(crate) fn pinned_from(&self, now: Instant) -> Option<TickIndex> {
-        if now - self.started < STARTUP_GRACE {
+    /// The first tick that some replica may still need. That is tick 0 until every replica has had time to report. If one of
+    /// the `expected_shards` has not reported at all, its replicas were away before this sequencer started.
+    pub(crate) fn pinned_from(&self, expected_shards: usize, now: Instant) -> Option<TickIndex> {
+        let heard = self.replicas.values().filter(|it| it.report.applied.is_some()).map(|it| it.report.shard);
+        let misses_a_shard = || heard.filter(|&shard| shard < expected_shards).unique().count() < expected_shards;
+        if now - self.started < STARTUP_GRACE || now - self.started < ABSENCE_TIMEOUT && misses_a_shard() {
             return Some(0);
         }
         self.replicas.values().filter_map(|it| it.report.keep_from).min()
@@ -344,7 +348,7 @@ mod tests {
             }
             control.forget_silent_reporters(at(second));
         }
-        control.pinned_from(at(seconds))
+        control.pinned_from(1, at(seconds))
     }
 
     #[test]
@@ -371,5 +375,13 @@ mod tests {
         assert_eq!(pinned_after(300, &[0..20, 0..999, 100..999]), Some(1), "it has been replaced");
         assert_eq!(pinned_after(700, &[0..20, 0..999]), Some(1));
         assert_eq!(pinned_after(60, &[0..20, 20..999]), Some(1), "a lone replica has restarted");
+    }
+
+    #[test]
+    fn the_log_is_kept_for_ten_minutes_for_a_shard_that_has_no_replica() {
+        assert_eq!(pinned_after(600, &[]), Some(0), "it went away before this sequencer started");
+        assert_eq!(pinned_after(700, &[]), None);
+        assert_eq!(pinned_after(1100, &[0..20, 0..500]), Some(1), "its other replica went long before");
+        assert_eq!(pinned_after(1200, &[0..20, 0..500]), None);
     }
 }

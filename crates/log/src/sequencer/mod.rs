@@ -207,7 +207,7 @@ impl SequencerShell {
             *compactor = None;
             return;
         };
-        let status = proposer.status(Instant::now());
+        let status = proposer.status(self.log.ticks.remote_shards(), Instant::now());
         match compactor {
             Some(compactor) if compactor.epoch() == grant.epoch => compactor.update(status),
             _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status, self.lacked_room.clone())),

@@ -280,10 +280,10 @@ impl Proposer {
     }
 
     /// What the compactor needs to know of the present.
-    pub(crate) fn status(&self, now: Instant) -> SequencerStatus {
+    pub(crate) fn status(&self, remote_shards: usize, now: Instant) -> SequencerStatus {
         SequencerStatus {
             head: self.ledger.position.clone(),
-            pinned_from: self.admission.pinned_from(now),
+            pinned_from: self.admission.pinned_from(remote_shards, now),
             shards: self.admission.shards(),
             budget_bytes: self.budget_bytes,
         }

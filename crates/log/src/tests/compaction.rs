@@ -220,8 +220,10 @@ async fn a_new_build_starts_before_a_checkpoint_of_the_last_ten_minutes() {
         let base = server.log.base_at(next).await.unwrap().unwrap().position;
         assert!(base.next <= checkpoint.next && checkpoint.running - base.running <= Duration::from_secs(81));
     }
-    sleep(Duration::from_secs(90)).await;
-    assert_eq!(server.log.base_before_pins().await.unwrap(), server.log.base().await.unwrap().position.next);
+    // A much older pin adds no more than those minutes to the replay, and hides no checkpoint within them.
+    sleep(Duration::from_mins(5)).await;
+    let base = server.log.base_at(server.log.base_before_pins().await.unwrap()).await.unwrap().unwrap().position;
+    assert!((630..=680).contains(&(server.writer.latest().running - base.running).as_secs()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -276,11 +276,9 @@ impl Spilled {
             Ok(()) => "a checksum does not match".into(),
             Err(error) => error.to_string(),
         };
+        disk.damaged_reads.fetch_add(1, Relaxed);
         Err(match &self.owner {
-            Owner::Checkpoint(lease) => {
-                disk.damaged_reads.fetch_add(1, Relaxed);
-                lease.file.discard(&problem)
-            }
+            Owner::Checkpoint(lease) => lease.file.discard(&problem),
             Owner::Disk(_) => {
                 io::Error::new(io::ErrorKind::InvalidData, format!("spilled state is damaged: {problem}"))
             }

@@ -221,7 +221,7 @@ impl MemoryBudget {
         self.disk.space()
     }
 
-    /// How many reads have found a checkpoint's file damaged. Each such file has been deleted.
+    /// How many reads have failed or found damage. Each such file of a checkpoint has been deleted.
     pub fn damaged_reads(&self) -> u64 {
         self.disk.damaged_reads.load(Relaxed)
     }

@@ -152,7 +152,9 @@ impl Driver {
                     slice_proposer.propose(&position.catalog, *build, footprints, host);
                 }
                 Ok(()) = views_moved.changed() => {}
-                _ = periodic_checks.tick() => self.run_periodic_checks(decision.done),
+                _ = periodic_checks.tick() => if let Err(error) = self.run_periodic_checks(decision.done) {
+                    return error;
+                },
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deltaflow_dataflow::{MORE_MEMORY_HINT, RowStore};
 use deltaflow_log::flow_control::STRAGGLING_AFTER;
-use deltaflow_model::{Code, CommitTime, Error, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 
 use super::Driver;
 use super::lag_watch::LagCheck;
@@ -16,7 +16,8 @@ use crate::replica::trouble::{Cause, Trouble};
 use crate::stats::{CAUGHT_UP_WITHIN, Usage};
 
 impl Driver {
-    pub(super) fn run_periodic_checks(&mut self, done: CommitTime) {
+    /// Fails if a disk has lost some rows. That is no reason to stop their view or query, so the replica starts again.
+    pub(super) fn run_periodic_checks(&mut self, done: CommitTime) -> Result<()> {
         self.views.process.note_stats();
         let usages: Vec<Usage> = {
             let health = self.health.lock();
@@ -27,6 +28,10 @@ impl Driver {
         self.note_progress(done, &stalls);
         self.input.review_overload(self.running, &usages, &self.survey, &self.views);
         let mut troubles = self.troubles(&usages, &stalls);
+        if let Some((view, lost)) = troubles.iter().find(|(_, trouble)| trouble.reason.contains(RowStore::READ_FAILED))
+        {
+            return Err(Error::new(Code::Unavailable, format!("a disk has failed view {}: {}", view.0, lost.reason)));
+        }
 
         // An ad-hoc or live query can be run again, so it is stopped at once, unless it only lacks room here. What
         // happens to a view depends on the other replicas, and is decided in `suspension`.
@@ -73,6 +78,7 @@ impl Driver {
         condition.complete =
             self.survey.positions.iter().filter_map(|(&id, &(complete, _))| Some((id, complete?))).collect();
         condition.troubles = troubles;
+        Ok(())
     }
 
     fn note_progress(&mut self, done: CommitTime, stalls: &[(ViewId, Stall)]) {
