@@ -17,7 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Witnesses;
 
-const TOLERANCE: Duration = Duration::from_secs(1);
+/// Clocks that are no further apart than this agree.
+pub(crate) const TOLERANCE: Duration = Duration::from_secs(1);
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 /// Slower samples are discarded. A sample's delay can only make the time too early, which destroys nothing.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
@@ -151,13 +152,16 @@ impl ClockVote {
     }
 }
 
-/// By how much, at least, the clock of the witness at `address` differs from both the others', if that is over a second.
+/// By how much, at least, the wall clock of the witness at `address` differs from both the others' votes, if that is over a second.
 pub async fn clock_error(witnesses: &Witnesses, address: &str) -> Option<Duration> {
     let own = witnesses.layout().get().witnesses.iter().position(|witness| witness == address)?;
     let asked = Instant::now();
-    let times = join_all((0..Witnesses::COUNT).map(|witness| witnesses.clock_of(witness)));
+    let times = join_all((0..Witnesses::COUNT).map(|witness| witnesses.status_of(witness)));
     let times = timeout(MAX_ROUND_TRIP, times).await.ok()?;
-    let times: Vec<Duration> = times.into_iter().map(|time| time.map(since_epoch)).collect::<Option<_>>()?;
+    let told =
+        |witness: usize| times[witness].as_ref().and_then(|it| if witness == own { it.wall_clock } else { it.clock });
+    let times: Vec<Duration> =
+        (0..Witnesses::COUNT).map(|witness| told(witness).map(since_epoch)).collect::<Option<_>>()?;
     let others = (0..Witnesses::COUNT).filter(|&other| other != own);
     let nearest = others.map(|other| times[other].abs_diff(times[own])).min()?;
     nearest.checked_sub(asked.elapsed()).filter(|&error| error > TOLERANCE)
@@ -166,14 +170,14 @@ pub async fn clock_error(witnesses: &Witnesses, address: &str) -> Option<Duratio
 async fn keep_sampling(witnesses: Witnesses, witness: usize, vote: Arc<Mutex<ClockVote>>) {
     loop {
         let asked = Instant::now();
-        if let Some(time) = witnesses.clock_of(witness).await {
+        if let Some(time) = witnesses.status_of(witness).await.and_then(|status| status.clock) {
             vote.lock().record(witness, since_epoch(time), asked, Instant::now());
         }
         tokio::time::sleep(SAMPLE_EVERY).await;
     }
 }
 
-fn since_epoch(time: CommitTime) -> Duration {
+pub(crate) fn since_epoch(time: CommitTime) -> Duration {
     Duration::from_millis(time.0)
 }
 

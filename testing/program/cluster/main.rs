@@ -21,6 +21,7 @@ mod operations;
 mod packaging;
 mod poison;
 mod postgres;
+mod recovery;
 mod releases;
 mod reshaping;
 mod rig;

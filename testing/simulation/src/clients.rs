@@ -82,6 +82,11 @@ impl Clients {
         join_all(scanners.into_iter().chain(editors).chain(tellers).chain(replicas)).await;
     }
 
+    /// The time of the latest tick, according to any gateway.
+    pub(crate) async fn head_time(&self) -> Result<CommitTime> {
+        self.call(async |writer| Ok(writer.head().await?.time)).await
+    }
+
     /// Sends one batch, once, to this gateway.
     pub(crate) async fn probe(&self, gateway: &Machine) -> Result<()> {
         while self.call_at(gateway, async |writer| writer.head().await).await?.catalog.table(SCANS).is_none() {

@@ -176,6 +176,7 @@ impl Paced {
 impl BlobStore for Paced {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
         if self.process.machine.ailments.lock().full_disk.lasts() {
+            *self.process.machine.ailments.lock().refused_writes.entry(name.to_string()).or_default() += 1;
             return Err(Error::new(Code::DiskFull, "the disk is full"));
         }
         self.delay(self.folder.put(name, bytes)).await

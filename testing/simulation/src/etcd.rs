@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::machine::{Machine, Process, millis};
+use crate::machine::{Machine, Process, millis, one_in};
 
 const ELECTION: Duration = Duration::from_millis(250);
 /// How many elections a member keeps a request for.
@@ -27,6 +27,8 @@ pub(crate) type Keys = BTreeMap<Vec<u8>, Value>;
 pub(crate) struct Etcd {
     pub(crate) members: Vec<Arc<Machine>>,
     pub(crate) keys: Mutex<Keys>,
+    /// The number of times that etcd has forgotten. No other election begins a term, which lets the witnesses trust it most.
+    pub(crate) term: Mutex<u64>,
 }
 
 #[derive(Clone)]
@@ -42,6 +44,16 @@ impl Etcd {
             Box::new(Connection { etcd: self.clone(), client: client.clone(), member: member.clone() })
         };
         self.members.iter().map(connect).collect()
+    }
+
+    /// Flips a bit in the value of the head, which is the first key, or of the last tick.
+    pub(crate) fn flip_a_bit(&self) {
+        let mut keys = self.keys.lock();
+        let value = if one_in(4) { keys.values_mut().last() } else { keys.values_mut().next() }.unwrap();
+        let mut bytes = decode(value);
+        let at = fastrand::usize(..bytes.len());
+        bytes[at] ^= 1 << fastrand::u8(..5);
+        *value = BASE64_STANDARD.encode(bytes).into();
     }
 
     fn has_quorum(&self, member: &Machine) -> bool {
@@ -65,7 +77,9 @@ impl Connection {
         for _ in 0..TIMEOUT {
             self.member.is_up().then_some(())?;
             if self.etcd.has_quorum(&self.member) {
-                let answer = apply(&mut self.etcd.keys.lock(), &method, &request);
+                let mut answer = apply(&mut self.etcd.keys.lock(), &method, &request);
+                answer["header"] =
+                    json!({"member_id": self.member.name, "raft_term": self.etcd.term.lock().to_string()});
                 sleep(millis(..3)).await;
                 self.member.travel_to(&self.client.machine).await;
                 return self.member.is_up().then_some(answer);

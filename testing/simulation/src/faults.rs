@@ -190,6 +190,11 @@ impl Striker {
     pub(crate) async fn outvote_a_host(self: &Arc<Self>) {
         let mut stores = self.cluster.those(Role::Store)[..3].to_vec();
         fastrand::shuffle(&mut stores);
+        self.outvote_host_of(&stores).await;
+    }
+
+    /// Does that to the hosts of these three `stores`: the first forgets, the second lags, and the third is away.
+    pub(crate) async fn outvote_host_of(self: &Arc<Self>, stores: &[Arc<Machine>]) {
         let forgetful = &stores[0];
         let lagging = self.cluster.on_host_of(&stores[1]);
         let knowing = self.cluster.on_host_of(&stores[2]);
@@ -296,9 +301,9 @@ impl Striker {
             _ => victim.disk.replace(rot(victim.disk.durable())),
         }
         tracing::info!("FAULT: the disk of {} is bad", victim.name);
-        tokio::spawn(
-            self.clone().await_mending(victim.clone(), victim.role == Role::Etcd || fault == Fault::OldHostDisk),
-        );
+        let has_etcd_forgotten = victim.role == Role::Etcd || fault == Fault::OldHostDisk;
+        *self.cluster.etcd.term.lock() += u64::from(has_etcd_forgotten);
+        tokio::spawn(self.clone().await_mending(victim.clone(), has_etcd_forgotten));
     }
 
     async fn await_mending(self: Arc<Self>, victim: Arc<Machine>, has_etcd_forgotten: bool) {

@@ -54,6 +54,8 @@ pub(crate) struct Ailments {
     pub(crate) noisy_network: Until,
     pub(crate) slow_disk: Until,
     pub(crate) full_disk: Until,
+    /// How often the full disk has refused each blob.
+    pub(crate) refused_writes: BTreeMap<String, usize>,
     /// Every read of a blob fails, though the blob is intact.
     pub(crate) failing_reads: Until,
     pub(crate) clock_error_ms: i64,

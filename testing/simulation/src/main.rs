@@ -18,6 +18,7 @@ mod etcd;
 mod faults;
 mod history;
 mod machine;
+mod mishaps;
 mod network;
 mod operator;
 mod schedule;
@@ -53,6 +54,9 @@ struct Options {
     /// Puts the machines in three zones, and loses each in turn. With --reshape, the operator keeps changing the zones.
     #[arg(long, conflicts_with = "hosts")]
     zones: bool,
+    /// Plays one of a few sequences of faults, such as two wrong clocks or a flipped bit in etcd.
+    #[arg(long, conflicts_with_all = ["reshape", "hosts", "zones"])]
+    mishaps: bool,
     /// Gives up on the range after this many failures.
     #[arg(long, default_value_t = 8)]
     failures: usize,
@@ -69,7 +73,7 @@ fn main() -> ExitCode {
     match options.seeds {
         Seeds::One(seed) => {
             let summary = system::run_alone(seed, !options.quiet, async |scratch| {
-                schedule::run(scratch, options.reshape, options.hosts, options.zones).await
+                schedule::run(scratch, options.reshape, options.hosts, options.zones, options.mishaps).await
             });
             println!("{}", serde_json::json!(summary));
             ExitCode::SUCCESS
@@ -79,6 +83,7 @@ fn main() -> ExitCode {
                 options.reshape.then_some("--reshape"),
                 options.hosts.then_some("--hosts"),
                 options.zones.then_some("--zones"),
+                options.mishaps.then_some("--mishaps"),
             ];
             batch::run(seeds, &Vec::from_iter(flags.into_iter().flatten()), options.twice, options.failures)
         }

@@ -17,7 +17,7 @@ use crate::faults::{Fault, Striker};
 use crate::machine::{Role, any, millis, one_in};
 use crate::operator::Operator;
 use crate::system::elapsed;
-use crate::{check, zones};
+use crate::{check, mishaps, zones};
 
 /// How long recovery may take. It is longer than any fault lasts, and than any client waits before it resends.
 pub(crate) const RECOVERY_LIMIT: Duration = Duration::from_secs(400);
@@ -37,8 +37,14 @@ pub(crate) struct Summary {
 
 /// Runs one schedule. If the cluster `is_reshaped`, an operator changes its layout while the faults overlap. If
 /// nodes `share_hosts`, the faults strike all the nodes of a host at once. If it `has_zones`, those are what is lost
-/// or changed.
-pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool, share_hosts: bool, has_zones: bool) -> Summary {
+/// or changed. If it `has_mishap`, that is its only fault.
+pub(crate) async fn run(
+    scratch: PathBuf,
+    is_reshaped: bool,
+    share_hosts: bool,
+    has_zones: bool,
+    has_mishap: bool,
+) -> Summary {
     // The log is compacted every 10 s, but nothing is deleted for 80 s. Few runs can afford to see that.
     let is_long = one_in(40);
     let length = if is_long { millis(100_000..200_000) } else { millis(2_000..any(&[6_000, 6_000, 25_000])) };
@@ -50,7 +56,9 @@ pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool, share_hosts: bool, 
     let operator = Operator { cluster: cluster.clone(), striker: striker.clone() };
     let changes = is_reshaped.then(|| tokio::spawn(operator.work(clients.until)));
 
-    if has_zones && !is_reshaped {
+    if has_mishap {
+        mishaps::befall(&striker, &clients).await
+    } else if has_zones && !is_reshaped {
         zones::lose_in_turn(&striker, &clients).await
     } else if !is_reshaped && !share_hosts && one_in(5) {
         strike_singly(&striker, &clients).await

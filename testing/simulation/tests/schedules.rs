@@ -33,6 +33,11 @@ fn promises_hold_while_zones_are_changed_under_faults() {
 }
 
 #[test]
+fn the_cluster_goes_on_after_each_mishap() {
+    simulate(&["0..48", "--mishaps"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     simulate(&["0..40", "--twice"]);
 }

@@ -176,7 +176,7 @@ async fn a_view_that_a_mirrors_disk_refused_is_fetched_again_but_never_from_the_
     std::fs::remove_dir(mirror.folder.path()).unwrap();
     let mut connection = FeedConnection::open(&replica, &mirror);
     connection.pass_one().await;
-    assert!(mirror.view(0).had_no_room());
+    assert!(mirror.view(0).is_lost_by_disk());
     assert_eq!(mirror.view(0).ending().unwrap().code, Code::Unavailable);
     assert_eq!(mirror.feed.missing_views().len(), 1);
 
@@ -231,4 +231,21 @@ async fn changes_that_are_too_small_to_spill_stop_the_views_with_the_most() {
     assert!(views[0].failure().is_none());
     stop_largest_histories(&views, 100 << 10);
     assert!(views[0].failure().unwrap().message.contains("minute of changes") && views[1].failure().is_none());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_view_that_a_mirrors_disk_has_lost_is_fetched_again() {
+    let replica = SpillingFeed::replica();
+    let mirror = SpillingFeed::empty();
+    FeedConnection::open(&replica, &mirror).pass_until(&mirror, START).await;
+    assert!(super::tests::lose_scratch_files(mirror.folder.path()));
+    let rows = mirror.view(0).read(CommitTime(START)).await.unwrap().rows;
+    assert_eq!(crate::unreadable(rows.stream().try_next().unwrap_err()).code, Code::Unavailable);
+    mirror.view(0).stop_if_it_fails(|| rows.stream().count());
+    assert_eq!(mirror.view(0).ending().unwrap().code, Code::Unavailable);
+
+    assert!(mirror.feed.refetch_refused());
+    FeedConnection::open(&replica, &mirror).pass_until(&mirror, START).await;
+    mirror.assert_holds(START, 0..ROWS).await;
 }

@@ -412,3 +412,17 @@ async fn a_view_that_fails_a_check_is_stopped_in_that_feed_alone() {
     relay(&feed, &mut follower, &mirror);
     assert_eq!(mirror.positions(), [(ViewId(0), CommitTime(START)), (ViewId(1), CommitTime(START + 50))].into());
 }
+
+/// Has the disk lose what is in the scratch files under `folder`, which have no names. Returns whether there were any.
+#[cfg(target_os = "linux")]
+pub(crate) fn lose_scratch_files(folder: &std::path::Path) -> bool {
+    use std::os::fd::AsRawFd;
+    let folder = folder.canonicalize().unwrap();
+    let is_inside = |link: &std::path::PathBuf| std::fs::read_link(link).is_ok_and(|file| file.starts_with(&folder));
+    let links = std::fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path()).filter(is_inside);
+    let files =
+        Vec::from_iter(links).into_iter().filter_map(|link| std::fs::File::options().write(true).open(link).ok());
+    // Another test may have been given the descriptor's number in between.
+    let files = files.filter(|file| is_inside(&format!("/proc/self/fd/{}", file.as_raw_fd()).into()));
+    files.filter(|file| file.set_len(0).is_ok()).count() > 0
+}

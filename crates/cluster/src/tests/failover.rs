@@ -383,6 +383,24 @@ async fn a_subscription_outlasts_a_shard_that_is_down_for_over_a_minute_and_retu
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_outlasts_the_only_shard_when_that_returns_late_and_without_checkpoints() {
+    let mut world = TestWorld::hurried().await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    auditor.audit(&mut world).await;
+    (0..2).for_each(|worker| cluster.kill(worker));
+
+    let stopped = world.head().await;
+    while world.log.base().await.map_or(true, |base| base.position.time <= stopped.time) {
+        assert!(world.writer.latest().running - stopped.running < Duration::from_mins(9), "the log is compacted");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    (0..2).for_each(|worker| cluster.revive_without_checkpoints(&world, worker));
+    auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_shard_that_has_lost_its_state_expects_no_messages_from_a_worker_that_waits_for_a_checkpoint() {
     let mut world = TestWorld::new().await;
     let mut cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;

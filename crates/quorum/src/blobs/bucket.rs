@@ -129,8 +129,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_write_that_gets_no_answer_is_sent_again() {
+    async fn bucket_and_its_server() -> (Bucket, TcpListener) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let bucket = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -139,7 +138,57 @@ mod tests {
             .with_secret_access_key("test")
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_bucket_name("log");
-        let bucket = Bucket(PrefixStore::new(bucket.build().unwrap(), "cluster"));
+        (Bucket(PrefixStore::new(bucket.build().unwrap(), "cluster")), listener)
+    }
+
+    /// Reads a blob from a server that gives this status and body for it, and lists these keys unless it has no bucket.
+    async fn read_from(
+        name: &BlobName,
+        object: (u16, &'static str),
+        keys: Option<&[&str]>,
+    ) -> Result<Option<Bytes>, Code> {
+        let entry = |key| {
+            format!(
+                "<Contents><Key>cluster/{key}</Key><Size>4</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+            )
+        };
+        let listing = match keys {
+            Some(keys) => {
+                (200, format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(keys.iter().map(entry))))
+            }
+            None => (404, "<Error><Code>NoSuchBucket</Code></Error>".into()),
+        };
+        let (bucket, listener) = bucket_and_its_server().await;
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let mut socket = BufReader::new(socket);
+                let mut request = String::new();
+                while socket.read_line(&mut request).await.is_ok_and(|length| length > 2) {}
+                let (status, body) = if request.contains("list-type") { (listing.0, &*listing.1) } else { object };
+                let response =
+                    format!("HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+                socket.write_all(response.as_bytes()).await.ok();
+            }
+        });
+        bucket.get(name).await.map_err(|error| error.code)
+    }
+
+    #[tokio::test]
+    async fn a_blob_is_missing_or_damaged_only_if_the_listing_bears_that_out() {
+        let name = BlobName::new("segments/1", "test", b"rows");
+        let listed = [name.as_str()];
+        assert_eq!(read_from(&name, (404, ""), Some(&["segments/other"])).await, Ok(None));
+        assert_eq!(read_from(&name, (200, "rose"), Some(&listed)).await, Err(Code::Damaged));
+        for object in [(404, ""), (200, "<html>Try again later</html>")] {
+            for keys in [None, Some(&[][..]), Some(&listed)] {
+                assert_eq!(read_from(&name, object, keys).await, Err(Code::Unavailable), "{object:?} {keys:?}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_write_that_gets_no_answer_is_sent_again() {
+        let (bucket, listener) = bucket_and_its_server().await;
         tokio::spawn(async move {
             let _unanswered = listener.accept().await.unwrap();
             let mut second = BufReader::new(listener.accept().await.unwrap().0);

@@ -13,7 +13,7 @@ use deltaflow_wire::tls::ClientConfig;
 use parking_lot::Mutex;
 use reqwest::header::{HOST, HeaderValue};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
 use crate::unavailable;
@@ -102,7 +102,16 @@ pub(super) struct TxnResponse {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct RangeResponse {
+    pub(super) header: Option<MemberTerm>,
     pub(super) kvs: Vec<KeyValue>,
+}
+
+/// The member that gave an answer, and its term at that time. Each election begins a term.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct MemberTerm {
+    pub(super) member_id: String,
+    pub(super) raft_term: String,
 }
 
 impl RangeResponse {

@@ -18,12 +18,14 @@ use deltaflow_log::TickIndex;
 use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
 use futures::future::join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 pub use self::api::Endpoint;
+pub(crate) use self::api::MemberTerm;
 use self::api::{RangeResponse, Txn, base64, endpoint_at};
 pub use self::member::{Member, MemberAddress, MemberTls, check_installed};
 use crate::hedge::hedged;
@@ -137,6 +139,30 @@ impl Etcd {
         before <= after && !parse_head(own).is_ok_and(|own| (before..=after).contains(&own))
     }
 
+    /// The term of each member that has a quorum.
+    pub(crate) async fn terms(&self) -> Vec<MemberTerm> {
+        self.read_heads().await.into_iter().map(|(term, _)| term).collect()
+    }
+
+    /// The index of the next tick, if most members show that no leader has been elected since they had these `terms`.
+    pub(crate) async fn head_within(&self, terms: &[MemberTerm]) -> Option<TickIndex> {
+        let count = self.endpoints.lock().len();
+        let answers = self.read_heads().await;
+        let unchanged = answers.iter().filter(|(term, _)| terms.contains(term)).count();
+        // A member that has missed a term could begin it a second time, together with one that has forgotten it.
+        let has_no_stranger = unchanged == answers.len() || terms.len() == count;
+        let is_one_term = answers.iter().map(|(term, _)| term).chain(terms).map(|term| &term.raft_term).all_equal();
+        let is_shown = unchanged > 1.max(count / 2) && has_no_stranger && is_one_term;
+        answers.into_iter().map(|(_, head)| head).max().filter(|_| is_shown)
+    }
+
+    async fn read_heads(&self) -> Vec<(MemberTerm, TickIndex)> {
+        let count = self.endpoints.lock().len();
+        let answers = join_all((0..count).map(|member| self.read_head_at(member))).await.into_iter().flatten();
+        let heads = answers.filter_map(|answer| Some((answer.header.clone()?, parse_head(answer).ok()?)));
+        heads.filter(|(term, _)| !term.raft_term.is_empty()).unique_by(|(term, _)| term.member_id.clone()).collect()
+    }
+
     async fn read_head_at(&self, member: usize) -> Option<RangeResponse> {
         let endpoints = self.endpoints.lock().clone();
         timeout(CALL_TIMEOUT, endpoints.get(member)?.call("kv/range", &json!({"key": self.head_key()})))
@@ -197,3 +223,6 @@ fn parse_head(range: RangeResponse) -> Result<TickIndex> {
     let head = StoredHead(range.into_value()).index();
     head.ok_or_else(|| Error::new(Code::Damaged, "the head of the log in etcd is not a number"))
 }
+
+#[cfg(test)]
+mod tests;

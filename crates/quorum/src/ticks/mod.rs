@@ -9,9 +9,11 @@
 //! `journal/etcd-forgets.md`.
 
 pub(crate) mod chain;
+mod kept_time;
 mod ledger;
 pub(crate) mod ledger_file;
 pub(crate) mod protocol;
+mod rounds;
 mod witness;
 mod witnesses;
 

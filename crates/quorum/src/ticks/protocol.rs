@@ -6,6 +6,7 @@ use deltaflow_model::CommitTime;
 use deltaflow_wire::{Format, Protocol};
 use serde::{Deserialize, Serialize};
 
+use super::rounds::WitnessVoucher;
 use crate::ClusterLayout;
 
 pub(crate) struct WitnessProtocol;
@@ -46,7 +47,13 @@ pub(crate) struct WitnessStatus {
     pub(super) has_caught_up: bool,
     /// The id of the log that the witness holds, if its ticks are chained.
     pub(super) log: Option<u64>,
-    pub(super) clock: Option<CommitTime>,
+    /// The time that the witness votes for.
+    pub(crate) clock: Option<CommitTime>,
+    /// What its machine's wall clock says.
+    pub(crate) wall_clock: Option<CommitTime>,
+    /// The time that it [keeps](super::kept_time), if it has one yet.
+    pub(super) kept_time: Option<CommitTime>,
+    pub(super) voucher: Option<WitnessVoucher>,
     /// The latest layout that the witness knows of, which is no earlier than that of any tick that it holds.
     pub(super) layout: ClusterLayout,
     /// The ticks that a read asked for. It is empty for other requests.

@@ -3,7 +3,7 @@
 //! Invariant: after a start, a witness's head does not count, and it accepts no offer, until it has everything that both
 //! its peers have. Any tick that it once helped to commit is with one of them, so it recovers that tick. etcd cannot
 //! stand in for a peer, since a member on the witness's own machine may have forgotten the same ticks. It does so only
-//! for a peer that an operator has declared lost.
+//! for a peer that an operator has declared lost, or if the other peer [vouches](super::rounds) that it has forgotten nothing.
 //!
 //! A witness whose peers both hold another history stops, and leaves its ledger as it is.
 //!
@@ -20,16 +20,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltaflow_log::local::{check_history_not_lost, mark_history_lost};
 use deltaflow_log::{Clock, TickIndex, offload};
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_wire::{Accept, ClusterId, Replies};
 use futures::future::join_all;
 use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Witnesses;
+use super::kept_time::KeptTime;
 use super::ledger::{LedgerEntry, TickLedger};
 use super::ledger_file::{self, LedgerFile};
 use super::protocol::{WitnessProtocol, WitnessRequest, WitnessStatus};
+use super::rounds::WitnessVoucher;
+use crate::clock::since_epoch;
 use crate::etcd::Etcd;
 use crate::{ClusterLayout, unavailable};
 
@@ -46,9 +49,12 @@ const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 pub struct Witness {
     /// The address by which the layout names this witness.
     address: String,
-    witnesses: Witnesses,
-    etcd: Etcd,
-    clock: Arc<dyn Clock>,
+    pub(super) witnesses: Witnesses,
+    pub(super) etcd: Etcd,
+    pub(super) clock: Arc<dyn Clock>,
+    pub(super) time: parking_lot::Mutex<KeptTime>,
+    /// This witness's word for the peer that it has heard while the other was silent.
+    pub(super) voucher: parking_lot::Mutex<Option<WitnessVoucher>>,
     /// The ledger in memory. It changes only after the file has, and only under the file's lock.
     ledger: watch::Sender<TickLedger>,
     file: Arc<Mutex<LedgerFile>>,
@@ -63,7 +69,7 @@ pub struct Witness {
 
 /// How a peer's ticks compare with a witness's own.
 enum PeerHistory {
-    Same { head: TickIndex },
+    Same { head: TickIndex, voucher: Option<WitnessVoucher> },
     Other,
 }
 
@@ -86,6 +92,8 @@ impl Witness {
             witnesses,
             etcd,
             clock,
+            time: KeptTime::new(Instant::now()).into(),
+            voucher: Default::default(),
             ledger,
             file,
             has_caught_up,
@@ -171,7 +179,7 @@ impl Witness {
 
     async fn keep_up(&self) {
         let copying = join_all(self.peers().map(|peer| self.keep_copying(peer)));
-        tokio::join!(copying, self.keep_auditing(), async {
+        tokio::join!(copying, self.keep_auditing(), self.keep_making_rounds(), async {
             let mut explained = Instant::now();
             while let Err(reason) = self.recover().await {
                 if explained.elapsed() >= EXPLAIN_EVERY {
@@ -214,15 +222,26 @@ impl Witness {
         if answers.len() == 2 && answers.iter().all(|answer| matches!(answer, Some(PeerHistory::Other))) {
             self.failure.set(diverged()).ok();
         }
+        let vouched_head = match &answers[..] {
+            [Some(PeerHistory::Same { head, voucher: Some(voucher) }), None]
+            | [None, Some(PeerHistory::Same { head, voucher: Some(voucher) })]
+                if voucher.witness == self.address && !*self.has_caught_up.borrow() =>
+            {
+                self.etcd.head_within(&voucher.terms).await.filter(|vouched| vouched >= head)
+            }
+            _ => None,
+        };
+        let etcd_head = vouched_head.map_or(etcd_head, Ok);
         let mut heads = Vec::new();
         for (peer, answer) in peers.into_iter().zip(answers) {
             match answer {
-                Some(PeerHistory::Same { head }) => heads.push((peer, head)),
+                Some(PeerHistory::Same { head, .. }) => heads.push((peer, head)),
                 // A witness that has caught up since its start has forgotten nothing.
                 _ if *self.has_caught_up.borrow() || self.lost_peers.lock().contains(peer) => {}
                 Some(PeerHistory::Other) => {
                     return Err(unavailable(format!("the witness at {peer} holds another history of the log")));
                 }
+                None if vouched_head.is_some() => {}
                 None => {
                     return Err(unavailable(format!(
                         "it waits for the witness at {peer}, which may hold ticks that this disk has lost. Start that \
@@ -309,7 +328,7 @@ impl Witness {
                 return Some(PeerHistory::Other);
             }
         }
-        Some(PeerHistory::Same { head: status.head })
+        Some(PeerHistory::Same { head: status.head, voucher: status.voucher })
     }
 
     fn is_of_another_log(&self, status: &WitnessStatus) -> bool {
@@ -347,13 +366,18 @@ impl Witness {
             self.witnesses.layout().adopt(&stated);
         }
         let layout = (*self.witnesses.layout().get()).clone();
-        let clock = self.clock.now();
+        let wall_clock = self.clock.now();
+        let time = self.time.lock();
+        let stamp = |time| CommitTime(0).saturating_add(time);
         WitnessStatus {
             first: ledger.first(),
             head: ledger.head(),
             has_caught_up,
             log: ledger.log(),
-            clock,
+            clock: wall_clock.and_then(|wall| time.vote(since_epoch(wall), Instant::now())).map(stamp),
+            wall_clock,
+            kept_time: time.at(Instant::now()).map(stamp),
+            voucher: self.voucher.lock().clone(),
             layout,
             ticks,
         }
@@ -473,7 +497,7 @@ impl Witness {
     }
 
     /// The numbers of the other two witnesses. There are none unless the layout names this one.
-    fn peers(&self) -> impl Iterator<Item = usize> {
+    pub(super) fn peers(&self) -> impl Iterator<Item = usize> {
         let number = self.number();
         (0..Witnesses::COUNT).filter(move |&peer| number.is_some_and(|number| peer != number))
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_log::TickIndex;
-use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_model::{Code, Error, Result};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
@@ -142,9 +142,9 @@ impl Witnesses {
         timeout(CALL_TIMEOUT, join_all(reports)).await.ok();
     }
 
-    /// The current time by one witness's clock, if it answers.
-    pub(crate) async fn clock_of(&self, witness: usize) -> Option<CommitTime> {
-        self.ask(witness, &WitnessRequest::Status).await?.clock
+    /// The status of one witness, if it answers.
+    pub(crate) async fn status_of(&self, witness: usize) -> Option<WitnessStatus> {
+        self.ask(witness, &WitnessRequest::Status).await
     }
 
     /// Asks the witness that has this number in the current layout, and adopts the layout that it knows of.

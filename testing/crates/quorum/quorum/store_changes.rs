@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobName, BlobStore, Log};
-use deltaflow_quorum::{ClusterLayout, CurrentLayout, Store, Stores};
+use deltaflow_quorum::{ClusterLayout, CurrentLayout, Store, Stores, TicksWithLayout, Witnesses};
 use deltaflow_wire::ClusterId;
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -148,4 +148,36 @@ async fn once_stores_have_gained_zones_each_zone_has_every_blob() {
         eventually(|| rig.store(alone_in_its_zone).repair()).await;
         assert_eq!(rig.disk(alone_in_its_zone).list("tables").await.unwrap().len(), names.len());
     }
+}
+
+#[tokio::test]
+async fn the_stores_of_a_lost_zone_can_be_given_up_one_by_one_or_together() {
+    let mut rig = GrowingRig::new().await;
+    rig.running[2] = None;
+    rig.running[3] = None;
+    let layout = |version, zones: &str, retired: &[usize]| ClusterLayout {
+        version,
+        stores: rig.addresses[..zones.len()].to_vec(),
+        store_zones: zones
+            .chars()
+            .map(String::from)
+            .enumerate()
+            .filter(|(store, _)| !retired.contains(store))
+            .collect(),
+        retired_stores: retired.iter().copied().collect(),
+        ..ClusterLayout::default()
+    };
+    let propose = async |current, next| {
+        let current = CurrentLayout::new(current, ClusterId::named("test"));
+        TicksWithLayout::new((), &current)
+            .propose(&next, &Witnesses::connect(&current), &Stores::connect(&current))
+            .await
+    };
+    eventually(|| propose(layout(0, "abcc", &[]), layout(1, "abccc", &[2]))).await;
+    eventually(|| propose(layout(0, "abcc", &[]), layout(2, "abcccc", &[2, 3]))).await;
+
+    // Neither a new store nor those of two zones may be silent, and two zones' are not given up at once.
+    propose(layout(0, "abc", &[]), layout(1, "abcc", &[2])).await.unwrap_err();
+    propose(layout(0, "abca", &[]), layout(1, "abcab", &[])).await.unwrap_err();
+    propose(layout(0, "abca", &[]), layout(2, "abcaca", &[2, 3])).await.unwrap_err();
 }

@@ -549,3 +549,22 @@ async fn only_the_witness_whose_clock_is_outvoted_is_reported() {
     eventually(async || clock_error(&rig.witnesses, &address).await.ok_or("not reported")).await;
     assert_eq!(clock_error(&rig.witnesses, &rig.witness_addresses[0]).await, None);
 }
+
+#[tokio::test]
+async fn the_log_goes_on_whatever_has_become_of_the_head_in_etcd() {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    let mut rig = Rig::chained().await;
+    rig.append_all(0..1).await;
+    for (index, head) in (1..).zip(["500", "2x"]) {
+        let ledger = rig.ledger(0).await;
+        let body = serde_json::json!({"key": BASE64_STANDARD.encode("/deltaflow/test/head"), "value": BASE64_STANDARD.encode(head)});
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let put = || {
+            http.post(format!("http://{}/v3/kv/put", rig.members[0].client)).header("host", "etcd.invalid").json(&body)
+        };
+        eventually(async || put().send().await?.error_for_status()).await;
+        rig.restart_with(&[&ledger, &ledger, &ledger]);
+        rig.append_all(index..index + 1).await;
+    }
+    rig.assert_holds(0..3).await;
+}
