@@ -223,7 +223,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-348](bug-found-348-planning-copies-a-long-constant.md): Planning a statement that copied a long constant took gigabytes
 - [found-349](bug-found-349-caught-up-amid-new-views.md): A slower worker had caught up amid a stream of new views
 - [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
-- [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back (open)
+- [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back
 - [found-352](bug-found-352-batches-ignored-the-budget.md): The size of batches, and of all that were arriving, ignored `--memory`
 - [found-353](bug-found-353-heavy-input-of-wide-rows.md): Heavy input of wide rows overran a budget of 256 MiB
 - [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
@@ -720,3 +720,23 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [query-04](bug-query-04-where-no-longer-guards-a-left-join.md): `WHERE` no longer guarded an outer join's condition
 - [query-05](bug-query-05-grouped-extract-is-not-found.md): A grouped `extract` is not found beneath a cast
 - [ci-01](bug-ci-01-dropped-source-leaves-its-slot.md): A source that was dropped just after its first snapshot left its slot behind
+- [K3](bug-K3-two-wrong-clocks.md): Two wrong clocks among the witnesses expired rows for good
+- [K55](bug-K55-slow-clock-beside-a-dead-witness.md): With one witness down, another's clock held commit time back
+- [K57](bug-K57-restart-beside-a-dead-witness.md): A witness that restarted while another was down stopped the cluster
+- [K58](bug-K58-etcd-member-needs-a-restart.md): An etcd member can need a restart, and two lost disks need `--refound`
+- [K60](bug-K60-worker-without-spare-cores.md): A worker with no cores to spare may never catch up
+- [K61](bug-K61-restart-waits-for-new-views.md): A restart waits while costly views keep being created
+- [K76](bug-K76-shard-that-is-down.md): While a shard is down input is refused, and after ten minutes subscribers start again
+- [K77](bug-K77-history-of-a-replaced-view.md): A view's history begins again when it is replaced
+- [K83](bug-K83-replica-and-its-twins-zone.md): A replica is not formed again in its twin's zone
+- [disks-01](bug-disks-01-read-error-at-a-gateway.md): One read error ended a view at a gateway
+- [disks-02](bug-disks-02-read-error-suspends-a-view.md): One read error suspended a view
+- [disks-03](bug-disks-03-flipped-bit-in-etcd.md): One flipped bit in an etcd member kept the cluster from starting
+- [disks-06](bug-disks-06-full-store-keeps-others-busy.md): A full store had the others send it the log over and over
+- [follow-17](bug-follow-17-missing-bucket.md): A bucket that was missing for seconds ended the workers
+- [follow-18](bug-follow-18-stores-of-a-lost-zone.md): The stores of a lost zone could not be replaced
+- [follow-31](bug-follow-31-node-that-ignores-its-file.md): A gateway that ignored its file said that it had caught up
+- [follow-35](bug-follow-35-sequencer-without-etcd.md): A standby sequencer that could not reach etcd said that it had caught up
+- [history-05](bug-history-05-resize-after-a-resize.md): A resize straight after another never finished
+- [history-08](bug-history-08-only-shard-returns-empty.md): With one shard, a subscriber did not outlast the loss of both workers
+- [history-09](bug-history-09-sequencer-forgets-absent-workers.md): A new sequencer did not keep the log for workers that were away

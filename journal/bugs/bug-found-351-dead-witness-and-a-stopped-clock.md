@@ -1,6 +1,6 @@
 # With one witness dead, another's clock can hold commit time back
 
-This bug is open, and is among the README's known issues.
+The cases below have [since been fixed](bug-K55-slow-clock-beside-a-dead-witness.md). The argument overlooked that each machine has two clocks.
 
 **How it showed.** One store of a cluster was killed, and another's clock was changed. Input was acknowledged throughout, and commit time was right again within a second of the clock being set.
 
@@ -16,9 +16,9 @@ So one step keeps the promise that no one clock moves commit time by more than 5
 
 **Cause.** With two witnesses that disagree, the time [advances with the earlier](bug-found-151-fast-clock-moves-commit-time.md).
 
-**Why it is not fixed.** On three machines of which one is dead, a sequencer sees only two clocks. It sees the same whether the other machine's clock stands still or its own runs fast.
+**Why it was not fixed at first.** On three machines of which one is dead, a sequencer sees only two clocks. It sees the same whether the other machine's clock stands still or its own runs fast.
 If it followed the later clock, a fast one would expire every row for good. If it gave no time, commit time would fall behind just the same, and input would stop too.
 
 A witness that is far behind the last tick is known to be wrong, so in the last case the other could be followed. But a clock that is 5 s slow would then leave the other free to expire every row, and we prefer the lag.
 
-**Test.** `testing/known_issues/found/found-351-dead-witness-and-a-stopped-clock.py`, which is expected to fail.
+**Test.** `testing/simulation/src/mishaps.rs`.

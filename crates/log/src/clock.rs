@@ -96,7 +96,7 @@ impl SteadyClock {
     }
 }
 
-fn uptime() -> Option<Duration> {
+pub(crate) fn uptime() -> Option<Duration> {
     Duration::try_from(clock_gettime(UPTIME)).ok()
 }
 

@@ -61,6 +61,8 @@ impl Mishaps<'_> {
         self.striker.strike(Fault::PowerLoss, &any(&self.witnesses), millis(..1_000));
         sleep(SETTLE).await;
         self.input_resumes("two clocks were set ahead").await;
+        // The run ends in a blackout, after which there are only the wall clocks to go by.
+        self.clients.cluster.machines.iter().for_each(|node| node.ailments.lock().clock_error_ms = 0);
     }
 
     async fn stop_a_clock_beside_a_dead_witness(&self) {

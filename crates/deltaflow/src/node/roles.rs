@@ -11,7 +11,7 @@ use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress, NodeReports};
 use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER, check_reach};
-use deltaflow_log::local::Folder;
+use deltaflow_log::local::{Folder, keep_recording_time, recorded_time};
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, ClusterLayout, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
@@ -284,6 +284,10 @@ impl NodeProcess {
             Arc::new(SystemClock),
         );
         let witness = witness.context("cannot open the witness's ledger")?;
+        recorded_time(&self.data).into_iter().for_each(|time| witness.resume_time(time));
+        let keeper = witness.clone();
+        let folder = self.data.clone();
+        tokio::spawn(async move { keep_recording_time(&folder, move || keeper.kept_time()).await });
         tokio::spawn(witness.clone().run(listen(self.listen_address.second()).await?, self.cluster()));
         // A store that is retired while it is still a witness has been given up as lost.
         let mut configs = self.live.subscribe();

@@ -1,4 +1,4 @@
-//! Carries a lone server's estimate of the time across a restart, for as long as its machine stays up.
+//! Carries a server's or a witness's estimate of the time across a restart, for as long as its machine stays up.
 //!
 //! The file `clock` names the machine's current boot, and says when that was. The uptime is then a second witness to how long
 //! the server has been down. See `journal/a-clock-that-jumps.md`.
@@ -11,7 +11,7 @@ use std::time::Duration;
 use deltaflow_model::{CommitTime, Result};
 
 use super::outage_copies::may_expire_rows;
-use crate::clock::LONG_OUTAGE;
+use crate::clock::{LONG_OUTAGE, uptime};
 use crate::tasks::offload;
 use crate::{Log, SteadyClock};
 
@@ -34,17 +34,41 @@ impl SteadyClock {
     /// Keeps the record in `folder` up to date. It is not synced, since it is of no use after a loss of power.
     pub async fn keep_recording(&self, folder: &Path) -> Infallible {
         loop {
-            if let Some((boot, booted)) = boot_id().zip(self.booted()) {
-                let path = folder.join(FILE);
-                let draft = path.with_extension("draft");
-                let write =
-                    move || fs::write(&draft, format!("{} {boot}", booted.0)).and_then(|()| fs::rename(draft, path));
-                if let Err(error) = offload(write).await {
-                    tracing::warn!("cannot record the time in {}: {error}", folder.display());
-                }
+            if let Some(booted) = self.booted() {
+                record_boot(folder, booted).await;
             }
             tokio::time::sleep(RECORD_EVERY).await;
         }
+    }
+}
+
+/// The time now, if [`keep_recording_time`] has recorded one in `folder` since the machine booted.
+pub fn recorded_time(folder: &Path) -> Option<CommitTime> {
+    Some(recorded_boot(folder)?.saturating_add(uptime()?))
+}
+
+/// Records the `time` in `folder` as soon as there is one, and again after each step.
+pub async fn keep_recording_time(folder: &Path, time: impl Fn() -> Option<CommitTime>) -> Infallible {
+    const PRECISION: Duration = Duration::from_millis(500);
+    let mut recorded = CommitTime(0);
+    loop {
+        if let Some(booted) = time().zip(uptime()).map(|(time, uptime)| time.saturating_sub(uptime))
+            && booted.since(recorded).max(recorded.since(booted)) > PRECISION
+        {
+            record_boot(folder, booted).await;
+            recorded = booted;
+        }
+        tokio::time::sleep(PRECISION).await;
+    }
+}
+
+async fn record_boot(folder: &Path, booted: CommitTime) {
+    let Some(boot) = boot_id() else { return };
+    let path = folder.join(FILE);
+    let draft = path.with_extension("draft");
+    let write = move || fs::write(&draft, format!("{} {boot}", booted.0)).and_then(|()| fs::rename(draft, path));
+    if let Err(error) = offload(write).await {
+        tracing::warn!("cannot record the time in {}: {error}", folder.display());
     }
 }
 

@@ -50,16 +50,16 @@ pub struct Etcd {
 
 /// The value of the head key as one member has it, if it has the key. A damaged one need not be a number.
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) struct StoredHead(Option<Bytes>);
+pub(crate) struct EtcdHead(Option<Bytes>);
 
 /// What a member holds after a compare-and-swap on the head of the log.
 pub(crate) struct Swap {
     /// The tick at the index, which may be another sequencer's.
     pub(crate) tick: Option<Bytes>,
-    pub(crate) head: StoredHead,
+    pub(crate) head: EtcdHead,
 }
 
-impl StoredHead {
+impl EtcdHead {
     pub(crate) fn at(head: TickIndex) -> Self {
         Self((head > 0).then(|| head.to_string().into()))
     }
@@ -90,7 +90,7 @@ impl Etcd {
     }
 
     /// Stores `tick` at `index` and makes it the last tick, if etcd's head is `head`. The operation is idempotent.
-    pub(crate) async fn swap(&self, head: &StoredHead, index: TickIndex, tick: &Bytes) -> Result<Swap> {
+    pub(crate) async fn swap(&self, head: &EtcdHead, index: TickIndex, tick: &Bytes) -> Result<Swap> {
         let head_key = self.head_key();
         let tick_key = self.tick_key(index);
         let is_head = match &head.0 {
@@ -107,10 +107,10 @@ impl Etcd {
         });
         let txn: Txn = self.call("kv/txn", &request).await?;
         if txn.succeeded {
-            return Ok(Swap { tick: Some(tick.clone()), head: StoredHead::at(index + 1) });
+            return Ok(Swap { tick: Some(tick.clone()), head: EtcdHead::at(index + 1) });
         }
         let mut values = txn.responses.into_iter().map(|response| response.response_range.into_value());
-        let head = StoredHead(values.next().flatten());
+        let head = EtcdHead(values.next().flatten());
         Ok(Swap { tick: values.next().flatten(), head })
     }
 
@@ -220,7 +220,7 @@ impl Etcd {
 }
 
 fn parse_head(range: RangeResponse) -> Result<TickIndex> {
-    let head = StoredHead(range.into_value()).index();
+    let head = EtcdHead(range.into_value()).index();
     head.ok_or_else(|| Error::new(Code::Damaged, "the head of the log in etcd is not a number"))
 }
 

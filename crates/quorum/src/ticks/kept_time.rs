@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::clock::TOLERANCE;
 
-/// A witness that has just started has no vote for this long, unless its time is confirmed sooner. Its peers answer by then.
+/// A witness that has just started has no vote for this long, unless it has compared its time with both its peers' sooner.
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
 /// A witness that is silent may be about to deny a step, until it has been silent for longer than a restart takes.
 const DOWN_AFTER: Duration = Duration::from_secs(60);
@@ -39,6 +39,11 @@ impl KeptTime {
         Self { started: now, confirmed: None, both_heard: now }
     }
 
+    /// Goes on with the `time` that an earlier run would be keeping now.
+    pub(super) fn resume(&mut self, time: Duration, now: Instant) {
+        self.confirmed = Some((time, now));
+    }
+
     /// The kept time, once there is one.
     pub(super) fn at(&self, now: Instant) -> Option<Duration> {
         self.confirmed.map(|(time, at)| time.saturating_add(now - at))
@@ -47,8 +52,10 @@ impl KeptTime {
     /// The time to vote for, given what the `wall` clock says.
     pub(super) fn vote(&self, wall: Duration, now: Instant) -> Option<Duration> {
         match self.at(now) {
+            kept if (kept.is_none() || self.both_heard == self.started) && now - self.started < CONFIRMED_WITHIN => {
+                None
+            }
             Some(kept) if !agree(kept, wall) => Some(kept),
-            None if now - self.started < CONFIRMED_WITHIN => None,
             _ => Some(wall),
         }
     }

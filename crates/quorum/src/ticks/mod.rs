@@ -30,7 +30,7 @@ pub use witness::Witness;
 pub use witnesses::Witnesses;
 
 use crate::ClusterLayout;
-use crate::etcd::{Etcd, StoredHead, Swap};
+use crate::etcd::{Etcd, EtcdHead, Swap};
 
 /// The time after which an append is reported as in doubt. Several of etcd's elections fit in it.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -57,7 +57,7 @@ impl Ticks {
         {
             self.witnesses.await_others(vacant, index - 1).await?;
         }
-        let mut expected = StoredHead::at(index);
+        let mut expected = EtcdHead::at(index);
         loop {
             let Swap { tick, head } = self.etcd.swap(&expected, index, ours).await?;
             let is_sound =

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use deltaflow_model::CommitTime;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -32,6 +33,16 @@ pub(super) struct WitnessVoucher {
 }
 
 impl Witness {
+    /// The time that this witness keeps whatever its wall clock says, once it has one.
+    pub fn kept_time(&self) -> Option<CommitTime> {
+        self.time.lock().at(Instant::now()).map(|time| CommitTime(0).saturating_add(time))
+    }
+
+    /// Has the witness go on with the `time` that it would be keeping now, had it not been restarted.
+    pub fn resume_time(&self, time: CommitTime) {
+        self.time.lock().resume(since_epoch(time), Instant::now());
+    }
+
     pub(super) async fn keep_making_rounds(&self) {
         let mut terms = Vec::new();
         loop {

@@ -1,0 +1,15 @@
+# Two wrong clocks among the witnesses expired rows for good
+
+**This bug is fixed in part.**
+
+**Found by** a reading of the manual (a model).
+
+**How it showed.** Commit time followed the median, and never went back.
+
+**Cause.** A witness voted for whatever its wall clock said.
+
+**Fix.** [Each keeps time](../witnesses-keep-time.md) by its monotonic clock, and follows a step only once all have made it. That lasts across restarts, until the machine boots.
+
+**Test.** `crates/quorum/src/ticks/kept_time.rs`, and `testing/simulation/src/mishaps.rs`.
+
+**What remains.** Two clocks that are ahead are followed if all three machines boot with them, if the third witness has been down for a minute, or if their uptime leaps too. The first reads exactly as a long outage with one slow clock does, which the contract says that a cluster survives.
