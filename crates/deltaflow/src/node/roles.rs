@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress, NodeReports};
-use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER};
-use deltaflow_log::local::Folder;
+use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER, check_reach};
+use deltaflow_log::local::{Folder, keep_recording_time, recorded_time};
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, ClusterLayout, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
@@ -163,12 +163,16 @@ impl NodeProcess {
         tokio::spawn(sequencer.link().serve(listen(self.listen_address.first()).await?, self.cluster()));
         let check = {
             let sequencer = sequencer.clone();
+            let etcd = self.etcd();
             move || {
+                let etcd = etcd.clone();
                 let sequencer = sequencer.clone();
                 let witness = witness.clone();
                 async move {
                     let followed = caught_up(sequencer.catch_up().await);
-                    has_witnessed_all(witness).await.and(followed)
+                    has_witnessed_all(witness).await.and(followed)?;
+                    // A standby follows the log through the witnesses alone.
+                    etcd.head().await.map(drop).map_err(|error| format!("it could not lead: {}", error.message))
                 }
             }
         };
@@ -280,6 +284,10 @@ impl NodeProcess {
             Arc::new(SystemClock),
         );
         let witness = witness.context("cannot open the witness's ledger")?;
+        recorded_time(&self.data).into_iter().for_each(|time| witness.resume_time(time));
+        let keeper = witness.clone();
+        let folder = self.data.clone();
+        tokio::spawn(async move { keep_recording_time(&folder, move || keeper.kept_time()).await });
         tokio::spawn(witness.clone().run(listen(self.listen_address.second()).await?, self.cluster()));
         // A store that is retired while it is still a witness has been given up as lost.
         let mut configs = self.live.subscribe();
@@ -329,13 +337,18 @@ impl NodeProcess {
         F: Future<Output = CaughtUp> + Send + 'static,
     {
         let live = self.live.clone();
+        let name = self.name;
         let check = move || {
             let explained = |pending| match proposal.as_ref().map(|proposal| proposal.borrow().clone()) {
                 Some(Err(reason)) => format!("{pending}: {reason}"),
                 _ => pending,
             };
             let checking = live.check_in_force().map_err(explained).map(|()| check());
-            async move { checking?.await }
+            let live = live.clone();
+            async move {
+                checking?.await?;
+                check_reach(&live.get(), name).await
+            }
         };
         let witness = self.witness.get().cloned();
         let layout = move || witness.as_ref()?.layout();
@@ -412,7 +425,8 @@ impl NodeProcess {
     }
 
     fn link(&self) -> SequencerLink {
-        SequencerLink::connect(self.cluster_config.sequencers.iter().map(Address::first), self.cluster())
+        let addresses = self.live.derive(|config, _| config.sequencers.iter().map(Address::first).collect());
+        SequencerLink::follow(addresses, self.cluster())
     }
 }
 

@@ -48,6 +48,26 @@ impl Bucket {
         bucket.list_with_delimiter(None).await.map_err(|error| invalid(&error.to_string()))?;
         Ok(Self(bucket))
     }
+
+    /// Reads a blob once, and does not verify it.
+    async fn read(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        let key = key(name);
+        match first_answer(RESEND_AFTER, || self.0.get(&key)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => found.map_err(failed)?.bytes().await.map(Some).map_err(failed),
+        }
+    }
+
+    /// The size with which the bucket lists a blob, if it does. A log that names a blob always has some files, so a folder
+    /// that lists none is taken to be out of reach.
+    async fn listed_bytes(&self, name: &BlobName) -> Result<Option<u64>> {
+        let folder = name.as_str().rsplit_once('/').map(|(folder, _)| Path::from(folder));
+        let objects: Vec<_> = self.0.list(folder.as_ref()).try_collect().await.map_err(failed)?;
+        if objects.is_empty() && self.0.list(None).try_next().await.map_err(failed)?.is_none() {
+            return Err(unavailable("the bucket lists none of the cluster's files"));
+        }
+        Ok(objects.iter().find(|object| object.location.as_ref() == name.as_str()).map(|object| object.size))
+    }
 }
 
 #[async_trait]
@@ -59,12 +79,18 @@ impl BlobStore for Bucket {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let key = key(name);
-        let bytes = match first_answer(RESEND_AFTER, || self.0.get(&key)).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(failed)?.bytes().await.map_err(failed)?,
-        };
-        name.verify(&bytes).map(|()| Some(bytes))
+        let first = self.read(name).await?;
+        if first.as_ref().is_some_and(|bytes| name.verify(bytes).is_ok()) {
+            return Ok(first);
+        }
+        // A proxy that has lost its route says that every file is missing, or sends a page of its own. So a loss is believed
+        // only if a listing and a second read bear it out.
+        let listed_bytes = self.listed_bytes(name).await?;
+        match self.read(name).await? {
+            Some(bytes) if listed_bytes == Some(bytes.len() as u64) => name.verify(&bytes).map(|()| Some(bytes)),
+            None if listed_bytes.is_none() => Ok(None),
+            _ => Err(unavailable(format!("the bucket does not return {name} as it lists it"))),
+        }
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
@@ -103,8 +129,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_write_that_gets_no_answer_is_sent_again() {
+    async fn bucket_and_its_server() -> (Bucket, TcpListener) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let bucket = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -113,7 +138,57 @@ mod tests {
             .with_secret_access_key("test")
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_bucket_name("log");
-        let bucket = Bucket(PrefixStore::new(bucket.build().unwrap(), "cluster"));
+        (Bucket(PrefixStore::new(bucket.build().unwrap(), "cluster")), listener)
+    }
+
+    /// Reads a blob from a server that gives this status and body for it, and lists these keys unless it has no bucket.
+    async fn read_from(
+        name: &BlobName,
+        object: (u16, &'static str),
+        keys: Option<&[&str]>,
+    ) -> Result<Option<Bytes>, Code> {
+        let entry = |key| {
+            format!(
+                "<Contents><Key>cluster/{key}</Key><Size>4</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+            )
+        };
+        let listing = match keys {
+            Some(keys) => {
+                (200, format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(keys.iter().map(entry))))
+            }
+            None => (404, "<Error><Code>NoSuchBucket</Code></Error>".into()),
+        };
+        let (bucket, listener) = bucket_and_its_server().await;
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let mut socket = BufReader::new(socket);
+                let mut request = String::new();
+                while socket.read_line(&mut request).await.is_ok_and(|length| length > 2) {}
+                let (status, body) = if request.contains("list-type") { (listing.0, &*listing.1) } else { object };
+                let response =
+                    format!("HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+                socket.write_all(response.as_bytes()).await.ok();
+            }
+        });
+        bucket.get(name).await.map_err(|error| error.code)
+    }
+
+    #[tokio::test]
+    async fn a_blob_is_missing_or_damaged_only_if_the_listing_bears_that_out() {
+        let name = BlobName::new("segments/1", "test", b"rows");
+        let listed = [name.as_str()];
+        assert_eq!(read_from(&name, (404, ""), Some(&["segments/other"])).await, Ok(None));
+        assert_eq!(read_from(&name, (200, "rose"), Some(&listed)).await, Err(Code::Damaged));
+        for object in [(404, ""), (200, "<html>Try again later</html>")] {
+            for keys in [None, Some(&[][..]), Some(&listed)] {
+                assert_eq!(read_from(&name, object, keys).await, Err(Code::Unavailable), "{object:?} {keys:?}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_write_that_gets_no_answer_is_sent_again() {
+        let (bucket, listener) = bucket_and_its_server().await;
         tokio::spawn(async move {
             let _unanswered = listener.accept().await.unwrap();
             let mut second = BufReader::new(listener.accept().await.unwrap().0);
