@@ -3,16 +3,9 @@
 //!
 //! An HTTP connection that finds no room is still answered, and is then closed. So idle clients can keep no request out.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-
+use deltaflow_memory::{MemoryClass, MemoryTree, NoRoom, Reservation};
 use deltaflow_model::{Code, Error, Result};
 
-use crate::budget::AccountCharge;
-
-/// Connections may take this fraction of the process's budget, or else [`MIN_LIMIT_BYTES`].
-const BUDGET_FRACTION: usize = 4;
-const MIN_LIMIT_BYTES: usize = 64 << 20;
 /// Idle HTTP connections leave one part in this many to sessions and subscriptions, which cannot take turns.
 const SPARE_FRACTION: usize = 4;
 /// Limited tokens leave one part in this many to administrators.
@@ -26,41 +19,26 @@ pub(crate) const POSTGRES_BYTES: usize = 64 << 10;
 /// About what TLS adds to that.
 pub(crate) const TLS_BYTES: usize = 12 << 10;
 
-/// The count of what open connections take, and its limit.
-pub(crate) struct ConnectionMemory {
-    limit_bytes: usize,
-    held_bytes: Arc<AtomicUsize>,
+/// Makes an empty `reservation` hold `bytes` for a session or a subscription, or refuses that.
+pub(crate) fn admit(reservation: Reservation, bytes: usize) -> Result<Reservation> {
+    let limit_bytes = reservation.limit_bytes();
+    let for_others = |held: usize| limit_bytes / ADMIN_FRACTION + held.min(limit_bytes / OTHER_TOKENS_FRACTION);
+    let spare_bytes = reservation.holders_other_bytes().map_or(0, for_others);
+    reservation.grown(bytes, spare_bytes).map_err(exhausted)
 }
 
-impl ConnectionMemory {
-    /// The share of a process that has this budget.
-    pub(crate) fn within(budget_bytes: usize) -> Self {
-        Self { limit_bytes: (budget_bytes / BUDGET_FRACTION).max(MIN_LIMIT_BYTES), held_bytes: Arc::default() }
-    }
-
-    /// Reserves `bytes` for a session or a subscription, or refuses it. If that is a limited token's, `token_connections`
-    /// is how many the token has.
-    pub(crate) fn admit(&self, bytes: usize, token_connections: Option<usize>) -> Result<AccountCharge> {
-        let spare_bytes = token_connections.map_or(0, |connections| {
-            self.limit_bytes / ADMIN_FRACTION
-                + (connections * POSTGRES_BYTES).min(self.limit_bytes / OTHER_TOKENS_FRACTION)
-        });
-        AccountCharge::within(&self.held_bytes, bytes, self.limit_bytes - spare_bytes).ok_or_else(exhausted)
-    }
-
-    /// Reserves `bytes` for a larger buffer, which only makes a connection faster, if half of the room is free.
-    pub(crate) fn grow_buffer(&self, bytes: usize) -> Option<AccountCharge> {
-        AccountCharge::within(&self.held_bytes, bytes, self.limit_bytes / 2)
-    }
-
-    /// Reserves `bytes` for an HTTP connection that would await its next request, if there is room to spare.
-    pub(crate) fn keep_alive(&self, bytes: usize) -> Result<AccountCharge> {
-        AccountCharge::within(&self.held_bytes, bytes, self.limit_bytes - self.limit_bytes / SPARE_FRACTION)
-            .ok_or_else(exhausted)
-    }
+/// Reserves `bytes` for a larger buffer, which only makes a connection faster, if half of the room is free.
+pub(crate) fn grow_buffer(memory: &MemoryTree, bytes: usize) -> Option<Reservation> {
+    memory.optional(MemoryClass::Connections, bytes, memory.limit_bytes(MemoryClass::Connections) / 2).ok()
 }
 
-fn exhausted() -> Error {
+/// Reserves `bytes` for an HTTP connection that would await its next request, if there is room to spare.
+pub(crate) fn keep_alive(memory: &MemoryTree, bytes: usize) -> Result<Reservation> {
+    let spare_bytes = memory.limit_bytes(MemoryClass::Connections) / SPARE_FRACTION;
+    memory.optional(MemoryClass::Connections, bytes, spare_bytes).map_err(exhausted)
+}
+
+fn exhausted(_: NoRoom) -> Error {
     Error::new(Code::Overloaded, "this node has as many open connections as fit in its memory")
         .with_hint("Close some, connect to another node, or raise --memory.")
 }

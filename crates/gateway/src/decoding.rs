@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota};
+use deltaflow_memory::{MemoryClass, MemoryTree};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::{preemption, work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -12,24 +13,11 @@ use tokio::time::Instant;
 
 use crate::Gateway;
 use crate::access::Principal;
-use crate::budget::{Allowance, ByteBudget};
+use crate::budget::Allowance;
 use crate::offload::{offload, offload_decoding};
 
-/// The inputs that are being decoded may take one part in this many of the memory budget.
-const ROOM_FRACTION: usize = 4;
-/// One input's cells may take one part in this many of the memory budget. The gateway, the replica and compaction each
-/// hold them, and a run of such inputs was measured at nine times the size of one.
-const CELL_FRACTION: usize = 16;
-/// Under any budget, an input has room for the cells of 100,000 rows of 19 text columns.
-const MIN_CELL_BYTES: usize = 32 << 20;
-/// One input, and its values once it is decoded, may take one part in this many of the memory budget. A run of batches
-/// of wide rows was measured at eight times the size of one.
-const INPUT_FRACTION: usize = 16;
-/// Under any budget, an input has room for the largest row, and for a batch of the Python client.
-const MIN_INPUT_BYTES: usize = 20 << 20;
-/// A smaller budget serves only to force state onto the disk, and a larger one has room for any inputs.
-const MIN_BUDGET_BYTES: usize = 256 << 20;
-const MAX_BUDGET_BYTES: usize = 64 << 30;
+/// This is room to decode any inputs.
+const MAX_ROOM_BYTES: usize = 16 << 30;
 /// An input is first decoded with room for this many times its size, or for [`MIN_USUAL_BYTES`] if that is more.
 const USUAL_EXPANSION: usize = 4;
 const MIN_USUAL_BYTES: usize = 4 << 20;
@@ -46,15 +34,11 @@ const MAX_PREEMPTED_INPUTS: usize = 1024;
 /// The memory that inputs may take while they are being decoded.
 pub(crate) struct DecodingRoom {
     pub(crate) max_input_bytes: usize,
-    /// The budget for HTTP bodies. A batch counts until its stamp, since it is held several times over, by the gateway,
-    /// the log and its readers.
-    pub(crate) bodies: ByteBudget,
+    memory: MemoryTree,
     max_cell_bytes: usize,
     total_mib: usize,
     free_mib: Arc<Semaphore>,
     waiters: Waiters,
-    /// The budget for what decoded rows take beyond the usual for their input's size, while they await their stamp.
-    expansion: ByteBudget,
 }
 
 /// The name of a limited token, or `None` for any other caller.
@@ -148,34 +132,30 @@ impl Gateway {
         let memory = self.replicas.row_store().memory();
         if memory.is_large_input(bytes) {
             let memory = Arc::clone(memory);
-            let all_bytes = self.budget.spent_bytes().max(bytes);
+            let all_bytes = self.input_bytes().max(bytes);
             offload(move || memory.make_room_for_input(all_bytes)).await;
         }
     }
 }
 
 impl DecodingRoom {
-    /// The room in a process whose memory budget is `budget_bytes`.
-    pub(crate) fn within(budget_bytes: usize) -> Self {
-        let budget_bytes = budget_bytes.clamp(MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
-        let total_mib = (budget_bytes / ROOM_FRACTION) >> 20;
-        let max_cell_bytes = (budget_bytes / CELL_FRACTION).max(MIN_CELL_BYTES);
-        let input_bytes = (budget_bytes / INPUT_FRACTION).max(MIN_INPUT_BYTES);
+    /// The room in the process that has this `memory`. One input may take half of the room for bodies, and of that for expansion.
+    pub(crate) fn within(memory: &MemoryTree) -> Self {
+        let total_mib = memory.limit_bytes(MemoryClass::Decoding).min(MAX_ROOM_BYTES) >> 20;
         Self {
-            max_input_bytes: input_bytes.min(MAX_BYTES),
-            bodies: ByteBudget::new(2 * input_bytes),
-            max_cell_bytes,
+            max_input_bytes: (memory.limit_bytes(MemoryClass::Bodies) / 2).min(MAX_BYTES),
+            memory: memory.clone(),
+            max_cell_bytes: memory.limit_bytes(MemoryClass::Expansion) / 2,
             total_mib,
             free_mib: Arc::new(Semaphore::new(total_mib)),
             waiters: Waiters::default(),
-            expansion: ByteBudget::new(2 * max_cell_bytes),
         }
     }
 
     /// Makes room to keep the `row_bytes` that an input of `sent_bytes` has been decoded to, or fails with
     /// [`Code::Overloaded`]. Ordinary inputs need none, and any one input fits alone.
     pub(crate) fn keep(&self, sent_bytes: usize, row_bytes: usize) -> Result<Allowance> {
-        let mut allowance = self.expansion.empty_allowance(None);
+        let mut allowance = Allowance(self.memory.reservation(MemoryClass::Expansion, None));
         allowance.grow(row_bytes.saturating_sub(usual_bytes(sent_bytes)).min(self.max_cell_bytes)).map(|()| allowance)
     }
 
@@ -273,7 +253,7 @@ mod tests {
 
     #[tokio::test]
     async fn inputs_wait_for_room_and_one_that_needs_more_than_there_is_goes_alone() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let small = [room.reserve(&UNLIMITED, 100 << 20).await, room.reserve(&UNLIMITED, 100 << 20).await];
         assert!(room.reserve(&UNLIMITED, 100 << 20).now_or_never().is_none());
         drop(small);
@@ -283,7 +263,7 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_limited_token_is_preempted_and_only_while_someone_else_waits() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let holder = input("holder", 1);
         let _all = room.reserve(&holder, 1 << 30).await;
         let mut own = room.reserve(&holder, 1).boxed();
@@ -301,7 +281,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_preempted_input_that_is_resent_waits_its_turn_but_other_inputs_of_its_token_do_not() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let _all = room.reserve(&UNLIMITED, 1 << 30).await;
         let gives_way = |holder: &InputId, waiter: &InputId| {
             let mut waiting = room.reserve(waiter, 1).boxed();
@@ -324,7 +304,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_preempted_input_waits_for_a_limited_time_which_doubles_once_it_has_passed() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let _all = room.reserve(&UNLIMITED, 1 << 30).await;
         let [van, thief] = [input("van", 1), input("thief", 1)];
         let decode = || {
@@ -349,7 +329,7 @@ mod tests {
 
     #[test]
     fn rows_that_are_far_larger_than_their_input_are_deferred_while_others_are_kept() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let _sparse = room.keep(1 << 20, 200 << 20).unwrap();
         assert_eq!(room.keep(1 << 20, 200 << 20).err().map(|error| error.code), Some(Code::Overloaded));
         assert!(room.keep(60 << 20, 200 << 20).is_ok());

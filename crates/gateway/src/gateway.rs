@@ -8,30 +8,20 @@ use std::sync::atomic::AtomicU64;
 use deltaflow_cluster::Replicas;
 use deltaflow_connectors::RowCounters;
 use deltaflow_log::Writer;
+use deltaflow_memory::MemoryTree;
 use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::arriving_bodies::ArrivingBodies;
-use crate::budget::ByteBudget;
-use crate::connection_memory::ConnectionMemory;
 use crate::decoding::DecodingRoom;
-use crate::follow::ReaderMemory;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
 use crate::monitoring::ClusterMonitor;
 use crate::operations::{AuditLog, SessionRegistry};
-use crate::read::ANSWER_BUDGET_BYTES;
 use crate::readiness::LatestTrial;
 use crate::recent_heads::RecentHeads;
-use crate::request_memory::RequestMemory;
+use crate::request_memory::LongHeads;
 use crate::single_runs::RecentRuns;
-use crate::statement_memory::StatementMemory;
-use crate::transaction_memory::TransactionMemory;
-
-/// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`. It is half
-/// of the process's budget, within these bounds. Bodies and transactions each have a smaller budget within it.
-const MIN_IN_FLIGHT_BYTES: usize = 256 << 20;
-const MAX_IN_FLIGHT_BYTES: usize = 512 << 20;
 
 /// Serves clients. It can't tell whether its log and its replicas are in this process or on other machines.
 #[derive(Clone)]
@@ -45,16 +35,10 @@ pub struct Parts {
     pub(crate) writer: Writer,
     pub(crate) replicas: Replicas,
     pub(crate) authenticator: Authenticator,
-    pub(crate) budget: ByteBudget,
+    pub(crate) memory: MemoryTree,
     pub(crate) decoding_room: DecodingRoom,
     pub(crate) arriving_bodies: ArrivingBodies,
-    /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
-    pub(crate) answers: ByteBudget,
-    pub(crate) statement_memory: StatementMemory,
-    pub(crate) transaction_memory: TransactionMemory,
-    pub(crate) reader_memory: ReaderMemory,
-    pub(crate) connection_memory: ConnectionMemory,
-    pub(crate) request_memory: RequestMemory,
+    pub(crate) long_heads: LongHeads,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) recent_runs: RecentRuns,
@@ -158,19 +142,14 @@ impl Gateway {
         token: Option<&str>,
         GatewayPlace { name, number, data, neighbours }: GatewayPlace<'_>,
     ) -> Self {
-        let in_flight_bytes = (replicas.row_store().budget_bytes() / 2).clamp(MIN_IN_FLIGHT_BYTES, MAX_IN_FLIGHT_BYTES);
+        let memory = replicas.row_store().memory().tree().clone();
         Self(Arc::new(Parts {
             writer,
-            statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
-            transaction_memory: TransactionMemory::within(replicas.row_store().budget_bytes()),
-            reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
-            connection_memory: ConnectionMemory::within(replicas.row_store().budget_bytes()),
-            request_memory: RequestMemory::within(replicas.row_store().budget_bytes()),
-            decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
+            decoding_room: DecodingRoom::within(&memory),
+            long_heads: LongHeads::within(&memory),
+            memory,
             replicas,
             authenticator: Authenticator::new(token),
-            budget: ByteBudget::new(in_flight_bytes),
-            answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
             arriving_bodies: ArrivingBodies::default(),
             counters: Counters::default(),
             recent_runs: RecentRuns::default(),

@@ -12,6 +12,7 @@ use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_cluster::{Content, RowSet, RowSorter, RowStore, unreadable};
 use deltaflow_ir::Relation;
 use deltaflow_log::Position;
+use deltaflow_memory::MemoryClass;
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Layout, Result, SortKey, Type, Value};
 use deltaflow_scalar::MAX_PRECISION;
@@ -24,8 +25,6 @@ use crate::follow::PIECE_BYTES;
 use crate::offload::{QUICK_ROWS, offload, offload_if};
 use crate::recent_heads::{REFUSE_AFTER, too_stale};
 
-/// The budget for answers that are being sent. It is the same size as the budget for input.
-pub(crate) const ANSWER_BUDGET_BYTES: usize = 512 << 20;
 /// A reader holds a block of each run of a sorted answer, so they are merged down to this many.
 const MAX_SORTED_RUNS: usize = 4;
 /// A large answer is sorted in turns of this length, between which other work gets the thread, and the read can be
@@ -116,7 +115,7 @@ impl Gateway {
     /// are sent. What fits in one piece is free, since every reader may hold a piece anyway.
     pub(crate) fn room_to_send(&self, caller: &Principal, rows: &RowSet) -> Result<Option<Allowance>> {
         // No answer is charged more than half the budget, so that a view of any size can be read.
-        let bytes = rows.unshared_bytes().min(ANSWER_BUDGET_BYTES / 2);
+        let bytes = rows.unshared_bytes().min(self.memory.limit_bytes(MemoryClass::SortedAnswers) / 2);
         if caller.limited().is_none() || bytes <= PIECE_BYTES {
             return Ok(None);
         }

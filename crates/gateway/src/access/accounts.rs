@@ -9,13 +9,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::AtomicUsize;
 
 use deltaflow_catalog::{Access, AccessToken, Verifier};
+use deltaflow_memory::MemoryHolder;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use super::rates::{LeakyBucket, PageRates};
 use super::secret;
 use super::signed::SignedTokenUses;
-use crate::statement_memory::TokenStatementMemory;
 
 /// How many of one token's statements may be parsed or bound at once.
 const PERMITS: usize = 2;
@@ -35,16 +35,10 @@ pub(super) struct Accounts(Mutex<HashMap<[u8; 32], Arc<Account>>>);
 pub(super) struct Account {
     name: Arc<str>,
     pub(super) connections: Arc<AtomicUsize>,
-    pub(super) request_bytes: Arc<AtomicUsize>,
-    pub(super) input_bytes: Arc<AtomicUsize>,
-    pub(super) body_bytes: Arc<AtomicUsize>,
-    pub(super) uncommitted_bytes: Arc<AtomicUsize>,
     pub(super) decoding_permits: Arc<Semaphore>,
     pub(super) scanning_permits: Arc<Semaphore>,
-    pub(super) answer_bytes: Arc<AtomicUsize>,
-    pub(super) reader_bytes: Arc<AtomicUsize>,
     pub(super) sql_bytes: Arc<AtomicUsize>,
-    pub(super) statement_memory: TokenStatementMemory,
+    pub(super) memory: MemoryHolder,
     pub(super) permits: Arc<Semaphore>,
     /// The buckets for requests and for rows.
     pub(super) rates: Mutex<[LeakyBucket; 2]>,
@@ -61,15 +55,9 @@ impl Accounts {
                 scanning_permits: Arc::new(Semaphore::new(SCANNING_PERMITS)),
                 name,
                 connections: Arc::default(),
-                request_bytes: Arc::default(),
-                input_bytes: Arc::default(),
-                body_bytes: Arc::default(),
-                uncommitted_bytes: Arc::default(),
                 decoding_permits,
-                answer_bytes: Arc::default(),
-                reader_bytes: Arc::default(),
                 sql_bytes: Arc::default(),
-                statement_memory: TokenStatementMemory::default(),
+                memory: MemoryHolder::default(),
                 permits,
                 rates: Mutex::default(),
                 page_rates: Mutex::default(),

@@ -1,21 +1,27 @@
 //! Enforces the limits of a token's role on connections, memory and threads, by charging the token's account.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use deltaflow_catalog::{AccessToken, Limits};
+use deltaflow_memory::{MemoryClass, MemoryHolder, Reservation};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::{footprint, meter};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::principal::Principal;
-use crate::Gateway;
 use crate::budget::{AccountCharge, Allowance};
 use crate::follow::ReaderAccount;
 use crate::offload::{offload, offload_scan, offload_untrusted};
-use crate::request_memory::RequestCharge;
 use crate::transaction_memory::TransactionAllowance;
+use crate::{Gateway, connection_memory, request_memory, statement_memory};
+
+/// How long a statement waits for a full process to have room, in rounds. A burst is forgotten after a second.
+const WAIT_ROUNDS: usize = 40;
+const WAIT_ROUND: Duration = Duration::from_millis(50);
+/// State makes way for a statement of this size before it is parsed. Eviction keeps up with smaller ones by itself.
+const RECLAIMED_FROM_BYTES: usize = 8 << 20;
 
 /// Counts one connection against a token's limit until it is dropped.
 pub(crate) struct ConnectionPermit {
@@ -35,10 +41,18 @@ impl Gateway {
         Ok(ConnectionPermit { token: token.clone(), _charge: charge })
     }
 
+    /// The node of a `limited` token in the tree of reservations.
+    fn holder(&self, limited: Option<&AccessToken>) -> Option<MemoryHolder> {
+        limited.map(|token| self.authenticator.accounts.of(token).memory.clone())
+    }
+
+    fn reservation(&self, class: MemoryClass, limited: Option<&AccessToken>) -> Reservation {
+        self.memory.reservation(class, self.holder(limited))
+    }
+
     /// Reserves `bytes` for a session or a subscription, which leaves room for others if it is a `limited` token's.
-    pub(crate) fn admit_connection(&self, limited: Option<&AccessToken>, bytes: usize) -> Result<AccountCharge> {
-        let connections = limited.map(|token| self.authenticator.accounts.of(token).connections.load(Relaxed));
-        self.connection_memory.admit(bytes, connections)
+    pub(crate) fn admit_connection(&self, limited: Option<&AccessToken>, bytes: usize) -> Result<Reservation> {
+        connection_memory::admit(self.reservation(MemoryClass::Connections, limited), bytes)
     }
 
     /// Reserves `bytes` for an unfinished request, which leaves room for others if it is a `limited` token's.
@@ -47,28 +61,29 @@ impl Gateway {
         limited: Option<&AccessToken>,
         bytes: usize,
         is_batch: bool,
-    ) -> Result<RequestCharge> {
-        let account = limited.map(|token| self.authenticator.accounts.of(token));
-        self.request_memory.admit(bytes, is_batch, account.as_ref().map(|account| &account.request_bytes))
+    ) -> Result<Reservation> {
+        request_memory::admit(self.reservation(MemoryClass::Requests, limited), bytes, is_batch)
+    }
+
+    /// The input that the gateway holds.
+    pub(crate) fn input_bytes(&self) -> usize {
+        self.memory.held_bytes(MemoryClass::Input)
     }
 
     /// Returns an empty allowance of the gateway's budget for input.
     pub(crate) fn allowance(&self, caller: &Principal) -> Allowance {
-        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).input_bytes);
-        self.budget.empty_allowance(caller.limited().map(charge))
+        Allowance(self.reservation(MemoryClass::Input, caller.limited()))
     }
 
     /// Returns an empty allowance of the gateway's budget for HTTP bodies.
     pub(crate) fn body_allowance(&self, caller: &Principal) -> Allowance {
-        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).body_bytes);
-        self.decoding_room.bodies.empty_allowance(caller.limited().map(charge))
+        Allowance(self.reservation(MemoryClass::Bodies, caller.limited()))
     }
 
     /// Returns an empty allowance of the gateway's room for uncommitted rows, for a transaction that holds
     /// `earlier_bytes` of it already.
     pub(crate) fn transaction_allowance(&self, caller: &Principal, earlier_bytes: usize) -> TransactionAllowance {
-        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).uncommitted_bytes);
-        self.transaction_memory.empty_allowance(caller.limited().map(charge), earlier_bytes)
+        TransactionAllowance::new(&self.memory, self.holder(caller.limited()), earlier_bytes)
     }
 
     /// Waits until the caller's token may decode one more input, which it may until the permit is dropped. A caller
@@ -80,13 +95,12 @@ impl Gateway {
 
     /// Returns an empty allowance of the gateway's budget for answers that are being sent.
     pub(crate) fn answer_allowance(&self, caller: &Principal) -> Allowance {
-        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).answer_bytes);
-        self.answers.empty_allowance(caller.limited().map(charge))
+        Allowance(self.reservation(MemoryClass::SortedAnswers, caller.limited()))
     }
 
     /// Returns an account for one reader, in the gateway's memory for rows that are being sent.
     pub(crate) fn reader_account(&self, caller: &Principal) -> ReaderAccount {
-        self.reader_memory.account(caller.limited().map(|it| self.authenticator.accounts.of(it).reader_bytes.clone()))
+        ReaderAccount::new(self.reservation(MemoryClass::Readers, caller.limited()))
     }
 
     /// Charges the caller's token for keeping `bytes` of a statement, its parameters or its answer. A caller without
@@ -102,15 +116,30 @@ impl Gateway {
     }
 
     /// Charges the gateway's memory for statements, and the caller's share of it.
-    pub(crate) fn charge_statement(&self, caller: &Principal, bytes: usize) -> Result<Vec<AccountCharge>> {
-        let account = caller.limited().map(|token| self.authenticator.accounts.of(token));
-        self.statement_memory.charge(bytes, account.as_ref().map(|account| &account.statement_memory))
+    pub(crate) fn charge_statement(&self, caller: &Principal, bytes: usize) -> Result<Reservation> {
+        statement_memory::charge(&self.memory, bytes, self.holder(caller.limited()).as_ref())
+    }
+
+    /// Like [`Self::charge_statement`], but waits a little while the process is full, and has state make way.
+    pub(crate) async fn wait_for_statement_room(&self, caller: &Principal, bytes: usize) -> Result<Reservation> {
+        let mut outcome = self.charge_statement(caller, bytes);
+        for _ in 0..WAIT_ROUNDS {
+            if !outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
+                break;
+            }
+            tokio::time::sleep(WAIT_ROUND).await;
+            outcome = self.charge_statement(caller, bytes);
+        }
+        if outcome.is_ok() && bytes >= RECLAIMED_FROM_BYTES {
+            let state = Arc::clone(self.replicas.row_store().memory());
+            offload(move || state.reclaim(bytes)).await;
+        }
+        outcome
     }
 
     /// Fails if a transaction or a connection of the caller that keeps `count` statements may not keep another.
     pub(crate) fn check_room_to_keep(&self, caller: &Principal, count: usize) -> Result<()> {
-        let account = caller.limited().map(|token| self.authenticator.accounts.of(token));
-        self.statement_memory.check_room_to_keep(count, account.as_ref().map(|account| &account.statement_memory))
+        statement_memory::check_room_to_keep(&self.memory, count, self.holder(caller.limited()).as_ref())
     }
 
     /// Runs `work`, which passes over the rows of a view, on a blocking thread. The passes of limited roles have their own

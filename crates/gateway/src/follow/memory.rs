@@ -13,13 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_cluster::RowSet;
+use deltaflow_memory::Reservation;
 use deltaflow_model::{Code, Error, Result};
 
 use crate::budget::AccountCharge;
 
-/// Readers may take this fraction of the process's budget, or else [`MIN_LIMIT_BYTES`].
-const BUDGET_FRACTION: usize = 4;
-const MIN_LIMIT_BYTES: usize = 64 << 20;
 /// New readers may not take the last part in this many, which is for those that have begun or commit. No reader of
 /// a view reserves more at once.
 const SPARE_FRACTION: usize = 4;
@@ -31,18 +29,10 @@ const ANSWER_PIECE_BYTES: usize = 128 << 10;
 const MAX_WAIT: Duration = Duration::from_secs(20);
 const RETRY_EVERY: Duration = Duration::from_millis(50);
 
-/// The count of what all readers hold, and its limit.
-#[derive(Clone)]
-pub(crate) struct ReaderMemory {
-    limit_bytes: usize,
-    held_bytes: Arc<AtomicUsize>,
-}
-
-/// One reader's access to the [`ReaderMemory`].
+/// One reader's access to the memory for readers.
 pub(crate) struct ReaderAccount {
-    memory: ReaderMemory,
-    /// What all the readers of the same token hold, if that token has limits.
-    token_bytes: Option<Arc<AtomicUsize>>,
+    /// An empty reservation, which names the class and the reader's token.
+    memory: Reservation,
     /// The size of this reader's pieces that have yet to be written.
     unwritten_bytes: Arc<AtomicUsize>,
 }
@@ -50,29 +40,23 @@ pub(crate) struct ReaderAccount {
 /// Memory that is counted until this is dropped.
 #[derive(Default)]
 pub(crate) struct ReaderRoom {
-    charges: Vec<AccountCharge>,
+    charges: Vec<Reservation>,
 }
 
 struct CountedPiece {
     bytes: Bytes,
-    _charges: [Option<AccountCharge>; 3],
-}
-
-impl ReaderMemory {
-    /// The share of a process that has this budget.
-    pub(crate) fn within(budget_bytes: usize) -> Self {
-        Self { limit_bytes: (budget_bytes / BUDGET_FRACTION).max(MIN_LIMIT_BYTES), held_bytes: Arc::default() }
-    }
-
-    pub(crate) fn account(&self, token_bytes: Option<Arc<AtomicUsize>>) -> ReaderAccount {
-        ReaderAccount { memory: self.clone(), token_bytes, unwritten_bytes: Arc::default() }
-    }
+    _reservation: Reservation,
+    _unwritten: Option<AccountCharge>,
 }
 
 impl ReaderAccount {
+    pub(crate) fn new(memory: Reservation) -> Self {
+        Self { memory, unwritten_bytes: Arc::default() }
+    }
+
     /// Reserves `bytes` for a new reader, or refuses it.
     pub(crate) fn admit(&self, bytes: usize) -> Result<ReaderRoom> {
-        self.reserve_leaving(bytes, self.memory.limit_bytes / SPARE_FRACTION).ok_or_else(exhausted)
+        self.reserve_leaving(bytes, self.memory.limit_bytes() / SPARE_FRACTION).ok_or_else(exhausted)
     }
 
     /// Reserves what a slow reader of an answer's `rows` would hold, or refuses it.
@@ -85,7 +69,7 @@ impl ReaderAccount {
     pub(crate) fn admit_answer_of_commit(&self, rows: &RowSet) -> Result<ReaderRoom> {
         match answer_bytes(rows) {
             None => Ok(ReaderRoom::default()),
-            Some(bytes) if bytes > self.memory.limit_bytes => {
+            Some(bytes) if bytes > self.memory.limit_bytes() => {
                 Err(Error::new(Code::TooLarge, "the answer is larger than this node may hold for its readers")
                     .with_hint("Return fewer rows or columns, or raise --memory."))
             }
@@ -118,24 +102,19 @@ impl ReaderAccount {
 
     /// Returns the same `bytes`, which are counted until the last reference to them is dropped.
     pub(super) fn counted(&self, bytes: Bytes) -> Bytes {
-        let totals = [Some(&self.memory.held_bytes), Some(&self.unwritten_bytes), self.token_bytes.as_ref()];
-        let _charges = totals.map(|total| AccountCharge::within(total?, bytes.len(), usize::MAX));
-        Bytes::from_owner(CountedPiece { bytes, _charges })
+        let mut reservation = self.memory.sibling();
+        reservation.set(bytes.len());
+        let _unwritten = AccountCharge::within(&self.unwritten_bytes, bytes.len(), usize::MAX);
+        Bytes::from_owner(CountedPiece { bytes, _reservation: reservation, _unwritten })
     }
 
     fn reserve_leaving(&self, bytes: usize, spare_bytes: usize) -> Option<ReaderRoom> {
-        self.reserve_in_full(bytes.min(self.memory.limit_bytes / SPARE_FRACTION), spare_bytes)
+        self.reserve_in_full(bytes.min(self.memory.limit_bytes() / SPARE_FRACTION), spare_bytes)
     }
 
     fn reserve_in_full(&self, bytes: usize, spare_bytes: usize) -> Option<ReaderRoom> {
-        let ReaderMemory { limit_bytes, held_bytes } = &self.memory;
-        let of_token = self.token_bytes.as_ref().map_or(0, |held| held.load(Relaxed));
-        let limit = limit_bytes.saturating_sub(spare_bytes + of_token);
-        let mut reservation = ReaderRoom { charges: vec![AccountCharge::within(held_bytes, bytes, limit)?] };
-        reservation
-            .charges
-            .extend(self.token_bytes.iter().flat_map(|held| AccountCharge::within(held, bytes, usize::MAX)));
-        Some(reservation)
+        let of_token = self.memory.holders_other_bytes().unwrap_or(0);
+        Some(ReaderRoom { charges: vec![self.memory.sibling().grown(bytes, spare_bytes + of_token).ok()?] })
     }
 }
 
@@ -164,17 +143,20 @@ fn exhausted() -> Error {
 
 #[cfg(test)]
 mod tests {
+    use deltaflow_memory::{MemoryClass, MemoryHolder, MemoryTree};
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn one_tokens_slow_readers_leave_room_for_others_and_give_theirs_back() {
-        let memory = ReaderMemory::within(0);
-        let hostile = memory.account(Some(Arc::default()));
+        let memory = MemoryTree::new(0);
+        let account = |token| ReaderAccount::new(memory.reservation(MemoryClass::Readers, token));
+        let hostile = account(Some(MemoryHolder::default()));
         let piece = hostile.counted(vec![0; 1 << 20].into());
         let held = Vec::from_iter(std::iter::from_fn(|| hostile.try_reserve(1 << 20)));
         assert_eq!(hostile.reserve(1 << 20).await.err().unwrap().code, Code::Overloaded);
-        assert!(hostile.admit(0).is_err() && memory.account(None).admit(1 << 20).is_ok());
+        assert!(hostile.admit(0).is_err() && account(None).admit(1 << 20).is_ok());
         drop((piece, held));
-        assert_eq!(memory.held_bytes.load(Relaxed), 0);
+        assert_eq!(memory.held_bytes(MemoryClass::Readers), 0);
     }
 }

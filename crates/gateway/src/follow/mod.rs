@@ -33,7 +33,7 @@ use tokio::sync::watch;
 pub(crate) use self::encoding::{CompleteLine, LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
-pub(crate) use self::memory::{ReaderAccount, ReaderMemory, ReaderRoom};
+pub(crate) use self::memory::{ReaderAccount, ReaderRoom};
 use self::new_views::NewViews;
 pub(crate) use self::new_views::suspended_views;
 pub(crate) use self::resuming::answer_id;

@@ -11,6 +11,7 @@ use axum::extract::Query;
 use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
 use deltaflow_catalog::AccessToken;
+use deltaflow_memory::Reservation;
 use deltaflow_model::{Code, Error, Result};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -22,9 +23,9 @@ use super::metered_stream::INITIAL_BUFFER_BYTES;
 use super::origins::{self, AllowedOrigins};
 use crate::Gateway;
 use crate::access::{ConnectionPermit, Principal, RateUnit, SignedToken, secret};
-use crate::budget::AccountCharge;
+use crate::connection_memory;
 use crate::operations::{ClientProtocol, OpenSession};
-use crate::request_memory::{HTTP_REQUEST_BYTES, RequestCharge};
+use crate::request_memory::HTTP_REQUEST_BYTES;
 use crate::unauthenticated::UnauthenticatedConnection;
 
 /// How long a connection is kept for a client that has shown no token.
@@ -45,11 +46,11 @@ pub(super) struct ConnectionGuard {
     /// The bytes that have been read into a small buffer since the last response, or `None` during a request.
     head_bytes: Mutex<Option<usize>>,
     /// The charge for the current request. A connection that is closed after its response keeps it to the end.
-    request: Mutex<Option<RequestCharge>>,
+    request: Mutex<Option<Reservation>>,
     /// The permit for the token that the client showed last. A proxy may show many tokens on one connection.
     connection_permit: Mutex<Option<ConnectionPermit>>,
     /// The memory that has been reserved for the connection. It only grows, as the connection's buffers do.
-    memory: Mutex<Vec<AccountCharge>>,
+    memory: Mutex<Vec<Reservation>>,
 }
 
 /// What a request has proved about its client.
@@ -98,8 +99,7 @@ impl ConnectionGuard {
         if *head_bytes > INITIAL_BUFFER_BYTES {
             let session = &self.session;
             let is_stranger = self.is_unauthenticated();
-            let admit =
-                || self.gateway.request_memory.admit_long_head(session.address, is_stranger, session.ended.clone());
+            let admit = || self.gateway.long_heads.admit(session.address, is_stranger, session.ended.clone());
             self.long_head.lock().get_or_insert_with(admit);
         }
     }
@@ -118,7 +118,7 @@ impl ConnectionGuard {
     /// is room. Returns whether it has.
     pub(super) fn keep_alive(&self, bytes: usize) -> bool {
         !self.is_unauthenticated()
-            && self.reserve_memory(bytes, |bytes| self.gateway.connection_memory.keep_alive(bytes)).is_ok()
+            && self.reserve_memory(bytes, |bytes| connection_memory::keep_alive(&self.gateway.memory, bytes)).is_ok()
     }
 
     /// Makes sure that `bytes` are reserved for the connection, so that it may stay open. `reserve` takes what is missing.
@@ -126,7 +126,7 @@ impl ConnectionGuard {
     pub(super) fn reserve_memory(
         &self,
         bytes: usize,
-        reserve: impl FnOnce(usize) -> Result<AccountCharge>,
+        reserve: impl FnOnce(usize) -> Result<Reservation>,
     ) -> Result<()> {
         let missing_bytes = self.unreserved(bytes);
         if missing_bytes > 0 {
@@ -138,7 +138,7 @@ impl ConnectionGuard {
 
     /// The part of `bytes` that has not been reserved for the connection.
     fn unreserved(&self, bytes: usize) -> usize {
-        bytes.saturating_sub(self.memory.lock().iter().map(AccountCharge::amount).sum())
+        bytes.saturating_sub(self.memory.lock().iter().map(Reservation::bytes).sum())
     }
 
     /// Protects the connection from eviction, or fails if it is too late for that, so that no request is begun and then cut off.

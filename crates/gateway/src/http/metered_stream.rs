@@ -7,11 +7,11 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use deltaflow_memory::{MemoryTree, Reservation};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::MAX_HEADER_BYTES;
-use crate::budget::AccountCharge;
-use crate::connection_memory::ConnectionMemory;
+use crate::connection_memory;
 
 /// The size that the buffer has at first.
 pub(super) const INITIAL_BUFFER_BYTES: usize = 8 << 10;
@@ -19,14 +19,14 @@ pub(super) const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 /// A stream whose reads never fill the initial buffer, until the largest buffer has been reserved.
 pub(super) struct MeteredStream<'a, S> {
     stream: S,
-    memory: &'a ConnectionMemory,
+    memory: &'a MemoryTree,
     /// Is told the size of each read that no large buffer was reserved for. Long headers make the buffer grow even so.
     on_short_read: &'a (dyn Fn(usize) + Sync),
-    large_buffer: Option<AccountCharge>,
+    large_buffer: Option<Reservation>,
 }
 
 impl<'a, S> MeteredStream<'a, S> {
-    pub(super) fn new(stream: S, memory: &'a ConnectionMemory, on_short_read: &'a (dyn Fn(usize) + Sync)) -> Self {
+    pub(super) fn new(stream: S, memory: &'a MemoryTree, on_short_read: &'a (dyn Fn(usize) + Sync)) -> Self {
         Self { stream, memory, on_short_read, large_buffer: None }
     }
 }
@@ -44,7 +44,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<'_, S> {
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
         let read_bytes = part.filled().len();
         if part.remaining() == 0 {
-            self.large_buffer = self.memory.grow_buffer(MAX_HEADER_BYTES);
+            self.large_buffer = connection_memory::grow_buffer(self.memory, MAX_HEADER_BYTES);
         }
         if self.large_buffer.is_none() {
             (self.on_short_read)(read_bytes);
@@ -88,8 +88,8 @@ mod tests {
 
     #[tokio::test]
     async fn reads_stay_short_while_there_is_no_memory_for_a_large_buffer() {
-        let memory = ConnectionMemory::within(0);
-        let others = memory.admit(32 << 20, None).unwrap();
+        let memory = MemoryTree::new(0);
+        let others = connection_memory::keep_alive(&memory, 32 << 20).unwrap();
         let mut stream = MeteredStream::new(tokio::io::repeat(7), &memory, &|_| {});
         let mut buffer = vec![0; 20_000];
         let mut read = async || stream.read(&mut buffer).await.unwrap();

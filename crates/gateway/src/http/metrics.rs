@@ -181,7 +181,7 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     );
     single("rows_refused_total", "Rows refused one by one.", counters.rows.refused.load(Relaxed));
     single("batches_deferred_total", "Batches answered with 429.", counters.batches_deferred.load(Relaxed));
-    single("in_flight_bytes", "Input that this gateway holds.", gateway.budget.spent_bytes() as u64);
+    single("in_flight_bytes", "Input that this gateway holds.", gateway.input_bytes() as u64);
     single("lookups_total", "Reads that were answered from indexes.", counters.lookups.load(Relaxed));
     single("queries_total", "Reads that ran as dataflows.", counters.queries.load(Relaxed));
     single("sessions", "Open connections, by either protocol.", gateway.sessions.count() as u64);

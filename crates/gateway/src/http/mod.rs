@@ -108,7 +108,7 @@ async fn converse(
         respond(connection_bytes, guard, router, request)
     });
     let note_read = |bytes| guard.note_read(bytes);
-    let stream = MeteredStream::new(stream, &guard.gateway.connection_memory, &note_read);
+    let stream = MeteredStream::new(stream, &guard.gateway.memory, &note_read);
     protocol.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use deltaflow_memory::Reservation;
 use deltaflow_model::{Code, Error};
 use futures::SinkExt;
 use parking_lot::Mutex;
@@ -27,7 +28,6 @@ use tokio::sync::watch;
 use super::connection::Connection;
 use super::socket::{PostgresSocket, error_info, receive};
 use crate::access::{Principal, secret, unauthorized};
-use crate::budget::AccountCharge;
 use crate::connection_memory::{POSTGRES_BYTES, TLS_BYTES};
 use crate::operations::{ClientProtocol, OpenSession};
 use crate::session::{Settings, SqlSession};
@@ -104,7 +104,7 @@ impl LoginService {
         &self,
         stream: TcpStream,
         listed: &OpenSession,
-    ) -> PgWireResult<Option<(PostgresSocket, Principal, Option<AccountCharge>)>> {
+    ) -> PgWireResult<Option<(PostgresSocket, Principal, Option<Reservation>)>> {
         let certificate = self.tls.as_ref().map(Tls::current);
         let acceptor = certificate.as_ref().map(|certificate| certificate.for_postgres.clone());
         let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, acceptor).await? else {
@@ -156,7 +156,7 @@ impl LoginService {
         session_id: u32,
         socket: &mut PostgresSocket,
         message: Frontend,
-        memory: &mut Option<AccountCharge>,
+        memory: &mut Option<Reservation>,
     ) -> PgWireResult<()> {
         if let Frontend::Startup(startup) = &message {
             initial_settings(&startup.parameters.clone().into_iter().collect()).map_err(fatal)?;

@@ -5,11 +5,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use deltaflow_memory::Reservation;
 use deltaflow_model::{Field, Type, Value};
 use deltaflow_sql::{Invocation, Parsed, Settings, Statement};
 
 use super::prepared::PlanCache;
 use crate::budget::AccountCharge;
+
+/// A charge against a role's memory limit, if it has one, and a reservation of the gateway's memory.
+pub(super) type CallRoom = Arc<(Option<AccountCharge>, Reservation)>;
 
 /// The longest script. It is limited because parsing takes many times a script's size in memory.
 pub(crate) const MAX_SCRIPT_BYTES: usize = 16 << 20;
@@ -26,7 +30,7 @@ pub(crate) struct StatementCall {
     /// The session's settings, which are filled in when the statement starts to run.
     pub(super) settings: Settings,
     /// The charges for the call's text and parameters against its role's memory limit and the gateway's.
-    pub(super) room: Vec<Arc<AccountCharge>>,
+    pub(super) room: Vec<CallRoom>,
 }
 
 /// A call that has been bound against its transaction's catalog.

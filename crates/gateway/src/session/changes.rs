@@ -276,7 +276,6 @@ mod tests {
     use deltaflow_model::{Layout, Value};
 
     use super::*;
-    use crate::transaction_memory::TransactionMemory;
 
     #[test]
     fn gathering_stops_at_the_limits_of_a_transaction() {
@@ -284,7 +283,7 @@ mod tests {
             let row = |number| ([Value::Word(number), Value::Bytes(vec![0; bytes])], 1);
             RowSet::from(Chunk::from_rows(&[Layout::Word, Layout::Bytes], (0..count).map(row)))
         };
-        let room = || TransactionMemory::within(usize::MAX).empty_allowance(None, 0);
+        let room = || TransactionAllowance::new(&deltaflow_memory::MemoryTree::new(usize::MAX), None, 0);
         let gathered = |rows: &RowSet, width| gather_within_limits(rows, width, &mut room()).map(|rows| rows.len());
         assert_eq!(gathered(&rows(MAX_ROWS as i64 + 1, 0), 2), Err(too_large(64 << 20)));
         // Only the columns that are written count towards the transaction's size.

@@ -6,9 +6,8 @@ use deltaflow_codec::decode::QUICK_TEXT_BYTES;
 use deltaflow_model::{Field, Result, Type, Value};
 use deltaflow_sql::Settings;
 
-use super::call::StatementCall;
+use super::call::{CallRoom, StatementCall};
 use super::state::SqlSession;
-use crate::budget::AccountCharge;
 use crate::offload::offload_if;
 use crate::statement_memory::{columns_bytes, estimate_bytes};
 
@@ -24,14 +23,16 @@ impl SqlSession {
         let for_role = script.len() * SYNTAX_BYTES_A_BYTE;
         let (for_gateway, script) =
             offload_if(script.len() > QUICK_TEXT_BYTES, || (estimate_bytes(&script), script)).await;
-        let mut room = self.room_for(for_role, for_gateway)?;
+        let of_role = self.gateway.keep(&self.caller, CALL_BYTES + for_role)?;
+        let of_gateway = self.gateway.wait_for_statement_room(&self.caller, CALL_BYTES + for_gateway).await?;
+        let mut room = vec![Arc::new((of_role, of_gateway))];
         let gateway = self.gateway.clone();
         let caller = self.caller.clone();
         let parse = move || {
             // The text suffices for ordinary statements, but only the tokens show which lists have large items.
             let reserve = |bytes: usize| {
                 if bytes > for_gateway {
-                    room.extend(gateway.charge_statement(&caller, bytes - for_gateway)?.into_iter().map(Arc::new));
+                    room.push(Arc::new((None, gateway.charge_statement(&caller, bytes - for_gateway)?)));
                 }
                 Ok(())
             };
@@ -57,7 +58,7 @@ impl SqlSession {
     ) -> Result<StatementCall> {
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         let bytes = size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>();
-        call.room.extend(self.room_for(bytes, bytes)?);
+        call.room.push(self.room_for(bytes, bytes)?);
         Ok(StatementCall { parameters, ..call })
     }
 
@@ -65,14 +66,14 @@ impl SqlSession {
     pub(crate) fn with_columns(&self, mut call: StatementCall, columns: &[Field]) -> Result<StatementCall> {
         let bytes = columns_bytes(columns);
         if bytes > CALL_BYTES {
-            call.room.extend(self.room_for(bytes, bytes)?);
+            call.room.push(self.room_for(bytes, bytes)?);
         }
         Ok(call)
     }
 
-    fn room_for(&self, for_role: usize, for_gateway: usize) -> Result<Vec<Arc<AccountCharge>>> {
+    fn room_for(&self, for_role: usize, for_gateway: usize) -> Result<CallRoom> {
         let of_role = self.gateway.keep(&self.caller, CALL_BYTES + for_role)?;
         let of_gateway = self.gateway.charge_statement(&self.caller, CALL_BYTES + for_gateway)?;
-        Ok(of_role.into_iter().chain(of_gateway).map(Arc::new).collect())
+        Ok(Arc::new((of_role, of_gateway)))
     }
 }

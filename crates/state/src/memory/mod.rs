@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant};
 
+use deltaflow_memory::MemoryTree;
 use deltaflow_model::{DiskSpace, NARROW_ROW_BYTES};
 use parking_lot::Mutex;
 
@@ -51,6 +52,7 @@ const MIN_READS_BYTES: usize = 16 << 20;
 #[derive(Debug)]
 pub struct MemoryBudget {
     budget_bytes: usize,
+    tree: MemoryTree,
     /// The limit that the eviction thread holds the arrangements to.
     share_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
@@ -104,6 +106,7 @@ impl MemoryBudget {
     pub fn new(budget_bytes: usize, folder: PathBuf) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
+            tree: MemoryTree::new(budget_bytes),
             share_bytes: AtomicUsize::new(min_row_bytes(budget_bytes)),
             used_bytes: AtomicUsize::new(0),
             loose_bytes: AtomicUsize::new(0),
@@ -136,6 +139,26 @@ impl MemoryBudget {
     /// The limit on the memory of the whole process, not only of its arrangements.
     pub fn budget_bytes(&self) -> usize {
         self.budget_bytes
+    }
+
+    /// The reservations of the process. Pages take none, since they give way to whatever is reserved.
+    pub fn tree(&self) -> &MemoryTree {
+        &self.tree
+    }
+
+    /// Blocks until pages have made way for `bytes` that are about to be allocated faster than eviction would notice.
+    pub fn reclaim(&self, bytes: usize) {
+        let missing_bytes = (self.resident_bytes() + bytes).saturating_sub(self.tree.budget_bytes()).min(bytes);
+        if missing_bytes > 0 {
+            let target_bytes = self.used_bytes().saturating_sub(missing_bytes.min(self.reclaimable_bytes()));
+            self.share_bytes.fetch_min(target_bytes, Relaxed);
+            self.evict_down_to(target_bytes, missing_bytes);
+        }
+    }
+
+    /// What eviction would free before pages are down to the least that they can work in.
+    fn reclaimable_bytes(&self) -> usize {
+        self.used_bytes().saturating_sub(self.unspillable_bytes()).saturating_sub(self.budget_bytes / 16)
     }
 
     /// This can pass the budget, if the indexes and directories alone do or the disk is full.
@@ -313,6 +336,7 @@ impl MemoryBudget {
         let sample = MemorySample { budget, resident, earlier_overrun: *overrun, used, pinned };
         *overrun = sample.remembered_overrun();
         self.resident_bytes.store(sample.resident, Relaxed);
+        self.tree.note_measurement(resident.saturating_sub(self.reclaimable_bytes()), self.unspillable_bytes());
         *last_burst =
             sample.is_in_burst().then(Instant::now).or(last_burst.filter(|at| at.elapsed() < BURST_REMEMBERED));
         let share = sample.next_share(self.share_bytes.load(Relaxed), last_burst.is_some());
