@@ -139,6 +139,11 @@ impl<T: Spillable> BufferPool<T> {
         Self::new(memory, memory.budget_bytes() / ERRORS_FRACTION)
     }
 
+    /// Waits for a [turn](deltaflow_memory::LongRowTurns) to work on `rows` that take `bytes`, if those are very long.
+    pub(crate) fn meet(&self, rows: usize, bytes: usize) {
+        self.memory.long_rows.meet(rows, bytes);
+    }
+
     fn new(memory: &Arc<MemoryBudget>, limit_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             memory: Arc::clone(memory),

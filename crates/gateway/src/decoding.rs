@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota};
-use deltaflow_memory::{MemoryClass, MemoryTree};
+use deltaflow_memory::{MemoryClass, MemoryTree, Reservation};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::{preemption, work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -18,6 +18,12 @@ use crate::offload::{offload, offload_decoding};
 
 /// This is room to decode any inputs.
 const MAX_ROOM_BYTES: usize = 16 << 30;
+/// The gateway, the log and the replica were measured to hold this many copies of a large input's rows at once.
+const COPIES: usize = 4;
+/// How long a large input waits for room for those, in rounds. Earlier input has been applied by then, so what still fills the
+/// process will not go away by waiting.
+const WAIT_ROUNDS: usize = 60;
+const WAIT_ROUND: Duration = Duration::from_millis(50);
 /// An input is first decoded with room for this many times its size, or for [`MIN_USUAL_BYTES`] if that is more.
 const USUAL_EXPANSION: usize = 4;
 const MIN_USUAL_BYTES: usize = 4 << 20;
@@ -39,6 +45,8 @@ pub(crate) struct DecodingRoom {
     total_mib: usize,
     free_mib: Arc<Semaphore>,
     waiters: Waiters,
+    /// Held by the one large input that is waiting for the process to have room.
+    large_turn: tokio::sync::Mutex<()>,
 }
 
 /// The name of a limited token, or `None` for any other caller.
@@ -102,6 +110,7 @@ impl Gateway {
         }
         let permit = self.decoding_permit(caller).await;
         self.make_room_for_input(sent_bytes).await;
+        let copies = self.wait_for_room_to_copy(sent_bytes).await;
         let attempt = async |quota: Quota, decode: F, permit| {
             let input = InputId { sender: caller.limited().map(|token| token.name.clone()), sent_bytes };
             let room = self.decoding_room.reserve(&input, sent_bytes + quota.peak_bytes()).await;
@@ -121,10 +130,27 @@ impl Gateway {
         let usual = whole.at_most(usual_bytes(sent_bytes));
         match attempt(usual, decode, permit).await {
             (Err(error), decode, permit) if error.code == Code::TooLarge && usual.peak_bytes() < whole.peak_bytes() => {
+                drop(copies);
+                let _copies =
+                    self.wait_for_room_to_copy(whole.peak_bytes().min(self.decoding_room.max_cell_bytes)).await;
                 attempt(whole, decode, permit).await.0
             }
             (outcome, ..) => outcome,
         }
+    }
+
+    /// If rows of this size are large for the process, waits a while until their copies fit beside those of earlier input.
+    async fn wait_for_room_to_copy(&self, bytes: usize) -> Option<Reservation> {
+        if !self.replicas.row_store().memory().is_large_input(bytes) {
+            return None;
+        }
+        let _turn = self.decoding_room.large_turn.lock().await;
+        for _ in (0..WAIT_ROUNDS).take_while(|_| !self.memory.fits(COPIES * bytes)) {
+            tokio::time::sleep(WAIT_ROUND).await;
+        }
+        let mut copies = self.memory.reservation(MemoryClass::Decoding, None);
+        copies.set(COPIES * bytes);
+        Some(copies)
     }
 
     /// If an input of this size is large for the process, evicts state so that the copies of all input fit.
@@ -149,6 +175,7 @@ impl DecodingRoom {
             total_mib,
             free_mib: Arc::new(Semaphore::new(total_mib)),
             waiters: Waiters::default(),
+            large_turn: tokio::sync::Mutex::default(),
         }
     }
 

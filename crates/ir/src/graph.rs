@@ -3,6 +3,7 @@
 //! Invariant: a graph contains the inputs of all its nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use deltaflow_model::Layout;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use crate::{Band, Node, NodeId, Route, Tier, Top, ViewPlan};
 /// A physical plan, for one query or many. Equal sub-plans have equal ids, and so are stored once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Graph {
-    nodes: BTreeMap<NodeId, Entry>,
+    nodes: BTreeMap<NodeId, Arc<Entry>>,
 }
 
 /// A node and its derived properties.
@@ -32,7 +33,7 @@ impl Graph {
         let tier = self.tier_of(&node);
         let behind = node.inputs().into_iter().map(|input| self.round(input)).max().unwrap_or(0);
         let round = behind + usize::from(self.shard_exchange_of(&node).is_some());
-        self.nodes.entry(id).or_insert(Entry { node, layouts, tier, round });
+        self.nodes.entry(id).or_insert_with(|| Arc::new(Entry { node, layouts, tier, round }));
         id
     }
 
@@ -103,9 +104,12 @@ impl Graph {
 
     /// Copies `roots`, and every node that they read, from the graph `other`.
     pub fn import(&mut self, other: &Self, roots: impl IntoIterator<Item = NodeId>) {
-        for id in other.reachable(roots) {
-            self.nodes.entry(id).or_insert_with(|| other.nodes[&id].clone());
-        }
+        other.reachable(roots).into_iter().for_each(|id| self.share(other, id));
+    }
+
+    /// Adds one node of the graph `other`, whose inputs must be here. The two graphs share its memory.
+    pub fn share(&mut self, other: &Self, id: NodeId) {
+        self.nodes.entry(id).or_insert_with(|| Arc::clone(&other.nodes[&id]));
     }
 
     /// Adds the nodes that `plan` needs from the graph `other`, whose ids may be those of another release. Returns the

@@ -15,11 +15,13 @@
 //! still takes input and can be told to drop what fills it.
 
 mod class;
+mod long_rows;
 mod reservation;
 #[cfg(test)]
 mod tests;
 mod tree;
 
-pub use class::MemoryClass;
+pub use class::{MemoryClass, NODE_BYTES};
+pub use long_rows::LongRowTurns;
 pub use reservation::{MemoryHolder, NoRoom, Reservation};
 pub use tree::{LEAST_BUDGET_BYTES, MemoryTree};

@@ -76,6 +76,12 @@ impl MemoryTree {
         self.0.pinned_bytes.store(pinned_bytes, Relaxed);
     }
 
+    /// Whether the process is expected to stay within its budget if it takes `bytes` more.
+    pub fn fits(&self, bytes: usize) -> bool {
+        let wanted_bytes = self.0.reserved_bytes.load(Relaxed).saturating_add(bytes);
+        wanted_bytes.saturating_add_signed(self.0.unreserved_bytes.load(Relaxed)) <= self.0.budget_bytes
+    }
+
     /// Whether the process would still have `spare_bytes` for `class`, if that held `class_bytes` and all held `reserved_bytes`.
     pub(crate) fn has_room(
         &self,

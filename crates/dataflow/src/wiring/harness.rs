@@ -388,7 +388,9 @@ impl Harness {
             if self.counts_updates {
                 self.meter.updates.update(|updates| updates + rows.len() as u64);
             }
-            bytes += rows.heap_bytes();
+            let heap_bytes = rows.heap_bytes();
+            pool.meet(rows.len(), heap_bytes);
+            bytes += heap_bytes;
             changes[self.inlets[inlet].port].push(rows);
         }
         let _input = (shared, pool.lend(bytes));

@@ -7,6 +7,7 @@
 use std::rc::Rc;
 
 use deltaflow_ir::{Graph, Node, NodeId, Route};
+use deltaflow_memory::{MemoryClass, NODE_BYTES};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, CommitTime};
 use deltaflow_state::Arrangement;
@@ -51,11 +52,13 @@ impl Installer<'_> {
     /// Starts those of the `nodes` of `graph` that are not running yet. Each must come after its inputs.
     pub(super) fn start(mut self, graph: &Graph, mut nodes: Vec<NodeId>) {
         nodes.retain(|&id| !self.running.graph.contains(id));
-        compile(graph, &nodes).into_iter().for_each(|pipeline| self.start_pipeline(pipeline));
+        compile(graph, &nodes).into_iter().for_each(|pipeline| {
+            self.running.graph.share(graph, pipeline.id);
+            self.start_pipeline(pipeline);
+        });
     }
 
     fn start_pipeline(&mut self, Pipeline { id, node, tier, input, mut state, key_table, output }: Pipeline<'_>) {
-        self.running.graph.add(node.clone());
         let now = self.running.now;
         let runs_here = self.running.place.is_in(tier);
         if !runs_here && matches!(input, PipelineInput::Local { .. }) {
@@ -116,7 +119,9 @@ impl Installer<'_> {
         let sorted_as = arrangements.get(&StateRole::Output).filter(|_| output == Sortedness::AsArranged);
         let harness = Harness::new(operator, inlets, now, meter).writing(arrangements.values()).sorted_as(sorted_as);
         let launched = self.running.scheduler.launch(harness);
-        self.running.nodes.insert(id, InstalledNode { running: launched, arrangements, opening: now });
+        let mut _memory = self.context.memory.tree().reservation(MemoryClass::Definitions, None);
+        _memory.set(NODE_BYTES);
+        self.running.nodes.insert(id, InstalledNode { running: launched, arrangements, opening: now, _memory });
         if let (Node::Table(table), Some(sketch)) = (node, sketch)
             && self.tables.feed_table(self.running, id, sent)
         {

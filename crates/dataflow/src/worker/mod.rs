@@ -85,7 +85,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<WorkerLinks>, context: &En
         while let Some(command) = mailbox.next() {
             worker.execute(command);
         }
-        let next_sweep_in = worker.work();
+        let next_sweep_in = context.memory.long_rows.work(|| worker.work());
         if Instant::now() >= next_maintenance {
             next_maintenance = Instant::now() + MAINTENANCE_EVERY;
             worker.maintain(started.elapsed());

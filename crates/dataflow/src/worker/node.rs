@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use deltaflow_memory::Reservation;
 use deltaflow_model::CommitTime;
 use deltaflow_state::Arrangement;
 
@@ -13,6 +14,7 @@ pub(super) struct InstalledNode {
     pub(super) running: Running,
     pub(super) arrangements: ByRole<Arrangement>,
     pub(super) opening: CommitTime,
+    pub(super) _memory: Reservation,
 }
 
 impl InstalledNode {

@@ -4,8 +4,12 @@ use deltaflow_model::{Chunk, CommitTime, Layout};
 
 use super::{Arrangement, LayoutWriter};
 use crate::format::{Picks, StateFormat};
+use crate::memory::table_share::TableShare;
 use crate::snapshot::{Found, Snapshot};
 use crate::table::KeyWrite;
+
+/// Shorter rows come in pieces so small that it is soon enough for a key table to give way after a write.
+const LONG_ROW_BYTES: usize = 256 << 10;
 
 /// The rows that some distinct keys have.
 pub struct HeldRows {
@@ -40,6 +44,7 @@ impl Arrangement {
     ) -> Option<Chunk> {
         let keys = rows.project(self.format.key.iter().copied());
         let keys = if firsts.len() == keys.len() { keys } else { keys.gather(firsts) };
+        let _room = self.make_room_for(rows);
         match self.ready_writer() {
             LayoutWriter::Table(writer) => {
                 let table = writer.table();
@@ -58,6 +63,16 @@ impl Arrangement {
                 Some(changes)
             }
         }
+    }
+
+    /// Has a key table give way before it is given long `rows` that it has no room for. It would otherwise keep them for as long as
+    /// it has readers, and all workers' tables would do so together.
+    fn make_room_for(&self, rows: &Chunk) -> Option<TableShare> {
+        let LayoutWriter::Table(writer) = self.ready_writer() else { return None };
+        let bytes = Some(rows.value_bytes()).filter(|&bytes| bytes > rows.len() * LONG_ROW_BYTES)?;
+        let share = writer.table().reserve(bytes);
+        while share.is_none() && writer.give_way() {}
+        share
     }
 }
 

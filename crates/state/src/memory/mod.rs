@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant};
 
-use deltaflow_memory::MemoryTree;
+use deltaflow_memory::{LongRowTurns, MemoryTree};
 use deltaflow_model::{DiskSpace, NARROW_ROW_BYTES};
 use parking_lot::Mutex;
 
@@ -53,6 +53,8 @@ const MIN_READS_BYTES: usize = 16 << 20;
 pub struct MemoryBudget {
     budget_bytes: usize,
     tree: MemoryTree,
+    /// The turns that threads take to work on very long rows.
+    pub long_rows: LongRowTurns,
     /// The limit that the eviction thread holds the arrangements to.
     share_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
@@ -107,6 +109,7 @@ impl MemoryBudget {
         Arc::new(Self {
             budget_bytes,
             tree: MemoryTree::new(budget_bytes),
+            long_rows: LongRowTurns::new(budget_bytes.max(LEAST_KEPT_BUDGET_BYTES)),
             share_bytes: AtomicUsize::new(min_row_bytes(budget_bytes)),
             used_bytes: AtomicUsize::new(0),
             loose_bytes: AtomicUsize::new(0),

@@ -163,6 +163,7 @@ impl Page {
     /// again from state that is sound.
     #[inline]
     pub(crate) fn body(self: &Arc<Self>) -> Arc<PageBody> {
+        self.memory().long_rows.meet(self.len, self.body_bytes);
         self.used_at.store(self.memory().clock(), Relaxed);
         self.body_if_in_memory().unwrap_or_else(|| self.read_from_disk())
     }

@@ -177,6 +177,13 @@ impl KeyTable {
         self.0.is_outgrown.load(Relaxed)
     }
 
+    /// Reserves room for writing `bytes` of rows. Without that room the table is outgrown already.
+    pub(crate) fn reserve(&self, bytes: usize) -> Option<TableShare> {
+        let share = TableShare::reserve(&self.0.memory, bytes);
+        self.0.is_outgrown.fetch_or(share.is_none(), Relaxed);
+        share
+    }
+
     /// The memory that is charged for the table and its earlier times. The runs of its images are charged by themselves.
     pub(crate) fn bytes(&self) -> usize {
         self.0.charge.lock().bytes()

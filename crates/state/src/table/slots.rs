@@ -19,6 +19,9 @@ const LINK_BYTES: usize = size_of::<u32>();
 const LOOSE_SLOT_BYTES: usize = LINK_BYTES + size_of::<u16>();
 /// A block is packed again when this fraction of it is loose, so no update pays for packing more rows than this.
 const LOOSE_FRACTION: usize = 16;
+/// Once packing again has added this much in one write, further rows stay loose. Updates in no order bring all blocks to
+/// that point together, and each may grow sixteenfold, before the table can see that it has outgrown its memory.
+const MAX_WIDENING_BYTES: usize = 1 << 20;
 /// With more blocks than this, the fields of a block are seldom in cache.
 const MANY_BLOCKS: usize = 512;
 
@@ -29,6 +32,8 @@ pub(super) struct SlotArray {
     blocks: Vec<SlotBlock>,
     loose_fields: Box<[RowField]>,
     bytes: usize,
+    /// What packing again has added since the write began.
+    widened_bytes: usize,
 }
 
 #[derive(Default)]
@@ -43,7 +48,18 @@ struct SlotBlock {
 
 impl SlotArray {
     pub(super) fn new(shape: RowShape, block_bits: u32) -> Self {
-        Self { shape, block_bits, blocks: Vec::new(), loose_fields: RowField::unpacked(shape.width, 0), bytes: 0 }
+        Self {
+            shape,
+            block_bits,
+            blocks: Vec::new(),
+            loose_fields: RowField::unpacked(shape.width, 0),
+            bytes: 0,
+            widened_bytes: 0,
+        }
+    }
+
+    pub(super) fn begin_write(&mut self) {
+        self.widened_bytes = 0;
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -103,12 +119,15 @@ impl SlotArray {
         self.bytes -= block.bytes();
         let is_due = if block.is_packed {
             block.set_loose(slot, row, link) >= slots.div_ceil(LOOSE_FRACTION).max(2)
+                && self.widened_bytes < MAX_WIDENING_BYTES
         } else {
             block.set_unpacked(slot, row, link);
             slot + 1 == slots
         };
         if is_due {
+            let former_bytes = block.bytes();
             *block = block.repack(self.shape, slots, &self.loose_fields);
+            self.widened_bytes += block.bytes().saturating_sub(former_bytes);
         }
         self.bytes += block.bytes();
     }

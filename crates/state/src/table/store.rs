@@ -90,6 +90,7 @@ impl TableStore {
         let shape = self.codec.shape;
         let mut cells = vec![0; writes.len().min(AT_ONCE) * shape.width];
         let mut gains = Vec::with_capacity(writes.len());
+        self.slots.begin_write();
         let old_row = &mut vec![0; shape.width][..];
         let mut added = Vec::new();
         for writes in writes.chunks(AT_ONCE) {

@@ -107,9 +107,11 @@ impl MergeThread {
             thread_cache.get_or_insert_with(|| ThreadCache::enable(merge.memory().budget_bytes()));
             let began = Instant::now();
             while !merge.is_over() && began.elapsed() < WORK_SLICE {
-                merge.memory().make_room();
-                // A page that the disk has lost poisons the job, which then fails whoever wants its output.
-                _ = catch_unwind(AssertUnwindSafe(|| merge.advance()));
+                merge.memory().long_rows.work(|| {
+                    merge.memory().make_room();
+                    // A page that the disk has lost poisons the job, which then fails whoever wants its output.
+                    _ = catch_unwind(AssertUnwindSafe(|| merge.advance()));
+                });
             }
             if merge.weight() >= HUGE_WEIGHT {
                 paused_until = Instant::now() + PAUSE_PER_SLICE * began.elapsed().min(10 * WORK_SLICE);

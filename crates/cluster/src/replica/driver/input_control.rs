@@ -16,7 +16,7 @@ use itertools::Itertools;
 use super::progress_survey::{ProgressSurvey, by_node};
 use super::running_views::RunningViews;
 use crate::Host;
-use crate::replica::overrun::{OverrunThrottle, percent_of_budget};
+use crate::replica::overrun::{OverrunThrottle, pressure};
 use crate::replica::resources::shortage;
 use crate::stats::{MemoryUse, Usage};
 
@@ -31,8 +31,8 @@ pub(super) struct InputControl {
     loaded_at: HashMap<TableId, CommitTime>,
     /// Whether another process of the replica was short of memory at the last periodic check.
     is_member_short: bool,
-    /// The largest percentage of its budget that another process held then.
-    fullest_member_percent: u64,
+    /// The highest pressure that another process was under then.
+    member_pressure: f64,
     overrun_throttle: OverrunThrottle,
 }
 
@@ -43,7 +43,7 @@ impl InputControl {
             overload: OverloadWatch::default(),
             loaded_at: HashMap::new(),
             is_member_short: false,
-            fullest_member_percent: 0,
+            member_pressure: 0.0,
             overrun_throttle: OverrunThrottle::default(),
         }
     }
@@ -72,7 +72,7 @@ impl InputControl {
     /// Records the memory that the replica's other processes use.
     pub(super) fn note_members(&mut self, members: impl Iterator<Item = MemoryUse> + Clone) {
         self.is_member_short = members.clone().any(|memory| shortage(memory).is_some());
-        self.fullest_member_percent = members.map(percent_of_budget).max().unwrap_or(0);
+        self.member_pressure = members.map(pressure).fold(0.0, f64::max);
     }
 
     /// Decides whether the engine has room for another tick, and which tick counts as done. The log has reached `head`.
@@ -120,8 +120,8 @@ impl InputControl {
 
     /// Reports the `applied` ticks to the sequencers, or fewer if memory is short.
     pub(super) fn report(&mut self, now: Duration, applied: AppliedTicks, host: &Host, progress: &Progress) {
-        let percent = percent_of_budget(host.memory_use()).max(self.fullest_member_percent);
-        let is_overrun = self.overrun_throttle.review(now, percent);
+        let pressure = pressure(host.memory_use()).max(self.member_pressure);
+        let is_overrun = self.overrun_throttle.review(now, pressure);
         if !host.is_serving() {
             progress.stand_by();
         } else if self.is_member_short || shortage(host.memory_use()).is_some() {
