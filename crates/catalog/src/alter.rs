@@ -100,6 +100,7 @@ impl Catalog {
 
     /// Replaces the view that has the same name. Grants and connectors refer to names, so they pass to the new view.
     pub(crate) fn replace(&mut self, view: &Arc<View>) -> Result<()> {
+        self.drop_shadows_reading(&view.name);
         let old = Arc::make_mut(&mut self.ids).remove(view.name.as_str()).expect("it was bound against this catalog");
         let origin = self.origin(ViewId(old));
         self.carry_indexes_over(&self.view(ViewId(old)).expect("only a view is replaced").clone(), view);
@@ -136,14 +137,14 @@ impl Catalog {
         // Recreate the views in the same order, so that the new ids of a view's inputs are known when its turn comes.
         let mut new_ids = BTreeMap::new();
         for old in affected {
+            // A shadow view is dropped instead. Its statement knows it by its id, and so would never drop a renewed one.
+            if old.is_shadow() {
+                self.remove_named(old.id.0);
+                continue;
+            }
             let origin = self.origin(old.id);
             self.remove_item(old.id.0);
             Arc::make_mut(&mut self.ids).remove(old.name.as_str());
-
-            // A shadow view is dropped instead. Its creator knows it by its id, and so would never drop a renewed one.
-            if old.is_shadow() {
-                continue;
-            }
             let id = ViewId(self.next_id);
             self.next_id += 1;
             new_ids.insert(old.id, id);
@@ -169,7 +170,8 @@ impl Catalog {
 }
 
 impl Catalog {
-    /// The purges that were applied after the catalog `earlier`, oldest first.
+    /// The purges that were applied after the catalog `earlier`, oldest first. A catalog that comes from a file has only the
+    /// last of each table and kind from before that file, and those are [erased](Purge::is_erased).
     pub fn purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
         self.purges.range(earlier.restarts + earlier.online_purges + 1..).map(|(_, purge)| purge)
     }
@@ -177,6 +179,24 @@ impl Catalog {
     /// Those of them whose rows a replica leaves out of its replay.
     pub fn rebuilding_purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
         self.purges_since(earlier).filter(|purge| purge.method() == PurgeMethod::Rebuild)
+    }
+
+    /// Whether rows may ever have been purged from this log, or from one that it was restored from.
+    pub fn may_have_purged(&self) -> bool {
+        self.restarts + self.online_purges > 0
+    }
+
+    /// A copy that may be written to a file. A purge's condition can hold the very values that are to be erased, so only the
+    /// purge's own tick keeps it, for as long as the log keeps the rows.
+    pub fn without_conditions(&self) -> Self {
+        let mut seen = BTreeSet::new();
+        let is_last =
+            |(_, it): &(&u64, &Arc<Purge>)| seen.insert((it.table.id, it.method(), it.bound_by.is_outdated()));
+        let last = self.purges.iter().rev().filter(is_last);
+        Self {
+            purges: Arc::new(last.map(|(&number, purge)| (number, Arc::new(purge.erased()))).collect()),
+            ..self.clone()
+        }
     }
 
     /// Records a purge. A rebuild leaves the rows out from its start, so the views that read the table restart under new

@@ -10,6 +10,7 @@ use deltaflow_ir::Choice;
 use deltaflow_model::{Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
+use crate::shadows::ShadowLease;
 use crate::{
     Access, AdHocQuery, Connector, DeclaredIndex, Item, LiveQuery, NameResolution, Namespace, Privilege, Purge, Role,
     SuspensionCause, View,
@@ -40,6 +41,8 @@ pub struct Catalog {
     pub(crate) guarded: Arc<BTreeSet<TableId>>,
     /// How many times every pool of workers has had to start again, for a purge or a restore.
     pub(crate) restarts: u64,
+    /// The base of the pools that have not started again on their own account.
+    pub(crate) restart_base: u64,
     /// For each pool of workers that has started again on its own account, how often it has and from which base.
     pub(crate) rebuilds: Arc<BTreeMap<usize, (u64, u64)>>,
     /// How many purges there have been that made no worker start again.
@@ -48,6 +51,8 @@ pub struct Catalog {
     pub(crate) purges: Arc<BTreeMap<u64, Arc<Purge>>>,
     /// The purges that have been prepared since their tables were last revised.
     pub(crate) prepared_purges: Arc<Vec<Arc<Purge>>>,
+    /// The lease of each statement that has shadow views.
+    pub(crate) shadow_leases: Arc<BTreeMap<u64, ShadowLease>>,
     /// Connectors by name. Their names are separate from those of tables and views.
     pub(crate) connectors: Arc<BTreeMap<String, Arc<Connector>>>,
     pub(crate) access: Arc<Access>,
@@ -163,13 +168,14 @@ impl Catalog {
 
     /// The build that the shards of this `pool` of workers must be running at this version.
     pub fn build(&self, pool: usize) -> Build {
-        let (rebuilds, base) = self.rebuilds.get(&pool).copied().unwrap_or_default();
+        let (rebuilds, base) = self.rebuilds.get(&pool).copied().unwrap_or((0, self.restart_base));
         Build { restarts: self.restarts, rebuilds, base }
     }
 
     /// Has every pool of workers start again from the beginning of the log, as it must in a log that has been restored.
     pub fn restart_builds(&mut self) {
         self.restarts += 1;
+        self.restart_base = 0;
         self.rebuilds = Arc::default();
     }
 
@@ -178,9 +184,10 @@ impl Catalog {
         &self.access
     }
 
-    /// A copy for a shard's checkpoints. Shards do not use tokens, and thousands of them take megabytes.
+    /// A copy for a shard's checkpoints. Shards do not use tokens, and thousands of them take megabytes. It also lacks
+    /// [the conditions of purges](Self::without_conditions).
     pub fn without_tokens(&self) -> Self {
-        Self { access: self.access.without_tokens().into(), ..self.clone() }
+        Self { access: self.access.without_tokens().into(), ..self.without_conditions() }
     }
 
     /// A copy with only the tables and views on which `role` has a grant, and without roles or plans. Use it to bind

@@ -1,9 +1,10 @@
 //! The ways in which a catalog changes.
 //!
-//! Invariant: a change applies whole or not at all, and only to the version that it was bound against. The progress of a
-//! backfill is the exception, which applies for as long as its views run.
+//! Invariant: a change applies whole or not at all, and only to the version that it was bound against. The exceptions are
+//! the progress of a backfill, which applies for as long as its views run, and the renewal or end of a lease on shadow views.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_ir::{Choice, Slice};
 use deltaflow_model::{Code, CommitTime, Error, Result, Table, TableId, ViewId};
@@ -148,6 +149,26 @@ pub enum Edit {
     /// Drops the guard of the table with this name, if it has one. The views that depend on the table then get new ids, as
     /// if each had been replaced by itself.
     LiftGuard(String),
+    /// Adds shadow views for a statement, in place of any that it has.
+    BeginShadows {
+        /// A random number that identifies the statement.
+        statement: u64,
+        /// The views, with rising ids from [`Catalog::next_id`] on.
+        views: Vec<Arc<View>>,
+        /// The running time at which the statement's lease on them lapses.
+        until: Duration,
+    },
+    /// Extends a statement's lease on its shadow views, if it still has one.
+    RenewShadows {
+        /// The statement.
+        statement: u64,
+        /// The running time at which the lease is to lapse.
+        until: Duration,
+    },
+    /// Drops whatever shadow views this statement has, and the purge that it has prepared.
+    EndShadows(u64),
+    /// Gives this [`Build::base`] to the builds that the change's purge begins.
+    RestartFrom(u64),
 }
 
 impl CatalogChange {
@@ -185,6 +206,7 @@ impl Catalog {
                     && self.build(*pool) == *build
                     && views.iter().all(|&view| self.is_running(view))
             }
+            [Edit::RenewShadows { .. } | Edit::EndShadows(_)] => change.version <= self.version,
             _ => change.version == self.version,
         }
     }
@@ -205,7 +227,7 @@ impl Catalog {
         let keeps_version = matches!(
             change.edits[..],
             [Edit::StartQuery(..) | Edit::EndQuery(_) | Edit::Backfill { .. } | Edit::FinishBackfills(_)]
-                | [Edit::PauseQueries(_)]
+                | [Edit::PauseQueries(_) | Edit::RenewShadows { .. }]
                 | [_, Edit::WhileRunning { .. }]
         );
         *self = Self { version: self.version + u64::from(!keeps_version), first_draft_id: next.next_id, ..next };
@@ -282,6 +304,13 @@ impl Catalog {
             Edit::Replace(view) => self.replace(view)?,
             Edit::Purge(purge) => self.purge(purge),
             Edit::PreparePurge(purge) => Arc::make_mut(&mut self.prepared_purges).push(purge.clone()),
+            Edit::BeginShadows { statement, views, until } => self.begin_shadows(*statement, views, *until)?,
+            &Edit::RenewShadows { statement, until } => self.renew_shadows(statement, until),
+            &Edit::EndShadows(statement) => self.end_shadows(statement),
+            &Edit::RestartFrom(base) => {
+                self.restart_base = base;
+                self.rebuilds = Arc::default();
+            }
             Edit::Access(edit) => Arc::make_mut(&mut self.access).edit(edit)?,
         }
         Ok(())
@@ -289,6 +318,7 @@ impl Catalog {
 
     /// Drops the table or view with this name, unless a view or a connector depends on it.
     pub(crate) fn remove(&mut self, name: &str) -> Result<()> {
+        self.drop_shadows_reading(name);
         let views = self.dependents(name).map(|view| format!("View \"{}\"", view.name));
         let connectors = self.connectors().filter(|connector| connector.dependencies().contains(&name));
         if let Some(dependent) = views.chain(connectors.map(|it| format!("The {} \"{}\"", it.kind(), it.name))).next() {
@@ -298,11 +328,17 @@ impl Catalog {
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
         let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
-        let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
-        Arc::make_mut(&mut self.access).forget(name);
+        self.remove_named(self.get(name).ok_or_else(missing)?.id());
+        Ok(())
+    }
+
+    /// Removes the item with this `id`, if there is one, and everything that is recorded about its name.
+    pub(crate) fn remove_named(&mut self, id: u64) {
+        let Some(name) = self.items.get(&id).map(|item| item.name().to_owned()) else { return };
+        Arc::make_mut(&mut self.ids).remove(name.as_str());
+        Arc::make_mut(&mut self.access).forget(&name);
         self.move_comments(|relation, column| (relation != name).then_some((relation, column)));
         self.drop_indexes_on(self.origin(ViewId(id)).0);
         self.remove_item(id);
-        Ok(())
     }
 }

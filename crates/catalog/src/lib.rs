@@ -24,6 +24,7 @@ mod purge;
 mod rebinding;
 mod replan;
 mod replication;
+mod shadows;
 mod superseded;
 mod suspension;
 

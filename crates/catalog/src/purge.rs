@@ -110,6 +110,16 @@ impl Purge {
         self.method.unwrap_or(PurgeMethod::Rebuild)
     }
 
+    /// Whether the condition has been forgotten. One that has not is a boolean.
+    pub fn is_erased(&self) -> bool {
+        self.condition == Expr::null(Type::Int8)
+    }
+
+    /// A record of the purge that lacks its condition.
+    pub(crate) fn erased(&self) -> Self {
+        Self { table: self.table.clone(), condition: Expr::null(Type::Int8), ..*self }
+    }
+
     /// Whether this release is sure to remove the same rows as the one that made the purge. It is not if that was an earlier
     /// one, and the condition parses a text, matches a regular expression or calls another function that may have been corrected.
     pub fn is_repeatable(&self) -> bool {
@@ -123,7 +133,7 @@ impl Purge {
             | Expr::Call(Text(Append | Length | Like | Lower | OctetLength | StartsWith | Upper), ..) => false,
             other => matches!(other, Expr::Call(..)),
         };
-        !(self.bound_by.is_outdated() && self.condition.any(&may_differ))
+        !(self.bound_by.is_outdated() && (self.is_erased() || self.condition.any(&may_differ)))
     }
 
     /// The `rows` that the purge removes.
@@ -164,6 +174,7 @@ impl Purge {
     /// The same, with the verdict for a row that is too costly by itself. If there is none, such a row ends the work. A
     /// piece of rows that proves too costly is tried again in smaller ones.
     fn matches_or(&self, rows: &Chunk, if_too_costly: Option<bool>) -> Option<Vec<bool>> {
+        assert!(!self.is_erased(), "a purge is applied as its tick has it");
         let filter = Map { filter: vec![self.condition.clone()], project: Vec::new() }.prepare();
         let mut matches = Vec::with_capacity(rows.len());
         let mut piece_rows = rows.len();

@@ -44,6 +44,8 @@ pub(crate) struct TickEntry {
     pub change: Option<BlobName>,
     /// Whether rows are being held back because the replicas lag.
     pub throttled: bool,
+    /// How many shards have a replica that keeps up with the log, as far as the sequencer hears.
+    pub shards_at_work: u32,
     /// The state of compaction. It is repeated in every tick, so that the last tick alone tells where to start reading.
     pub compaction: CompactionState,
     /// Which sequencer may publish the next snapshot.
@@ -126,6 +128,7 @@ impl TickEntry {
             connector_records: Vec::new(),
             change: None,
             throttled: false,
+            shards_at_work: 0,
             compaction,
             compaction_lease: CompactionLease::default(),
             names_log: false,

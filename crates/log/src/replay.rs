@@ -3,11 +3,36 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Purge};
-use deltaflow_model::{CommitTime, EventTime, Result, Table, TableId};
+use deltaflow_catalog::{Catalog, Purge, PurgeMethod};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table, TableId};
+use futures::{StreamExt, TryStreamExt};
 
 use crate::tasks::offload;
-use crate::{Base, Log, LogReader, Progress, SequencerLink, Write};
+use crate::{Base, Log, LogReader, Position, Progress, SequencerLink, TickIndex, Write};
+
+const HEADERS_AT_ONCE: usize = 16;
+
+impl Log {
+    /// The purges that rebuild the workers between the positions `from` and `to`, each with its tick. Only those ticks still
+    /// have their conditions.
+    pub async fn rebuilding_purges(&self, from: &Position, to: &Position) -> Result<Vec<(TickIndex, Arc<Purge>)>> {
+        let mut purges = Vec::new();
+        if to.catalog.rebuilding_purges_since(&from.catalog).next().is_none() {
+            return Ok(purges);
+        }
+        let entries = self.entries(from.next).take(to.next.saturating_sub(from.next) as usize);
+        let changes = entries.try_filter_map(|entry| std::future::ready(Ok(entry.change.map(|it| (entry.index, it)))));
+        let fetch = |(tick, segment)| async move { Ok((tick, self.header(&segment, tick).await?)) };
+        let mut headers = changes.map_ok(fetch).try_buffered(HEADERS_AT_ONCE).boxed();
+        while let Some((tick, header)) = headers.try_next().await? {
+            let all = header.change().into_iter().flat_map(|change| change.purges());
+            let counts =
+                |it: &&Arc<Purge>| it.method() == PurgeMethod::Rebuild && to.catalog.table(it.table.id).is_some();
+            purges.extend(all.filter(counts).map(|purge| (tick, purge.clone())));
+        }
+        Ok(purges)
+    }
+}
 
 /// A reader of some tables' whole content. It pins the part of the log that it needs until it is dropped.
 pub struct Replay {
@@ -41,6 +66,9 @@ impl Replay {
     /// tables up to that tick, and no later one.
     pub async fn next(&mut self, until: CommitTime, latest: &Arc<Catalog>) -> Result<Option<Vec<Write>>> {
         let Some((earlier, batches)) = self.next_as_written(until).await? else { return Ok(None) };
+        if latest.purges_since(&earlier).any(|purge| purge.is_erased()) {
+            return Err(Error::new(Code::Unavailable, "the log was compacted meanwhile").with_hint("Try again."));
+        }
         let latest = latest.clone();
         let clearings = latest.clearings_since(&earlier);
         Ok(Some(offload(move || Purge::leave_out(latest.purges_since(&earlier).chain(&clearings), batches)).await))

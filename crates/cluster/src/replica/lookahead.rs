@@ -14,7 +14,7 @@ use std::sync::Arc;
 use deltaflow_catalog::{Catalog, Edit, Purge, SuspensionCause};
 use deltaflow_dataflow::HeldNodes;
 use deltaflow_ir::{Graph, NodeId, Sharding, ViewPlan};
-use deltaflow_log::{Position, Write};
+use deltaflow_log::{Position, TickIndex, Write};
 use deltaflow_model::ViewId;
 use deltaflow_model::containment::contain;
 use deltaflow_plan::{Migration, Planner};
@@ -26,6 +26,8 @@ use crate::threads::blocking_if;
 pub(super) struct Lookahead {
     /// The head of the log when the replica started. It never moves, so that an operator is held for all its life or not at all.
     head: Position,
+    /// The purges with a rebuild between the replica's start and that head, each with its tick.
+    pub(super) purges: Vec<(TickIndex, Arc<Purge>)>,
     sharding: Sharding,
     /// The operators that receive rows from other shards at the head. They are computed when first needed.
     shard_exchanges_at_head: Option<BTreeSet<NodeId>>,
@@ -68,9 +70,10 @@ impl Lookahead {
         (migration, self.held(held, planner, &position.catalog))
     }
 
-    /// Leaves out of `batches`, which were written under `catalog`, the rows that a later purge with a rebuild removes.
-    pub(super) async fn without_purged_rows(&self, catalog: &Catalog, batches: Vec<Write>) -> Vec<Write> {
-        leave_out(self.head.catalog.rebuilding_purges_since(catalog).cloned().collect(), batches).await
+    /// Leaves out of `batches` the rows that a purge with a rebuild removes after this `position`.
+    pub(super) async fn without_purged_rows(&self, position: &Position, batches: Vec<Write>) -> Vec<Write> {
+        let later = self.purges.iter().filter(|(tick, _)| *tick >= position.next);
+        leave_out(later.map(|(_, purge)| purge.clone()).collect(), batches).await
     }
 
     /// Has `planner` follow `catalog`. If that panics, it follows the catalog without the views that cause it to.

@@ -166,7 +166,9 @@ async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) ->
     if head.catalog.build(host.pool()) != build {
         return Err(build::superseded());
     }
+    let purges = host.log.rebuilding_purges(&position, &head).await?;
     let mut lookahead = Lookahead::new(head, host.place.sharding);
+    lookahead.purges = purges;
     let plan = move || {
         let mut planner = Planner::default();
         let (_, held) = lookahead.follow(&mut planner, &position);
@@ -188,7 +190,7 @@ async fn load_tables(mut base: Base, opened: &Opened, process: &mut Process, pub
     process.send(Install { graph: plans.graph, tables: plans.tables, ..Install::default() }.into());
     while let Some(batch) = base.next().await? {
         time = time.next();
-        let batches = opened.lookahead.without_purged_rows(&opened.position.catalog, vec![batch]).await;
+        let batches = opened.lookahead.without_purged_rows(&opened.position, vec![batch]).await;
         process.send(Command::Tick { time, batches });
         tokio::select! {
             _ = applied.wait_for(|applied| applied.0 + BATCHES_IN_FLIGHT > time.0) => {}

@@ -92,7 +92,7 @@ impl Rights {
             return Err(Error::new(Code::Forbidden, format!("must be owner of materialized view \"{name}\"")));
         }
         let has_sink = whole.connectors().any(|connector| connector.dependencies().contains(&name));
-        if has_sink || whole.dependents(name).any(|view| !self.may(Privilege::Own, &view.name)) {
+        if has_sink || whole.dependents(name).any(|view| !view.is_shadow() && !self.may(Privilege::Own, &view.name)) {
             let message = format!("cannot change \"{name}\" because objects that this role does not own depend on it");
             return Err(Error::new(Code::DependentObjects, message).with_hint("Ask an administrator."));
         }

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
-use deltaflow_log::{Position, TICK, TableLease};
+use deltaflow_log::{TICK, TableLease};
 use deltaflow_model::{Code, Error, Result, Table, TableId};
 use deltaflow_sql::Invocation;
 use futures::FutureExt;
@@ -22,9 +22,10 @@ use super::call::StatementCall;
 use super::changes::takes_same_rows;
 use super::digest::OutcomeDigest;
 use super::rerun::Rerun;
-use super::shadow_view::{ShadowPlan, ShadowViews};
+use super::shadow_lease::ShadowViews;
+use super::shadow_view::ShadowPlan;
 use super::state::{SqlSession, StatementOutcome};
-use super::transaction::Step;
+use super::transaction::{MAX_RACES, Step};
 use crate::access::RateUnit;
 use crate::operations::ClientProtocol;
 
@@ -38,6 +39,8 @@ const MAX_TABLE_LEASE: Duration = Duration::from_secs(3);
 const STAMP_LEADS: [(f64, u64); 4] = [(1.25, 10), (1.5, 100), (2.0, 500), (3.0, 2_000)];
 /// How often statements run again with a later `now()`, because their rows turned late on their way to the log.
 pub(crate) const MAX_RETIMINGS: usize = 3;
+/// How often a transaction builds its shadow views, if others keep dropping them. Each time may take as long as the first.
+const MAX_SHADOW_BUILDS: usize = 3;
 
 impl SqlSession {
     /// Commits the transaction, and leaves it empty whether or not that succeeds. If the statements had to run again,
@@ -118,49 +121,45 @@ impl SqlSession {
 
     /// If the transaction replaces a materialized view or revises a table, creates the shadow views and waits until they
     /// have caught up. Returns the new outcome of the last step, if that had to run again meanwhile.
+    ///
+    /// In the end it does without those that others keep dropping. Their views are then backfilled after the commit.
     async fn backfill_shadow_views(&mut self) -> Result<Option<StatementOutcome>> {
         let mut last = None;
         let is_revision = matches!(self.transaction.edits(), [Edit::Revise(_), ..]);
         let is_replacement = |edit: &Edit| matches!(edit, Edit::Replace(view) if view.materialized);
-        while is_revision || self.transaction.edits().iter().any(is_replacement) {
+        let mut builds = 0;
+        for _ in 0..MAX_RACES {
+            if builds == MAX_SHADOW_BUILDS || !is_revision && !self.transaction.edits().iter().any(is_replacement) {
+                break;
+            }
             if !self.transaction.refresh().await? {
                 last = self.run_again().await?;
             }
             let draft = self.transaction.catalog().clone();
             let edits = self.transaction.edits();
+            let head = self.transaction.head();
             let plan = match is_revision {
-                true => self.gateway.shadows_of_revision(edits, self.transaction.head(), &draft).boxed().await,
-                false => ShadowPlan::of_replacements(edits, &draft),
+                true => self.gateway.shadows_of_revision(edits, head, &draft, builds > 0).boxed().await,
+                false => ShadowPlan::of_replacements(edits, &head.catalog, &draft),
             };
             let Some(ShadowPlan { views, edits, awaited }) = plan else { break };
             let version = draft.version();
-            let ids = Vec::from_iter(views.iter().map(|view| view.id));
             let sliceable = draft.unplanned_views().map(|view| view.id).collect();
             let plans = self.transaction.choose_plans(draft, sliceable).await?;
-            let creations = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view))));
-            let edits = creations.chain(edits).chain(plans).collect();
+            let held = self.transaction.shadow_views.get_or_insert_with(|| ShadowViews::hold(&self.gateway.writer));
+            let edits = [vec![held.begin(views)], edits, plans].concat();
             if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
-                let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };
-                match self.interruptible(shadow_views.catch_up(&awaited, &self.activity)).await {
-                    Err(error) if self.were_shadow_views_overtaken(&error).await => continue,
+                match self.interruptible(self.gateway.catch_up_shadows(&awaited, &self.activity)).await {
+                    Ok(true) => break,
+                    Ok(false) => builds += 1,
+                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => builds += 1,
                     // There may be no room for two of each view, which is no reason to keep the rows.
-                    Err(error) if is_revision && error.code == Code::ViewSuspended => {}
-                    outcome => outcome?,
+                    Err(error) if is_revision && error.code == Code::ViewSuspended => break,
+                    Err(error) => return Err(error),
                 }
-                self.transaction.shadow_views = Some(shadow_views);
-                break;
             }
         }
         Ok(last)
-    }
-
-    /// Whether the shadow views may have ended with `error` only because what they read has been built again, which
-    /// drops them.
-    async fn were_shadow_views_overtaken(&self, error: &Error) -> bool {
-        let head = self.transaction.head();
-        let has_purge = |later: Position| later.catalog.purges_since(&head.catalog).next().is_some();
-        error.code == Code::UndefinedTable
-            && (self.gateway.writer.head().await.is_ok_and(has_purge) || self.gateway.was_overtaken(head, error).await)
     }
 
     /// Takes a lease of `length` on the tables in the read set. A role that may not does without one, if the conflict

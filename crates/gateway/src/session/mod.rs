@@ -22,6 +22,7 @@ mod read_set;
 mod rerun;
 mod rows;
 mod savepoints;
+mod shadow_lease;
 mod shadow_view;
 mod snapshot;
 mod state;

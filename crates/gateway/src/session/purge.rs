@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, Purge, PurgeMethod, View};
+use deltaflow_catalog::{Catalog, Edit, Purge, PurgeMethod, View};
 use deltaflow_model::{Op, Result};
 use tokio::time::timeout;
 
@@ -16,7 +16,11 @@ use crate::offload::offload_untrusted;
 
 /// The longest that the answer waits for the check. That is well within the timeouts of the usual clients.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest that a rebuild waits for the log's base. Without it, the workers only take longer.
+const BASE_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_EVERY: Duration = Duration::from_millis(20);
+/// The log must lack a shard for this many polls, which gives a sequencer that has just started a second to hear of it.
+const CONFIRMATIONS: usize = 50;
 
 impl Gateway {
     /// The cheapest method for `purge` that would help even if its rows are what holds up a view or the workers.
@@ -40,7 +44,29 @@ impl Gateway {
             }
             Ok(method)
         };
-        Ok(self.replicas.while_live(checks).await.unwrap_or(PurgeMethod::Rebuild))
+        if let Ok(method) = self.replicas.while_live(checks).await {
+            return Ok(method);
+        }
+        // That this gateway hears no replica says little. The sequencer knows which of them follow the log.
+        self.writer.wait_until_ticking().await?;
+        for _ in 0..CONFIRMATIONS {
+            tokio::time::sleep(POLL_EVERY).await;
+            if self.are_shards_at_work() {
+                return self.check_not_cut_off().await.map(|()| PurgeMethod::Revise);
+            }
+        }
+        tracing::warn!("a shard has no working replica, so a PURGE of \"{}\" rebuilds the workers", purge.table.name);
+        Ok(PurgeMethod::Rebuild)
+    }
+
+    /// If `edits` rebuild the workers, the edit that has them start from recent tables. While no replica is ready they keep
+    /// their former base, since subscribers will resume from when the views stopped.
+    pub(super) async fn base_of_rebuild(&self, edits: &[Edit]) -> Option<Edit> {
+        if !matches!(edits, [Edit::Purge(purge)] if purge.method() == PurgeMethod::Rebuild && self.replicas.is_ready())
+        {
+            return None;
+        }
+        timeout(BASE_TIMEOUT, Box::pin(self.writer.base_tick())).await.ok()?.ok().map(Edit::RestartFrom)
     }
 }
 

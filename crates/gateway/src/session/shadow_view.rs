@@ -7,17 +7,17 @@
 //! A purge or a shorter retention that revises a table replaces all the views that read it. Their shadow views read the
 //! upcoming revision, which the workers therefore copy beforehand too.
 //!
-//! Invariant: nothing here affects any answer. See `journal/replacing-a-view.md`.
+//! Invariant: nothing here affects any answer. See `journal/replacing-a-view.md` and `journal/leases-on-shadow-views.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, View};
+use deltaflow_catalog::{Catalog, Edit, Item, View};
 use deltaflow_cluster::no_replica;
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Position;
-use deltaflow_model::{BinderVersion, CommitTime, Field, Result, Table, Type, ViewId};
+use deltaflow_model::{BinderVersion, Code, CommitTime, Field, Result, Table, Type, ViewId};
 use deltaflow_plan::{MIN_SLICED_ROWS, tables_to_backfill_from};
 use deltaflow_scalar::Expr;
 use futures::future::join_all;
@@ -44,25 +44,14 @@ pub(super) struct ShadowPlan {
     pub(super) awaited: Vec<ViewId>,
 }
 
-/// The shadow views of one transaction. Dropping this drops any that the transaction has not taken over.
-pub(super) struct ShadowViews {
-    pub(super) gateway: Gateway,
-    /// The shadow views, each listed after the views that it reads.
-    pub(super) views: Vec<ViewId>,
-}
-
-impl ShadowViews {
-    /// Returns the edits that drop the shadow views which still exist.
-    pub(super) fn drop_edits(&self, catalog: &Catalog) -> Vec<Edit> {
-        drop_edits(&self.views, catalog)
-    }
-
-    /// Waits until the `running` ones among the shadow views have caught up, and meanwhile reports how far they have got.
-    pub(super) async fn catch_up(&self, running: &[ViewId], session: &SessionActivity) -> Result<()> {
+impl Gateway {
+    /// Waits until the `running` shadow views have caught up, and meanwhile reports how far they have got. Returns false
+    /// if some have been dropped, as they are when what they read is built again. The others have then caught up.
+    pub(super) async fn catch_up_shadows(&self, running: &[ViewId], session: &SessionActivity) -> Result<bool> {
         let reporting = async {
             loop {
                 tokio::time::sleep(REPORT_EVERY).await;
-                let processes = self.gateway.replicas.stats().await;
+                let processes = self.replicas.stats().await;
                 let reports = running.iter().map(|&view| BackfillReport::of(view, &processes));
                 if let Some(slowest) = reports.max_by_key(|report| (report.seconds_left, report.rows)) {
                     session.report_progress(format!("backfilling the replacement: {slowest}"));
@@ -75,71 +64,55 @@ impl ShadowViews {
         }
     }
 
-    async fn reach_head(&self, running: &[ViewId]) -> Result<()> {
+    async fn reach_head(&self, running: &[ViewId]) -> Result<bool> {
         for _ in 0..MAX_CATCH_UP_ATTEMPTS {
-            let head = self.gateway.writer.head().await?;
+            let head = self.writer.head().await?;
             let began = Instant::now();
             for view in running.iter().filter_map(|&id| head.catalog.view(id)).filter(|view| view.materialized) {
-                let caught_up = async { self.gateway.replicas.view(view.id, head.time).await?.reach(head.time).await };
-                match self.gateway.replicas.while_live(caught_up).await {
+                let caught_up = async { self.replicas.view(view.id, head.time).await?.reach(head.time).await };
+                match self.replicas.while_live(caught_up).await {
                     // With no working replica nobody is reading the old view, and replacing it may be what lets a replica start.
-                    Err(error) if error == no_replica() => return Ok(()),
-                    outcome => outcome?,
+                    Err(error) if error == no_replica() => return self.check_not_cut_off().await.map(|()| true),
+                    Err(error) if error.code == Code::UndefinedTable => {}
+                    outcome => _ = outcome?,
                 };
             }
             if began.elapsed() < CAUGHT_UP_WITHIN {
                 break;
             }
         }
-        Ok(())
+        let catalog = self.writer.head().await?.catalog;
+        Ok(running.iter().all(|&id| catalog.view(id).is_some()))
     }
-}
 
-impl Drop for ShadowViews {
-    fn drop(&mut self) {
-        let writer = self.gateway.writer.clone();
-        let views = std::mem::take(&mut self.views);
-        tokio::spawn(async move {
-            while let Ok(head) = writer.head().await {
-                let change =
-                    CatalogChange { version: head.catalog.version(), edits: drop_edits(&views, &head.catalog) };
-                if change.edits.is_empty() || !matches!(writer.change_catalog(change).await, Ok(None)) {
-                    break;
-                }
-            }
-        });
+    /// Fails if another gateway hears the workers, as this one does not. A statement would then disturb views that have readers.
+    pub(super) async fn check_not_cut_off(&self) -> Result<()> {
+        if self.are_shards_at_work() && self.is_another_gateway_ready().await { Err(no_replica()) } else { Ok(()) }
     }
-}
 
-impl ShadowPlan {
-    /// The shadow views of the views that `edits` create or replace, which lead to `draft`.
-    pub(super) fn of_replacements(edits: &[Edit], draft: &Catalog) -> Option<Self> {
-        let views = shadow_views_for(edits, draft)?;
-        // The draft lacks a view that the transaction has replaced again or dropped, which nobody will read.
-        let awaited = views.iter().map(|view| view.id).filter(|&id| draft.is_running(id)).collect();
-        // A shadow view has the id of its view, so the same edit suspends it.
-        let edits = edits.iter().filter(|edit| matches!(edit, Edit::Suspend { .. })).cloned().collect();
-        Some(Self { views, edits, awaited })
+    /// Whether the log says that every shard has a replica that keeps up.
+    pub(super) fn are_shards_at_work(&self) -> bool {
+        self.writer.shards_at_work() >= self.replicas.sharding().shards()
     }
-}
 
-impl Gateway {
     /// The shadow views of the views that `edits` renew by revising a table. There are none if all that is copied or
     /// read is small, or if the revision keeps rows for longer, since it would bring back those that expire meanwhile.
+    ///
+    /// If this `is_retry`, others keep dropping the shadow views, so one is added that keeps the table's copy all the same.
     pub(super) async fn shadows_of_revision(
         &self,
         edits: &[Edit],
         head: &Position,
         draft: &Catalog,
+        is_retry: bool,
     ) -> Option<ShadowPlan> {
         let ([Edit::Revise(table)] | [Edit::Revise(table), Edit::Purge(_)]) = edits else { return None };
         let lifetime = |table: &Table| table.retention.unwrap_or(Duration::MAX);
         if lifetime(table) > lifetime(head.catalog.table(table.id)?) {
             return None;
         }
-        let renewed = draft.items().filter_map(Item::as_view).filter(|view| head.catalog.view(view.id).is_none());
-        let renewed = Vec::from_iter(renewed.cloned());
-        let read = renewed.iter().flat_map(|view| tables_to_backfill_from(draft, view)).chain([table.id]);
+        let renewed = running_since(&head.catalog, draft);
+        let read = renewed.flat_map(|view| tables_to_backfill_from(draft, view)).chain([table.id]);
         let read = Vec::from_iter(BTreeSet::from_iter(read));
         let measured = self.replicas.statistics(read.clone(), CommitTime::default()).await;
         let is_small = |id| measured.get(id).map_or(!self.replicas.is_ready(), |it| it.rows < MIN_SLICED_ROWS);
@@ -147,9 +120,7 @@ impl Gateway {
             return None;
         }
 
-        let suspensions = renewed.iter().filter_map(|view| draft.carry_suspension(view.id, view.id, |_| true));
-        let replacements = Vec::from_iter(renewed.iter().cloned().map(Edit::Replace).chain(suspensions));
-        let mut plan = ShadowPlan::of_replacements(&replacements, draft)?;
+        let mut plan = ShadowPlan::of_new_views(&head.catalog, draft);
         if let Some(Edit::Purge(purge)) = edits.last() {
             plan.edits.push(Edit::PreparePurge(purge.clone()));
         }
@@ -162,7 +133,7 @@ impl Gateway {
         let originals = plan.awaited.iter().copied().filter_map(original).collect();
         let lagging = self.lagging_views(originals, head.time).await;
         plan.awaited.retain(|&id| original(id).is_some_and(|original| !lagging.contains(&original)));
-        if plan.awaited.is_empty() {
+        if plan.awaited.is_empty() || is_retry {
             plan.awaited.push(ViewId(draft.next_id()));
             plan.views.push(witness_of_copy(table, ViewId(draft.next_id())));
         }
@@ -177,6 +148,36 @@ impl Gateway {
         };
         join_all(views.into_iter().map(if_lagging)).await.into_iter().flatten().collect()
     }
+}
+
+impl ShadowPlan {
+    /// The shadow views of the views that `edits` create or replace, which lead from the `committed` catalog to `draft`.
+    /// There are none if the views may depend on something that is not committed yet.
+    pub(super) fn of_replacements(edits: &[Edit], committed: &Catalog, draft: &Catalog) -> Option<Self> {
+        let is_of_views = |edit: &Edit| match edit {
+            Edit::Suspend { view, .. } => committed.view(*view).is_none(),
+            _ => matches!(edit, Edit::Create(Item::View(_)) | Edit::Replace(_) | Edit::Drop(_) | Edit::Access(_)),
+        };
+        edits.iter().all(is_of_views).then(|| Self::of_new_views(committed, draft))
+    }
+
+    /// A shadow view, with the same id, for each view that runs in `draft` and is not `committed`.
+    fn of_new_views(committed: &Catalog, draft: &Catalog) -> Self {
+        let mut views = Vec::new();
+        let mut names = BTreeMap::new();
+        for view in running_since(committed, draft) {
+            let dependencies = view.dependencies.iter().map(|name| names.get(name).unwrap_or(name).clone()).collect();
+            views.push(View { name: view.shadow_name(), dependencies, ..View::clone(view) });
+            names.insert(view.name.clone(), view.shadow_name());
+        }
+        Self { awaited: views.iter().map(|view| view.id).collect(), views, edits: Vec::new() }
+    }
+}
+
+/// The views that `draft` has added to the `committed` catalog, apart from suspended ones.
+fn running_since<'a>(committed: &'a Catalog, draft: &'a Catalog) -> impl Iterator<Item = &'a Arc<View>> {
+    let views = draft.items().filter_map(Item::as_view);
+    views.filter(|view| committed.view(view.id).is_none() && draft.is_running(view.id))
 }
 
 /// A shadow view of at most one row, which has caught up once this revision of a `table` has.
@@ -200,34 +201,9 @@ fn witness_of_copy(table: &Arc<Table>, id: ViewId) -> View {
     View { name: view.shadow_name(), ..view }
 }
 
-/// Returns a shadow view, with the same id, for each view that `edits` create or replace. Returns `None` if the views
-/// may depend on something that is not committed yet.
-fn shadow_views_for(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
-    let mut views = Vec::new();
-    let mut names = BTreeMap::new();
-    for edit in edits {
-        match edit {
-            Edit::Create(Item::View(view)) | Edit::Replace(view) => {
-                let dependencies =
-                    view.dependencies.iter().map(|name| names.get(name).unwrap_or(name).clone()).collect();
-                views.push(View { name: view.shadow_name(), dependencies, ..View::clone(view) });
-                names.insert(view.name.clone(), view.shadow_name());
-            }
-            Edit::Drop(_) | Edit::Access(_) => {}
-            Edit::Suspend { view, .. } if views.iter().any(|new| new.id == *view) => {}
-            _ => return None,
-        }
-    }
-    let exists = |name: &String| draft.get(name).is_some() || views.iter().any(|view| view.name == *name);
-    views.iter().flat_map(|view| &view.dependencies).all(exists).then_some(views)
-}
-
-fn drop_edits(views: &[ViewId], catalog: &Catalog) -> Vec<Edit> {
-    views.iter().rev().filter_map(|&id| catalog.view(id)).map(|view| Edit::Drop(view.name.clone())).collect()
-}
-
 #[cfg(test)]
 mod tests {
+    use deltaflow_catalog::CatalogChange;
     use deltaflow_plan::{Planner, choose_plans};
     use deltaflow_sql::Statement;
 
@@ -266,13 +242,14 @@ mod tests {
         commit(&mut catalog, edits, draft);
 
         let (edits, draft) = bind(&busy("one", 3), &catalog);
-        let views = shadow_views_for(&edits, &draft).unwrap();
-        let ids = Vec::from_iter(views.iter().map(|view| view.id));
-        let creations = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view))));
-        assert!(commit(&mut catalog, creations.collect(), draft) > 0);
+        let views = ShadowPlan::of_replacements(&edits, &catalog, &draft).unwrap().views;
+        let views = views.into_iter().map(Arc::new).collect();
+        assert!(
+            commit(&mut catalog, vec![Edit::BeginShadows { statement: 1, views, until: Duration::MAX }], draft) > 0
+        );
 
         let (edits, mut draft) = bind(&busy("one", 3), &catalog);
-        let drops = drop_edits(&ids, &draft);
+        let drops = vec![Edit::EndShadows(1)];
         drops.iter().for_each(|edit| draft.edit(edit).unwrap());
         assert_eq!(commit(&mut catalog, [edits, drops].concat(), draft), 0);
     }

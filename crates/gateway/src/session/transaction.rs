@@ -23,7 +23,7 @@ use super::committed::CommittedWork;
 use super::digest::OutcomeDigest;
 use super::read_basis::{ReadBasis, define_the_same};
 use super::read_set::ReadSet;
-use super::shadow_view::ShadowViews;
+use super::shadow_lease::ShadowViews;
 use super::snapshot::items_behind;
 use crate::Gateway;
 use crate::access::{Principal, Rights};
@@ -31,7 +31,7 @@ use crate::offload::offload;
 
 /// How often a commit is retried because another catalog change came first. So many in a row mean that the catalog is
 /// overloaded.
-const MAX_RACES: usize = 100;
+pub(super) const MAX_RACES: usize = 100;
 /// The longest that definitions wait for a transaction that has lost such a race. It is enough to send the largest
 /// transaction to a healthy log, and short enough that one which is throttled does not keep a view from being dropped.
 const MAX_TURN_WAIT: Duration = Duration::from_secs(5);
@@ -546,7 +546,7 @@ impl Transaction {
     /// The definitions' edits, with the plans of the views that they create.
     async fn planned_change(&mut self) -> Result<CatalogChange> {
         let mut draft = self.catalog.clone();
-        let drop_edits = self.shadow_views.as_ref().map(|it| it.drop_edits(&draft)).unwrap_or_default();
+        let drop_edits = Vec::from_iter(self.shadow_views.as_ref().map(ShadowViews::end));
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
         self.gateway.check_room_for_views(&self.head.catalog, &draft)?;
         // A view that replaces a running one must begin at the very tick at which the other ends.
@@ -557,7 +557,8 @@ impl Transaction {
         let origins = BTreeSet::from_iter(running.map(|view| head.origin(view.id)));
         let sliceable =
             draft.unplanned_views().map(|view| view.id).filter(|&id| !origins.contains(&draft.origin(id))).collect();
-        let plans = self.choose_plans(draft, sliceable).await?;
+        let mut plans = self.choose_plans(draft, sliceable).await?;
+        plans.extend(self.gateway.base_of_rebuild(&self.edits).await);
         Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), drop_edits, plans].concat() })
     }
 

@@ -188,7 +188,8 @@ fn restarted(catalog: &Catalog) -> Result<Catalog> {
         }
         Edit::Connect(Arc::new(connector))
     });
-    let mut edits = detached.chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id)));
+    let shadows = catalog.shadow_leases().map(|(statement, _)| Edit::EndShadows(statement));
+    let mut edits = detached.chain(shadows).chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id)));
     let mut catalog = catalog.clone();
     catalog.restart_builds();
     edits.try_for_each(|edit| catalog.edit(&edit)).map(|()| catalog)

@@ -84,6 +84,7 @@ impl Manifest {
 
         let generation = self.generation + 1;
         let script = Some(script);
+        let position = Position { catalog: position.catalog.without_conditions().into(), ..position };
         let mut next = Self { name: None, generation, position, tables, dedup, script, earlier, retired: Vec::new() };
         // Retire the blobs that this generation no longer uses, and forget those that no kept snapshot needs.
         let current: BTreeSet<&BlobName> = next.base_blobs().collect();

@@ -217,6 +217,13 @@ impl AdmissionControl {
         by_shard.into_grouping_map().max().into_values().min()
     }
 
+    /// How many shards have a replica whose tables are near tick `next`, or that only holds input back for lack of memory.
+    pub(crate) fn shards_at_work(&self, next: TickIndex, now: Instant) -> u32 {
+        let living = self.replicas.values().filter(|it| now - it.last_heard < REPORT_TIMEOUT).map(|it| it.report);
+        let keeps_up = |applied: AppliedTicks| applied.by_tables == 0 || next < applied.by_tables + 2 * MAX_LAG_TICKS;
+        living.filter(|report| report.applied.is_some_and(keeps_up)).map(|report| report.shard).unique().count() as u32
+    }
+
     pub(crate) fn shards(&self) -> usize {
         self.shards
     }

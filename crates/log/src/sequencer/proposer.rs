@@ -191,7 +191,7 @@ impl Proposer {
         self.proposed = true;
         let Ledger { position, compaction, compaction_lease, .. } = &self.ledger;
         if let Some(unfinished) = &self.ledger.unfinished {
-            return Some(self.finish(unfinished));
+            return Some(self.finish(unfinished, now));
         }
         let latest = clock?.max(position.time.next());
         self.last_clock = (latest, now);
@@ -217,6 +217,7 @@ impl Proposer {
             connector_records,
             change: self.choose_change(time, &conflicts),
             throttled,
+            shards_at_work: self.admission.shards_at_work(position.next, now),
             compaction: self.publishable().map_or(compaction, |offer| &offer.compaction).clone(),
             compaction_lease: self.candidate.propose(*compaction_lease, time),
             names_log: position.next > 0 && position.history_id() == 0,
@@ -225,7 +226,7 @@ impl Proposer {
 
     /// The tick that admits the rows of a transaction whose definitions the last tick made. Its time is the next
     /// millisecond whatever the clock says, so that the rows are still in time after an outage of any length.
-    fn finish(&self, unfinished: &Notice) -> TickEntry {
+    fn finish(&self, unfinished: &Notice, now: Instant) -> TickEntry {
         let position = &self.ledger.position;
         TickEntry {
             index: position.next,
@@ -235,6 +236,7 @@ impl Proposer {
             connector_records: Vec::new(),
             change: None,
             throttled: false,
+            shards_at_work: self.admission.shards_at_work(position.next, now),
             compaction: self.ledger.compaction.clone(),
             compaction_lease: self.ledger.compaction_lease,
             names_log: false,

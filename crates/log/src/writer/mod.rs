@@ -55,6 +55,7 @@ struct Shared {
     former_catalogs: FormerCatalogs,
     ticked_at: watch::Receiver<Option<Instant>>,
     throttled_ticks: Arc<AtomicU64>,
+    shards_at_work: Arc<AtomicU64>,
     snapshot_lag_ms: Arc<AtomicU64>,
     head: Head,
     log: Log,
@@ -132,12 +133,23 @@ impl Writer {
             former_catalogs,
             ticked_at: shell.ticked_at.subscribe(),
             throttled_ticks,
+            shards_at_work: shell.shards_at_work.clone(),
             snapshot_lag_ms: shell.snapshot_lag_ms.clone(),
             head,
             log,
             link,
             _shell: spawn(shell.run()),
         }))
+    }
+
+    /// How many shards had a replica that kept up at the last tick, whether or not this node can reach them.
+    pub fn shards_at_work(&self) -> usize {
+        self.0.shards_at_work.load(Ordering::Relaxed) as usize
+    }
+
+    /// The first tick that the log's [base](Log::base) does not include.
+    pub async fn base_tick(&self) -> Result<crate::TickIndex> {
+        Ok(self.0.log.base().await?.position.next)
     }
 
     /// Applies those rows of the batch that are neither late nor early. After `Unavailable` the batch may or may not

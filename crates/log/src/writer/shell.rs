@@ -39,6 +39,7 @@ pub(super) struct WriterShell {
     pub(super) ticked_at: watch::Sender<Option<Instant>>,
     /// Counts the ticks that held back live rows.
     pub(super) throttled_ticks: Arc<AtomicU64>,
+    pub(super) shards_at_work: Arc<AtomicU64>,
     /// The running time from the last snapshot to the latest tick, in milliseconds.
     pub(super) snapshot_lag_ms: Arc<AtomicU64>,
 }
@@ -74,6 +75,7 @@ impl WriterShell {
             former_catalogs,
             ticked_at: watch::Sender::new(None),
             throttled_ticks: Arc::default(),
+            shards_at_work: Arc::default(),
             snapshot_lag_ms: Arc::default(),
         }
     }
@@ -107,6 +109,7 @@ impl WriterShell {
                         self.publish(&position);
                         self.ticked_at.send_replace(Some(Instant::now()));
                     }
+                    self.shards_at_work.store(entry.shards_at_work.into(), Ordering::Relaxed);
                     self.throttled_ticks.fetch_add(entry.throttled.into(), Ordering::Relaxed);
                     self.snapshot_lag_ms.store(entry.compaction.lag(position.running).as_millis() as u64, Ordering::Relaxed);
                     Event::Tick(entry, position)

@@ -126,7 +126,8 @@ fn drop_role(access: &Access, name: &str, cascade: bool) -> Result<AccessEdit> {
 /// The tables and views in these schemas, or in all schemas if none is listed.
 fn items_in<'a>(catalog: &'a Catalog, schemas: &[String]) -> Result<impl Iterator<Item = &'a Item>> {
     let schemas: Vec<&str> = schemas.iter().map(|schema| names::schema_named(catalog, schema)).try_collect()?;
-    let named = catalog.items().filter_map(|item| catalog.get(item.name()));
+    let lasting = catalog.items().filter(|item| item.as_view().is_none_or(|view| !view.is_shadow()));
+    let named = lasting.filter_map(|item| catalog.get(item.name()));
     Ok(named.filter(move |item| schemas.is_empty() || schemas.contains(&deltaflow_catalog::split_name(item.name()).0)))
 }
 

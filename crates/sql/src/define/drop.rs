@@ -48,7 +48,7 @@ pub(super) fn drop_all<'a>(
     // Each view comes after all that it reads, so one pass finds indirect dependents too.
     for view in catalog.items().filter_map(Item::as_view) {
         let Some(needed) = view.dependencies.iter().find(|name| doomed.contains(name.as_str())) else { continue };
-        if doomed.insert(&view.name) && !cascade {
+        if doomed.insert(&view.name) && !cascade && !view.is_shadow() {
             let message = format!("cannot drop {kind} \"{needed}\" because other objects depend on it");
             return Err(Error::new(Code::DependentObjects, message)
                 .with_detail(format!("View \"{}\" depends on \"{needed}\".", view.name))

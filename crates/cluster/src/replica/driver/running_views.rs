@@ -86,7 +86,7 @@ impl RunningViews {
         note: impl FnOnce(CommitTime, TickIndex, &[(TableId, Op, Chunk)]),
     ) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
-        let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
+        let batches = self.lookahead.without_purged_rows(&self.position, batches).await;
         // A purge comes after the batches of its tick, whereas a table is searched for its rows before them.
         let batches = leave_out(change.iter().flat_map(|change| change.purges()).cloned().collect(), batches).await;
         for edit in change.iter().flat_map(|change| &change.edits) {
@@ -104,7 +104,8 @@ impl RunningViews {
         let slices =
             change.iter().flat_map(|change| change.slices(pool)).filter(|_| position.catalog.build(pool) == self.build);
         let slices = Vec::from_iter(slices.copied());
-        let change = change.filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. }, ..]));
+        let change = change
+            .filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. } | Edit::RenewShadows { .. }, ..]));
         if change.is_some() {
             // The list must change before the tick is sent, or a dropped view might become complete at the very time at
             // which another of the same name begins.
