@@ -22,7 +22,7 @@ pub const MONITOR: &str = "monitor";
 pub struct Access {
     roles: BTreeMap<String, Arc<Role>>,
     /// Tokens have an `Arc` of their own, so that changing a grant does not copy thousands of them.
-    tokens: Arc<BTreeMap<Arc<str>, Arc<AccessToken>>>,
+    pub(crate) tokens: Arc<BTreeMap<Arc<str>, Arc<AccessToken>>>,
     /// Whether there was a token before some edit. Releases before 0.4.0 did not record that.
     had_tokens: bool,
 }

@@ -1,15 +1,15 @@
 //! Compares a catalog with the one that superseded it, for those who remember former catalogs.
 
+use std::collections::HashSet;
 use std::sync::Arc;
+
+use deltaflow_tagged::decoded_bytes;
+use serde::Serialize;
 
 use crate::{Catalog, Item};
 
 /// What an entry takes in the maps that a change copies. It was measured with 30,000 views.
 const ENTRY_BYTES: usize = 112;
-/// What a bound query takes for each byte of its text. A long list of numbers was measured to take 9.
-const BYTES_PER_SQL_BYTE: usize = 16;
-/// What a definition takes for each column, which a `*` spares its text.
-const COLUMN_BYTES: usize = 256;
 
 impl Catalog {
     /// Each name that does not belong to the same table or view in the `later` catalog, with the id that it has here.
@@ -21,21 +21,42 @@ impl Catalog {
         lost.map(|(name, &id)| (name.clone(), id)).collect()
     }
 
-    /// An estimate of the memory that this catalog's tables, views and comments do not share with the `later` one.
+    /// An estimate of the memory that this catalog does not share with the `later` one.
     pub fn bytes_not_shared_with(&self, later: &Self) -> usize {
-        let mut bytes = 0;
-        if !Arc::ptr_eq(&self.items, &later.items) {
-            let item_bytes = |(id, item): (&u64, &Item)| match (item, later.items.get(id)) {
-                (Item::Table(table), Some(Item::Table(kept))) if Arc::ptr_eq(table, kept) => 0,
-                (Item::View(view), Some(Item::View(kept))) if Arc::ptr_eq(view, kept) => 0,
-                (Item::Table(table), _) => table.fields.len() * COLUMN_BYTES,
-                (Item::View(view), _) => view.fields.len() * COLUMN_BYTES + view.sql.len() * BYTES_PER_SQL_BYTE,
-            };
-            bytes += self.items.len() * ENTRY_BYTES + self.items.iter().map(item_bytes).sum::<usize>();
-        }
-        if !Arc::ptr_eq(&self.namespace, &later.namespace) {
-            bytes += self.namespace.comments.values().map(|text| ENTRY_BYTES + text.len()).sum::<usize>();
-        }
-        bytes
+        let both = [self, later];
+        [
+            unshared(both.map(|it| &it.items), |items| items.values().filter_map(Item::as_table)),
+            unshared(both.map(|it| &it.items), |items| items.values().filter_map(Item::as_view)),
+            unshared(both.map(|it| &it.choices), |choices| choices.iter()),
+            unshared(both.map(|it| &it.ad_hoc_queries), |queries| queries.values()),
+            unshared(both.map(|it| &it.live_queries), |queries| queries.values()),
+            unshared(both.map(|it| &it.purges), |purges| purges.values()),
+            unshared(both.map(|it| &it.prepared_purges), |purges| purges.iter()),
+            unshared(both.map(|it| &it.connectors), |connectors| connectors.values()),
+            unshared(both.map(|it| &it.indexes), |indexes| indexes.values()),
+            unshared(both.map(|it| &it.access), |access| access.roles().values()),
+            unshared(both.map(|it| &it.access.tokens), |tokens| tokens.values()),
+            unshared_whole(both.map(|it| &it.suspensions)),
+            unshared_whole(both.map(|it| &it.namespace)),
+        ]
+        .iter()
+        .sum()
     }
+}
+
+/// What a collection takes that has been copied, with those of its `entries` that the later one lacks.
+fn unshared<'a, C, T: Serialize + 'a, I: Iterator<Item = &'a Arc<T>>>(
+    [former, later]: [&'a Arc<C>; 2],
+    entries: impl Fn(&'a C) -> I,
+) -> usize {
+    if Arc::ptr_eq(former, later) {
+        return 0;
+    }
+    let kept: HashSet<_> = entries(later).map(Arc::as_ptr).collect();
+    let own_bytes = |entry| if kept.contains(&Arc::as_ptr(entry)) { 0 } else { decoded_bytes(entry) };
+    entries(former).map(|entry| ENTRY_BYTES + own_bytes(entry)).sum()
+}
+
+fn unshared_whole<T: Serialize>([former, later]: [&Arc<T>; 2]) -> usize {
+    if Arc::ptr_eq(former, later) { 0 } else { decoded_bytes(former) }
 }

@@ -29,6 +29,7 @@ pub const LOCAL_NODE: &str = "local";
 pub struct Replicas {
     location: Arc<ReplicaLocation>,
     view_indexes: Arc<ViewIndexes>,
+    local_threads: usize,
 }
 
 enum ReplicaLocation {
@@ -65,7 +66,7 @@ impl Replicas {
             }
         });
         let view_indexes = Arc::new(ViewIndexes::new(replica.feed.store().clone()));
-        Self { location: Arc::new(ReplicaLocation::Local(replica, task)), view_indexes }
+        Self { location: Arc::new(ReplicaLocation::Local(replica, task)), view_indexes, local_threads: threads }
     }
 
     /// Follows whichever replicas the workers of the `pools` form, on the current Tokio runtime. Large views are kept
@@ -73,7 +74,11 @@ impl Replicas {
     pub fn remote(pools: watch::Receiver<Vec<Topology>>, data: &Path, memory_bytes: usize) -> Self {
         let store = RowStore::new(&memory_budget(data, memory_bytes));
         let view_indexes = Arc::new(ViewIndexes::new(store.clone()));
-        Self { location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))), view_indexes }
+        Self {
+            location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))),
+            view_indexes,
+            local_threads: 0,
+        }
     }
 
     /// The store in which this process keeps large sets of rows.
@@ -97,6 +102,17 @@ impl Replicas {
     pub(crate) fn replicas_heard(&self) -> usize {
         let ReplicaLocation::Remote(pools) = &*self.location else { return 1 };
         pools.serving().owners[0].1.heard().len()
+    }
+
+    /// The memory budget in bytes and the number of worker threads, of this process and of those in the serving pool.
+    pub fn process_sizes(&self) -> Vec<(usize, usize)> {
+        let mut sizes = vec![(self.row_store().budget_bytes(), self.local_threads)];
+        if let ReplicaLocation::Remote(pools) = &*self.location {
+            let serving = pools.serving();
+            let topology = serving.topology.borrow();
+            sizes.push((topology.memory_bytes, topology.threads));
+        }
+        sizes
     }
 
     /// How the computation is divided among shards.

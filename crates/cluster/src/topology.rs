@@ -39,6 +39,8 @@ pub struct Topology {
     pub processes_per_replica: usize,
     /// The number of worker threads in each process.
     pub threads: usize,
+    /// The memory budget of each process.
+    pub memory_bytes: usize,
 }
 
 impl Topology {

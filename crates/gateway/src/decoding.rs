@@ -141,11 +141,12 @@ impl Gateway {
 
     /// If rows of this size are large for the process, waits a while until their copies fit beside those of earlier input.
     async fn wait_for_room_to_copy(&self, bytes: usize) -> Option<Reservation> {
-        if !self.replicas.row_store().memory().is_large_input(bytes) {
+        let process = self.replicas.row_store().memory();
+        if !process.is_large_input(bytes) {
             return None;
         }
         let _turn = self.decoding_room.large_turn.lock().await;
-        for _ in (0..WAIT_ROUNDS).take_while(|_| !self.memory.fits(COPIES * bytes)) {
+        for _ in (0..WAIT_ROUNDS).take_while(|_| !process.fits(COPIES * bytes)) {
             tokio::time::sleep(WAIT_ROUND).await;
         }
         let mut copies = self.memory.reservation(MemoryClass::Decoding, None);

@@ -14,6 +14,7 @@ use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 use crate::access::accounts::Authenticator;
 use crate::arriving_bodies::ArrivingBodies;
 use crate::decoding::DecodingRoom;
+use crate::definition_memory::DefinitionWeights;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
 use crate::monitoring::ClusterMonitor;
@@ -38,6 +39,7 @@ pub struct Parts {
     pub(crate) memory: MemoryTree,
     pub(crate) decoding_room: DecodingRoom,
     pub(crate) arriving_bodies: ArrivingBodies,
+    pub(crate) definition_weights: parking_lot::Mutex<DefinitionWeights>,
     pub(crate) long_heads: LongHeads,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
@@ -146,6 +148,7 @@ impl Gateway {
         Self(Arc::new(Parts {
             writer,
             decoding_room: DecodingRoom::within(&memory),
+            definition_weights: DefinitionWeights::new(&memory).into(),
             long_heads: LongHeads::within(&memory),
             memory,
             replicas,

@@ -16,6 +16,7 @@ mod backfills;
 mod budget;
 mod connection_memory;
 mod decoding;
+mod definition_memory;
 mod explain;
 mod follow;
 mod gateway;

@@ -64,6 +64,7 @@ impl Replanner {
             false => conclusion(gateway, &head).unwrap_or_default(),
         };
         let Some(first) = edits.first() else { return Ok(()) };
+        gateway.check_memory_for(&head.catalog, &edits).await?;
         let step = match first {
             Edit::BeginReplan(views) => {
                 let names = views.iter().filter_map(|&view| Some(head.catalog.view(view)?.name.as_str()));

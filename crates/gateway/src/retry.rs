@@ -68,6 +68,7 @@ impl Gateway {
             edits
         };
         edits.extend(offload(move || contain(choose)).await.map_err(|reason| Error::new(Code::TooComplex, reason))?);
+        self.check_memory_for(before, &edits).await?;
         if self.writer.change_catalog(CatalogChange { version: before.version(), edits }).await?.is_some() {
             tracing::info!("trying again the views that were suspended because their node kept dying");
         }

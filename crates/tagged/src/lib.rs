@@ -84,6 +84,15 @@ pub fn visit_tags<T: Serialize + ?Sized>(value: &T, mut visit: impl FnMut(Tag<'s
     TaggedWriter::run(Vec::new(), value, Some(&mut visit));
 }
 
+/// Estimates what one decoded copy of `value` takes in memory, from its fields and variants and the length of the rest.
+pub fn decoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    /// What a field or a variant of a bound query was measured to take on average, besides its encoding.
+    const TAG_BYTES: usize = 24;
+    let mut tags = 0;
+    let encoded_bytes = TaggedWriter::run(Vec::new(), value, Some(&mut |_| tags += 1)).len();
+    encoded_bytes + tags * TAG_BYTES
+}
+
 /// Decodes a value that takes up all of `bytes`. A variant that is not known is always an error.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8], unknown_fields: UnknownFields) -> Result<T, TaggedError> {
     TaggedReader::run(bytes, unknown_fields)

@@ -202,7 +202,7 @@ fn spill_oldest_updates(views: &[Arc<ViewFeed>]) {
     let Some(any) = views.first() else { return };
     let mut updates = Vec::from_iter(views.iter().flat_map(|view| view.spillable_updates()));
     updates.sort_unstable_by_key(|&(time, _)| Reverse(time));
-    let memory = any.store.memory().tree();
+    let memory = any.store.memory();
     let share_bytes = any.store.budget_bytes() / UPDATE_BUDGET_FRACTION;
     // A full process keeps only what subscribers who keep up have yet to read.
     let share_bytes = if memory.fits(2 * share_bytes) { share_bytes } else { share_bytes / 8 };

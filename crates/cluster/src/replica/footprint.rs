@@ -13,6 +13,10 @@ pub(super) struct Footprint {
 }
 
 impl Footprint {
+    pub(super) fn all_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().chain(&self.sources).copied()
+    }
+
     /// Computes the footprint of each view. Nodes have the ids that they get after sharding, as in the workers'
     /// statistics.
     pub(super) fn of(views: &[(ViewId, ViewPlan)], graph: &Graph, place: Place) -> Vec<(ViewId, Self)> {

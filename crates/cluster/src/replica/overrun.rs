@@ -52,14 +52,15 @@ impl OverrunThrottle {
     }
 }
 
-/// How near a process is to its limit. It is zero until input should be slowed, and one at the limit.
-pub(super) fn pressure(MemoryUse { budget_bytes, resident_bytes, .. }: MemoryUse) -> f64 {
+/// How near a process is to its limit, without the `program_bytes` of its own file, which the system can drop.
+/// It is zero until input should be slowed, and one at the limit.
+pub(super) fn pressure(MemoryUse { budget_bytes, resident_bytes, .. }: MemoryUse, program_bytes: u64) -> f64 {
     if budget_bytes < LEAST_BUDGET_BYTES as u64 {
         return 0.0;
     }
     let slowing_bytes = SLOWING_BYTES.clamp(budget_bytes / 20, budget_bytes / 8);
     let slowed_from_bytes = budget_bytes.saturating_add(budget_bytes / 10) - slowing_bytes;
-    resident_bytes.saturating_sub(slowed_from_bytes) as f64 / slowing_bytes as f64
+    resident_bytes.saturating_sub(program_bytes).saturating_sub(slowed_from_bytes) as f64 / slowing_bytes as f64
 }
 
 #[cfg(test)]
@@ -90,11 +91,10 @@ mod tests {
     #[test]
     fn input_is_not_slowed_while_the_process_has_room_for_a_burst() {
         let at = |budget_mib: u64, resident_mib: u64| {
-            pressure(MemoryUse {
-                budget_bytes: budget_mib << 20,
-                resident_bytes: resident_mib << 20,
-                unspillable_bytes: 0,
-            })
+            pressure(
+                MemoryUse { budget_bytes: budget_mib << 20, resident_bytes: resident_mib << 20, unspillable_bytes: 0 },
+                0,
+            )
         };
         assert_eq!([at(640, 640), at(640, 672), at(640, 704), at(4_000, 4_200)], [0.0, 0.5, 1.0, 0.0]);
     }

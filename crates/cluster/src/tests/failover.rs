@@ -77,6 +77,7 @@ impl Cluster {
             draining: 0,
             processes_per_replica,
             threads: 2,
+            memory_bytes: MEMORY_BYTES,
         });
         let mut cluster = Self {
             topology,

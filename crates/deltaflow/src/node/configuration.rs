@@ -192,6 +192,7 @@ fn topology(config: &ClusterConfig, pool: &WorkerPool, layout: &ClusterLayout, c
         draining: pool.draining.unwrap_or(0),
         processes_per_replica: pool.processes_per_replica(),
         threads: pool.threads.unwrap_or_else(default_workers),
+        memory_bytes: crate::serve::memory_bytes(pool.memory),
     }
 }
 

@@ -191,7 +191,11 @@ impl Gateway {
         let plans = offload_untrusted(move || contain(|| choose_plans(&mut draft, &measured))).await;
         let plans =
             plans.map_err(|why| Error::new(Code::TooComplex, format!("the query could not be planned: {why}")))?;
-        let edits = [addition].into_iter().chain(plans).chain(backfill).collect();
+        let edits = Vec::from_iter([addition].into_iter().chain(plans).chain(backfill));
+        // Other live queries end by themselves, so the client may try again.
+        self.check_memory_for(&head.catalog, &edits)
+            .await
+            .map_err(|error| Error { code: Code::Overloaded, ..error })?;
         self.writer.change_catalog(CatalogChange { version, edits }).await.map(drop)
     }
 

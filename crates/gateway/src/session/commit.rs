@@ -157,6 +157,10 @@ impl SqlSession {
             let plans = self.transaction.choose_plans(draft, sliceable).await?;
             let held = self.transaction.shadow_views.get_or_insert_with(|| ShadowViews::hold(&self.gateway.writer));
             let edits = [vec![held.begin(views)], edits, plans].concat();
+            // Without shadow views, readers wait for the backfill, but no view is held twice.
+            if self.gateway.check_memory_for(&self.transaction.head().catalog, &edits).await.is_err() {
+                break;
+            }
             if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
                 match self.interruptible(self.gateway.catch_up_shadows(&awaited, &self.activity)).await {
                     Ok(true) => break,

@@ -560,7 +560,9 @@ impl Transaction {
             draft.unplanned_views().map(|view| view.id).filter(|&id| !origins.contains(&draft.origin(id))).collect();
         let mut plans = self.choose_plans(draft, sliceable).await?;
         plans.extend(self.gateway.base_of_rebuild(&self.edits).await);
-        Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), drop_edits, plans].concat() })
+        let edits = [self.edits.clone(), drop_edits, plans].concat();
+        self.gateway.check_memory_for(&self.head.catalog, &edits).await?;
+        Ok(CatalogChange { version: self.catalog.version(), edits })
     }
 
     /// Returns the edits that record the plans of the new views in `draft`. Those of them that are `sliceable` and read

@@ -70,6 +70,8 @@ pub struct MemoryBudget {
     pub(crate) key_tables: TableAccounts,
     /// The resident size of the process when the eviction thread last looked.
     resident_bytes: AtomicUsize,
+    /// The part of that which is the program's own file.
+    program_bytes: AtomicUsize,
     /// When large input was last expected, and the most of it that has been under way at once since it began to come.
     large_input: Mutex<Option<(Instant, usize)>>,
     /// Counts the pages that have joined `evictable`.
@@ -119,6 +121,7 @@ impl MemoryBudget {
             open_reads: AtomicUsize::new(0),
             key_tables: TableAccounts::default(),
             resident_bytes: AtomicUsize::new(0),
+            program_bytes: AtomicUsize::new(0),
             large_input: Mutex::default(),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
@@ -178,6 +181,16 @@ impl MemoryBudget {
     /// The resident size of the whole process a moment ago, if it is being [watched](Self::watch_process).
     pub fn resident_bytes(&self) -> usize {
         self.resident_bytes.load(Relaxed)
+    }
+
+    /// The part of the resident size that is the program's own file. The system can drop that, so no client is refused for it.
+    pub fn program_bytes(&self) -> usize {
+        self.program_bytes.load(Relaxed)
+    }
+
+    /// Whether the process, with the program's own file, is expected to stay within its budget if it takes `bytes` more.
+    pub fn fits(&self, bytes: usize) -> bool {
+        self.tree.fits(bytes.saturating_add(self.program_bytes()))
     }
 
     /// Whether an input of this size needs [room](Self::expect_input) to be made for it.
@@ -335,11 +348,13 @@ impl MemoryBudget {
         let budget = self.budget_bytes;
         let used = self.used_bytes();
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
-        let resident = resident_bytes().unwrap_or(2 * used);
+        let (resident, program) = resident_and_program_bytes().unwrap_or((2 * used, 0));
         let sample = MemorySample { budget, resident, earlier_overrun: *overrun, used, pinned };
         *overrun = sample.remembered_overrun();
         self.resident_bytes.store(sample.resident, Relaxed);
-        self.tree.note_measurement(resident.saturating_sub(self.reclaimable_bytes()), self.unspillable_bytes());
+        self.program_bytes.store(program, Relaxed);
+        self.tree
+            .note_measurement(resident.saturating_sub(program + self.reclaimable_bytes()), self.unspillable_bytes());
         *last_burst =
             sample.is_in_burst().then(Instant::now).or(last_burst.filter(|at| at.elapsed() < BURST_REMEMBERED));
         let share = sample.next_share(self.share_bytes.load(Relaxed), last_burst.is_some());
@@ -511,10 +526,10 @@ impl Drop for OpenRead {
 }
 
 /// Of this process, where the system says.
-fn resident_bytes() -> Option<usize> {
+fn resident_and_program_bytes() -> Option<(usize, usize)> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes: usize = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()?;
-    Some(kibibytes << 10)
+    let bytes = |name| Some(status.split_once(name)?.1.split_whitespace().next()?.parse::<usize>().ok()? << 10);
+    Some((bytes("VmRSS:")?, bytes("RssFile:").unwrap_or(0)))
 }
 
 /// If no thread can be had, the budget is still kept, by those who need the room.

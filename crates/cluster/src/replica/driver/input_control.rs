@@ -31,8 +31,8 @@ pub(super) struct InputControl {
     loaded_at: HashMap<TableId, CommitTime>,
     /// Whether another process of the replica was short of memory at the last periodic check.
     is_member_short: bool,
-    /// The highest pressure that another process was under then.
-    member_pressure: f64,
+    /// What each of the other processes used then.
+    members: Vec<MemoryUse>,
     overrun_throttle: OverrunThrottle,
 }
 
@@ -43,7 +43,7 @@ impl InputControl {
             overload: OverloadWatch::default(),
             loaded_at: HashMap::new(),
             is_member_short: false,
-            member_pressure: 0.0,
+            members: Vec::new(),
             overrun_throttle: OverrunThrottle::default(),
         }
     }
@@ -72,7 +72,7 @@ impl InputControl {
     /// Records the memory that the replica's other processes use.
     pub(super) fn note_members(&mut self, members: impl Iterator<Item = MemoryUse> + Clone) {
         self.is_member_short = members.clone().any(|memory| shortage(memory).is_some());
-        self.member_pressure = members.map(pressure).fold(0.0, f64::max);
+        self.members = members.collect();
     }
 
     /// Decides whether the engine has room for another tick, and which tick counts as done. The log has reached `head`.
@@ -120,7 +120,9 @@ impl InputControl {
 
     /// Reports the `applied` ticks to the sequencers, or fewer if memory is short.
     pub(super) fn report(&mut self, now: Duration, applied: AppliedTicks, host: &Host, progress: &Progress) {
-        let pressure = pressure(host.memory_use()).max(self.member_pressure);
+        let processes = self.members.iter().copied().chain([host.memory_use()]);
+        let pressure =
+            processes.map(|process| pressure(process, host.memory.program_bytes() as u64)).fold(0.0, f64::max);
         let is_overrun = self.overrun_throttle.review(now, pressure);
         if !host.is_serving() {
             progress.stand_by();

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the planner, the footprints and the engine all stand at `position`, except while a tick is being applied.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use deltaflow_catalog::{Build, Edit};
@@ -120,13 +120,17 @@ impl RunningViews {
         if change.is_none() {
             return self.publisher.feed.list(self.position.time, None);
         }
+        let was_all_installed = self.deferred.is_none() && !self.planner.has_backfills();
         let mut planner = std::mem::take(&mut self.planner);
         let mut lookahead = std::mem::take(&mut self.lookahead);
         let position = self.position.clone();
         let follow = move || (lookahead.follow(Arc::make_mut(&mut planner), &position), planner, lookahead);
-        let ((migration, held), planner, lookahead) = blocking(follow).await;
+        let ((mut migration, held), planner, lookahead) = blocking(follow).await;
         self.planner = planner;
         self.lookahead = lookahead;
+        if was_all_installed && held.nodes.is_empty() && held.sliced.is_empty() {
+            self.drop_before_installing(&mut migration);
+        }
         self.migrate(migration, Some(held));
         self.note_backfilling_views();
     }
@@ -152,14 +156,39 @@ impl RunningViews {
 
     pub(super) fn migrate(&mut self, mut migration: Migration, held: Option<HeldNodes>) {
         migration.views.retain(|&(view, _)| !is_deferred(self.deferred.as_ref(), view));
-        for view in &migration.dropped_views {
+        self.forget(&migration.dropped_views);
+        self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
+        let commands = self.publisher.migrate(migration, Install { held, ..Install::default() });
+        commands.into_iter().for_each(|command| self.process.send(command));
+    }
+
+    /// Drops those views of a renewed table whose nodes the `migration` has no use for, and takes them out of it. Otherwise a
+    /// `TRUNCATE` or a `PURGE` would need the memory for two of each view.
+    fn drop_before_installing(&mut self, migration: &mut Migration) {
+        if migration.tables.is_empty() || migration.dropped_views.is_empty() {
+            return;
+        }
+        let backfilling = self.planner.backfilling();
+        let new = [&*migration, &backfilling].map(|it| Footprint::of(&it.views, &it.graph, self.host.place));
+        let needed = new.iter().flatten().flat_map(|(_, footprint)| footprint.all_nodes());
+        let indexes = migration.indexes.iter().flat_map(|indexes| indexes.values().copied());
+        let mut needed: HashSet<_> = needed.chain(migration.graph.reachable(indexes)).collect();
+        // One view stays for each node that is needed, so that the node keeps its state.
+        let mut is_spare = |old: &Footprint| old.all_nodes().filter(|node| needed.remove(node)).count() == 0;
+        let spare = migration.dropped_views.extract_if(.., |view| self.footprints.get(view).is_some_and(&mut is_spare));
+        let spare = Vec::from_iter(spare);
+        self.forget(&spare);
+        let [_, drop] =
+            self.publisher.migrate(Migration { dropped_views: spare, ..Migration::default() }, Install::default());
+        self.process.send(drop);
+    }
+
+    fn forget(&mut self, dropped_views: &[ViewId]) {
+        for view in dropped_views {
             self.footprints.remove(view);
             let reason = "the query was stopped: it went over its budget or was cancelled, or what it reads was dropped or purged";
             self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
         }
-        self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
-        let commands = self.publisher.migrate(migration, Install { held, ..Install::default() });
-        commands.into_iter().for_each(|command| self.process.send(command));
     }
 
     pub(super) fn begin_checkpoint(&mut self, fallback: CommitTime) -> Position {
