@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Result, Table, TableId, ViewId};
+use deltaflow_model::{CommitTime, Result, Table, TableId, ViewId};
 
 use crate::replan::with_new_ids;
 use crate::{Catalog, Item, Purge, PurgeMethod, View};
@@ -181,6 +181,12 @@ impl Catalog {
         self.purges_since(earlier).filter(|purge| purge.method() == PurgeMethod::Rebuild)
     }
 
+    /// The purges that have retracted rows at `time` or later, without their conditions.
+    pub fn retractions_since(&self, time: CommitTime) -> impl Iterator<Item = Arc<Purge>> {
+        let is_wanted = move |it: &&Arc<Purge>| it.method() == PurgeMethod::Retract && it.table.purged_at >= time;
+        self.purges.values().filter(is_wanted).map(|purge| Arc::new(purge.erased()))
+    }
+
     /// Whether rows may ever have been purged from this log, or from one that it was restored from.
     pub fn may_have_purged(&self) -> bool {
         self.restarts + self.online_purges > 0
@@ -209,6 +215,8 @@ impl Catalog {
         } else {
             self.online_purges += 1;
         }
-        Arc::make_mut(&mut self.purges).insert(self.restarts + self.online_purges, purge.clone());
+        let mut record = Purge::clone(purge);
+        Arc::make_mut(&mut record.table).purged_at = CommitTime::END;
+        Arc::make_mut(&mut self.purges).insert(self.restarts + self.online_purges, Arc::new(record));
     }
 }

@@ -245,6 +245,11 @@ impl Catalog {
             Arc::make_mut(&mut table).purged_at = time;
             Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table));
         }
+        if self.purges.values().next_back().is_some_and(|purge| purge.table.purged_at == CommitTime::END)
+            && let Some(purge) = Arc::make_mut(&mut self.purges).values_mut().next_back()
+        {
+            Arc::make_mut(&mut Arc::make_mut(purge).table).purged_at = time;
+        }
         let created = Vec::from_iter(self.archives().filter(|(_, archive)| archive.since == CommitTime::END));
         let dated = |(connector, archive): (&Arc<Connector>, &Archive)| {
             let flow = Flow::Archive(Archive { since: time, ..archive.clone() });

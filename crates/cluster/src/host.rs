@@ -102,6 +102,15 @@ impl Host {
         }
     }
 
+    /// Once rows have been purged from the log, has the node erase whatever its files no longer need.
+    pub(crate) async fn keep_erasing(self) -> Error {
+        while !self.log.has_purged().await.unwrap_or(false) {
+            tokio::time::sleep(CHECKPOINT_EVERY).await;
+        }
+        self.folder.erasure.is_wanted.store(true, std::sync::atomic::Ordering::SeqCst);
+        keep_erasing_scratch(self.memory).await
+    }
+
     /// The shape of a replica that has this one process, and is about to start.
     pub(crate) fn shape(&self, threads: usize) -> Shape {
         let crash_record = CrashRecord::open(&self.crash_record, SystemClock.now().unwrap_or_default())
@@ -131,6 +140,16 @@ impl Host {
             resident_bytes: self.memory.resident_bytes() as u64,
             unspillable_bytes: self.memory.unspillable_bytes() as u64,
         }
+    }
+}
+
+/// Keeps erasing what the scratch files of a process no longer need, which may be rows that have been purged.
+pub(crate) async fn keep_erasing_scratch(memory: Arc<MemoryBudget>) -> Error {
+    const ERASE_EVERY: Duration = Duration::from_secs(30);
+    loop {
+        tokio::time::sleep(ERASE_EVERY).await;
+        let memory = memory.clone();
+        blocking(move || memory.erase_unused_blocks()).await;
     }
 }
 

@@ -12,7 +12,7 @@ use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
 use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};
-use crate::host::memory_budget;
+use crate::host::{keep_erasing_scratch, memory_budget};
 use crate::lookup::{ProbeOutcome, TableProbe, ViewIndexes, answer_probe};
 use crate::pools::PoolMirrors;
 use crate::replica::{Replica, Restored, restore, superseded};
@@ -29,6 +29,7 @@ pub const LOCAL_NODE: &str = "local";
 pub struct Replicas {
     location: Arc<ReplicaLocation>,
     view_indexes: Arc<ViewIndexes>,
+    _eraser: Arc<BackgroundTask>,
 }
 
 enum ReplicaLocation {
@@ -43,6 +44,7 @@ impl Replicas {
         let health = SharedHealth::default();
         let (replica, mut runner) = Replica::new(&host, health.clone());
         let replica_feed = replica.feed.clone();
+        let _eraser = Arc::new(BackgroundTask::spawn(host.clone().keep_erasing()));
         let task = BackgroundTask::spawn(async move {
             if threads == 0 {
                 return std::future::pending().await;
@@ -65,15 +67,17 @@ impl Replicas {
             }
         });
         let view_indexes = Arc::new(ViewIndexes::new(replica.feed.store().clone()));
-        Self { location: Arc::new(ReplicaLocation::Local(replica, task)), view_indexes }
+        Self { location: Arc::new(ReplicaLocation::Local(replica, task)), view_indexes, _eraser }
     }
 
     /// Follows whichever replicas the workers of the `pools` form, on the current Tokio runtime. Large views are kept
     /// under `data`, so that the process can stay within `memory_bytes`.
     pub fn remote(pools: watch::Receiver<Vec<Topology>>, data: &Path, memory_bytes: usize) -> Self {
-        let store = RowStore::new(&memory_budget(data, memory_bytes));
+        let memory = memory_budget(data, memory_bytes);
+        let store = RowStore::new(&memory);
+        let _eraser = Arc::new(BackgroundTask::spawn(keep_erasing_scratch(memory)));
         let view_indexes = Arc::new(ViewIndexes::new(store.clone()));
-        Self { location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))), view_indexes }
+        Self { location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))), view_indexes, _eraser }
     }
 
     /// The store in which this process keeps large sets of rows.

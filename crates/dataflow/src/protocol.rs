@@ -37,6 +37,8 @@ pub enum Command<Batches = Vec<(TableId, Op, Chunk)>, Installed = Install> {
     Backfill(Vec<Slice>),
     /// Has the next tick retract a purge's rows before it applies its batches. If the purge revises its table, this
     /// instead says which rows that revision leaves out, whenever it is started.
+    ///
+    /// One that [is erased](Purge::is_erased) has been applied before, and only its rows may still be in the restored state.
     Purge(Arc<Purge>),
     /// Removes tables and views, and frees whatever only they used.
     Drop {

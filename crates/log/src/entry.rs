@@ -105,6 +105,8 @@ pub(crate) struct CompactionState {
     pub oldest: TickIndex,
     /// The running time that the last snapshot has reached. Releases before 0.3.0 did not record it.
     pub running: Option<Duration>,
+    /// Whether rows may have been purged before the last snapshot.
+    pub has_purged: bool,
 }
 
 impl CompactionState {

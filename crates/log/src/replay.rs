@@ -13,6 +13,11 @@ use crate::{Base, Log, LogReader, Position, Progress, SequencerLink, TickIndex, 
 const HEADERS_AT_ONCE: usize = 16;
 
 impl Log {
+    /// Whether rows may have been purged before the last snapshot. This reads only the last tick.
+    pub async fn has_purged(&self) -> Result<bool> {
+        Ok(self.compaction().await?.has_purged)
+    }
+
     /// The purges that rebuild the workers between the positions `from` and `to`, each with its tick. Only those ticks still
     /// have their conditions.
     pub async fn rebuilding_purges(&self, from: &Position, to: &Position) -> Result<Vec<(TickIndex, Arc<Purge>)>> {

@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 
 use super::PartId;
 use super::disk_watch::DiskWatch;
+use super::erasure::FolderErasure;
 use super::manifest::{CheckpointManifest, MANIFEST};
 use crate::threads::blocking;
 
@@ -41,6 +42,7 @@ pub(super) struct OpenPart {
     pub(super) manifest: Bytes,
     pub(super) extents: Vec<(Arc<PageFile>, Extent)>,
     _leases: Vec<Arc<Lease>>,
+    _reader: Arc<()>,
     disk: DiskWatch,
 }
 
@@ -51,6 +53,7 @@ pub(crate) struct CheckpointFolder {
     writer: Mutex<()>,
     pub(super) leases: Leases,
     pub(crate) disk: DiskWatch,
+    pub(crate) erasure: FolderErasure,
 }
 
 /// A data file being written.
@@ -66,7 +69,13 @@ pub(super) struct DataFile {
 
 impl CheckpointFolder {
     pub(crate) fn new(path: PathBuf) -> Arc<Self> {
-        Arc::new(Self { path, writer: Mutex::new(()), leases: Leases::default(), disk: DiskWatch::default() })
+        Arc::new(Self {
+            path,
+            writer: Mutex::new(()),
+            leases: Leases::default(),
+            disk: DiskWatch::default(),
+            erasure: FolderErasure::default(),
+        })
     }
 
     /// Lists the parts whose manifests are in the folder, without checking that they can be read.
@@ -86,6 +95,7 @@ impl CheckpointFolder {
 
     /// Streams what loading `part` needs: its manifest, and its pieces without the bodies of their pages.
     pub(super) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<PieceStream> {
+        self.erasure.note_loading();
         let folder = self.clone();
         let part = blocking(move || folder.open(part)).await?;
         Ok(part.stream(|extents, at| {
@@ -100,6 +110,7 @@ impl CheckpointFolder {
 
     /// Opens the files of `part`. It fails if one of them is missing or too short.
     pub(super) fn open(&self, part: PartId) -> io::Result<OpenPart> {
+        let _reader = self.erasure.readers.clone();
         let (sealed, manifest) = self.manifest(part)?;
         let mut ends = HashMap::<FileId, u64>::new();
         for extent in manifest.extents() {
@@ -121,6 +132,7 @@ impl CheckpointFolder {
         let page_extents = manifest.extents().filter(|extent| extent.body_bytes > 0);
         Ok(OpenPart {
             manifest: sealed,
+            _reader,
             extents: manifest.extents().map(|&extent| (files[&extent.file].clone(), extent)).collect(),
             _leases: page_extents.map(|&extent| self.leases.grant(&files[&extent.file], extent)).collect(),
             disk: self.disk.clone(),

@@ -11,6 +11,7 @@
 
 mod choice;
 mod disk_watch;
+mod erasure;
 mod folder;
 mod load;
 pub(crate) mod manifest;

@@ -82,7 +82,11 @@ impl CheckpointLedger {
             };
             *self = Self { is_partial: id.is_partial(), older_file_names, older_leases, ..new };
         });
-        folder.sweep(&self.file_names.iter().chain(&self.older_file_names).collect());
+        let kept = self.file_names.iter().chain(&self.older_file_names).collect();
+        folder.sweep(&kept);
+        if saved.is_ok() {
+            folder.erase_if_due(&kept);
+        }
         saved
     }
 

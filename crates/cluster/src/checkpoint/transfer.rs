@@ -36,6 +36,7 @@ pub(crate) struct Download {
 impl CheckpointFolder {
     /// The extents of every part in the folder, other than those in files that are gone.
     pub(crate) async fn held_extents(self: &Arc<Self>) -> Vec<Extent> {
+        self.erasure.note_loading();
         let folder = self.clone();
         blocking(move || {
             let files = folder.data_file_bytes();

@@ -20,6 +20,7 @@ mod service;
 mod shortcut;
 mod slot_assignment;
 mod slots;
+mod spare;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -179,6 +180,8 @@ impl WorkerNode {
         tokio::select! {
             () = deltaflow_wire::serve::<WorkerProtocol, _, _>(control, own_id, handle) => unreachable!("serving never ends"),
             error = self.slot_assignment.take_part(&*self) => error,
+            error = self.host.clone().keep_erasing() => error,
+            error = self.clone().keep_clearing_while_spare() => error,
         }
     }
 

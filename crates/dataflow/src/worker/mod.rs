@@ -5,6 +5,7 @@
 mod clock;
 mod combiner;
 mod costs;
+mod erasure;
 mod failures;
 mod imports;
 mod indexes;
@@ -132,6 +133,7 @@ impl<'a> Worker<'a> {
         let running = &mut self.running;
         self.context.publish(stats::gather(running, &self.backfills, &self.views, uptime));
         running.nodes.values().for_each(InstalledNode::tidy);
+        self.tables.purges.erasure.advance(running);
         running.scheduler.wake_all();
         failures::report(running, &self.tables, &self.indexes, &self.views, &self.backfills.wanted);
         let nodes = running.nodes.values().map(|node| &node.running);

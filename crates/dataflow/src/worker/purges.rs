@@ -10,6 +10,7 @@ use deltaflow_catalog::{Purge, PurgeMethod};
 use deltaflow_ir::{Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime};
 
+use super::erasure::PendingErasure;
 use super::running::RunningGraph;
 use super::snapshots::ContentReader;
 use super::tables::table_of;
@@ -23,11 +24,13 @@ pub(super) struct WorkerPurges {
     pub(super) due: Option<Arc<Purge>>,
     /// The purges that revise their tables, by the node of the revision.
     revising: BTreeMap<NodeId, Arc<Purge>>,
+    pub(super) erasure: PendingErasure,
 }
 
 impl WorkerPurges {
     pub(super) fn note(&mut self, purge: Arc<Purge>) {
         match purge.method() {
+            PurgeMethod::Retract if purge.is_erased() => _ = self.erasure.tables.insert(purge.table.id),
             PurgeMethod::Retract => assert!(self.due.replace(purge).is_none(), "a tick has at most one purge"),
             PurgeMethod::Revise => _ = self.revising.insert(Node::Table((*purge.table).clone()).id(), purge),
             PurgeMethod::Rebuild => {}

@@ -97,6 +97,7 @@ impl WorkerTables {
         if let Some(purge) = self.purges.due.take()
             && let Some(&(node, _)) = self.latest.get(&purge.table.id)
         {
+            self.purges.erasure.tables.insert(purge.table.id);
             let sent = rows.remove(&purge.table.id);
             purges::retract(running, node, purge, time, sent);
         }

@@ -113,6 +113,7 @@ impl Manifest {
             generation: self.generation,
             manifest: self.name.clone(),
             oldest: self.oldest().next,
+            has_purged: self.position.catalog.may_have_purged(),
             running,
         }
     }

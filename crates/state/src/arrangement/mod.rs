@@ -221,6 +221,17 @@ impl Arrangement {
         }
     }
 
+    /// Starts whatever it takes for later images to lack the rows that have been retracted or replaced. No image may have
+    /// been asked for after `now`. Returns false if that has to wait, and must be asked for again.
+    pub fn erase_undone_rows(&self, now: CommitTime) -> bool {
+        self.write_postponed();
+        match self.writer() {
+            LayoutWriter::Runs(runs) => return runs.erase_undone_rows(),
+            LayoutWriter::Table(writer) => writer.table().forget_images_through(now),
+        }
+        true
+    }
+
     /// The writer of an arrangement that is known not to be a key table.
     pub(crate) fn in_runs(&self) -> &RunWriter {
         self.runs().expect("the arrangement is kept in runs")

@@ -5,11 +5,10 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use deltaflow_model::work::{self, Work, WorkAccount};
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, DiskSpace};
 
 use super::cache::{Cache, TouchedRows};
 use super::deferred::DeferredChanges;
-use crate::PIECE_WEIGHT;
 use crate::cache_limit::CacheLimit;
 use crate::format::rank::ranks;
 use crate::format::{Sorted, StateFormat};
@@ -23,6 +22,7 @@ use crate::snapshot::Snapshot;
 use crate::tick_gaps::TickGaps;
 use crate::trace::merge_thread::BackgroundJob;
 use crate::trace::{RunReader, Trace, waste};
+use crate::{PIECE_BYTES, PIECE_WEIGHT};
 
 /// Clones refer to the same runs.
 #[derive(Clone)]
@@ -260,6 +260,17 @@ impl RunWriter {
         {
             while trace.exert() {}
         }
+    }
+
+    pub(super) fn erase_undone_rows(&self) -> bool {
+        // A large merge keeps its input until it ends, and a checkpoint then writes its output.
+        let bytes = self.size().bytes as u64;
+        let lacks_room = |space: DiskSpace| space.free_bytes < 2 * bytes + space.reserve_bytes();
+        if bytes > PIECE_BYTES as u64 && self.memory.disk_space().is_some_and(lacks_room) {
+            return false;
+        }
+        self.write_back();
+        self.writer.borrow_mut().trace.settle()
     }
 
     #[cfg(test)]

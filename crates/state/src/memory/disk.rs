@@ -203,7 +203,22 @@ impl SpillDisk {
         }
         let empty_files = self.cleanup.lock().take_empty_files();
         drop(empty_files);
-        let mut unused = self.cleanup.lock().take_surplus();
+        let unused = self.cleanup.lock().take_surplus();
+        Self::punch_out(unused);
+    }
+
+    /// Gives back all the blocks of pages that are gone, so that the files no longer hold their rows.
+    pub(crate) fn erase_unused(&self) {
+        let mut cleanup = self.cleanup.lock();
+        let of_size = |(size, places): (u64, Vec<(Weak<File>, u64)>)| {
+            places.into_iter().filter_map(move |(file, start)| Some((file.upgrade()?, start..start + size)))
+        };
+        let unused = std::mem::take(&mut cleanup.unused).into_iter().flat_map(of_size).collect();
+        drop(cleanup);
+        Self::punch_out(unused);
+    }
+
+    fn punch_out(mut unused: Vec<(Arc<File>, Range<u64>)>) {
         unused.sort_by_key(|(file, blocks)| (Arc::as_ptr(file), blocks.start));
         let holes = unused.into_iter().coalesce(|this, next| {
             let adjoins = Arc::ptr_eq(&this.0, &next.0) && this.1.end == next.1.start;

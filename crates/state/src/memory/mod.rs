@@ -216,6 +216,11 @@ impl MemoryBudget {
         spilled.read(&self.disk)
     }
 
+    /// Erases from the scratch files whatever is no longer needed. It blocks.
+    pub fn erase_unused_blocks(&self) {
+        self.disk.erase_unused();
+    }
+
     /// The space on the disk that takes what is spilled, where the system says.
     pub fn disk_space(&self) -> Option<DiskSpace> {
         self.disk.space()

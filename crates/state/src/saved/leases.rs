@@ -49,6 +49,11 @@ impl Leases {
         drop(deleted);
     }
 
+    /// The stretches of a `file` that are leased, or may be again.
+    pub fn stretches(&self, file: FileId) -> Vec<Range<u64>> {
+        self.0.lock().get(&file).iter().flat_map(|it| &it.stretches).map(|(&start, &(end, _))| start..end).collect()
+    }
+
     /// Gives back the blocks that are under no lease.
     pub fn reclaim(&self) {
         let holes: Vec<_> =

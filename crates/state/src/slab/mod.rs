@@ -59,6 +59,8 @@ pub(crate) struct Slabs {
     merges: Vec<SlabMerge>,
     /// The runs that were not worth coding by themselves.
     examined: Vec<Weak<Run>>,
+    /// For how many more rounds of merges a slab is merged whole if it has any retraction.
+    eager_rounds: usize,
 }
 
 /// The input of a merge that is in progress, and that merge.
@@ -69,7 +71,7 @@ impl Slabs {
     pub(crate) fn of(format: &StateFormat) -> Option<Self> {
         // A unique key's runs must stay in their order, and a candidate must meet the rows that outlast it.
         let expiry = format.expiry.filter(|_| !format.is_unique() && format.candidates_for.is_none())?;
-        Some(Self { cut: SlabCut::new(expiry), merges: Vec::new(), examined: Vec::new() })
+        Some(Self { cut: SlabCut::new(expiry), merges: Vec::new(), examined: Vec::new(), eager_rounds: 0 })
     }
 
     pub(crate) fn cut(&self) -> SlabCut {
@@ -91,6 +93,11 @@ impl Slabs {
         !self.is_merging()
             && own.rows >= size.rows / (2 * SLABS)
             && (is_too_large(own + own, size, oldest.memory()) || has_moved_on())
+    }
+
+    /// Merges each slab that has a retraction, once the next rounds have divided the new runs among the slabs.
+    pub(crate) fn cancel_retractions(&mut self) {
+        self.eager_rounds = 3;
     }
 
     pub(crate) fn is_merging(&self) -> bool {
@@ -128,9 +135,12 @@ impl Slabs {
         let by_slab = of_rows.into_iter().sorted_by_cached_key(|run| (place(run), run.len()));
         // Only one merge at a time may give out ids.
         let mut is_coding = false;
+        let is_eager = self.eager_rounds > 0;
+        self.eager_rounds -= usize::from(is_eager);
         for ((slab, is_coded), own) in &by_slab.chunk_by(place) {
             let own = Vec::from_iter(own);
-            let chosen = runs_to_merge(cut, own.clone(), size, now);
+            let is_whole = is_eager && own.len() > 1 && own.iter().any(|run| run.size().undone_rows() > 0);
+            let chosen = if is_whole { own.clone() } else { runs_to_merge(cut, own.clone(), size, now) };
             // A load of many slabs at once leaves runs that need no merge, but that are worth coding.
             let longest = chosen.iter().map(|run| run.len()).max().unwrap_or(own[own.len() - 1].len());
             let to_code = Vec::from_iter(own.iter().filter(|run| run.len() <= longest).cloned());

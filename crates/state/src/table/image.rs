@@ -20,9 +20,9 @@ use std::sync::{Arc, Weak};
 use deltaflow_model::work::WorkAccount;
 use deltaflow_model::{Chunk, Column, CommitTime, Diff, ValueRef};
 
-use super::TableSizes;
 use super::pins::SnapshotPin;
 use super::snapshot::TableSnapshot;
+use super::{KeyTable, TableSizes};
 use crate::PIECE_WEIGHT;
 use crate::format::rank::KeyRank;
 use crate::format::{Groups, Sorted, StateFormat};
@@ -63,6 +63,14 @@ pub(super) struct LastImage {
 struct SweepPosition {
     lap: u64,
     next: KeyRank,
+}
+
+impl KeyTable {
+    /// Has the first image after `time` copy the table, since the runs of earlier ones may have rows that are gone.
+    pub(crate) fn forget_images_through(&self, time: CommitTime) {
+        let forgotten_through = &mut self.0.changed.lock().forgotten_through;
+        *forgotten_through = Some(time.next()).max(*forgotten_through);
+    }
 }
 
 impl TableSnapshot {

@@ -143,6 +143,22 @@ impl AgedRuns {
             || self.listing.as_ref().is_some_and(|listing| listing.is_over())
     }
 
+    pub(crate) fn is_merging(&self) -> bool {
+        self.job.is_some() || self.slabs.as_ref().is_some_and(Slabs::is_merging)
+    }
+
+    /// Has every retraction meet its row, whatever that costs. No merge may be in progress.
+    pub(crate) fn merge_now(&mut self, format: &Arc<StateFormat>, since: CommitTime) {
+        if let Some(slabs) = &mut self.slabs {
+            slabs.cancel_retractions();
+        } else if self.failure.is_none() && self.runs.len() > 1 {
+            let merge = Arc::new(Merge::new(format, &self.runs, since));
+            merge_thread::hand_over(&merge);
+            self.unexamined = 0;
+            self.job = Some((AgedJob::Merge(0..self.runs.len()), merge));
+        }
+    }
+
     /// Appends a run that is newer than all that are here.
     pub(crate) fn push(&mut self, run: Arc<Run>) {
         self.size += run.size();

@@ -96,6 +96,15 @@ impl RunBatch {
         }
     }
 
+    /// Starts to merge all the runs, in place of any merges of some of them.
+    pub(crate) fn merge_now(&self) {
+        let run_list = &mut *self.0.borrow_mut();
+        run_list.merging.clear();
+        if run_list.can_merge() && run_list.runs.len() > 1 {
+            run_list.without_unwinding(RunList::merge_all);
+        }
+    }
+
     /// The batch's runs, after the inputs of every finished merge have been replaced by its output.
     #[inline]
     pub(crate) fn run_list(&self) -> Ref<'_, RunList> {

@@ -47,6 +47,10 @@ pub(crate) struct Trace {
     memory: Arc<MemoryBudget>,
     /// The [`needs_from`](RunReader::needs_from) of each reader other than `own`.
     readers: RefCell<Vec<Weak<Cell<CommitTime>>>>,
+    /// The [`holds`](RunReader::holds) of each of them.
+    holds: RefCell<Vec<Weak<Cell<Moment>>>>,
+    /// The end of the changes that are to be [settled](Self::settle), until that has begun.
+    unsettled_until: Option<Moment>,
     /// Neither the writer nor any reader needs what expired or was due before this time.
     forgotten_before: Rc<Cell<CommitTime>>,
 }
@@ -61,6 +65,8 @@ pub(crate) struct RunReader {
     since: CommitTime,
     /// The compaction frontier that the agent was last given.
     holds: Moment,
+    /// A copy of that, which the trace can see.
+    shown_hold: Rc<Cell<Moment>>,
     /// The reader needs no row that expired before this time, and no change of a schedule that was due before it.
     needs_from: Rc<Cell<CommitTime>>,
     gaps: TickGaps,
@@ -91,6 +97,7 @@ impl Trace {
                 aged: Rc::default(),
                 since: CommitTime::default(),
                 holds: (0, 0),
+                shown_hold: Rc::default(),
                 needs_from: Rc::default(),
                 gaps: TickGaps::default(),
                 upper: Rc::default(),
@@ -99,6 +106,8 @@ impl Trace {
             exerted,
             memory: Arc::clone(memory),
             readers: RefCell::default(),
+            holds: RefCell::default(),
+            unsettled_until: None,
             forgotten_before: Rc::default(),
         }
     }
@@ -209,6 +218,7 @@ impl Trace {
             aged: Rc::clone(aged),
             since: time.next(),
             holds: *holds,
+            shown_hold: Rc::default(),
             needs_from: Rc::new(Cell::new(needs_from.get())),
             gaps: gaps.clone(),
             upper: Rc::clone(upper),
@@ -218,6 +228,9 @@ impl Trace {
         // all at once.
         reader.hold(start_of(time.next()));
         self.readers.borrow_mut().push(Rc::downgrade(&reader.needs_from));
+        let holds = &mut *self.holds.borrow_mut();
+        holds.retain(|held| held.strong_count() > 0);
+        holds.push(Rc::downgrade(&reader.shown_hold));
         reader
     }
 
@@ -275,6 +288,37 @@ impl Trace {
     pub(crate) fn exert(&mut self) -> bool {
         self.writer.exert();
         self.exerted.load(Ordering::Relaxed)
+    }
+
+    /// Starts the merges that drop every row which had been undone by the first call. Returns false if it must be called
+    /// again, because a reader or another merge is in the way.
+    pub(crate) fn settle(&mut self) -> bool {
+        if self.size().undone_rows() == 0 {
+            self.unsettled_until = None;
+            return true;
+        }
+        let until = *self.unsettled_until.get_or_insert(self.own.upper.get());
+        if self.holds.borrow().iter().filter_map(Weak::upgrade).any(|held| held.get() < until) {
+            return false;
+        }
+        while self.exert() {}
+        // Every reader is past these batches, since the spine joins no others.
+        let mut batches = Vec::new();
+        self.own.agent.map_spans(|span| batches.extend(span.inner.clone().filter(|_| span.lower().less_than(&until))));
+        if self.own.aged.borrow().runs().is_empty() {
+            if batches.len() > 1 {
+                return false;
+            }
+            batches.iter().for_each(RunBatch::merge_now);
+        } else if self.own.aged.borrow().is_merging() {
+            return false;
+        } else {
+            let aged = &mut *self.own.aged.borrow_mut();
+            batches.iter().flat_map(RunBatch::take_runs).for_each(|run| aged.push(run));
+            aged.merge_now(&self.own.format, self.forgotten_before.get());
+        }
+        self.unsettled_until = None;
+        true
     }
 
     /// How the rows are cut into slabs, if they are.
@@ -406,6 +450,7 @@ impl RunReader {
 
     fn hold(&mut self, moment: Moment) {
         self.holds = moment;
+        self.shown_hold.set(moment);
         let time = CommitTime(moment.0);
         let needs_from = if self.format.is_schedule() { time } else { self.expired_before(start_of(time)) };
         self.needs_from.update(|old| old.max(needs_from));
