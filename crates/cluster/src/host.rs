@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use deltaflow_dataflow::{CrashRecord, MemoryBudget, Shape, TableSizes, WorkerStats};
 use deltaflow_ir::Place;
 use deltaflow_log::{Clock, Log, SequencerLink, SystemClock};
+use deltaflow_memory::LEAST_BUDGET_BYTES;
 use deltaflow_model::Error;
 use tokio::sync::watch;
 
@@ -158,6 +159,11 @@ pub fn memory_budget(data: &Path, memory_bytes: usize) -> Arc<MemoryBudget> {
     let spill_folder = data.join("spill");
     if let Err(error) = std::fs::create_dir_all(&spill_folder) {
         tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
+    }
+    if memory_bytes < LEAST_BUDGET_BYTES {
+        tracing::warn!(
+            "a --memory of less than 256 MiB sizes only the caches of state, and the process may still take 256 MiB"
+        );
     }
     let memory = MemoryBudget::new(memory_bytes, spill_folder);
     memory.watch_process();

@@ -48,13 +48,16 @@ struct BodyParts {
     spilled: Vec<SpilledBytes>,
     /// The rest of what has arrived.
     resident: Vec<u8>,
+    /// How much of that had no room on disk when it should have been moved. It counts only as input, as if it had been.
+    set_aside_bytes: usize,
     allowance: Allowance,
 }
 
 impl<'a> ArrivingBody<'a> {
     pub(crate) fn new(gateway: &'a Gateway, caller: &'a Principal, capacity: usize) -> Self {
         let allowance = gateway.body_allowance(caller);
-        let parts = BodyParts { spilled: Vec::new(), resident: Vec::with_capacity(capacity), allowance };
+        let parts =
+            BodyParts { spilled: Vec::new(), resident: Vec::with_capacity(capacity), set_aside_bytes: 0, allowance };
         let parts = Arc::new(AsyncMutex::new(parts));
         let id = caller.limited().map(|token| {
             let mut table = gateway.arriving_bodies.0.lock();
@@ -68,7 +71,8 @@ impl<'a> ArrivingBody<'a> {
 
     /// Appends `bytes`, which make the body `total_bytes` long, or fails with [`Code::Overloaded`].
     pub(crate) async fn append(&self, bytes: &[u8], total_bytes: usize) -> Result<()> {
-        let mut parts = self.make_room(total_bytes, |parts| parts.resident.len() + bytes.len()).await?;
+        let mut parts =
+            self.make_room(total_bytes, |parts| parts.resident.len() - parts.set_aside_bytes + bytes.len()).await?;
         parts.resident.extend_from_slice(bytes);
         Ok(())
     }
@@ -124,9 +128,7 @@ impl<'a> ArrivingBody<'a> {
             let Some(other) = others.get_or_insert_with(|| self.others_by_size()).pop() else { return Err(refusal) };
             let mut other = other.lock_owned().await;
             let store = self.gateway.replicas.row_store().clone();
-            if !offload_decoding(move || other.spill(&store)).await {
-                return Err(refusal);
-            }
+            offload_decoding(move || other.make_way(&store)).await;
         }
     }
 
@@ -135,7 +137,7 @@ impl<'a> ArrivingBody<'a> {
         let table = self.gateway.arriving_bodies.0.lock();
         let others = table.bodies.values().filter(|(token, _)| Some(&**token) != self.caller.token_name());
         // One that is locked is probably being moved already, which is the best to wait for.
-        let sized = others.map(|(_, parts)| (parts.try_lock().map_or(usize::MAX, |it| it.resident.len()), parts));
+        let sized = others.map(|(_, parts)| (parts.try_lock().map_or(usize::MAX, |it| it.allowance.bytes()), parts));
         let mut sized = Vec::from_iter(sized.filter(|&(bytes, _)| bytes >= MIN_SPILLED_BYTES));
         sized.sort_by_key(|&(bytes, _)| bytes);
         sized.into_iter().map(|(_, parts)| parts.clone()).collect()
@@ -155,19 +157,20 @@ impl Drop for ArrivingBody<'_> {
 }
 
 impl BodyParts {
-    /// Moves what is in memory to disk, if that is worth it. Returns false, and changes nothing, if the disk is short of room.
-    fn spill(&mut self, store: &RowStore) -> bool {
-        if self.resident.len() >= MIN_SPILLED_BYTES {
-            // The log may share the disk, and refuses everyone's rows once less than the reserve is free.
-            let space = store.memory().disk_space();
-            if space.is_some_and(|disk| disk.free_bytes < self.resident.len() as u64 + 2 * disk.reserve_bytes()) {
-                return false;
-            }
-            let Some(spilled) = store.spill(&self.resident) else { return false };
+    /// Gives up the body's room among the bodies, if that is worth it, and moves it to disk unless the disk is short of room.
+    fn make_way(&mut self, store: &RowStore) {
+        if self.allowance.bytes() < MIN_SPILLED_BYTES {
+            return;
+        }
+        // The log may share the disk, and refuses everyone's rows once less than the reserve is free.
+        let space = store.memory().disk_space();
+        if space.is_none_or(|disk| disk.free_bytes >= self.resident.len() as u64 + 2 * disk.reserve_bytes())
+            && let Some(spilled) = store.spill(&self.resident)
+        {
             self.spilled.push(spilled);
             self.resident = Vec::new();
-            self.allowance.release();
         }
-        true
+        self.set_aside_bytes = self.resident.len();
+        self.allowance.release();
     }
 }

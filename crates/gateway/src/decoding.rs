@@ -53,7 +53,7 @@ pub(crate) struct DecodingRoom {
 type InputSender = Option<Arc<str>>;
 
 /// Enough to recognise an input that is resent. One that is mistaken for another only waits for longer.
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 struct InputId {
     sender: InputSender,
     sent_bytes: usize,
@@ -211,7 +211,7 @@ impl Waiters {
         let outcome = preemption::unless(move || is_overdue() && waiters.preempt(&holder), decode);
         let mut inputs = self.preempted.lock().unwrap();
         match outcome {
-            None => match inputs.iter_mut().find(|other| other.id == *input) {
+            None => match inputs.iter_mut().find(|other| other.id.resembles(input)) {
                 None => inputs.push_back(PreemptedInput {
                     id: input.clone(),
                     since: Instant::now(),
@@ -221,7 +221,7 @@ impl Waiters {
                 Some(known) if known.is_backing_off() => {}
                 Some(known) => (known.since, known.backoff) = (Instant::now(), 2 * known.backoff),
             },
-            Some(Ok(_)) => inputs.retain(|other| other.id != *input),
+            Some(Ok(_)) => inputs.retain(|other| !other.id.resembles(input)),
             // An input that is too large for its first quota waits again, for a larger one.
             Some(Err(_)) => {}
         }
@@ -242,10 +242,19 @@ impl Waiters {
 
     /// Whether `holder` is a limited token, and someone else is waiting who is not backing off.
     fn preempt(&self, holder: &InputSender) -> bool {
-        let is_backing_off =
-            |input: &InputId| self.preempted.lock().unwrap().iter().any(|it| it.id == *input && it.is_backing_off());
+        let is_backing_off = |input: &InputId| {
+            self.preempted.lock().unwrap().iter().any(|it| it.id.resembles(input) && it.is_backing_off())
+        };
         let preempts = |waiter: Arc<InputId>| waiter.sender != *holder && !is_backing_off(&waiter);
         holder.is_some() && self.waiting.lock().unwrap().iter().filter_map(Weak::upgrade).any(preempts)
+    }
+}
+
+impl InputId {
+    /// Whether `other` may be this input again. A client that is refused often sends a few rows more or fewer.
+    fn resembles(&self, other: &Self) -> bool {
+        self.sender == other.sender
+            && self.sent_bytes.abs_diff(other.sent_bytes) <= self.sent_bytes.min(other.sent_bytes)
     }
 }
 
@@ -324,6 +333,7 @@ mod tests {
         let truck = input("truck", 5_000_000);
         assert!(gives_way(&van, &truck));
         assert!(!gives_way(&truck, &van));
+        assert!(!gives_way(&truck, &input("van", 4_999_949)), "a resend with a row fewer is the same input");
         assert!(gives_way(&truck, &input("van", 700_000)));
         // Both have now been preempted. Once one has been decoded, the next of its size is a new input.
         assert!(!gives_way(&van, &truck));

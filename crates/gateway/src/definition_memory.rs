@@ -22,8 +22,6 @@ use crate::offload::offload;
 /// A process was measured to take this many times a definition's decoded size. The sequencer, compaction, the gateway and the
 /// replica each read the log for themselves.
 const CATALOG_COPIES: usize = 5;
-/// The same for a node of a plan, in the planners and again in each worker's operator.
-const NODE_COPIES: usize = 2;
 /// What a running view takes in the feed and the collector.
 const FEED_BYTES: usize = 8 << 10;
 /// A plan seldom has more than a node for each this many bytes of its definition.
@@ -101,14 +99,7 @@ impl DefinitionWeights {
         self.node_bytes.retain(|&node, _| planner.graph().contains(node));
         for &(budget_bytes, threads) in processes {
             let wanted_mib = wanted.bytes(threads).div_ceil(1 << 20);
-            tracing::debug!(
-                threads,
-                wanted_mib,
-                nodes = self.node_bytes.len(),
-                after_bytes,
-                nb = self.node_bytes.values().sum::<usize>(),
-                "weighed the definitions"
-            );
+            tracing::debug!(threads, wanted_mib, "weighed the definitions");
             if wanted.bytes(threads) > limit_bytes(budget_bytes).max(former.bytes(threads)) {
                 let message = format!(
                     "there is memory for {} MiB of definitions and their operators, and with {threads} worker threads these would take {wanted_mib} MiB",
@@ -140,9 +131,10 @@ impl CatalogWeight {
     /// The weight of a `catalog` of which one copy takes `catalog_bytes`, and whose plans have `nodes` that take `plan_bytes`.
     fn of(catalog: &Catalog, catalog_bytes: usize, nodes: usize, plan_bytes: usize) -> Self {
         let views = catalog.maintained_views().filter(|view| catalog.suspension(view.id).is_none()).count();
+        // The planners share one copy of each node, and each worker's operator has another.
         Self {
-            shared_bytes: CATALOG_COPIES * catalog_bytes + NODE_COPIES * plan_bytes + views * FEED_BYTES,
-            bytes_per_thread: nodes * NODE_BYTES + NODE_COPIES * plan_bytes,
+            shared_bytes: CATALOG_COPIES * catalog_bytes + plan_bytes + views * FEED_BYTES,
+            bytes_per_thread: nodes * NODE_BYTES + plan_bytes,
         }
     }
 

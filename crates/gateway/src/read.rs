@@ -119,6 +119,13 @@ impl Gateway {
         if caller.limited().is_none() || bytes <= PIECE_BYTES {
             return Ok(None);
         }
+        // Each token may be sent one answer however slowly others read theirs. Its rows go to disk if memory is short.
+        let mut first = self.answer_allowance(caller);
+        first.overdraw(bytes);
+        if first.0.holders_other_bytes() == Some(0) {
+            return Ok(Some(first));
+        }
+        drop(first);
         self.room_for_answer(caller, bytes).map(Some)
     }
 

@@ -3,7 +3,7 @@
 const MIB: usize = 1 << 20;
 
 /// What one worker was measured to take for one node of a plan that holds no rows, with the allocator's slack.
-pub const NODE_BYTES: usize = 6 << 10;
+pub const NODE_BYTES: usize = 8 << 10;
 
 /// One use of a process's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

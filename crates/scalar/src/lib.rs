@@ -40,7 +40,7 @@ mod zones;
 pub use aggregate::{INTEGER_SUM_TYPE, sum_integers, sum_numeric_ranges, sum_numerics};
 pub use calendar::{TIMESTAMPS, Unit};
 pub use cost::Cost;
-pub use eval::{fit_patterns_to, with_fresh_patterns};
+pub use eval::{compiled_patterns, fit_patterns_to, with_fresh_patterns};
 pub use expr::Expr;
 pub use function::{
     ArrayFunction, BytesFunction, Comparison, Function, JsonFunction, ListFunction, MathFunction, SumFunction,

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, containment};
-use deltaflow_scalar::{meter, work};
+use deltaflow_scalar::{compiled_patterns, meter, work};
 
 use super::workspace::{Offloaded, Workspace};
 
@@ -22,6 +22,8 @@ const PIECE_BYTES: usize = 16 << 20;
 /// The most [work] that super-linear functions may do for one row. It takes about 0.1 s, and a tick may have to wait
 /// for it at each of its exchanges.
 const ROW_UNITS: usize = 50_000_000;
+/// A row has this many attempts while each compiles further patterns. Together they take about a second.
+const MAX_ROW_ATTEMPTS: usize = 12;
 /// The same for a piece of several rows.
 const PIECE_UNITS: usize = ROW_UNITS / 4;
 const FIRST_PIECE_ROWS: usize = 64;
@@ -62,7 +64,7 @@ impl PieceSizer {
                 let end = rows.len().min(start + self.piece_rows.get());
                 let attempt = || compute(rows.slice(start..end));
                 if end - start <= 1 {
-                    let output = one_row(PIECE_BYTES, attempt).unwrap_or_else(|| {
+                    let output = one_row(PIECE_BYTES, true, attempt).unwrap_or_else(|| {
                         let no_rows = rows.slice(0..0);
                         offloaded = Some((self.offload(rows.slice(start..end), compute.clone()), no_rows.clone()));
                         compute(no_rows)
@@ -90,21 +92,26 @@ impl PieceSizer {
             let purpose = "the values that are computed for one row";
             let room_bytes = workspace.limit_bytes();
             let _reservation = workspace.reserve(room_bytes, purpose);
-            one_row(room_bytes, || compute(row.clone())).unwrap_or_else(|| workspace.fail(purpose))
+            one_row(room_bytes, false, || compute(row.clone())).unwrap_or_else(|| workspace.fail(purpose))
         })
     }
 }
 
 /// Computes a piece that cannot be divided further, unless that takes more than `room_bytes`.
 ///
-/// The first attempt may spend its work on compiling regular expressions that this thread has not seen, or has evicted.
-/// The second finds those compiled.
-fn one_row<T>(room_bytes: usize, compute: impl Fn() -> T) -> Option<T> {
+/// An attempt may spend its work on compiling regular expressions that this thread has not seen, or that some query has
+/// evicted. The next finds those compiled, so whether the row fits does not depend on what others have done.
+fn one_row<T>(room_bytes: usize, is_on_worker: bool, compute: impl Fn() -> T) -> Option<T> {
     let attempt = || work::of_functions_within(ROW_UNITS, || meter::within(room_bytes, &compute));
-    attempt().or_else(attempt).unwrap_or_else(|| {
-        containment::fail(
-            "one row takes too long in a pattern match, a search or arithmetic on very long numbers. \
+    let mut compiled = None;
+    let mut attempts = (0..MAX_ROW_ATTEMPTS).take_while(|_| compiled.replace(compiled_patterns()) != compiled);
+    // A worker leaves a row that needs over two attempts to another thread.
+    attempts.find_map(|earlier| if is_on_worker && earlier == 2 { Some(None) } else { attempt() }).unwrap_or_else(
+        || {
+            containment::fail(
+                "one row takes too long in a pattern match, a search or arithmetic on very long numbers. \
              Shorten the values first, with left() or round(), or simplify the pattern",
-        )
-    })
+            )
+        },
+    )
 }

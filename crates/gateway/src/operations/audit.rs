@@ -73,9 +73,9 @@ pub(super) struct AuditEvent {
     pub outcome: String,
     /// The statement, or the reason for a refusal.
     pub detail: Option<String>,
-    /// Whether a limited token did it, and it is of a kind whose every repeat is recorded.
+    /// The role, if a limited token did it and it is of a kind whose every repeat is recorded.
     #[serde(skip)]
-    pub can_flood: bool,
+    pub flooding_role: Option<String>,
 }
 
 /// Definitions whose commit is under way. They are recorded when this is dropped, so that a client cannot keep them out
@@ -217,8 +217,10 @@ impl AuditEvent {
             protocol: Some(session.protocol.name().into()),
             outcome: SUCCEEDED.into(),
             detail: detail.map(secret::redacted),
-            can_flood: matches!(kind, AuditKind::Definition | AuditKind::Action)
-                && session.caller().is_some_and(|caller| caller.limited().is_some()),
+            flooding_role: session
+                .caller()
+                .and_then(|caller| Some(caller.limited()?.role.clone()))
+                .filter(|_| matches!(kind, AuditKind::Definition | AuditKind::Action)),
         }
     }
 }

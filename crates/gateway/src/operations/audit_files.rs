@@ -1,9 +1,10 @@
 //! Keeps the audit log in files of JSON lines, and repeats each record in the process's own log.
 //!
 //! Invariant: each kind of record has files of its own, so that a flood of refusals cannot push out a definition. So have
-//! the definitions and actions of limited roles, which thus cannot push out an administrator's.
+//! the definitions and actions of each limited role, which thus cannot push out anyone else's.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -18,6 +19,9 @@ use super::audit::{AuditEvent, AuditRecord};
 const ROTATE_AT_BYTES: u64 = 32 << 20;
 /// How much of a file's end is read at first for each record that is asked for. Most records are shorter.
 const READ_BYTES_PER_RECORD: u64 = 1 << 10;
+
+/// What follows the kind in the names of limited roles' files.
+const OF_ROLES: &str = "-of-roles";
 
 /// A handle to the thread that owns the files. The thread ends once this is dropped and all records are written.
 pub(super) struct AuditFiles(mpsc::Sender<AuditFileJob>);
@@ -73,9 +77,9 @@ fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
             match job {
                 AuditFileJob::Append(record, done) => {
                     waiting.push(done);
-                    let AuditEvent { kind, token, address, outcome, detail, can_flood, .. } = &record.event;
+                    let AuditEvent { kind, token, address, outcome, detail, flooding_role, .. } = &record.event;
                     tracing::info!(target: "audit", token, address, outcome, count = record.count, detail, "{kind}");
-                    let text = lines.entry(if *can_flood { of_roles(kind) } else { kind.clone() }).or_default();
+                    let text = lines.entry(file_name(kind, flooding_role.as_deref())).or_default();
                     serde_json::to_writer(&mut *text, &record).expect("a record is plain data");
                     text.push(b'\n');
                 }
@@ -90,15 +94,28 @@ fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
         drop(waiting);
         for (AuditSearch { kinds, containing, limit }, reply) in reads {
             let lowercase = containing.to_lowercase();
-            let names = kinds.iter().flat_map(|kind| [kind.name().to_owned(), of_roles(kind.name())]);
-            reply.send(names.flat_map(|name| latest(folder, &name, &lowercase, limit)).collect()).ok();
+            reply.send(kinds.iter().flat_map(|kind| search(folder, kind.name(), &lowercase, limit)).collect()).ok();
         }
     }
 }
 
-/// The name of the files for the records of this `kind` that limited roles cause.
-fn of_roles(kind: &str) -> String {
-    format!("{kind}-of-roles")
+/// The name of the files for the records of this `kind`, or for those that a limited `role` causes. A role may have any name.
+fn file_name(kind: &str, role: Option<&str>) -> String {
+    role.map_or(kind.into(), |role| format!("{kind}{OF_ROLES}-{:032x}", deltaflow_ir::digest(role.as_bytes())))
+}
+
+/// The latest records of one `kind` that contain `lowercase`: up to `limit` of administrators, and as many of limited roles.
+fn search(folder: &Path, kind: &str, lowercase: &str, limit: usize) -> Vec<AuditRecord> {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    let names =
+        BTreeSet::from_iter(files.filter_map(|file| Some(file.file_name().to_str()?.split_once('.')?.0.to_owned())));
+    let mut of_roles = Vec::new();
+    for name in names.iter().filter(|name| name.starts_with(&format!("{kind}{OF_ROLES}"))) {
+        of_roles.extend(latest(folder, name, lowercase, limit));
+        of_roles.sort_by_key(|record| Reverse(record.time_ms));
+        of_roles.truncate(limit);
+    }
+    latest(folder, kind, lowercase, limit).into_iter().chain(of_roles).collect()
 }
 
 fn append(folder: &Path, kind: &str, text: &[u8]) -> io::Result<()> {
@@ -165,6 +182,23 @@ fn paths(folder: &Path, kind: &str) -> [PathBuf; 2] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_roles_records_push_out_none_of_anothers() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let record = |role| {
+            let record = serde_json::json!({"time_ms": 1, "gateway": "g", "kind": "action", "outcome": "ok", "detail": role, "count": 1});
+            append(folder.path(), &file_name("action", Some(role)), format!("{record}\n").as_bytes()).unwrap();
+        };
+        record("../quiet");
+        for _ in 0..2 {
+            record("noisy");
+            let [current, _] = paths(folder.path(), &file_name("action", Some("noisy")));
+            File::options().write(true).open(current).unwrap().set_len(ROTATE_AT_BYTES).unwrap();
+        }
+        record("noisy");
+        assert_eq!(search(folder.path(), "action", "quiet", 10).len(), 1);
+    }
 
     #[test]
     fn long_records_push_no_earlier_ones_out_of_a_listing() {

@@ -10,12 +10,14 @@ mod cursor;
 mod query;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::View;
 use deltaflow_cluster::{Content, RowSorter, RowStore, unreadable};
 use deltaflow_log::Position;
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, CommitTime, Result};
+use deltaflow_plan::LookupPlan;
 
 pub(crate) use self::cursor::PageCursor;
 pub(crate) use self::query::{PageQuery, PageRequest};
@@ -24,6 +26,9 @@ use crate::access::Principal;
 use crate::offload::QUICK_ROWS;
 use crate::read::{Answer, Freshness, explain_broken};
 
+/// How often a lookup is tried again, since the later tick may alter the table too, and how long it waits for that tick.
+const MAX_LATER_TICKS: usize = 3;
+const NEXT_TICK_WITHIN: Duration = Duration::from_secs(20);
 /// The most rows that a page picks out in memory. It is enough for the largest page, unless its cursor counts off many
 /// rows. Then they are sorted through the disk.
 const MAX_HELD_ROWS: usize = 12_000;
@@ -85,6 +90,28 @@ impl Gateway {
         self.finish_page(caller, content, query).await
     }
 
+    /// Answers a lookup. At the tick that alters or purges a table its index cannot answer, so a caller who may run no query
+    /// instead tries again at a later tick.
+    async fn look_up_across_changes(
+        &self,
+        caller: &Principal,
+        plan: &Arc<LookupPlan>,
+        mut freshness: Freshness,
+    ) -> Result<Option<Content>> {
+        for _ in 0..MAX_LATER_TICKS {
+            let content = self.lookup(plan, &[], freshness).await?;
+            if content.is_some() || self.rights(caller)?.check_login().is_ok() {
+                return Ok(content);
+            }
+            let missed_by = freshness.bound(self.writer.head()).await?.time;
+            let mut positions = self.writer.positions();
+            let later =
+                tokio::time::timeout(NEXT_TICK_WITHIN, positions.wait_for(|position| position.time > missed_by)).await;
+            freshness.at_least = later.ok().and_then(Result::ok).map_or(missed_by, |position| position.time);
+        }
+        self.lookup(plan, &[], freshness).await
+    }
+
     async fn look_up_page(
         &self,
         caller: &Principal,
@@ -98,7 +125,7 @@ impl Gateway {
             let relation = query.stored_relation(spare);
             let plan = self.plan_lookup(caller, &head.catalog, &relation, query.stored_position()).await?;
             let Some(plan) = plan else { break };
-            let Some(content) = self.lookup(&plan, &[], freshness).await? else { break };
+            let Some(content) = self.look_up_across_changes(caller, &plan, freshness).await? else { break };
             if !query.has_sort_keys() {
                 return Ok(Some(content));
             }

@@ -29,7 +29,7 @@ use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef,
 pub(crate) use failures::Failures;
 pub(crate) use list::write_key;
 pub(crate) use pattern::{check_like, check_regex, is_valid_pattern};
-pub use pattern::{fit_patterns_to, with_fresh_patterns};
+pub use pattern::{compiled_patterns, fit_patterns_to, with_fresh_patterns};
 pub(crate) use repeated::Repeated;
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth, starts_char};
 pub(crate) use time::stride;

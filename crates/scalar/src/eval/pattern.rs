@@ -414,6 +414,12 @@ thread_local! {
     static KEPT: RefCell<PatternCache> = RefCell::new(PatternCache::new(&SHARED));
     /// The scratch space that has been counted since all of it was last freed.
     static SCRATCH_BYTES: Cell<usize> = const { Cell::new(0) };
+    static COMPILATIONS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many regular expressions this thread has compiled. Work that ran out after compiling one gets further the next time.
+pub fn compiled_patterns() -> u64 {
+    COMPILATIONS.get()
 }
 
 /// Lets the process's regular expressions take their share of its memory budget. It changes only their speed.
@@ -569,6 +575,7 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
         let limits = Regex::config().nfa_size_limit(Some(bytes)).hybrid_cache_capacity(CACHE_BYTES);
         // Only its size can make the library refuse a tree.
         if let Ok(regex) = Regex::builder().configure(limits).build_from_hir(&hir) {
+            COMPILATIONS.set(COMPILATIONS.get() + 1);
             return Ok(Compiled::new(regex, extents, &hir, pattern, any_case));
         }
     }
