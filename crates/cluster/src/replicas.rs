@@ -12,7 +12,7 @@ use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
 use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};
-use crate::host::memory_budget;
+use crate::host::{keep_erasing_scratch, memory_budget};
 use crate::lookup::{ProbeOutcome, TableProbe, ViewIndexes, answer_probe};
 use crate::pools::PoolMirrors;
 use crate::replica::{Replica, Restored, restore, superseded};
@@ -29,6 +29,8 @@ pub const LOCAL_NODE: &str = "local";
 pub struct Replicas {
     location: Arc<ReplicaLocation>,
     view_indexes: Arc<ViewIndexes>,
+    local_threads: usize,
+    _eraser: Arc<BackgroundTask>,
 }
 
 enum ReplicaLocation {
@@ -43,6 +45,7 @@ impl Replicas {
         let health = SharedHealth::default();
         let (replica, mut runner) = Replica::new(&host, health.clone());
         let replica_feed = replica.feed.clone();
+        let _eraser = Arc::new(BackgroundTask::spawn(host.clone().keep_erasing()));
         let task = BackgroundTask::spawn(async move {
             if threads == 0 {
                 return std::future::pending().await;
@@ -65,15 +68,27 @@ impl Replicas {
             }
         });
         let view_indexes = Arc::new(ViewIndexes::new(replica.feed.store().clone()));
-        Self { location: Arc::new(ReplicaLocation::Local(replica, task)), view_indexes }
+        Self {
+            location: Arc::new(ReplicaLocation::Local(replica, task)),
+            view_indexes,
+            local_threads: threads,
+            _eraser,
+        }
     }
 
     /// Follows whichever replicas the workers of the `pools` form, on the current Tokio runtime. Large views are kept
     /// under `data`, so that the process can stay within `memory_bytes`.
     pub fn remote(pools: watch::Receiver<Vec<Topology>>, data: &Path, memory_bytes: usize) -> Self {
-        let store = RowStore::new(&memory_budget(data, memory_bytes));
+        let memory = memory_budget(data, memory_bytes);
+        let store = RowStore::new(&memory);
+        let _eraser = Arc::new(BackgroundTask::spawn(keep_erasing_scratch(memory)));
         let view_indexes = Arc::new(ViewIndexes::new(store.clone()));
-        Self { location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))), view_indexes }
+        Self {
+            location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))),
+            view_indexes,
+            local_threads: 0,
+            _eraser,
+        }
     }
 
     /// The store in which this process keeps large sets of rows.
@@ -97,6 +112,17 @@ impl Replicas {
     pub(crate) fn replicas_heard(&self) -> usize {
         let ReplicaLocation::Remote(pools) = &*self.location else { return 1 };
         pools.serving().owners[0].1.heard().len()
+    }
+
+    /// The memory budget in bytes and the number of worker threads, of this process and of those in the serving pool.
+    pub fn process_sizes(&self) -> Vec<(usize, usize)> {
+        let mut sizes = vec![(self.row_store().budget_bytes(), self.local_threads)];
+        if let ReplicaLocation::Remote(pools) = &*self.location {
+            let serving = pools.serving();
+            let topology = serving.topology.borrow();
+            sizes.push((topology.memory_bytes, topology.threads));
+        }
+        sizes
     }
 
     /// How the computation is divided among shards.

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{Command, HeldNodes, Install, Opening, WorkerState};
@@ -27,6 +27,8 @@ use crate::threads::blocking;
 
 /// How many batches of the tables' rows may be in flight.
 const BATCHES_IN_FLIGHT: u64 = 8;
+/// A checkpoint that is this long after a purge in place is taken to lack its rows. Erasing them usually takes seconds.
+const ERASED_WITHIN: Duration = Duration::from_hours(24);
 
 /// The state that a process starts with, which is empty by default.
 #[derive(Default)]
@@ -170,6 +172,8 @@ pub(super) async fn open(
     opened.position.catalog.prepared_purges().iter().for_each(|purge| process.send(Command::Purge(purge.clone())));
     let install = Install { held: Some(held), opening, ..Install::default() };
     publisher.migrate(migration, install).into_iter().for_each(|command| process.send(command));
+    let unerased = opened.position.catalog.retractions_since(opened.position.time.saturating_sub(ERASED_WITHIN));
+    unerased.for_each(|purge| process.send(Command::Purge(purge)));
     publisher.feed.pulse();
     Ok(opened)
 }
@@ -180,7 +184,9 @@ async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) ->
     if head.catalog.build(host.pool()) != build {
         return Err(build::superseded());
     }
+    let purges = host.log.rebuilding_purges(&position, &head).await?;
     let mut lookahead = Lookahead::new(head, host.place.sharding);
+    lookahead.purges = purges;
     let plan = move || {
         let mut planner = Planner::default();
         let (_, held) = lookahead.follow(&mut planner, &position);
@@ -202,7 +208,7 @@ async fn load_tables(mut base: Base, opened: &Opened, process: &mut Process, pub
     process.send(Install { graph: plans.graph, tables: plans.tables, ..Install::default() }.into());
     while let Some(batch) = base.next().await? {
         time = time.next();
-        let batches = opened.lookahead.without_purged_rows(&opened.position.catalog, vec![batch]).await;
+        let batches = opened.lookahead.without_purged_rows(&opened.position, vec![batch]).await;
         process.send(Command::Tick { time, batches });
         tokio::select! {
             _ = applied.wait_for(|applied| applied.0 + BATCHES_IN_FLIGHT > time.0) => {}

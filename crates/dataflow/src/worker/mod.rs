@@ -5,6 +5,7 @@
 mod clock;
 mod combiner;
 mod costs;
+mod erasure;
 mod failures;
 mod imports;
 mod indexes;
@@ -85,7 +86,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<WorkerLinks>, context: &En
         while let Some(command) = mailbox.next() {
             worker.execute(command);
         }
-        let next_sweep_in = worker.work();
+        let next_sweep_in = context.memory.long_rows.work(|| worker.work());
         if Instant::now() >= next_maintenance {
             next_maintenance = Instant::now() + MAINTENANCE_EVERY;
             worker.maintain(started.elapsed());
@@ -132,6 +133,7 @@ impl<'a> Worker<'a> {
         let running = &mut self.running;
         self.context.publish(stats::gather(running, &self.backfills, &self.views, uptime));
         running.nodes.values().for_each(InstalledNode::tidy);
+        self.tables.purges.erasure.advance(running);
         running.scheduler.wake_all();
         failures::report(running, &self.tables, &self.indexes, &self.views, &self.backfills.wanted);
         let nodes = running.nodes.values().map(|node| &node.running);

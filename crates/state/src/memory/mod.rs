@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant};
 
+use deltaflow_memory::{LongRowTurns, MemoryTree};
 use deltaflow_model::{DiskSpace, NARROW_ROW_BYTES};
 use parking_lot::Mutex;
 
@@ -51,6 +52,9 @@ const MIN_READS_BYTES: usize = 16 << 20;
 #[derive(Debug)]
 pub struct MemoryBudget {
     budget_bytes: usize,
+    tree: MemoryTree,
+    /// The turns that threads take to work on very long rows.
+    pub long_rows: LongRowTurns,
     /// The limit that the eviction thread holds the arrangements to.
     share_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
@@ -66,6 +70,8 @@ pub struct MemoryBudget {
     pub(crate) key_tables: TableAccounts,
     /// The resident size of the process when the eviction thread last looked.
     resident_bytes: AtomicUsize,
+    /// The part of that which is the program's own file.
+    program_bytes: AtomicUsize,
     /// When large input was last expected, and the most of it that has been under way at once since it began to come.
     large_input: Mutex<Option<(Instant, usize)>>,
     /// Counts the pages that have joined `evictable`.
@@ -104,6 +110,8 @@ impl MemoryBudget {
     pub fn new(budget_bytes: usize, folder: PathBuf) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
+            tree: MemoryTree::new(budget_bytes),
+            long_rows: LongRowTurns::new(budget_bytes.max(LEAST_KEPT_BUDGET_BYTES)),
             share_bytes: AtomicUsize::new(min_row_bytes(budget_bytes)),
             used_bytes: AtomicUsize::new(0),
             loose_bytes: AtomicUsize::new(0),
@@ -113,6 +121,7 @@ impl MemoryBudget {
             open_reads: AtomicUsize::new(0),
             key_tables: TableAccounts::default(),
             resident_bytes: AtomicUsize::new(0),
+            program_bytes: AtomicUsize::new(0),
             large_input: Mutex::default(),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
@@ -138,6 +147,26 @@ impl MemoryBudget {
         self.budget_bytes
     }
 
+    /// The reservations of the process. Pages take none, since they give way to whatever is reserved.
+    pub fn tree(&self) -> &MemoryTree {
+        &self.tree
+    }
+
+    /// Blocks until pages have made way for `bytes` that are about to be allocated faster than eviction would notice.
+    pub fn reclaim(&self, bytes: usize) {
+        let missing_bytes = (self.resident_bytes() + bytes).saturating_sub(self.tree.budget_bytes()).min(bytes);
+        if missing_bytes > 0 {
+            let target_bytes = self.used_bytes().saturating_sub(missing_bytes.min(self.reclaimable_bytes()));
+            self.share_bytes.fetch_min(target_bytes, Relaxed);
+            self.evict_down_to(target_bytes, missing_bytes);
+        }
+    }
+
+    /// What eviction would free before pages are down to the least that they can work in.
+    fn reclaimable_bytes(&self) -> usize {
+        self.used_bytes().saturating_sub(self.unspillable_bytes()).saturating_sub(self.budget_bytes / 16)
+    }
+
     /// This can pass the budget, if the indexes and directories alone do or the disk is full.
     pub fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
@@ -152,6 +181,16 @@ impl MemoryBudget {
     /// The resident size of the whole process a moment ago, if it is being [watched](Self::watch_process).
     pub fn resident_bytes(&self) -> usize {
         self.resident_bytes.load(Relaxed)
+    }
+
+    /// The part of the resident size that is the program's own file. The system can drop that, so no client is refused for it.
+    pub fn program_bytes(&self) -> usize {
+        self.program_bytes.load(Relaxed)
+    }
+
+    /// Whether the process, with the program's own file, is expected to stay within its budget if it takes `bytes` more.
+    pub fn fits(&self, bytes: usize) -> bool {
+        self.tree.fits(bytes.saturating_add(self.program_bytes()))
     }
 
     /// Whether an input of this size needs [room](Self::expect_input) to be made for it.
@@ -214,6 +253,11 @@ impl MemoryBudget {
         // The eviction thread also clears what was read from the system's cache.
         self.watch_process();
         spilled.read(&self.disk)
+    }
+
+    /// Erases from the scratch files whatever is no longer needed. It blocks.
+    pub fn erase_unused_blocks(&self) {
+        self.disk.erase_unused();
     }
 
     /// The space on the disk that takes what is spilled, where the system says.
@@ -309,10 +353,13 @@ impl MemoryBudget {
         let budget = self.budget_bytes;
         let used = self.used_bytes();
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
-        let resident = resident_bytes().unwrap_or(2 * used);
+        let (resident, program) = resident_and_program_bytes().unwrap_or((2 * used, 0));
         let sample = MemorySample { budget, resident, earlier_overrun: *overrun, used, pinned };
         *overrun = sample.remembered_overrun();
         self.resident_bytes.store(sample.resident, Relaxed);
+        self.program_bytes.store(program, Relaxed);
+        self.tree
+            .note_measurement(resident.saturating_sub(program + self.reclaimable_bytes()), self.unspillable_bytes());
         *last_burst =
             sample.is_in_burst().then(Instant::now).or(last_burst.filter(|at| at.elapsed() < BURST_REMEMBERED));
         let share = sample.next_share(self.share_bytes.load(Relaxed), last_burst.is_some());
@@ -484,10 +531,10 @@ impl Drop for OpenRead {
 }
 
 /// Of this process, where the system says.
-fn resident_bytes() -> Option<usize> {
+fn resident_and_program_bytes() -> Option<(usize, usize)> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes: usize = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()?;
-    Some(kibibytes << 10)
+    let bytes = |name| Some(status.split_once(name)?.1.split_whitespace().next()?.parse::<usize>().ok()? << 10);
+    Some((bytes("VmRSS:")?, bytes("RssFile:").unwrap_or(0)))
 }
 
 /// If no thread can be had, the budget is still kept, by those who need the room.
