@@ -144,6 +144,18 @@ impl Access {
         self.had_tokens || !self.tokens.is_empty()
     }
 
+    /// Whether `edit` may keep some token from a read that it can make now.
+    pub fn is_narrowed_by(&self, edit: &AccessEdit) -> bool {
+        match edit {
+            AccessEdit::SetRole(name, new) => self.roles.get(name).is_some_and(|old| {
+                let is_lost = |name: &String| old.may(Privilege::Select, name) && !new.may(Privilege::Select, name);
+                old.limits.login && !new.limits.login || old.grants.keys().any(is_lost)
+            }),
+            AccessEdit::Issue(tokens) => tokens.iter().any(|token| self.tokens.contains_key(&token.name)),
+            AccessEdit::DropRole(_) | AccessEdit::DropTokens(_) => true,
+        }
+    }
+
     /// Whether a role has this name, counting the built-in ones.
     pub fn has_role(&self, name: &str) -> bool {
         [ADMIN, MONITOR].contains(&name) || self.roles.contains_key(name)

@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::text::DateOrder;
 use serde::{Deserialize, Serialize};
 
@@ -151,6 +152,26 @@ pub struct ConnectorEndpoint {
     pub password: Option<Secret>,
     /// The registry that holds the schemas of a Kafka topic.
     pub registry: SchemaRegistry,
+    /// Whether a password may be sent as it is over a connection that is not encrypted.
+    pub allows_cleartext_password: bool,
+}
+
+impl ConnectorEndpoint {
+    /// Fails if logging in to the brokers or the registry would show a password to the network, unless that is allowed.
+    pub fn check_passwords_are_hidden(&self) -> Result<()> {
+        let is_http = self.registry.url.as_ref().is_some_and(|url| !url.starts_with("https://"));
+        let (message, cure) = if self.allows_cleartext_password {
+            return Ok(());
+        } else if self.sasl_mechanism.as_deref() == Some("PLAIN") && !self.tls {
+            ("the password would be sent to the brokers in clear text", "tls = true or a SCRAM mechanism")
+        } else if self.registry.password.is_some() && is_http {
+            ("the password would be sent to the registry in clear text", "an https:// URL")
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(Code::InvalidDefinition, message)
+            .with_hint(format!("Use {cure}, or on a network that you trust, set allow_cleartext_password = true.")))
+    }
 }
 
 /// The name of a secret. Only the gateways' environment holds its value.

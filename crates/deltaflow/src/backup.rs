@@ -20,8 +20,8 @@ use crate::process::{explain, keep_files_private};
 const ATTEMPTS: usize = 5;
 /// The file that a backup to a folder locks while it runs.
 const LOCK_FILE: &str = ".lock";
-pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup brings back any tokens and grants that were revoked after it \
-    was made. Check SHOW TOKENS and SHOW GRANTS before you let clients in";
+pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was revoked after it was made. Its tokens are \
+    kept only with --keep-tokens, or if a release before 0.4.0 made it. Check SHOW TOKENS and SHOW GRANTS";
 
 /// The arguments of `deltaflow backup`.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,7 +54,7 @@ pub async fn run(BackupOptions { place, target }: BackupOptions) -> Result<()> {
 
 /// Initialises `log` from `backup`, which is a location with an optional `@TIME`. Returns `false`, and changes nothing,
 /// if the log was initialised already.
-pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock) -> Result<bool> {
+pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock, keeps_tokens: bool) -> Result<bool> {
     let timed = backup.rsplit_once('@').and_then(|(place, time)| Some((place, Some(CommitTime(time.parse().ok()?)))));
     let (place, time) = timed.unwrap_or((backup, None));
     let backups: Box<dyn BlobStore> = if is_bucket(place)? {
@@ -63,7 +63,7 @@ pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock) -> Resul
         ensure!(Path::new(place).is_dir(), "there is no folder {place} to restore from");
         Box::new(Folder::for_reading(place.as_ref()))
     };
-    let restored = log.restore(&*backups, time, clock).await;
+    let restored = log.restore(&*backups, time, clock, keeps_tokens).await;
     let restored = restored.map_err(explain).with_context(|| format!("cannot restore {backup}"))?;
     if let Some(time) = restored {
         tracing::info!("restored the backup {place}@{time}");

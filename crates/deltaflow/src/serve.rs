@@ -51,6 +51,9 @@ pub struct ServeOptions {
     /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
+    /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.
+    #[arg(long, requires = "restore")]
+    pub keep_tokens: bool,
     /// The settings for TLS.
     #[command(flatten)]
     pub security: Security,
@@ -78,7 +81,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;
-            let is_restored = backup::restore(&log, backup, &SystemClock).await?;
+            let is_restored = backup::restore(&log, backup, &SystemClock, options.keep_tokens).await?;
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
@@ -131,6 +134,7 @@ impl ServeOptions {
             workers,
             memory: None,
             restore: None,
+            keep_tokens: false,
             security: Security::default(),
         }
     }
@@ -144,7 +148,9 @@ impl ServeOptions {
             }
             watched_tls(&certificates, &host, meter)
         });
-        Listener::bind(address, tls.transpose()?).with_context(|| format!("cannot listen on {address}"))
+        let listener =
+            Listener::bind(address, tls.transpose()?).with_context(|| format!("cannot listen on {address}"))?;
+        Ok(listener.trusting_other_users(self.security.insecure))
     }
 }
 

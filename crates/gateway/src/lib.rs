@@ -24,6 +24,7 @@ mod intake;
 mod listener;
 mod listing;
 mod live;
+mod local_users;
 mod lookup;
 mod monitoring;
 mod offload;

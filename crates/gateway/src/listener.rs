@@ -9,17 +9,20 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use deltaflow_model::{Code, Error};
 use futures::FutureExt;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::Tls;
 use crate::http::AllowedOrigins;
+use crate::local_users::is_another_user;
 use crate::unauthenticated::{UnauthenticatedConnection, UnauthenticatedConnections};
+use crate::{Gateway, Tls};
 
 /// The length of the kernel's accept queue. After an outage every producer reconnects at once, and one that overflows
 /// the queue waits a second to try again.
@@ -28,6 +31,7 @@ const BACKLOG: u32 = 8192;
 /// of history, so a subscriber can resume.
 const STUCK_FOR: Duration = Duration::from_secs(30);
 const IDLE_BEFORE_PROBING: Duration = Duration::from_secs(60);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(15);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// How many of the process's file descriptors are kept from clients, or a quarter of them if that is less. A
@@ -53,6 +57,8 @@ pub struct Listener {
     pub(crate) origins: AllowedOrigins,
     /// Returns the runtime that serves the connections, if that is not the one which accepts them.
     runtime: Option<fn() -> Handle>,
+    /// Whether the machine's other users are served while the gateway has no token.
+    trusts_other_users: bool,
 }
 
 impl Listener {
@@ -61,7 +67,13 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Self { socket: socket.listen(BACKLOG)?, tls, origins: AllowedOrigins::default(), runtime: None })
+        Ok(Self {
+            socket: socket.listen(BACKLOG)?,
+            tls,
+            origins: AllowedOrigins::default(),
+            runtime: None,
+            trusts_other_users: false,
+        })
     }
 
     /// Lets the web pages of these origins, such as `https://example.com`, call the HTTP API on this listener.
@@ -75,14 +87,22 @@ impl Listener {
         Self { runtime, ..self }
     }
 
+    /// Says whether the machine's other users are served while the gateway has no token. By default they are not.
+    pub fn trusting_other_users(self, trusts_other_users: bool) -> Self {
+        Self { trusts_other_users, ..self }
+    }
+
     /// The address that is bound, which tells the port if port 0 was asked for.
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }
 
     /// Gives each connection a task of its own. `converse` drops the [`UnauthenticatedConnection`] once it knows who the client is.
+    /// Another user of the machine gets the bytes of a `refusal` instead, if the `gateway` has no token to ask for.
     pub(crate) async fn serve<F>(
         self,
+        gateway: &Gateway,
+        refusal: fn(&Error) -> Vec<u8>,
         converse: impl Fn(TcpStream, IpAddr, UnauthenticatedConnection) -> F,
     ) -> Infallible
     where
@@ -95,6 +115,10 @@ impl Listener {
             tokio::select! {
                 Some(_) = connections.join_next() => {}
                 (connection_permit, accepted) = accept => match accepted {
+                    Ok((stream, peer, runtime)) if self.turns_away(gateway, &stream, peer) => {
+                        let refusing = refuse(stream, refusal(&another_user()));
+                        connections.spawn_on(refusing.map(move |()| drop(connection_permit)), &runtime);
+                    }
                     Ok((stream, peer, runtime)) => {
                         tune(&stream).unwrap_or_else(|error| tracing::debug!(%error, "cannot tune a connection"));
                         let (unauthenticated, evicted) = unauthenticated.admit(peer.ip()).await;
@@ -109,6 +133,12 @@ impl Listener {
                 },
             }
         }
+    }
+
+    fn turns_away(&self, gateway: &Gateway, stream: &TcpStream, peer: SocketAddr) -> bool {
+        !self.trusts_other_users
+            && gateway.may_be_open()
+            && stream.local_addr().map_or(true, |server| is_another_user(peer, server))
     }
 
     /// Accepts a connection, and returns it with the runtime that is to serve it.
@@ -132,4 +162,23 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(STUCK_FOR))?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_BEFORE_PROBING))
+}
+
+fn another_user() -> Error {
+    Error::new(Code::Unauthorized, "this server has no token, so it serves only the user who has started it")
+        .with_hint("Start it with DELTAFLOW_TOKEN, or with --insecure if you trust every user of this machine.")
+}
+
+/// Sends a `refusal`, and reads on for a moment, since closing with unread bytes would reset the connection.
+async fn refuse(mut stream: TcpStream, refusal: Vec<u8>) {
+    let exchange = async {
+        // A PostgreSQL client shows an error only after its requests for encryption, of eight bytes each, have been declined.
+        while stream.read_u64().await? >> 32 == 8 {
+            stream.write_all(b"N").await?;
+        }
+        stream.write_all(&refusal).await?;
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    tokio::time::timeout(REFUSAL_TIMEOUT, exchange).await.ok();
 }

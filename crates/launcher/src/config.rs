@@ -37,6 +37,10 @@ pub struct ClusterConfig {
     /// The backup that the cluster first starts from: a folder or s3://BUCKET/PREFIX, and perhaps @TIME. Give it to every node.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
+    /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.
+    #[arg(long, requires = "restore")]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keep_tokens: bool,
     /// The nodes that give stamps, one at a time. With a bucket there must be three.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub sequencers: Vec<Address>,

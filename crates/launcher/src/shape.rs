@@ -76,6 +76,9 @@ pub struct ClusterShape {
     /// Starts from a backup: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, the one of that time.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
+    /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.
+    #[arg(long, requires = "restore")]
+    pub keep_tokens: bool,
     /// The security settings of the new cluster.
     #[command(flatten)]
     pub security: Security,
@@ -209,6 +212,7 @@ impl ClusterShape {
             etcd_urls: self.etcd_urls.clone(),
             bucket: self.bucket.clone(),
             restore: self.restore()?,
+            keep_tokens: self.keep_tokens,
             // Isolated nodes are on a bridge that leads nowhere but to this machine.
             security: Security {
                 tls: self.tls()?,

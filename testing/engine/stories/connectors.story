@@ -56,17 +56,28 @@ ERROR:  options "sasl_mechanism", "username" and "password" go together [invalid
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', "plugin.library.paths" = '/tmp/evil.so')
 ---
 ERROR:  unrecognized option "plugin.library.paths" [invalid_definition]
-HINT:   The options are topic, format, start, epoch_unit, date_order, replica_identity, nulls, on_divergence, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password.
+HINT:   The options are topic, format, start, epoch_unit, date_order, replica_identity, nulls, on_divergence, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, allow_cleartext_password.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', tls = true, tls_authority = '/etc/passwd')
 ---
 ERROR:  option "tls_authority" must be the text of certificates in PEM, with no private key [invalid_definition]
 
+# No password goes over the network in clear text, unless that is asked for.
+CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', sasl_mechanism = 'PLAIN', username = 'u', password = SECRET p)
+---
+ERROR:  the password would be sent to the brokers in clear text [invalid_definition]
+HINT:   Use tls = true or a SCRAM mechanism, or on a network that you trust, set allow_cleartext_password = true.
+
+ALTER SOURCE trucks SET (avro_registry = 'http://r', registry_username = 'u', registry_password = SECRET p)
+---
+ERROR:  the password would be sent to the registry in clear text [invalid_definition]
+HINT:   Use an https:// URL, or on a network that you trust, set allow_cleartext_password = true.
+
 # Other mistakes.
 ALTER SOURCE trucks SET (topic = 'other')
 ---
 ERROR:  option "topic" cannot be altered [invalid_definition]
-HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, epoch_unit, date_order, replica_identity, nulls, on_divergence.
+HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, allow_cleartext_password, epoch_unit, date_order, replica_identity, nulls, on_divergence.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', format = 'debezium')
 ---

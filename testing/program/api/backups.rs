@@ -26,7 +26,7 @@ async fn back_up(server: &Server, place: &Path) -> Output {
 
 async fn restore(place: &Path) {
     let data = TempDir::new().unwrap();
-    Log::open(data.path()).unwrap().restore(&Folder::open(place).unwrap(), None, &SystemClock).await.unwrap();
+    Log::open(data.path()).unwrap().restore(&Folder::open(place).unwrap(), None, &SystemClock, false).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -59,6 +59,67 @@ async fn a_server_whose_last_token_was_revoked_stays_closed_after_a_restart() {
 }
 
 #[tokio::test]
+async fn a_rows_error_tells_a_role_no_value_of_a_table_that_it_cannot_read() {
+    let depot = Depot::open().await;
+    let schema = "CREATE MATERIALIZED VIEW parsed AS SELECT max(person::int) AS n FROM wages;
+        GRANT SELECT ON parsed TO dashboard";
+    depot.owner.sql(schema).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    for (client, sees_values) in [(&depot.owner, true), (&wall, false)] {
+        let mut told = Vec::new();
+        for path in ["/v1/views/parsed", "/v1/views/parsed?where.n=eq.1"] {
+            told.push(client.get(path).await.text);
+        }
+        for query in ["TABLE parsed", "SELECT n FROM parsed WHERE n = 1", "SELECT count(*) FROM parsed a, parsed b"] {
+            told.push(client.sql(query).await.text);
+        }
+        for options in ["views=parsed", "query=SELECT+n+FROM+parsed"] {
+            let mut lines = client.subscribe(options).await;
+            told.push(loop {
+                if let Some(errors) = lines.next().await.get("errors") {
+                    break errors.to_string();
+                }
+            });
+        }
+        for text in told {
+            assert!(text.contains("invalid input syntax") && text.contains("Ada") == sees_values, "{text}");
+        }
+    }
+
+    // Subscribers share the bytes of a change, but only with those who may see the same.
+    let mut whole = depot.owner.subscribe("views=parsed").await;
+    let mut concealed = wall.subscribe("views=parsed").await;
+    let stamp = depot.owner.sql("INSERT INTO wages VALUES ('Grace', 1)").await.time();
+    assert!(whole.changes_through(stamp).await.to_string().contains("Grace"));
+    assert!(!concealed.changes_through(stamp).await.to_string().contains("Grace"));
+    depot.owner.sql("DELETE FROM wages WHERE pay = 1; GRANT SELECT ON wages TO dashboard").await.expect(200);
+    assert!(wall.sql("TABLE parsed").await.text.contains("Ada"));
+}
+
+#[tokio::test]
+async fn a_server_without_a_token_serves_other_users_of_the_machine_only_if_it_is_told_to() {
+    use std::os::unix::fs::MetadataExt;
+
+    for (flags, is_served) in [(&[][..], false), (&["--insecure"], true)] {
+        let data = TempDir::new().unwrap();
+        if data.path().metadata().unwrap().uid() != 0 {
+            return eprintln!("skipped, since only root can act as another user");
+        }
+        let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+        let (_server, client, postgres) = crate::restart::launch_with_postgres(program, data.path(), flags).await;
+        client.sql("SELECT 1").await.expect(200);
+        let request = r"GET /v1/catalog HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n";
+        let login = r"\x00\x00\x00\x10\x00\x03\x00\x00user\x00u\x00\x00X\x00\x00\x00\x04";
+        for (port, sent) in [(client.address.port(), request), (postgres.port(), login)] {
+            let script = format!("exec 3<>/dev/tcp/127.0.0.1/{port}; printf '{sent}' >&3; cat <&3");
+            let said = Command::new("bash").args(["-c", &script]).current_dir("/").uid(65534).output().await.unwrap();
+            let said = String::from_utf8_lossy(&said.stdout);
+            assert!(!said.is_empty() && said.contains("serves only the user") != is_served, "{said}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_list_of_sessions_leaves_out_the_values_in_a_url() {
     let engine = Engine::with("CREATE TABLE t (email text)").await;
     let path = "/v1/subscribe?query=SELECT+1+FROM+t+WHERE+email=$1&parameters=[%22secret%22]";

@@ -251,6 +251,21 @@ async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token
     }
 }
 
+#[tokio::test]
+async fn a_gateway_that_is_cut_off_soon_stops_trusting_tokens_however_stale_they_accept() {
+    let TwoGateways { near, far, cut, .. } = &TwoGateways::start(Some("sesame"), false).await;
+    let schema = "CREATE MATERIALIZED VIEW v AS SELECT 1;
+        CREATE ROLE dashboard; GRANT SELECT ON v TO dashboard; CREATE TOKEN wall FOR ROLE dashboard";
+    let wall = far.bearing(near.bearing("sesame").rows(schema).await[0][1].as_str().unwrap());
+    while wall.get("/v1/views/v?max_staleness=60s").await.status != 200 {}
+    let read = format!("/v1/views/v?max_staleness=60s&as_of={}", wall.get("/v1/views/v").await.time());
+
+    cut.send_replace(true);
+    // This is how long a revocation waits for a gateway that does not answer.
+    tokio::time::sleep(Duration::from_millis(5100)).await;
+    wall.get(&read).await.fails(503, "unavailable");
+}
+
 /// Starts a runtime that holds up its first blocking job. The receiver tells of that, and dropping the sender ends it.
 fn holding_runtime() -> (Handle, oneshot::Receiver<()>, mpsc::Sender<()>) {
     let (tell, is_held) = oneshot::channel();

@@ -28,6 +28,7 @@ mod reloads;
 mod restart;
 mod roles;
 mod routes;
+mod shadow_views;
 mod sql;
 mod steady_expiry;
 mod suspension;

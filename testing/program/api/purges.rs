@@ -14,7 +14,10 @@ const VIEWS: &str = "
     CREATE MATERIALIZED VIEW highest AS SELECT n % 2 AS odd, max(n) AS n FROM plain GROUP BY 1;
     CREATE MATERIALIZED VIEW total AS SELECT sum(n)::int FROM highest;
     CREATE MATERIALIZED VIEW paused AS SELECT count(*) FROM scans;
-    CREATE MATERIALIZED VIEW also_paused AS TABLE paused";
+    CREATE MATERIALIZED VIEW also_paused AS TABLE paused;
+    CREATE MATERIALIZED VIEW apart AS SELECT 1::bigint AS n;
+    CREATE MATERIALIZED VIEW joined AS SELECT n FROM scans JOIN apart USING (n);
+    ALTER MATERIALIZED VIEW apart SUSPEND";
 
 #[tokio::test]
 async fn two_purges_and_a_shorter_retention_at_once_all_take_effect_and_leave_no_shadow_view() {
@@ -34,7 +37,7 @@ async fn two_purges_and_a_shorter_retention_at_once_all_take_effect_and_leave_no
     }
     assert_eq!(engine.rows("TABLE total").await, json!([[149_996]]));
     assert_eq!(engine.rows("SELECT count(*)::int FROM unread").await, json!([[7]]));
-    assert_eq!(engine.rows("SELECT count(*)::int FROM pg_matviews").await, json!([[4]]));
+    assert_eq!(engine.rows("SELECT count(*)::int FROM pg_matviews").await, json!([[6]]));
     engine.sql("TABLE also_paused").await.fails(409, "view_suspended");
 
     // A purge says nothing about later rows, not even when the table is copied again.

@@ -1,5 +1,6 @@
 //! Tests workers that talk over real sockets, each on its own runtime so that it can be killed or frozen alone.
 
+mod erasure;
 mod illness;
 mod purges;
 mod shortcut;

@@ -93,6 +93,7 @@ pub(super) fn connect<C: FromClientConfigAndContext<Context>>(
     brokers: &ConnectorEndpoint,
     own: &[(&str, &str)],
 ) -> Result<C> {
+    brokers.check_passwords_are_hidden()?;
     let password = brokers.password.as_ref().map(|secret| reveal(secret, brokers)).transpose()?;
     let tls_key = brokers.tls_key.as_ref().map(|secret| reveal(secret, brokers)).transpose()?;
     let protocol = match (brokers.sasl_mechanism.is_some(), brokers.tls) {

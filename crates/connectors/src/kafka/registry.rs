@@ -87,6 +87,7 @@ impl RegistryClient {
     /// Returns a client of the endpoint's registry, or `None` if it has none and so uses JSON.
     pub(super) fn of(endpoint: &ConnectorEndpoint) -> Result<Option<Self>> {
         let SchemaRegistry { url: Some(url), username, password } = &endpoint.registry else { return Ok(None) };
+        endpoint.check_passwords_are_hidden()?;
         let parsed = reqwest::Url::parse(url).map_err(failure)?;
         let host = format!("{}:{}", parsed.host_str().unwrap_or_default(), parsed.port_or_known_default().unwrap_or(0));
         let password = password.as_ref().map(|secret| reveal_for(secret, &host)).transpose()?;

@@ -147,7 +147,7 @@ impl NodeProcess {
             // The backup is read only while the log is uninitialised, because it may have been deleted since the
             // restore.
             if !log.has_begun().await.map_err(explain)? {
-                backup::restore(&log, backup, &*clock).await?;
+                backup::restore(&log, backup, &*clock, self.cluster_config.keep_tokens).await?;
             }
         }
         let ticks = self.ticks();
@@ -246,8 +246,10 @@ impl NodeProcess {
             .transpose()?;
         let http = admit(self.listen_address.first(), tls.clone())
             .await?
+            .trusting_other_users(self.cluster_config.security.insecure)
             .allowing_origins(&self.cluster_config.security.allow_origins);
-        let postgres = admit(self.listen_address.second(), tls).await?;
+        let postgres =
+            admit(self.listen_address.second(), tls).await?.trusting_other_users(self.cluster_config.security.insecure);
         let writer = Writer::with_sharding(self.live.serving_sharding(), self.log().await?, self.link());
         let neighbours = Box::new(ConfiguredNeighbours { live: self.live.clone(), own_name: self.name });
         let place =

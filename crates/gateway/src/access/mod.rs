@@ -11,6 +11,7 @@ mod ownership;
 mod principal;
 mod rates;
 mod rights;
+mod row_errors;
 pub(crate) mod secret;
 mod signed;
 mod stale_reads;
@@ -30,6 +31,7 @@ pub(crate) use self::ownership::{ORDINARY_VIEW_BYTES, check_catalog_bytes, defin
 pub(crate) use self::principal::Principal;
 pub(crate) use self::rates::RateUnit;
 pub(crate) use self::rights::Rights;
+pub(crate) use self::row_errors::{as_seen_in_query, is_row_error, without_values};
 pub(crate) use self::signed::{MAX_SIGNED_LIFETIME, SignedClaims, SignedToken, signed_token_expired};
 pub(crate) use self::statements::privileges;
 use crate::Gateway;
@@ -41,9 +43,12 @@ impl Gateway {
     /// Whether the gateway accepts clients without a token. It does not if there has ever been one, even when this
     /// gateway was started without one of its own, nor before it has [learned](Self::learn_tokens) whether that is so.
     pub(crate) fn is_open(&self) -> bool {
-        self.authenticator.owner.is_none()
-            && self.authenticator.knows_tokens.load(Acquire)
-            && !self.writer.latest().catalog.access().has_had_tokens()
+        self.authenticator.knows_tokens.load(Acquire) && self.may_be_open()
+    }
+
+    /// Whether the gateway knows of no token, although it may have yet to read the log.
+    pub(crate) fn may_be_open(&self) -> bool {
+        self.authenticator.owner.is_none() && !self.writer.latest().catalog.access().has_had_tokens()
     }
 
     /// A secret that the gateways share and that only administrators can know. It comes from the server's own token, or

@@ -5,9 +5,12 @@
 //! may be further on. They are much further on if the gateway has lost only the log.
 //!
 //! Invariant: a token is told nothing of a time until the gateway has read the log up to that time.
+//!
+//! Invariant: a revocation is confirmed only once every gateway has read it, or can no longer trust what it read before.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, Privilege, Role};
 use deltaflow_log::Position;
@@ -15,10 +18,26 @@ use deltaflow_model::{Code, CommitTime, Error, Result};
 
 use super::{Principal, Rights};
 use crate::Gateway;
+use crate::operations::PeerRequest;
 use crate::read::Freshness;
 use crate::recent_heads::too_stale;
 
+/// A gateway trusts a token for this long after it has last asked for the head of the log. That outlasts a failover of the log.
+const RIGHTS_HOLD_FOR: Duration = Duration::from_secs(5);
+
 impl Gateway {
+    /// Returns once no gateway can answer a read by the rights from before the commit at `time`.
+    pub(crate) async fn spread_rights(&self, time: CommitTime) {
+        let all_know = async {
+            let heard = self.ask_gateways::<bool>(&PeerRequest::HasRead { time: time.0 }).await;
+            if !heard.silent.is_empty() || heard.answers.contains(&false) {
+                std::future::pending::<()>().await;
+            }
+        };
+        // The margin is for clocks that run at different rates.
+        tokio::time::timeout(RIGHTS_HOLD_FOR.mul_f64(1.02), all_know).await.ok();
+    }
+
     /// Runs a `read` of the `names` that was authorized in `catalog`, and fails as soon as the caller's role loses the
     /// right to read one of them.
     pub(crate) async fn while_granted<T>(
@@ -68,6 +87,7 @@ impl Gateway {
         time_of: impl FnOnce(&T) -> CommitTime,
     ) -> Result<T> {
         let (Principal::Holder(token), true) = (caller, freshness.may_be_stale) else { return outcome };
+        self.recent_head(RIGHTS_HOLD_FOR).await?;
         match outcome.as_ref().map(time_of) {
             Ok(time) => self.read_log_through(freshness, time).await?,
             Err(error) if matches!(error.code, Code::Unavailable | Code::Cancelled) => return outcome,

@@ -1,8 +1,12 @@
 //! The interface through which each protocol encodes a subscription.
 
+use std::sync::Arc;
+
 use deltaflow_catalog::View;
 use deltaflow_cluster::ChangeSet;
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, ResumePoint};
+
+use crate::access::without_values;
 
 /// Encodes a subscription for one protocol. A *line* is one view's changes at one time, or one complete time.
 pub(crate) trait LineEncoding: Send + Sync + 'static {
@@ -23,6 +27,11 @@ pub(crate) trait LineEncoding: Send + Sync + 'static {
         false
     }
 
+    /// Whether errors are written [without their values](WithoutValues).
+    fn conceals_errors(&self) -> bool {
+        false
+    }
+
     /// Writes all of one view's changes at one time, in the columns that subscribers see. If nothing changes in those,
     /// it writes nothing.
     fn changes(&self, view: &View, time: CommitTime, changes: &ChangeSet, out: &mut Vec<u8>) {
@@ -32,6 +41,41 @@ pub(crate) trait LineEncoding: Send + Sync + 'static {
             chunks.for_each(|(index, rows)| self.rows(view, time, &rows, index == 0, out));
             self.end(view, time, &changes.errors, out);
         }
+    }
+}
+
+/// The encoding for a role's subscription to views. It conceals errors whatever else the role may read, since its grants may
+/// change before an error is retracted.
+pub(super) struct WithoutValues(pub(super) Arc<dyn LineEncoding>);
+
+impl LineEncoding for WithoutValues {
+    fn key(&self) -> Option<SharedAs> {
+        self.0.key()
+    }
+
+    fn begin(&self, view: &View, time: CommitTime, out: &mut Vec<u8>) {
+        self.0.begin(view, time, out);
+    }
+
+    fn rows(&self, view: &View, time: CommitTime, rows: &Chunk, is_first: bool, out: &mut Vec<u8>) {
+        self.0.rows(view, time, rows, is_first, out);
+    }
+
+    fn end(&self, view: &View, time: CommitTime, errors: &[(Diff, Error)], out: &mut Vec<u8>) {
+        let concealed = errors.iter().map(|(diff, it)| (*diff, Error::new(it.code, without_values(&it.message))));
+        self.0.end(view, time, &Vec::from_iter(concealed), out);
+    }
+
+    fn complete(&self, line: CompleteLine, out: &mut Vec<u8>) {
+        self.0.complete(line, out);
+    }
+
+    fn conflates_nulls(&self) -> bool {
+        self.0.conflates_nulls()
+    }
+
+    fn conceals_errors(&self) -> bool {
+        true
     }
 }
 

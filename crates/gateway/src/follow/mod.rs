@@ -127,6 +127,7 @@ impl ViewFollower {
         let access_changes = gateway.access_changes();
         let rights = gateway.rights(caller)?;
         rights.check_views(&views)?;
+        let encoding = if caller.limited().is_some() { Arc::new(encoding::WithoutValues(encoding)) } else { encoding };
         if let Some(after) = after.filter(|_| is_all) {
             // The views were chosen by rights that may be later than `head`.
             gateway.writer.latest().check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
@@ -521,7 +522,8 @@ impl ViewFollower {
             match encoding.key() {
                 // Lines carry the name that the view had when the subscription began, and it may have been renamed since.
                 Some(key) => {
-                    update.encoded(xxhash_rust::xxh3::xxh3_64_with_seed(view.name.as_bytes(), key as u64), encode)
+                    let seed = 2 * key as u64 + u64::from(encoding.conceals_errors());
+                    update.encoded(xxhash_rust::xxh3::xxh3_64_with_seed(view.name.as_bytes(), seed), encode)
                 }
                 None => encode(&update.changes()),
             }

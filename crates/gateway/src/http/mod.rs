@@ -90,7 +90,14 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
             }
         }
     };
-    listener.serve(welcome).await
+    listener.serve(&gateway, unauthorized_response, welcome).await
+}
+
+/// A whole response that refuses a connection for this `reason`.
+fn unauthorized_response(reason: &Error) -> Vec<u8> {
+    let body = serde_json::to_string(&failure::ErrorEnvelope { error: reason.into() }).expect("an error is plain data");
+    let headers = format!("content-type: application/json\r\ncontent-length: {}\r\nconnection: close", body.len());
+    format!("HTTP/1.1 401 Unauthorized\r\n{headers}\r\n\r\n{body}").into()
 }
 
 /// Serves the requests of a connection that takes `idle_bytes` as long as their headers are short.

@@ -146,7 +146,8 @@ async fn unless_outdated(
         let page = gateway.unless_revoked(caller, head, freshness, page.await, |page| page.answer.time).await?;
         gateway.check_names_held(head, &names, freshness, page.answer.time).await.map(|()| page)
     };
-    gateway.while_granted(caller, &head.catalog, &names, read).await
+    let page = gateway.while_granted(caller, &head.catalog, &names, read).await;
+    page.map_err(|error| gateway.as_seen_by(caller, &head.catalog, &names, error))
 }
 
 impl ReadOptions {

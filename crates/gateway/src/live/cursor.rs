@@ -17,7 +17,7 @@ use super::answer_log::{AnswerChange, AnswerLog, AnswerPart, RowError, sum};
 use super::router::{LiveAnswer, LiveRouter, oversized};
 use super::{QueryText, value_bytes};
 use crate::Gateway;
-use crate::access::{Principal, signed_token_expired};
+use crate::access::{Principal, as_seen_in_query, signed_token_expired};
 use crate::budget::Allowance;
 use crate::follow::{PIECE_BYTES, answer_id, have_same_columns, start_again};
 use crate::offload::{QUICK_ROWS, offload_if};
@@ -206,7 +206,11 @@ impl LiveCursor {
         let AnswerPart::Error(error) = &change.part else { return Some(change.clone()) };
         error.parameters.iter().all(|(at, value)| self.values[*at] == *value).then(|| {
             // A message may quote a value from a row or a column that is not in the answer.
-            let message = if self.expires_at.is_some() { CONCEALED_ERROR } else { &error.message };
+            let message = match self.caller.limited() {
+                _ if self.expires_at.is_some() => CONCEALED_ERROR,
+                Some(_) => as_seen_in_query(self.view(), &error.message),
+                None => &error.message,
+            };
             let error = RowError { message: message.into(), parameters: Vec::new() };
             AnswerChange { part: AnswerPart::Error(Arc::new(error)), ..*change }
         })

@@ -31,6 +31,10 @@ pub(crate) enum PeerRequest {
     History,
     /// Asks whether the gateway is ready.
     Ready,
+    /// Asks the gateway to read the log through this time, and whether it has.
+    HasRead {
+        time: u64,
+    },
 }
 
 /// The answers of all gateways to one question.
@@ -60,6 +64,9 @@ impl Gateway {
                 serde_json::to_string(&self.audit.latest(AuditSearch { kinds, containing, limit }).await)
             }
             PeerRequest::History => serde_json::to_string(&self.monitor.history()),
+            PeerRequest::HasRead { time } => {
+                serde_json::to_string(&(self.writer.latest().time.0 >= time || self.writer.head().await.is_ok()))
+            }
             PeerRequest::Ready => serde_json::to_string(&self.ready().await.is_ok()),
         };
         answer.ok()

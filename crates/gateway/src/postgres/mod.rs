@@ -19,6 +19,8 @@ mod types;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use deltaflow_model::Error;
+
 pub(crate) use self::extended::check_unchanged;
 use self::startup::LoginService;
 pub(crate) use self::types::parse as parse_parameter;
@@ -26,7 +28,7 @@ use crate::{Gateway, Listener};
 
 /// Serves the PostgreSQL protocol on `listener` until the future is dropped.
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
-    let login = Arc::new(LoginService::new(gateway, listener.tls.clone()));
+    let login = Arc::new(LoginService::new(gateway.clone(), listener.tls.clone()));
     let converse = |stream, address, unauthenticated| {
         let login = login.clone();
         // The future is boxed, since each future that wraps it would otherwise have room for it twice.
@@ -36,5 +38,12 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
             }
         })
     };
-    listener.serve(converse).await
+    listener.serve(&gateway, fatal_error, converse).await
+}
+
+/// The message that refuses a connection for this `reason`.
+fn fatal_error(reason: &Error) -> Vec<u8> {
+    let hint = reason.hint.as_deref().unwrap_or_default();
+    let fields = format!("SFATAL\0C{}\0M{}\0H{hint}\0\0", reason.code.sqlstate(), reason.message);
+    [&b"E"[..], &(fields.len() as u32 + 4).to_be_bytes(), fields.as_bytes()].concat()
 }

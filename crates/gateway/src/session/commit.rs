@@ -58,9 +58,14 @@ impl SqlSession {
         let definitions = self.transaction.definitions();
         let texts = definitions.iter().map(|call| &**call.parsed.excerpt());
         let audited = (!definitions.is_empty()).then(|| self.gateway.audit.definitions(&self.activity, texts));
+        let before = self.transaction.head().catalog.clone();
         let outcome = self.persist().await;
         if let Some(audited) = audited {
             audited.settle(&outcome).await;
+        }
+        let revokes = |edit: &Edit| matches!(edit, Edit::Access(edit) if before.access().is_narrowed_by(edit));
+        if outcome.is_ok() && self.transaction.edits().iter().any(revokes) {
+            self.gateway.spread_rights(self.gateway.writer.latest().time).boxed().await;
         }
         if outcome.is_ok() {
             let effect = std::mem::take(&mut self.transaction.effect);
@@ -284,7 +289,10 @@ impl SqlSession {
         let is_conflict = |error: &Error| told.is_some() && error.code != Code::Forbidden;
         let bound = bound.map_err(|error| if is_conflict(&error) { differs() } else { error })?;
         let count = self.transaction.steps.len();
-        let outcome = self.touch_rows(&call, bound, told.is_some()).await?;
+        let mentions = bound.mentions.clone();
+        let outcome = self.touch_rows(&call, bound, told.is_some()).await;
+        let outcome =
+            outcome.map_err(|it| self.gateway.as_seen_by(&self.caller, self.transaction.catalog(), &mentions, it))?;
         // Savepoints count steps, so this statement must stay exactly one step, even if it would not be recorded now.
         self.transaction.steps.truncate(count);
         self.transaction.steps.push(Step::Read { call, invocation, told });

@@ -183,7 +183,9 @@ impl SqlSession {
                         self.refresh().await?;
                         Box::pin(self.bind_and_perform(call, is_told)).await
                     }
-                    outcome => outcome,
+                    outcome => {
+                        outcome.map_err(|it| gateway.as_seen_by(&caller, self.transaction.catalog(), &mentions, it))
+                    }
                 }
             }
             Statement::Verify(view) => {

@@ -97,6 +97,8 @@ impl SqlSession {
             Ok(None) => return Ok(None),
             // A view may have been replaced meanwhile, which the usual way of running a statement deals with.
             Err(error) if matches!(error.code, Code::UndefinedTable | Code::ViewSuspended) => return Ok(None),
+            // It also knows how much of a row's error the caller may see.
+            Err(error) if self.caller.limited().is_some() && crate::access::is_row_error(&error) => return Ok(None),
             Err(error) => Err(error),
         };
         let content = self.unless_revoked(content, |content| content.time).await?;

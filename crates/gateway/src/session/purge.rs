@@ -19,8 +19,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that a rebuild waits for the log's base. Without it, the workers only take longer.
 const BASE_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_EVERY: Duration = Duration::from_millis(20);
-/// The log must lack a shard for this many polls, which gives a sequencer that has just started a second to hear of it.
-const CONFIRMATIONS: usize = 50;
+/// This many ticks must lack a shard, which gives a sequencer that has just started or stalled a second to hear of it.
+const CONFIRMING_TICKS: u64 = 15;
 
 impl Gateway {
     /// The cheapest method for `purge` that would help even if its rows are what holds up a view or the workers.
@@ -48,8 +48,9 @@ impl Gateway {
             return Ok(method);
         }
         // That this gateway hears no replica says little. The sequencer knows which of them follow the log.
-        self.writer.wait_until_ticking().await?;
-        for _ in 0..CONFIRMATIONS {
+        let last_tick = self.writer.head().await?.next + CONFIRMING_TICKS;
+        while self.writer.latest().next < last_tick {
+            self.writer.wait_until_ticking().await?;
             tokio::time::sleep(POLL_EVERY).await;
             if self.are_shards_at_work() {
                 return self.check_not_cut_off().await.map(|()| PurgeMethod::Revise);

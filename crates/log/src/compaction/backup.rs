@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltaflow_catalog::{Catalog, Connector, Edit, Flow};
+use deltaflow_catalog::{AccessEdit, Catalog, Connector, Edit, Flow};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -76,11 +76,15 @@ impl Log {
     /// Restores this log from the backup of that `time`, or else from the latest, and returns the backup's time.
     /// Returns `None` and does nothing if the log [has begun](Self::has_begun). Until it has, no reader or sequencer
     /// may use the log.
+    ///
+    /// A backup cannot know which of its tokens have been revoked since, so all are, unless the caller `keeps_tokens`. Releases
+    /// before 0.4.0 promised that their backups restore with them.
     pub async fn restore(
         &self,
         backups: &dyn BlobStore,
         time: Option<CommitTime>,
         clock: &dyn Clock,
+        keeps_tokens: bool,
     ) -> Result<Option<CommitTime>> {
         if self.has_begun().await? {
             return Ok(None);
@@ -108,7 +112,7 @@ impl Log {
         // The lost log may have given clients any time up to now. Starting after that keeps a view from seeming to
         // continue from such a time.
         let saved_at = saved.position.time;
-        let catalog = Arc::new(restarted(&saved.position.catalog)?);
+        let catalog = Arc::new(restarted(&saved.position.catalog, keeps_tokens || saved.position.history_id() == 0)?);
         let position = Position { next: 0, time: saved_at.max(now), catalog, ..saved.position.clone() };
         // A log starts at the first snapshot that its manifest lists as earlier, so two manifests are needed.
         let base = self.publishable(saved.moved_to(position)).await?;
@@ -172,7 +176,7 @@ impl Inventory {
 /// The catalog for a log that starts over. Its sinks are paused, or a trial restore would write to the production
 /// topics. Archives carry on, since they write only to the log itself. Its sources give up their replication slots, which
 /// the log that the backup was taken of may still be reading.
-fn restarted(catalog: &Catalog) -> Result<Catalog> {
+fn restarted(catalog: &Catalog, keeps_tokens: bool) -> Result<Catalog> {
     let detached = catalog.connectors().map(|connector| {
         let mut connector = Connector::clone(connector);
         match &mut connector.flow {
@@ -189,7 +193,12 @@ fn restarted(catalog: &Catalog) -> Result<Catalog> {
         Edit::Connect(Arc::new(connector))
     });
     let shadows = catalog.shadow_leases().map(|(statement, _)| Edit::EndShadows(statement));
-    let mut edits = detached.chain(shadows).chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id)));
+    let tokens = catalog.access().tokens().keys().filter(|_| !keeps_tokens).map(|name| name.to_string());
+    let revocation = Edit::Access(AccessEdit::DropTokens(tokens.collect()));
+    let mut edits = detached
+        .chain(shadows)
+        .chain([revocation])
+        .chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id)));
     let mut catalog = catalog.clone();
     catalog.restart_builds();
     edits.try_for_each(|edit| catalog.edit(&edit)).map(|()| catalog)

@@ -24,8 +24,8 @@ impl Server {
     async fn restored_from(backups: &Memory) -> (Memory, Self) {
         let stores = Memory::default();
         let clock = RuntimeClock::from(START.saturating_add(Duration::from_hours(1)));
-        assert!(stores.log().restore(backups, None, &*clock).await.unwrap().is_some());
-        assert_eq!(stores.log().restore(backups, None, &*clock).await.unwrap(), None, "it is done once");
+        assert!(stores.log().restore(backups, None, &*clock, false).await.unwrap().is_some());
+        assert_eq!(stores.log().restore(backups, None, &*clock, false).await.unwrap(), None, "it is done once");
         (stores.clone(), Self::start(stores.log(), clock))
     }
 
@@ -111,7 +111,7 @@ async fn a_restore_that_is_overtaken_by_an_empty_log_says_so() {
     let slow = backups.distant(Duration::from_secs(1));
     let clock = RuntimeClock::from(START);
     let _heedless = Server::start(stores.log(), clock.clone());
-    assert_eq!(log.restore(&*slow.blobs, None, &*clock).await.unwrap_err().code, Code::InvalidArgument);
+    assert_eq!(log.restore(&*slow.blobs, None, &*clock, false).await.unwrap_err().code, Code::InvalidArgument);
 }
 
 #[tokio::test(start_paused = true)]
@@ -122,7 +122,7 @@ async fn only_one_of_two_logs_that_are_restored_into_one_bucket_at_the_same_time
     let bucket = Memory::default();
     let [one, other] = [bucket.as_bucket(), bucket.as_bucket()];
     for log in [&one, &other] {
-        log.restore(&backups, None, &crate::ScriptedClock::new(START)).await.unwrap();
+        log.restore(&backups, None, &crate::ScriptedClock::new(START), false).await.unwrap();
     }
     one.claim_blobs().await.unwrap();
     assert!(other.claim_blobs().await.unwrap_err().message.contains("another log"));
@@ -138,7 +138,27 @@ async fn a_backup_from_the_future_is_not_taken_for_the_latest() {
         inventory.save(&place, async |blob| server.log.fetch(blob, inventory.tick).await, |_, _| ()).await.unwrap();
         time = inventory.time;
     }
-    let restore = async |named| Memory::default().log().restore(&place, named, &*RuntimeClock::from(time)).await;
+    let restore = async |named| Memory::default().log().restore(&place, named, &*RuntimeClock::from(time), false).await;
     assert!(restore(None).await.unwrap_err().message.contains("dated in the future"));
     assert_eq!(restore(Some(time)).await, Ok(Some(time)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_ends_the_leases_on_shadow_views_and_revokes_the_tokens_unless_told_to_keep_them() {
+    use deltaflow_catalog::{ADMIN, AccessEdit, AccessToken, Verifier};
+
+    let server = Server::with(keyed()).await;
+    let verifier = Verifier { digest: [1; 32], stored_key: [1; 32], server_key: [1; 32], public_key: [1; 32] };
+    let token = AccessToken { name: "boss".into(), role: ADMIN.into(), verifier, expires_at: None };
+    server.edit(Edit::Access(AccessEdit::Issue(vec![Arc::new(token)]))).await;
+    server.edit(Edit::BeginShadows { statement: 7, views: Vec::new(), until: Duration::MAX }).await;
+    let backups = Memory::default();
+    server.save(&server.inventory().await, &backups).await.unwrap();
+    for keeps_tokens in [false, true] {
+        let log = Memory::default().log();
+        log.restore(&backups, None, &*RuntimeClock::from(START), keeps_tokens).await.unwrap();
+        let catalog = log.base().await.unwrap().position.catalog;
+        assert_eq!(catalog.access().tokens().len(), usize::from(keeps_tokens));
+        assert!(catalog.access().has_had_tokens() && catalog.shadow_leases().next().is_none());
+    }
 }

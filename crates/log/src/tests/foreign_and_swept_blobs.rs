@@ -22,7 +22,7 @@ async fn no_log_begins_among_the_blobs_of_another() {
     // At first the live log has only segments, and in the end only snapshots.
     for _ in 0..2 {
         let trial = Log { blobs: live.log.blobs.clone(), ..Memory::default().log() };
-        let refusal = trial.restore(&backups, None, &*RuntimeClock::from(START)).await.unwrap_err();
+        let refusal = trial.restore(&backups, None, &*RuntimeClock::from(START), false).await.unwrap_err();
         assert!(refusal.message.contains("another log"), "{refusal}");
         let sequencer = Sequencer::start(trial.clone(), RuntimeClock::from(START), 0);
         assert_eq!(timeout(UNTIL_SWEPT, sequencer.failed()).await.unwrap().code, Code::InvalidArgument);
@@ -68,7 +68,7 @@ async fn backups() -> Memory {
 #[tokio::test(start_paused = true)]
 async fn no_log_begins_in_a_place_that_holds_backups() {
     let place = backups().await;
-    let refusal = place.as_bucket().restore(&place, None, &*RuntimeClock::from(START)).await.unwrap_err();
+    let refusal = place.as_bucket().restore(&place, None, &*RuntimeClock::from(START), false).await.unwrap_err();
     assert!(refusal.message.contains("holds backups"), "{refusal}");
 }
 

@@ -116,3 +116,31 @@ fn a_purge_keeps_the_rows_that_are_too_costly_to_judge_however_they_are_batched(
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purges_condition_is_in_no_snapshot_and_leaves_the_log_with_its_tick() {
+    const ADDRESS: &str = "someone.who.asked@example.com";
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    let before = server.writer.head().await.unwrap();
+    let condition = Expr::Literal(Value::from(ADDRESS), Type::Text).test_null();
+    let edit = before.catalog.purge_edits(SCANS, condition.clone(), deltaflow_catalog::PurgeMethod::Rebuild).remove(0);
+    server.edit(edit).await;
+    let is_in = async |folder| {
+        let mut all = Vec::new();
+        for name in stores.names(folder) {
+            all.extend(server.log.blobs.get(&name).await.unwrap().unwrap_or_default());
+        }
+        String::from_utf8_lossy(&all).contains(ADDRESS)
+    };
+
+    // A worker that starts now learns the head from a snapshot, and must still leave the rows out of its replay.
+    sleep(Duration::from_secs(25)).await;
+    assert!(is_in("segments").await && !is_in("snapshots").await);
+    let head = Writer::start(stores.log(), server.sequencer.link()).head().await.unwrap();
+    assert_eq!(server.log.rebuilding_purges(&before, &head).await.unwrap()[0].1.condition, condition);
+
+    sleep(Duration::from_secs(100)).await;
+    assert!(!is_in("segments").await && !is_in("snapshots").await);
+}

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use super::*;
 use crate::{Groups, Lease, Page, PageBlock, PageFile, PageHeaders, RowMark, Run};
 
+mod erasure;
 mod expiry;
 mod key_tables;
 mod slabs;

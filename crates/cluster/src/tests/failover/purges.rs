@@ -62,3 +62,18 @@ async fn a_purge_begins_no_build_and_ends_rightly_although_a_shard_restarts_befo
         assert_eq!(after.get("loads") == before.get("loads"), method == PurgeMethod::Retract);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_shards_of_a_purge_with_a_rebuild_start_from_the_base_that_comes_with_it() {
+    let mut world = TestWorld::hurried().await;
+    let cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
+    let gateway = cluster.gateway();
+    let stamp = check(&mut world, &gateway).await;
+    let pin = deltaflow_log::Progress::start(world.link.clone(), 0);
+    let base = with_timeout(world.log.snapshot_through(stamp)).await.unwrap().tick;
+    pin.keep_from(base);
+    let edits = [purge_edits(&world, -1, PurgeMethod::Rebuild).await, vec![Edit::RestartFrom(base)]].concat();
+    commit(&world, edits).await;
+    check(&mut world, &gateway).await;
+    assert_eq!(world.head().await.catalog.build(0).base, base);
+}

@@ -15,7 +15,7 @@ use super::super::options::listed_names;
 use crate::parse::ConnectorOptionValue;
 
 /// The options about brokers. They may be altered, since they do not change the meaning of offsets or records.
-const OF_BROKERS: [&str; 11] = [
+const OF_BROKERS: [&str; 12] = [
     "brokers",
     "tls",
     "tls_authority",
@@ -27,6 +27,7 @@ const OF_BROKERS: [&str; 11] = [
     "avro_registry",
     "registry_username",
     "registry_password",
+    "allow_cleartext_password",
 ];
 /// The options about a PostgreSQL server, which may be altered too.
 const OF_SERVER: [&str; 7] = ["host", "tls", "tls_authority", "tls_certificate", "tls_key", "username", "password"];
@@ -86,6 +87,9 @@ impl Given<'_> {
             ("brokers", _) => endpoint.addresses = self.text()?.unwrap_or_default(),
             ("host", _) => endpoint.addresses = self.text()?.map_or(String::new(), with_port),
             ("tls", _) => endpoint.tls = self.one_of([("true", true), ("false", false)])?.unwrap_or(false),
+            ("allow_cleartext_password", _) => {
+                endpoint.allows_cleartext_password = self.one_of([("true", true), ("false", false)])?.unwrap_or(false);
+            }
             ("tls_authority", _) => endpoint.tls_authority = self.certificate()?,
             ("tls_certificate", _) => endpoint.tls_certificate = self.certificate()?,
             ("tls_key", _) => endpoint.tls_key = self.secret()?,
@@ -233,6 +237,7 @@ fn check(Connector { resource, endpoint, flow, .. }: &Connector) -> Result<()> {
         username,
         password,
         registry,
+        allows_cleartext_password: _,
     } = endpoint;
     let is_made_of = |text: &str, signs: &str| {
         !text.is_empty() && text.chars().all(|letter| letter.is_ascii_alphanumeric() || signs.contains(letter))
@@ -284,5 +289,6 @@ fn check(Connector { resource, endpoint, flow, .. }: &Connector) -> Result<()> {
         (tls_certificate.is_some() == tls_key.is_some(), "options \"tls_certificate\" and \"tls_key\" go together"),
         (*tls || (tls_authority.is_none() && tls_key.is_none()), "certificates are of no use without tls = true"),
     ]);
-    rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(invalid(rule)))
+    rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(invalid(rule)))?;
+    endpoint.check_passwords_are_hidden()
 }

@@ -139,6 +139,9 @@ fn a_stream_agrees_with_a_plain_map_through_seals_leaps_and_restores() {
 
             lagging.0.detach();
             if tick % 20 == 0 {
+                if seed == 3 {
+                    stream.rows.erase_undone_rows(stream.now);
+                }
                 stream.rows.tidy();
                 assert_reads(&lagging.0.before(lagging.1.next()), &lagging.2, &mut random);
                 let snapshot = lagging.0.before(stream.now.next());
