@@ -241,7 +241,10 @@ async fn a_view_that_a_mirrors_disk_has_lost_is_fetched_again() {
     FeedConnection::open(&replica, &mirror).pass_until(&mirror, START).await;
     assert!(super::tests::lose_scratch_files(mirror.folder.path()));
     let rows = mirror.view(0).read(CommitTime(START)).await.unwrap().rows;
-    assert_eq!(crate::unreadable(rows.stream().try_next().unwrap_err()).code, Code::Unavailable);
+    assert_eq!(
+        crate::unreadable(deltaflow_model::containment::contain(|| rows.stream().count()).unwrap_err()).code,
+        Code::Unavailable
+    );
     mirror.view(0).stop_if_it_fails(|| rows.stream().count());
     assert_eq!(mirror.view(0).ending().unwrap().code, Code::Unavailable);
 

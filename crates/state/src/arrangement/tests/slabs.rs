@@ -114,7 +114,7 @@ fn assert_reads(snapshot: &Snapshot, expected: &ExpectedRows, random: &mut Rng) 
 /// Rows come late, twice, dated ahead and under a hot or a null key. Some are deleted, and the clock leaps.
 #[test]
 fn a_stream_agrees_with_a_plain_map_through_seals_leaps_and_restores() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         MERGES_AT_ONCE.set(seed % 2 == 0);
         let mut random = Rng::with_seed(seed);
         let folder = tempfile::tempdir().unwrap();
@@ -139,7 +139,7 @@ fn a_stream_agrees_with_a_plain_map_through_seals_leaps_and_restores() {
 
             lagging.0.detach();
             if tick % 20 == 0 {
-                if seed == 3 {
+                if seed >= 4 {
                     stream.rows.erase_undone_rows(stream.now);
                 }
                 stream.rows.tidy();
