@@ -25,6 +25,7 @@ mod intake;
 mod listener;
 mod listing;
 mod live;
+mod local_users;
 mod lookup;
 mod monitoring;
 mod offload;
