@@ -740,3 +740,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [history-05](bug-history-05-resize-after-a-resize.md): A resize straight after another never finished
 - [history-08](bug-history-08-only-shard-returns-empty.md): With one shard, a subscriber did not outlast the loss of both workers
 - [history-09](bug-history-09-sequencer-forgets-absent-workers.md): A new sequencer did not keep the log for workers that were away
+- [K15](bug-K15-dropped-source-hides-refused-rows.md): A table that lacked refused rows passed for whole without its source
+- [K8](bug-K8-views-omit-records-set-aside.md): Views answered without the records that a source had set aside
+- [inflow-09](bug-inflow-09-snapshot-after-a-late-start.md): After `start = 'latest'`, a snapshot deleted the rows of other upstream tables
+- [ledger-01](bug-ledger-01-object-aggregates-mix-two-rows.md): Two `jsonb_object_agg` took a repeated key's values from different rows
+- [ledger-02](bug-ledger-02-deferrable-key-overwrites-a-row.md): A `DEFERRABLE` key overwrote a row
+- [ledger-03](bug-ledger-03-alter-table-drops-what-it-added.md): `ALTER TABLE` dropped what it had just added
+- [ledger-04](bug-ledger-04-transaction-counts-its-own-expired-rows.md): A transaction counted its own expired rows
+- [ledger-05](bug-ledger-05-retention-only-hid-rows.md): A `DELETE` missed rows that a retention had only hidden
+- [ledger-06](bug-ledger-06-cut-error-taken-for-a-refusal.md): The TypeScript library took an error that was cut off for a refusal
+- [ledger-07](bug-ledger-07-rejected-padding-loses-a-guard.md): A cast failed for an excluded row if a later join rejected a left join's padding
+- [ops-01](bug-ops-01-lengthened-retention-cannot-be-set-back.md): A retention that the upgrade had lengthened could not be set back
+- [ops-03](bug-ops-03-dbt-keeps-a-stale-star.md): dbt left the readers of a model that had gained a column as they were

@@ -6,6 +6,6 @@
 
 **Cause.** Only `SHOW SOURCES` and the metrics had the error.
 
-**Fix.** Statements and `SUBSCRIBE` get a notice, and reads and subscriptions over HTTP get `stale`. Sinks do not carry it.
+**Fix.** Statements and `SUBSCRIBE` get a notice, and reads and subscriptions over HTTP get `stale`. So they do while it is paused, or loads a snapshot of PostgreSQL. A prepared lookup, which at first got no notice (links-02), then runs as any other statement. Sinks do not carry it.
 
 **Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`.

@@ -6,6 +6,6 @@
 
 **Cause.** Each attempt had a deadline that passed before its commit.
 
-**Fix.** It runs again as of a chosen stamp, by [the rule that replaced the guess](../transactions-beside-expiry.md). The entry's two other limits remain, and were not attempted: an `UPDATE` of a large busy table delays its stream, and a second scan of a changing table under `REPEATABLE READ` gets `40001`. Both follow from tables that keep no history.
+**Fix.** It runs again as of a chosen stamp, by [the rule that replaced the guess](../transactions-beside-expiry.md). A read-only `REPEATABLE READ` transaction that would miss expired rows [now fails](../repeatable-reads-beside-time.md). The entry's two other limits remain, and were not attempted: an `UPDATE` of a large busy table delays its stream, and a second scan of a changing table under `REPEATABLE READ` gets `40001`. Both follow from tables that keep no history.
 
 **Test.** `statements_commit_and_are_true_at_their_stamps` in `testing/program/api/steady_expiry.rs`.

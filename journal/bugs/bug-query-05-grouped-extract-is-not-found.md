@@ -1,11 +1,11 @@
-# A grouped `extract` is not found beneath a cast
-
-**This bug is open.**
+# A grouped `extract` was not found beneath a cast
 
 **Found by** the tester of the fixes (a model).
 
-**How it showed.** `SELECT extract(year FROM at)::int ... GROUP BY extract(year FROM at)` is refused, as in 0.3.0. So is a comparison of that key with an integer in `HAVING`.
+**How it showed.** `SELECT extract(year FROM at)::int ... GROUP BY extract(year FROM at)` was refused. So was a comparison of that key with an integer.
 
-**Cause.** It is not proved. The cast may be simplified before the keys are looked for.
+**Cause.** `extract` is an integer that is cast to a numeric, and a cast or a comparison takes that cast off before the keys are looked for.
 
-**Test.** Its script in `testing/known_issues`, which is expected to fail.
+**Fix.** The integer is looked for too. Under grouping sets, where it must not be, the cast is kept.
+
+**Test.** `a_grouped_extract_is_found_beneath_a_cast_and_a_comparison` in `testing/engine/tests/writes/values.rs`.

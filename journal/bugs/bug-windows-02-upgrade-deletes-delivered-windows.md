@@ -8,4 +8,4 @@
 
 **Fix.** The guess is gone. Such a sink covers the windows from its view's oldest on, as it did in 0.3.0.
 
-**Test.** None in CI, since it needs the program of 0.3.0 and a PostgreSQL that both write to. The tester's script failed before the fix and passes with it.
+**Test.** `a_sink_that_knows_nothing_of_its_tables_windows_keeps_them_and_goes_on` in `testing/program/cluster/windows/absences.rs`. It reaches that state through a view that gains `EMIT FINAL`. The tester's script, which runs 0.3.0, failed before the fix and passes with it.

@@ -150,8 +150,8 @@ export class Client {
       const response = await fetch(origin + path, { ...init, headers });
       if (Date.now() - asked < CLOCK_NOISE_MS / 2) this.noteClock(Date.parse(response.headers.get("Date") ?? ""));
       if (response.ok) return response;
-      // The response of a proxy may not be JSON.
-      const body = await response.json().catch(() => ({}));
+      // A body that is cut off is no answer, but the whole body of a proxy may not be JSON.
+      const body = await new Response(await response.text()).json().catch(() => ({}));
       throw new Failure(body.error ?? { code: "http_error", message: response.statusText }, response.status);
     } catch (error) {
       const failure = asFailure(error);

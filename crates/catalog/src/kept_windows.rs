@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_ir::{Operator, Relation, Window};
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table};
+use deltaflow_scalar::{Comparison, Expr};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Connector, Flow, View};
@@ -143,6 +145,20 @@ impl KeptWindows {
     pub fn rows_of(&self, starts: &Range<EventTime>) -> Range<EventTime> {
         let last_end = starts.end.saturating_sub(self.slide).saturating_add(self.size);
         starts.start.saturating_sub(self.gap)..if self.gap.is_zero() { last_end } else { EventTime(i64::MAX) }
+    }
+
+    /// A query for the start of the first session of `view` that has a row at `time` or later, whatever the view makes of
+    /// it. Returns `None` if its windows are no sessions, or if it has window functions besides the two that find them.
+    pub fn first_session_reaching(&self, view: &View, time: EventTime) -> Option<Relation> {
+        let frames =
+            view.relation.parts().into_iter().filter(|part| matches!(part.operator(), Operator::Frames { .. }));
+        let [_, rows] = Vec::from_iter(frames.filter(|_| !self.gap.is_zero()))[..] else { return None };
+        let Operator::Frames { framing, .. } = rows.operator() else { return None };
+        // The second orders the rows by their time, and appends the start of the session.
+        let row_time = rows.column(framing.order[0].column);
+        let reaches = row_time.clone().compare(Comparison::Ge, Expr::Literal(time.0.into(), row_time.ty()));
+        let input = rows.clone().filter(reaches).select([rows.width() - 1]);
+        Some(Operator::Top { input, window: Window::extreme(Vec::new(), 0, false), offset: 0, limit: Some(1) }.into())
     }
 
     fn first_after(&self, time: EventTime) -> EventTime {

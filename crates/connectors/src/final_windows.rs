@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Connector, ConnectorId, KeptWindows, View, WindowBound};
-use deltaflow_cluster::{Advance, FeedSubscription, RowSet, RowSorter, recompute_final_windows};
+use deltaflow_cluster::{Advance, Content, FeedSubscription, RowSet, RowSorter, recompute_final_windows};
 use deltaflow_log::{ConnectorRecord, ConnectorRecordId};
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Type, ValueRef};
 use deltaflow_scalar::text;
@@ -88,7 +88,7 @@ impl SinkWindows<'_> {
             let opened = replay.insert(writer.replay(windows.tables.iter().map(|table| table.id).collect()).await?);
             first = windows.first_whole(|table| opened.discarded_through(table)).clamp(first, until);
         }
-        if delivered.is_some() && lost.start < first {
+        if delivered.is_some() && lost.start < first && !self.are_open_sessions_whole(from).await? {
             let [from, until] =
                 [lost.start, first].map(|start| text::to_string(ValueRef::Word(start.0), Type::TimestampTz));
             let message = format!(
@@ -117,6 +117,18 @@ impl SinkWindows<'_> {
             return Err(Error::new(error.code, message));
         }
         Ok(DepartedWindows { first, rows: Some(content.rows) })
+    }
+
+    /// Whether the windows are sessions, and none that was unsealed at the time `delivered` has lost a row since. Only
+    /// one that is nearly as long as the retention can have, and its later rows show that for as long as they are left.
+    async fn are_open_sessions_whole(&self, delivered: CommitTime) -> Result<bool> {
+        let ConnectorContext { writer, replicas, .. } = self.context;
+        let head = writer.head().await?;
+        let reach = head.slowest_windows(self.sink.id, &self.view.name, &self.windows).first_unsealed(delivered);
+        let Some(query) = self.windows.first_session_reaching(&self.view, reach) else { return Ok(false) };
+        let Content { time, rows, errors, .. } = replicas.while_live(replicas.query(query, head.time, None)).await?;
+        let first = rows.to_chunk().column(0).words().iter().map(|&start| EventTime(start)).fold(reach, Ord::min);
+        Ok(errors.is_empty() && first >= self.windows.first_kept(time))
     }
 
     /// Whether a target that is at this time was last written before this log was restored from a backup. Its windows

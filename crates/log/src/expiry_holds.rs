@@ -62,10 +62,17 @@ impl Position {
         let holds = || self.expiry_holds.iter().filter(|hold| hold.sink == sink && hold.view == view);
         let held_at =
             |table: &Table| holds().find(|hold| hold.table == table.id).map_or(self.time, |it| self.held_at(it));
-        let mut slowest = windows.clone();
-        slowest.wait = holds().map(|hold| hold.wait).fold(windows.wait, Ord::max);
+        let slowest = self.slowest_windows(sink, view, windows);
         let first_lacking = slowest.first_open(delivered).max(windows.first_kept(delivered));
         first_lacking..windows.first_whole(|table| table.expired_through(held_at(table).max(delivered)))
+    }
+
+    /// The `windows` of `view`, with the longest wait that they have had since `sink` last delivered.
+    pub fn slowest_windows(&self, sink: ConnectorId, view: &str, windows: &KeptWindows) -> KeptWindows {
+        let holds = self.expiry_holds.iter().filter(|hold| hold.sink == sink && hold.view == view);
+        let mut slowest = windows.clone();
+        slowest.wait = holds.map(|hold| hold.wait).fold(windows.wait, Ord::max);
+        slowest
     }
 
     /// Fails if a sink may still need rows of `table` that have expired at `time`, which is no earlier than this

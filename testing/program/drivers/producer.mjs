@@ -41,6 +41,12 @@ for (const [sender, ...script] of [[producer, longAgo()], [named, unavailable(),
   await assert.rejects(sender.insert("t", [{ a: 1 }]), { isInDoubt: true });
 }
 
+// An error whose body is cut off is no answer.
+const cut = new Response(new ReadableStream({ pull: (body) => body.error(new TypeError("cut")) }), { status: 409 });
+answers.push(cut, longAgo());
+await assert.rejects(named.insert("t", [{ a: 1 }]), { isInDoubt: true });
+assert.equal(answers.length, 0);
+
 // After an unanswered attempt, a refusal is final only once a mark has used the sequence.
 const refusal = (status, code) => Response.json({ error: { code, message: "" } }, { status });
 answers.push(unavailable(), refusal(422, "bad_row"), Response.json({ time: 8, accepted: 0 }));

@@ -12,13 +12,14 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::Catalog;
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_cluster::Content;
 use deltaflow_ir::{JoinType, Operator, Relation, Window};
 use deltaflow_model::{Chunk, CommitTime, EventTime, Result, Table, TableId, Type, Value};
 use deltaflow_scalar::{Comparison, Expr, Function, work};
 
 use super::state::{Block, SqlSession};
+use super::transaction::Transaction;
 use crate::lookup::within_planning_limits;
 
 /// The search for a table's oldest row passes over the rows that stay for longer than this, which few transactions do.
@@ -77,7 +78,45 @@ impl ReadDeadlines {
     }
 }
 
+impl Transaction {
+    /// The latest event time that has expired from `table`, as far as the statements are concerned.
+    pub(super) fn cutoff(&self, table: &Table) -> Option<EventTime> {
+        expired_at_stamp(table, self.read_set.rerun.stamp.unwrap_or(self.head().time))
+    }
+
+    /// The net changes to the table with this `name`. A row that has expired only takes the place of its key's row.
+    pub(super) fn unexpired_changes(&self, name: &str) -> Option<Chunk> {
+        let net = self.changes.net(name)?;
+        let table = self.catalog().get(name)?.as_table()?;
+        let Some((column, cutoff)) = table.event_time.zip(self.cutoff(table)) else { return Some(net) };
+        let is_left = |row: usize| net.column(column).words()[row] > cutoff.0;
+        Some(match table.key.is_empty() {
+            true => net.filter(|row| is_left(row) || net.diffs()[row] < 0),
+            false => {
+                net.with_diffs((0..net.len()).map(|row| if is_left(row) { net.diffs()[row] } else { -1 }).collect())
+            }
+        })
+    }
+}
+
 impl SqlSession {
+    /// Notes that `query` is about to read rows that the transaction itself has written.
+    pub(super) fn rely_on_own_rows(&mut self, query: &Relation) {
+        let transaction = &mut self.transaction;
+        if transaction.changes.is_empty() {
+            return;
+        }
+        for name in transaction.catalog().tables_under(query) {
+            if let Some(table) = transaction.catalog().get(&name).and_then(Item::as_table).cloned()
+                && table.retention.is_some()
+                && !transaction.read_set.rerun.is_at_stamp(table.id)
+                && let Some(own) = transaction.unexpired_changes(&name)
+            {
+                transaction.read_set.deadlines.note_rows(&table, &own.filter(|row| own.diffs()[row] > 0));
+            }
+        }
+    }
+
     /// Notes that a query is about to read these tables, whose retention the transaction may have altered. Which rows they
     /// then have depends on when the alteration commits.
     pub(super) fn rely_on_own_retentions(&mut self, names: &BTreeSet<String>) {

@@ -9,7 +9,7 @@ use deltaflow_model::{Chunk, CommitTime, Diff, Table, Type, Value, ValueRef};
 use deltaflow_scalar::{Comparison, Expr};
 use foldhash::HashMap;
 
-use super::expiry::{expired_at_stamp, unexpired};
+use super::expiry::unexpired;
 use super::transaction::Transaction;
 
 /// How many times a constant's rows are in memory while its query is planned and run, as measured in one process.
@@ -70,7 +70,7 @@ impl Overlay<'_> {
         let is_revised =
             |stored: &Table| transaction.catalog().table(stored.id).is_some_and(|it| it.revision > stored.revision);
         match part.operator() {
-            Operator::Table(shape) => match (committed.table(shape.id), transaction.changes.net(&shape.name)) {
+            Operator::Table(shape) => match (committed.table(shape.id), transaction.unexpired_changes(&shape.name)) {
                 (Some(stored), None) if stored.fields.len() >= part.width() && !is_revised(stored) => part.clone(),
                 (stored, net) => {
                     // A view may be older than some of the table's columns, and some may not be committed. Nor
@@ -81,8 +81,7 @@ impl Overlay<'_> {
                         let added = table.fields[stored.fields.len()..].iter().map(|field| Expr::null(field.ty));
                         Relation::from(Operator::Table(stored.clone())).extend(added)
                     });
-                    let stamp = transaction.read_set.rerun.stamp.unwrap_or(transaction.head().time);
-                    let cutoff = expired_at_stamp(table, stamp).filter(|_| table.retention_since() == CommitTime::END);
+                    let cutoff = transaction.cutoff(table).filter(|_| table.retention_since() == CommitTime::END);
                     unexpired(changed(old, table, &net.unwrap_or(none)), table, cutoff).select(0..part.width())
                 }
             },

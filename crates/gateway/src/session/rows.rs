@@ -267,6 +267,9 @@ impl SqlSession {
         let _room = room.transpose().map_err(|error| {
             error.with_hint("The statement reads many rows that its own transaction has changed. COMMIT first.")
         })?;
+        if matters {
+            self.rely_on_own_rows(relation);
+        }
         // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
         let relation = overlay::apply(relation, &self.transaction);
         let rights = self.gateway.rights(&self.caller)?;

@@ -26,6 +26,7 @@ use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Function};
 
 use super::barriers;
+use super::join::tighten;
 use super::magnitudes::{may_really_fail, stays_in_range};
 use super::request::guards;
 use crate::exprs::{as_equality, can_fail, columns_of, conjuncts, fails_itself};
@@ -129,7 +130,10 @@ impl StraySearch {
             }
             Operator::Union { .. } => relation.operator().map_inputs(|input| self.visit(input, around.clone())).into(),
             Operator::Join { left, right, kind, on } if *kind != JoinType::Full => {
-                let [of_left, of_right] = [0, 1].map(|side| self.around_side(&around, [left, right], side, *kind, on));
+                // Lowering makes an inner join of one whose padding is rejected, and may then move it before others.
+                let lowered = if tighten(relation, &around.terms).is_some() { JoinType::Inner } else { *kind };
+                let [of_left, of_right] =
+                    [0, 1].map(|side| self.around_side(&around, [left, right], side, lowered, on));
                 self.visit(left, of_left).join(self.visit(right, of_right), *kind, on.clone())
             }
             operator => {

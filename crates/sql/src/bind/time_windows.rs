@@ -152,6 +152,12 @@ impl Binder<'_> {
         let [slide, size, gap] = [sources[0].slide, sources[0].size, sources[0].gap].map(span);
         let wait = lateness + ADMISSION_WINDOW;
         self.limits_since = sources.iter().filter_map(|source| Some(source.table.as_ref()?.limits_since())).max();
+        // A view that is bound again keeps the lateness that it had.
+        if self.catalog.resolution().lateness_as_of.or(self.limits_since) == Some(CommitTime::END) {
+            return Err(
+                could_change("This transaction has altered its table's limits.").with_hint("Commit that first.")
+            );
+        }
         self.windows = Some(FinalWindows { start_column, end_column, slide, size, gap, wait });
         self.final_windows =
             start_column.filter(|_| sources.iter().all(|source| source.gap == 0)).map(|start_column| ArchivedWindows {
@@ -189,11 +195,6 @@ impl TimeWindows {
         let table = self.table.as_ref().ok_or_else(not_by_event_time)?;
         if table.lateness.is_none() || !table.only_grows() {
             return Err(could_change("Its table must be append_only, with a lateness and no primary key."));
-        }
-        if table.limits_since() == CommitTime::END {
-            return Err(
-                could_change("This transaction has altered its table's limits.").with_hint("Commit that first.")
-            );
         }
         let wait = micros(longest_lateness + ADMISSION_WINDOW);
         let mut terms = vec![Expr::Now.compare(Comparison::Ge, sealed_at(table, end)?)];

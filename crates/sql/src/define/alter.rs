@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit};
 use deltaflow_model::{Code, Error, Result, Table, TableId};
+use itertools::Itertools;
 use sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, ColumnOption, TableConstraint};
 
 use super::invalid;
@@ -30,7 +31,11 @@ pub(crate) fn alter_table(catalog: &Catalog, syntax: &ast::AlterTable) -> Result
         table => table?,
     };
     let mut table = Table::clone(old);
-    syntax.operations.iter().try_for_each(|operation| apply(catalog, &mut table, operation))?;
+    syntax
+        .operations
+        .iter()
+        .sorted_by_key(|it| pass_of(it))
+        .try_for_each(|operation| apply(catalog, &mut table, operation))?;
     let is_wider = table.fields.len() > old.fields.len();
     statement(if syntax.operations.iter().any(checks_rows) {
         refuse_any(&[(is_wider, "adding a column and a constraint in one statement")])?;
@@ -58,6 +63,16 @@ fn check_may_replace_rows(catalog: &Catalog, table: &Table) -> Result<()> {
     let message = format!("cannot add a primary key to \"{}\" because {reader} relies on its having none", table.name);
     Err(Error::new(Code::DependentObjects, message)
         .with_detail("A row that replaces another could change a window that is final."))
+}
+
+/// As in PostgreSQL, a statement first drops, then adds its columns, and then does the rest, however it is written.
+fn pass_of(operation: &AlterTableOperation) -> u8 {
+    use AlterTableOperation::{AddColumn, AlterColumn, DropConstraint};
+    match operation {
+        DropConstraint { .. } | AlterColumn { op: AlterColumnOperation::DropDefault, .. } => 0,
+        AddColumn { .. } => 1,
+        _ => 2,
+    }
 }
 
 fn apply(catalog: &Catalog, table: &mut Table, operation: &AlterTableOperation) -> Result<()> {

@@ -17,6 +17,7 @@ use deltaflow_scalar::{Expr, Function};
 use super::archive::check_replacement;
 use super::invalid;
 use super::rules::{RulePlace, follow_change};
+use super::time_limits::is_final_view_of;
 use super::view::{bind_query, bind_text};
 use crate::bind::{Binder, QueryParameters};
 use crate::parse::{ViewSyntax, with_view_syntax};
@@ -31,6 +32,13 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     check_replacement(catalog, &view)?;
     let refusal = format!("cannot replace \"{}\" because other objects depend on it", view.name);
     with_dependents(catalog, Edit::Replace(Arc::new(view)), dependents, &refusal)
+}
+
+/// The edits that make `change` to the retention of `table`, and that bind again each view whose windows leave by it.
+pub(super) fn with_final_views(catalog: &Catalog, change: Edit, table: &Table) -> Result<Vec<Edit>> {
+    let (_, dependents) = affected_views(catalog, |view| !view.is_shadow() && is_final_view_of(view, table));
+    let refusal = format!("cannot alter \"{}\" because other objects rely on its limits", table.name);
+    with_dependents(catalog, change, dependents, &refusal)
 }
 
 /// The edits that give an enum type a new `definition`, and that bind again each view and rule with the old labels in it.

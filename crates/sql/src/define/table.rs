@@ -62,7 +62,9 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
         for column in &syntax.columns {
             for ast::ColumnOptionDef { name, option } in &column.options {
                 match option {
-                    ColumnOption::PrimaryKey(_) => set_key(&mut table, name.as_ref(), &[names::folded(&column.name)])?,
+                    ColumnOption::PrimaryKey(key) => {
+                        set_key(&mut table, key, name.as_ref(), &[names::folded(&column.name)])?
+                    }
                     ColumnOption::Check(check) => add_check(catalog, &mut table, name.as_ref(), check)?,
                     _ => {}
                 }
@@ -117,7 +119,7 @@ pub(super) fn add_constraint(catalog: &Catalog, table: &mut Table, constraint: &
     };
     match constraint {
         TableConstraint::PrimaryKey(key) => {
-            set_key(table, key.name.as_ref(), &key.columns.iter().map(name).collect::<Result<Vec<_>>>()?)
+            set_key(table, key, key.name.as_ref(), &key.columns.iter().map(name).collect::<Result<Vec<_>>>()?)
         }
         TableConstraint::Check(check) => add_check(catalog, table, check.name.as_ref(), check),
         other => Err(unenforced(other)),
@@ -164,7 +166,17 @@ pub(super) fn drop_constraint(table: &mut Table, name: &str) -> Result<bool> {
     refuse_any(&[(may_be_key && !table.key.is_empty(), "dropping a primary key")]).map(|()| false)
 }
 
-fn set_key(table: &mut Table, name: Option<&ast::Ident>, columns: &[String]) -> Result<()> {
+fn set_key(
+    table: &mut Table,
+    syntax: &ast::PrimaryKeyConstraint,
+    name: Option<&ast::Ident>,
+    columns: &[String],
+) -> Result<()> {
+    let ast::ConstraintCharacteristics { deferrable, initially, enforced } = syntax.characteristics.unwrap_or_default();
+    refuse_any(&[
+        (deferrable == Some(true) || initially == Some(ast::DeferrableInitial::Deferred), "a DEFERRABLE primary key"),
+        (enforced == Some(false), "NOT ENFORCED"),
+    ])?;
     if !table.key.is_empty() {
         return Err(invalid(format!("multiple primary keys for table \"{}\" are not allowed", table.name)));
     }

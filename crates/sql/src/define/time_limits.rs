@@ -12,7 +12,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use itertools::Itertools;
 use sqlparser::ast::SqlOption;
 
-use super::{archive, invalid, options};
+use super::{archive, invalid, options, replace};
 use crate::errors::unsupported;
 use crate::spans;
 
@@ -30,15 +30,18 @@ pub(super) fn alter_limits(
     if table == *old {
         return Ok(Vec::new());
     }
-    check_writers(catalog, &table)?;
+    check_not_undone(old, &table)?;
+    check_writers(catalog, old, &table)?;
     check_final_views(catalog, old, &table)?;
     check_sealed_holds(catalog, old, &table, now)?;
 
-    let edit = superseding(catalog, old, table, now);
+    let edit = superseding(catalog, old, table.clone(), now);
     let is_revised = matches!(edit, Edit::Revise(_));
+    let edits =
+        if table.retention == old.retention { vec![edit] } else { replace::with_final_views(catalog, edit, old)? };
     let mut draft = catalog.clone();
-    draft.edit(&edit)?;
-    Ok([vec![edit], archive::follow_limits(draft, old, is_revised, now)?].concat())
+    edits.iter().try_for_each(|edit| draft.edit(edit))?;
+    Ok([edits, archive::follow_limits(draft, old, is_revised, now)?].concat())
 }
 
 /// The edits that correct the [outdated limits](Table::has_outdated_limits) in `catalog`, and a sentence for the operator
@@ -111,9 +114,29 @@ fn altered(old: &Table, set: &[(String, String)], reset: &[String]) -> Result<Ta
     Ok(table)
 }
 
-/// Fails if a connector that has nowhere to put a refused row would have one.
-fn check_writers(catalog: &Catalog, table: &Table) -> Result<()> {
-    catalog.check_not_replicated(&table.name)?;
+/// Fails if a transaction would lengthen a retention that it has shortened. Its statements have not seen the rows that
+/// would then come back.
+fn check_not_undone(old: &Table, table: &Table) -> Result<()> {
+    let committed = old.former_limits.last().filter(|limits| limits.until == CommitTime::END);
+    if committed.is_some_and(|it| is_shorter(old.retention, it.retention)) && is_shorter(old.retention, table.retention)
+    {
+        return Err(
+            unsupported("a longer retention in the transaction that has shortened it").with_hint("COMMIT first.")
+        );
+    }
+    Ok(())
+}
+
+fn is_shorter(retention: Option<Duration>, than: Option<Duration>) -> bool {
+    retention.unwrap_or(Duration::MAX) < than.unwrap_or(Duration::MAX)
+}
+
+/// Fails if a connector that has nowhere to put a refused row would have one, or if a replicated table would lack rows
+/// that it should have.
+fn check_writers(catalog: &Catalog, old: &Table, table: &Table) -> Result<()> {
+    if !is_shorter(table.retention, old.retention) || *table != (Table { retention: table.retention, ..old.clone() }) {
+        catalog.check_not_replicated(&table.name)?;
+    }
     if table.lateness.is_some() || table.earliness.is_some() { check_may_refuse_rows(catalog, table) } else { Ok(()) }
 }
 
@@ -131,13 +154,11 @@ pub(super) fn check_may_refuse_rows(catalog: &Catalog, table: &Table) -> Result<
 /// Fails if a view with `EMIT FINAL`, whose plan has the limits that it was created with, could show a window that changes.
 fn check_final_views(catalog: &Catalog, old: &Table, table: &Table) -> Result<()> {
     let takes_later_rows = table.lateness.is_none() || table.lateness > old.lateness;
-    match final_view_of(catalog, old).filter(|_| takes_later_rows || table.retention != old.retention) {
+    match final_view_of(catalog, old).filter(|_| takes_later_rows || is_shorter(old.retention, table.retention)) {
         Some(view) => {
             let message = format!("cannot alter \"{}\" because view \"{}\" relies on its limits", old.name, view.name);
             Err(Error::new(Code::DependentObjects, message)
-                .with_detail(
-                    "With EMIT FINAL, a longer lateness or another retention could change a window that is shown.",
-                )
+                .with_detail("With EMIT FINAL, a longer lateness or retention could change a window that is shown.")
                 .with_hint("Drop the view, alter the table, and create the view again."))
         }
         None => Ok(()),
@@ -146,10 +167,16 @@ fn check_final_views(catalog: &Catalog, old: &Table, table: &Table) -> Result<()
 
 /// A plain or materialized view with `EMIT FINAL` that reads `table`, if there is one.
 pub(super) fn final_view_of<'a>(catalog: &'a Catalog, table: &Table) -> Option<&'a Arc<View>> {
-    let reads_table = |view: &View| {
-        view.relation.parts().iter().any(|part| matches!(part.operator(), Operator::Table(read) if read.id == table.id))
-    };
-    catalog.items().filter_map(Item::as_view).find(|view| view.is_final() && reads_table(view))
+    catalog.items().filter_map(Item::as_view).find(|view| is_final_view_of(view, table))
+}
+
+pub(super) fn is_final_view_of(view: &View, table: &Table) -> bool {
+    view.is_final()
+        && view
+            .relation
+            .parts()
+            .iter()
+            .any(|part| matches!(part.operator(), Operator::Table(read) if read.id == table.id))
 }
 
 /// Fails if a table's first lateness would move back the sealed time that a view has from its other tables.

@@ -146,7 +146,10 @@ fn dependencies(catalog: &Catalog, view: &View) -> impl Iterator<Item = Vec<Valu
     let read = view.dependencies.iter().filter_map(|name| catalog.get(name));
     let columns = read_columns(&view.relation);
     read.map(move |item| {
-        let mut positions = columns.iter().filter(|(table, _)| table.0 == item.id()).map(|(_, column)| column + 1);
+        // A plain view leaves no trace in the query, so every column that the text knows of a view counts as read.
+        let of_view = item.as_view().map(|_| view.resolution.known_columns(item)).into_iter().flatten();
+        let of_table = columns.iter().filter(|(table, _)| table.0 == item.id()).map(|&(_, column)| column);
+        let mut positions = of_table.chain(of_view.filter_map(|(_, position)| position)).map(|column| column + 1);
         vec![oid(view.id.0).into(), oid(item.id()).into(), text(&positions.join(","))]
     })
 }

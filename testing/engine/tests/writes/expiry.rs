@@ -255,3 +255,20 @@ fn a_repeatable_read_is_refused_if_time_has_changed_what_no_history_can_answer()
         assert_eq!(answer, count.map(String::from).ok_or("40001".into()), "{query}");
     }
 }
+
+#[test]
+fn a_transaction_does_not_rely_on_rows_of_its_own_that_have_expired() {
+    let mut depot = Depot::with("VALUES (2, 0, now())");
+    depot.run("BEGIN; INSERT INTO t VALUES (3, 0, '2030-01-01'); UPDATE t SET at = '2030-01-01' WHERE k = 2");
+    assert_eq!(depot.run("TABLE total")[0], "0");
+    depot.run("INSERT INTO t VALUES (3, 0, now()) ON CONFLICT DO NOTHING; COMMIT");
+    assert_eq!(depot.run("SELECT k FROM t"), ["3", "~1"]);
+    let count = format!("{SERIALIZABLE}; INSERT INTO t VALUES (4, 0, '2030-01-01 11:00:30'); SELECT count(*) FROM t");
+    assert_eq!(depot.commit_a_minute_later(&count), None);
+}
+
+#[test]
+fn a_transaction_cannot_bring_back_the_rows_that_its_retention_has_hidden() {
+    let script = "ALTER TABLE t SET (retention = '1 minute'); DELETE FROM t; ALTER TABLE t SET (retention = '1 hour')";
+    assert_eq!(ask(&mut Depot::with(SPARSE).client, script), Err("0A000".into()));
+}

@@ -37,6 +37,7 @@ fn the_lists_of_a_group_pair_up_as_its_rows_do() {
          SELECT unnest(x), unnest(y) FROM (SELECT array_agg(a ORDER BY at) x, array_agg(b ORDER BY at) y FROM t GROUP BY ROLLUP (g)) s
          SELECT unnest(x), unnest(y), z FROM (SELECT array_agg(a) x, array_agg(n) y, array_agg(n ORDER BY n) z FROM t) s
          SELECT g FROM t GROUP BY g HAVING ((array_agg(a ORDER BY at DESC))[1], (array_agg(b ORDER BY at DESC))[1]) IN (SELECT a, b FROM t)
+         SELECT (x ->> '5', y ->> '5') IN (SELECT n::text, b FROM t) FROM (SELECT jsonb_object_agg(at, n) x, jsonb_object_agg(at, b) y FROM t) s
          SELECT unnest(x), cardinality(y) FROM (SELECT array_agg(b::int) FILTER (WHERE b < 'a') x, array_agg(a) y FROM t) s");
 }
 
@@ -293,4 +294,53 @@ fn a_sum_over_a_join_overflows_only_if_its_total_does() {
     let sum = "SELECT sum(v) FROM a, m x, m y, m z";
     assert_eq!(ask(client, sum).unwrap()[0], "0");
     assert_eq!(ask(client, &format!("{sum} WHERE v > 0")), Err("22003".into()));
+}
+
+#[test]
+fn one_alteration_drops_before_it_adds() {
+    same("CREATE TABLE t (a int, b int)
+         ALTER TABLE t ADD CONSTRAINT c CHECK (a > 0), DROP CONSTRAINT IF EXISTS c, ALTER b SET DEFAULT 7, ALTER b DROP DEFAULT
+         INSERT INTO t (a) VALUES (1) RETURNING b
+         ALTER TABLE t DROP CONSTRAINT c");
+}
+
+#[test]
+fn a_key_that_is_not_enforced_at_once_is_refused() {
+    let server = server();
+    let client = &mut server.connect().unwrap();
+    for key in ["PRIMARY KEY DEFERRABLE", ", PRIMARY KEY (a) INITIALLY DEFERRED", ", PRIMARY KEY (a) NOT ENFORCED"] {
+        assert_eq!(ask(client, &format!("CREATE TABLE t (a int {key})")), Err("0A000".into()), "{key}");
+    }
+    ask(client, "CREATE TABLE t (a int PRIMARY KEY NOT DEFERRABLE INITIALLY IMMEDIATE)").unwrap();
+}
+
+#[test]
+fn a_join_guards_the_key_of_an_outer_join_whose_padding_is_rejected() {
+    same("CREATE TABLE questions AS SELECT * FROM (VALUES (1, 'van'), (2, 'remark')) v (id, kind)
+         CREATE TABLE replies AS SELECT * FROM (VALUES (1, '7'), (2, 'x')) v (question, reply)
+         CREATE TABLE vans (id int PRIMARY KEY, stops int); INSERT INTO vans VALUES (7, 3); CREATE TABLE depots AS SELECT 7 AS first_van
+         CREATE VIEW named AS SELECT reply::int AS van FROM replies JOIN questions q ON question = q.id AND kind = 'van'
+         SELECT van, cost FROM named LEFT JOIN (SELECT id, sum(600 / stops) AS cost FROM vans GROUP BY id) v ON v.id = van JOIN depots ON first_van = v.id
+         SELECT first_van, van FROM depots LEFT JOIN (named LEFT JOIN vans v ON v.id = van) ON first_van = v.id");
+}
+
+#[test]
+fn the_entries_of_a_list_do_not_grow_with_the_number_of_lists() {
+    let server = server();
+    let lists = Vec::from_iter((0..60).map(|n| format!("length(string_agg(repeat('x', 40) || n + {n}, ''))")));
+    let query = format!("SELECT {} FROM generate_series(1, 5000) n", lists.join(" + "));
+    assert!(ask(&mut server.connect().unwrap(), &query).is_ok());
+}
+
+#[test]
+fn the_catalog_shows_that_a_views_text_would_now_read_more_columns_of_another() {
+    let server = server();
+    let client = &mut server.connect().unwrap();
+    let reader = "CREATE OR REPLACE VIEW reader AS SELECT to_jsonb(v) FROM v";
+    let positions = "SELECT positions FROM pg_df_dependencies WHERE view_oid = 'reader'::regclass";
+    ask(client, &format!("CREATE VIEW v AS SELECT 1 AS a; {reader}")).unwrap();
+    for (statement, expected) in [("CREATE OR REPLACE VIEW v AS SELECT 1 AS a, 2 AS b", "1"), (reader, "1,2")] {
+        ask(client, statement).unwrap();
+        assert_eq!(ask(client, positions).unwrap()[0], expected);
+    }
 }

@@ -112,3 +112,57 @@ async fn a_restored_sink_replaces_no_window_that_counts_rows_which_the_backup_la
     sinks.create().await;
     sinks.catch_up().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shorter_retention_stops_only_the_sinks_whose_windows_it_takes() {
+    let sales = SALES.replace(", retention = '16 seconds'", "");
+    let views = ["present", "absent"];
+    let sinks = Sinks::start(&[&sales, &views.map(|name| final_view(name, START, SECONDS)).join("; ")], &views).await;
+    let sql = sinks.sql();
+    sql.run(&KINDS.map(|kind| format!("ALTER SINK absent_{kind} PAUSE")).join("; ")).await;
+    sinks.sell("sales", 1).await;
+    sql.comes_to("SELECT max(at) < now() - interval '9 seconds' FROM sales", json!([[true]])).await;
+    let now = sql.run("TABLE present").await;
+    for kind in KINDS {
+        sql.has_delivered(&format!("present_{kind}"), now).await;
+    }
+    sql.run("ALTER TABLE sales SET (retention = '8 seconds')").await;
+    assert_eq!(sql.rows("TABLE present").await, json!([]));
+    sinks.for_each("ALTER SINK * RESUME").await;
+    let now = sql.run("TABLE present").await;
+    for kind in KINDS {
+        sql.fails_with(&format!("absent_{kind}"), "lacks any final windows").await;
+        sql.has_delivered(&format!("present_{kind}"), now).await;
+    }
+    sinks.check("present", &KINDS, &[1], &[1, 2]).await;
+
+    println!("the cures work");
+    sinks.database.run("UPDATE deltaflow_sink_progress SET complete = NULL").await;
+    sinks.for_each("DROP SINK *").await;
+    sinks.create().await;
+    sinks.catch_up().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_that_knows_nothing_of_its_tables_windows_keeps_them_and_goes_on() {
+    let sales = SALES.replace("16 seconds", "1 day");
+    let seconds = final_view("seconds", START, SECONDS);
+    let views = [&*sales, seconds.trim_end_matches("EMIT FINAL"), &final_view("sessions", START, SESSIONS)];
+    let sinks = Sinks::start(&views, &["seconds", "sessions"]).await;
+    let sql = sinks.sql();
+    sql.run("DROP SINK sessions_table").await;
+    sinks.sell("sales", 1).await;
+    sql.comes_to("SELECT count(*) FROM sessions", json!([[1]])).await;
+    sql.has_delivered("seconds_table", sql.run("TABLE seconds").await).await;
+
+    println!("a sink of sessions is created again some seconds later, when its view has no history");
+    sql.run("PURGE FROM sales WHERE shop = 9").await;
+    sql.run(&format!("CREATE SINK sessions_table FROM sessions INTO POSTGRES ({})", sinks.database.options())).await;
+    sinks.catch_up().await;
+    sinks.check("sessions", &KINDS[..1], &[1], &[3]).await;
+
+    println!("a sink has delivered without reporting which windows it covers, as those of release 0.3.0 have");
+    sql.run(&format!("TRUNCATE sales; {seconds}")).await;
+    sql.has_delivered("seconds_table", sql.run("TABLE seconds").await + 1).await;
+    sinks.check("seconds", &KINDS[..1], &[1], &[1, 2]).await;
+}

@@ -2,8 +2,13 @@
 //!
 //! Each shop sells for 1 and then for 2, so what every view must have for it does not depend on when it did.
 
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{CatalogChange, Edit};
+use deltaflow_log::{Log, Sequencer, SystemClock, Writer};
+use deltaflow_model::BinderVersion;
 use itertools::Itertools;
 use serde_json::json;
 
@@ -97,9 +102,11 @@ async fn sinks_and_views_keep_their_meaning_through_every_alteration_and_outage(
         tokio::time::sleep(Duration::from_millis(1500)).await;
     }
 
-    sinks.engine.crash_and_restart().await;
+    let folder = sinks.engine.folder.path().to_owned();
+    sinks.engine.while_stopped(|| outdate_a_definition(folder.join("data"))).await;
     let sql = sinks.sql();
     sql.run("INSERT INTO shops VALUES (0, 'sold')").await;
+    assert!(std::fs::read_to_string(folder.join("log")).unwrap().contains("definitions of an earlier release again"));
     for view in VIEWS.map(|view| view.0).into_iter().chain(["states", "recent"]) {
         let verdict = sql.0.sql(&format!("VERIFY {view}")).await.unwrap();
         let differences = verdict.columns.iter().position(|column| column.name.contains("differ")).unwrap();
@@ -118,4 +125,27 @@ async fn sinks_and_views_keep_their_meaning_through_every_alteration_and_outage(
     assert_eq!(sql.rows("SELECT shop, total::int FROM history_archive ORDER BY 1, 2").await, json!(history));
     let states = sinks.database.rows("SELECT state, shops FROM states ORDER BY 1").await;
     assert_eq!(states, json!([["open", shops.len().to_string()], ["sold", "1"]]));
+}
+
+/// Stamps a default in the `data` of a stopped engine as an earlier release's, so that the next start binds every view and
+/// rule again from its text.
+fn outdate_a_definition(data: PathBuf) {
+    let outdate = async move || {
+        let log = Log::open(&data).unwrap();
+        let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
+        let writer = Writer::start(log, sequencer.link());
+        until("the default is outdated", async || {
+            let catalog = writer.head_as_stored().await.ok()?.catalog;
+            if catalog.needs_rebinding() {
+                return Some(());
+            }
+            let mut shops = catalog.get("shops").unwrap().as_table().unwrap().clone();
+            Arc::make_mut(&mut shops).defaults.values_mut().for_each(|rule| rule.bound_by = BinderVersion::default());
+            let change = CatalogChange { version: catalog.version(), edits: vec![Edit::SetRules(shops)] };
+            writer.change_catalog(change).await.ok()?.map(drop)
+        })
+        .await;
+    };
+    // The folder is locked until the tasks end, which they do with their runtime.
+    std::thread::spawn(move || tokio::runtime::Runtime::new().unwrap().block_on(outdate())).join().unwrap();
 }
