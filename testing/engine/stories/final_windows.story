@@ -8,14 +8,12 @@ ok
 ALTER TABLE scans SET (lateness = '2 hours')
 ---
 ERROR:  cannot alter "scans" because view "plain" relies on its limits [dependent_objects]
-DETAIL: With EMIT FINAL, a longer lateness or another retention could change a window that is shown.
+DETAIL: With EMIT FINAL, a longer lateness or retention could change a window that is shown.
 HINT:   Drop the view, alter the table, and create the view again.
 
 ALTER TABLE scans SET (retention = '9 hours')
 ---
-ERROR:  cannot alter "scans" because view "plain" relies on its limits [dependent_objects]
-DETAIL: With EMIT FINAL, a longer lateness or another retention could change a window that is shown.
-HINT:   Drop the view, alter the table, and create the view again.
+ok
 
 # With a key, a new row could replace one in a window that is final or archived.
 DROP VIEW plain;

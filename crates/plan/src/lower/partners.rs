@@ -132,6 +132,9 @@ impl StraySearch {
             Operator::Join { left, right, kind, on } if *kind != JoinType::Full => {
                 // Lowering makes an inner join of one whose padding is rejected, and may then move it before others.
                 let lowered = if tighten(relation, &around.terms).is_some() { JoinType::Inner } else { *kind };
+                if lowered == JoinType::Inner {
+                    around.compute(conjuncts([on.clone()]));
+                }
                 let [of_left, of_right] =
                     [0, 1].map(|side| self.around_side(&around, [left, right], side, lowered, on));
                 self.visit(left, of_left).join(self.visit(right, of_right), *kind, on.clone())

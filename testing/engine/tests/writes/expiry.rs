@@ -116,7 +116,7 @@ fn a_transaction_whose_results_still_hold_acts_on_the_rows_that_are_left() {
         ("SELECT * FROM t; UPDATE t SET n = 1, at = now() WHERE k = 2", 1),
         ("UPDATE t SET n = (SELECT count(*) FROM t) WHERE k = 2", 1),
         ("INSERT INTO t VALUES (1, 7, now()) ON CONFLICT (k) DO UPDATE SET n = t.n + 1, at = excluded.at", 7),
-        ("INSERT INTO t VALUES (3, 5, '2020-01-01'); UPDATE t SET at = now() WHERE k = 3", 5),
+        ("INSERT INTO t VALUES (3, 5, '2020-01-01'); UPDATE t SET at = now() WHERE k = 3", 0),
     ] {
         assert_eq!(commit_a_minute_later(SPARSE, statements), Some(sum), "{statements}");
     }

@@ -327,9 +327,11 @@ fn a_join_guards_the_key_of_an_outer_join_whose_padding_is_rejected() {
 #[test]
 fn the_entries_of_a_list_do_not_grow_with_the_number_of_lists() {
     let server = server();
-    let lists = Vec::from_iter((0..60).map(|n| format!("length(string_agg(repeat('x', 40) || n + {n}, ''))")));
-    let query = format!("SELECT {} FROM generate_series(1, 5000) n", lists.join(" + "));
-    assert!(ask(&mut server.connect().unwrap(), &query).is_ok());
+    let columns = Vec::from_iter((0..20).map(|at| format!("md5(n || '{at}') AS c{at}"))).join(", ");
+    let lists = Vec::from_iter((0..20).map(|at| format!("length(string_agg(c{at}, ''))"))).join(" + ");
+    let client = &mut server.connect().unwrap();
+    ask(client, &format!("CREATE TABLE t AS SELECT {columns} FROM generate_series(1, 13000) n")).unwrap();
+    assert_eq!(ask(client, &format!("SELECT {lists} FROM t")).unwrap()[0], (20 * 13_000 * 32).to_string());
 }
 
 #[test]
