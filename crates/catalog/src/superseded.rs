@@ -60,3 +60,18 @@ fn unshared<'a, C, T: Serialize + 'a, I: Iterator<Item = &'a Arc<T>>>(
 fn unshared_whole<T: Serialize>([former, later]: [&Arc<T>; 2]) -> usize {
     if Arc::ptr_eq(former, later) { 0 } else { decoded_bytes(former) }
 }
+
+#[test]
+fn a_former_catalog_counts_the_roles_that_it_alone_keeps() {
+    use crate::{AccessEdit, Edit, Role};
+
+    let mut catalog = Catalog::default();
+    let add = |catalog: &mut Catalog, number| {
+        catalog.edit(&Edit::Access(AccessEdit::SetRole(format!("role{number}"), Arc::new(Role::default())))).unwrap();
+    };
+    (0..1_000).for_each(|number| add(&mut catalog, number));
+    let former = catalog.clone();
+    assert_eq!(former.bytes_not_shared_with(&catalog), 0);
+    add(&mut catalog, 1_000);
+    assert_eq!(former.bytes_not_shared_with(&catalog), 1_000 * ENTRY_BYTES);
+}

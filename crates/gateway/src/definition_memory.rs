@@ -158,3 +158,59 @@ fn adds_definition(edit: &Edit) -> bool {
             | Edit::BeginShadows { .. }
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::CommitTime;
+    use deltaflow_sql::Statement;
+
+    use super::*;
+
+    fn defined(catalog: &Catalog, script: &str) -> Catalog {
+        let mut draft = catalog.clone();
+        for statement in deltaflow_sql::parse(script).unwrap() {
+            let Ok(Statement::Define { edits, .. }) = statement.bind(&draft, &[], CommitTime(0)) else { panic!() };
+            edits.iter().for_each(|edit| draft.edit(edit).unwrap());
+        }
+        deltaflow_plan::choose_plans(&mut draft, &Default::default());
+        draft
+    }
+
+    fn fits(before: &Catalog, after: &Catalog, processes: &[(usize, usize)]) -> bool {
+        DefinitionWeights::new(&MemoryTree::new(0)).check(before, after, processes).is_ok()
+    }
+
+    #[test]
+    fn views_count_once_for_each_worker_thread_unless_they_share_their_operators() {
+        let table = defined(&Catalog::default(), "CREATE TABLE t (hub int, delay int)");
+        let views = |step: usize| {
+            let view = |n| {
+                format!(
+                    "CREATE MATERIALIZED VIEW v{n} AS SELECT hub, count(*), max(delay + {}) FROM t GROUP BY hub;",
+                    n * step
+                )
+            };
+            defined(&table, &String::from_iter((0..200).map(view)))
+        };
+        let different = views(1);
+        assert!(fits(&table, &different, &[(256 << 20, 2)]));
+        assert!(!fits(&table, &different, &[(256 << 20, 48)]));
+        assert!(fits(&table, &views(0), &[(256 << 20, 48)]));
+        assert!(fits(&table, &different, &[(256 << 20, 0), (4 << 30, 48)]), "a small gateway has no workers");
+        assert!(fits(&different, &defined(&different, "DROP MATERIALIZED VIEW v0"), &[(256 << 20, 48)]));
+    }
+
+    #[test]
+    fn plain_views_count_by_their_length() {
+        let views = |columns: usize| {
+            let columns = Vec::from_iter((0..columns).map(|n| format!("{n} + 1 AS c{n}"))).join(",");
+            (0..600).fold(Catalog::default(), |catalog, n| {
+                defined(&catalog, &format!("CREATE VIEW v{n} AS SELECT {columns}"))
+            })
+        };
+        assert_eq!(
+            [2, 200].map(|columns| fits(&Catalog::default(), &views(columns), &[(256 << 20, 2)])),
+            [true, false]
+        );
+    }
+}

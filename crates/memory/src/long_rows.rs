@@ -91,3 +91,24 @@ impl Drop for WorkInTurn<'_> {
         }
     }
 }
+
+#[test]
+fn threads_take_turns_only_once_a_long_row_has_been_met_and_no_more_than_fit() {
+    let turns = LongRowTurns::new(256 << 20);
+    let taken = || turns.taken.lock().0;
+    assert_eq!(turns.work(|| (turns.meet(1_000, 15 << 20), taken()).1), 0);
+    std::thread::scope(|scope| {
+        let second = turns.work(|| {
+            turns.meet(1, 15 << 20);
+            // The row is remembered however slow this machine is.
+            turns.taken.lock().1 += Duration::from_secs(3_600);
+            let began = Instant::now();
+            let turns = &turns;
+            let second = scope.spawn(move || turns.work(|| taken() == 1 || began.elapsed() >= MAX_WAIT));
+            std::thread::sleep(Duration::from_millis(50));
+            second
+        });
+        assert!(second.join().unwrap());
+    });
+    assert_eq!(taken(), 0);
+}

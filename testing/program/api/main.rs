@@ -15,6 +15,7 @@ mod limits;
 mod live;
 mod lookups;
 mod many_clients;
+mod neighbours;
 mod openings;
 mod operations;
 mod other_customers;

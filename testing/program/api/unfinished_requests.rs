@@ -181,7 +181,18 @@ async fn postgres_messages_that_stop_arriving_are_refused_beyond_their_room() {
 
 #[tokio::test]
 async fn a_slow_upload_makes_way_for_another_tokens_large_batch_and_is_still_applied_whole() {
+    send_a_large_batch_beside_a_slow_upload(TempDir::new().unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_slow_upload_makes_way_even_if_it_cannot_go_to_disk() {
     let data = TempDir::new().unwrap();
+    // Nothing can be spilled where a file is in the way of the folder.
+    std::fs::write(data.path().join("spill"), "").unwrap();
+    send_a_large_batch_beside_a_slow_upload(data).await;
+}
+
+async fn send_a_large_batch_beside_a_slow_upload(data: TempDir) {
     let (_server, client, _) = launch_small(&data, &["--token=sesame"]).await;
     let owner = client.bearing("sesame");
     let [slow, truck] = two_scanners(&owner).await;

@@ -1,5 +1,7 @@
 //! The dataflow nodes that a view or an ad-hoc query is charged for.
 
+use std::collections::HashSet;
+
 use deltaflow_ir::{Graph, Node, NodeId, Place, Tier, ViewPlan};
 use deltaflow_model::{TableId, ViewId};
 
@@ -15,6 +17,11 @@ pub(super) struct Footprint {
 impl Footprint {
     pub(super) fn all_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().chain(&self.sources).copied()
+    }
+
+    /// Whether the view keeps any of the `needed` nodes alive. It takes those out, so that one view stays for each node.
+    pub(super) fn keeps_any_of(&self, needed: &mut HashSet<NodeId>) -> bool {
+        self.all_nodes().filter(|node| needed.remove(node)).count() > 0
     }
 
     /// Computes the footprint of each view. Nodes have the ids that they get after sharding, as in the workers'

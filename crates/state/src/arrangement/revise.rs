@@ -119,3 +119,19 @@ fn find_in_runs(runs: &Snapshot, keys: &Chunk, max_weight: usize) -> Option<Foun
     found.groups.iter_mut().for_each(|group| *group = positions[*group as usize] as u32);
     Some(found)
 }
+
+#[test]
+fn a_key_table_gives_way_before_it_takes_a_long_row_that_it_has_no_room_for() {
+    use deltaflow_model::{Layout, Value};
+
+    let folder = tempfile::tempdir().unwrap();
+    let memory = crate::MemoryBudget::new(256 << 20, folder.path().into());
+    let layouts = [Layout::Word, Layout::Bytes];
+    let format = crate::StateFormat::unique(&layouts, &[0], &[]);
+    let state = Arrangement::key_table(format, &memory, CommitTime(0), Default::default(), crate::TableSizes::USUAL);
+    for (key, mib, table_mib) in [(1, 1, 1), (2, 15, 0)] {
+        let rows = Chunk::from_rows(&layouts, [([Value::Word(key), Value::Bytes(vec![7; mib << 20])], 1)]);
+        state.revise(CommitTime(key as u64), &rows, &[0], usize::MAX, |_| vec![KeyRevision::Take(0)]).unwrap();
+        assert_eq!((state.size().rows, state.size().key_table_bytes >> 20), (key as usize, table_mib));
+    }
+}

@@ -329,3 +329,18 @@ impl WordSpan {
         (least.wrapping_sub_unsigned(steps_below << agreed_bits), max_steps << agreed_bits)
     }
 }
+
+#[test]
+fn one_write_that_fills_the_empty_columns_of_every_block_adds_little_more_than_its_rows() {
+    let mut slots = SlotArray::new(RowShape { first_flags: 40, width: 41 }, 12);
+    let ids = 0..32 << 12;
+    ids.clone().for_each(|id| slots.set(id, &[0; 41], 0));
+    let empty_bytes = slots.bytes();
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut row = || std::array::from_fn::<i64, 41, _>(|word| if word < 40 { random.i64(..) } else { 0 });
+    let rows = Vec::from_iter(ids.step_by(LOOSE_FRACTION / 2).map(|id| (id, row())));
+    slots.begin_write();
+    rows.iter().for_each(|(id, row)| slots.set(*id, row, 0));
+    assert!(slots.bytes() - empty_bytes < 2 * size_of_val(&*rows), "the slots take {} bytes", slots.bytes());
+    assert!(rows.iter().all(|(id, row)| (0..41).all(|word| slots.get(*id).0.word(word) == row[word])));
+}

@@ -173,8 +173,7 @@ impl RunningViews {
         let needed = new.iter().flatten().flat_map(|(_, footprint)| footprint.all_nodes());
         let indexes = migration.indexes.iter().flat_map(|indexes| indexes.values().copied());
         let mut needed: HashSet<_> = needed.chain(migration.graph.reachable(indexes)).collect();
-        // One view stays for each node that is needed, so that the node keeps its state.
-        let mut is_spare = |old: &Footprint| old.all_nodes().filter(|node| needed.remove(node)).count() == 0;
+        let mut is_spare = |old: &Footprint| !old.keeps_any_of(&mut needed);
         let spare = migration.dropped_views.extract_if(.., |view| self.footprints.get(view).is_some_and(&mut is_spare));
         let spare = Vec::from_iter(spare);
         self.forget(&spare);
