@@ -78,6 +78,6 @@ impl ClusterListing {
         serde_json::to_writer_pretty(&mut draft, self)?;
         draft.as_file().sync_all()?;
         draft.persist(folder.join(FILE_NAME))?;
-        Ok(())
+        Ok(fs::File::open(folder)?.sync_all()?)
     }
 }

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use deltaflow_dataflow::RowStore;
 use deltaflow_model::ViewId;
 use parking_lot::Mutex;
 
 use super::{Feed, PIN_BUDGET_FRACTION, ViewFeed, keep_compacting};
+use crate::threads::blocking;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// Gives the same [`ViewFeed`] to every feed that lists a view, for as long as any feed or reader holds it.
 pub(crate) struct ViewDirectory {
@@ -16,10 +20,11 @@ pub(crate) struct ViewDirectory {
 }
 
 impl ViewDirectory {
-    /// Creates a directory, and a task that compacts its views' histories until it is dropped.
+    /// Creates a directory, and tasks that compact and check its views' histories until it is dropped.
     pub(crate) fn new(store: &RowStore) -> Arc<Self> {
         let directory = Arc::new(Self { store: store.clone(), views: Mutex::default() });
         tokio::spawn(keep_compacting(Arc::downgrade(&directory), store.budget_bytes() / PIN_BUDGET_FRACTION));
+        tokio::spawn(keep_looking_for_lost_rows(Arc::downgrade(&directory)));
         directory
     }
 
@@ -43,5 +48,25 @@ impl ViewDirectory {
         let mut views = self.views.lock();
         views.retain(|_, view| view.strong_count() > 0);
         views.values().filter_map(Weak::upgrade).collect()
+    }
+}
+
+/// After any read from the disk has failed, stops the views whose rows still cannot be read, so that they are fetched or
+/// computed again. The rows of a view that does not change are touched only by its readers, who stop nothing.
+async fn keep_looking_for_lost_rows(directory: Weak<ViewDirectory>) {
+    let mut failures_seen = 0;
+    while let Some(failures) = directory.upgrade().map(|directory| directory.store.memory().damaged_reads()) {
+        // A block is marked a moment after its failure is counted.
+        tokio::time::sleep(LOOK_EVERY).await;
+        if std::mem::replace(&mut failures_seen, failures) < failures
+            && let Some(views) = directory.upgrade().map(|directory| directory.views())
+        {
+            let check = |view: &ViewFeed| {
+                let Some(history) = view.history() else { return };
+                let runs = history.base_and_updates().flat_map(|update| update.runs());
+                view.stop_if_it_fails(|| runs.for_each(|run| run.reread_failed_blocks()));
+            };
+            blocking(move || views.iter().for_each(|view| check(view))).await;
+        }
     }
 }

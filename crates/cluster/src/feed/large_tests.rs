@@ -245,8 +245,8 @@ async fn a_view_that_a_mirrors_disk_has_lost_is_fetched_again() {
         crate::unreadable(deltaflow_model::containment::contain(|| rows.stream().count()).unwrap_err()).code,
         Code::Unavailable
     );
-    mirror.view(0).stop_if_it_fails(|| rows.stream().count());
-    assert_eq!(mirror.view(0).ending().unwrap().code, Code::Unavailable);
+    let ending = tokio::time::timeout(Duration::from_secs(120), mirror.view(0).reach(CommitTime(START + 1))).await;
+    assert_eq!(ending.expect("the loss is noticed").unwrap_err().code, Code::Unavailable);
 
     assert!(mirror.feed.refetch_refused());
     FeedConnection::open(&replica, &mirror).pass_until(&mirror, START).await;

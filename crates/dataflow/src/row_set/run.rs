@@ -92,6 +92,11 @@ impl SortedRun {
         blocks.iter().map(|block| EncodedRows { summary: block.summary, packed: block.packed.read() }).collect()
     }
 
+    /// Reads again each block whose last read failed, and fails as that did unless the fault has passed.
+    pub fn reread_failed_blocks(&self) {
+        self.blocks.iter().filter(|block| block.packed.has_failed()).for_each(|block| drop(block.packed.read()));
+    }
+
     /// About the most memory that a reader holds for this run: a block, its part of a sum, and the list of the others.
     pub fn stream_bytes(&self) -> usize {
         2 * self.largest_block_bytes + size_of_val(&*self.blocks)

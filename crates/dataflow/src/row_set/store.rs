@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
@@ -40,7 +41,8 @@ pub(super) struct StoredBytes {
 #[derive(Debug)]
 enum BytesPlace {
     Memory(Bytes),
-    Disk(Spilled),
+    /// The flag says whether the last read failed.
+    Disk(Spilled, AtomicBool),
 }
 
 /// Bytes that are on disk until this is dropped, for a caller that can do without them if the disk fails.
@@ -142,7 +144,7 @@ impl RowStore {
         let resident = self.0.row_sets.block_bytes.load(Relaxed) + bytes.len();
         if resident > self.budget_bytes() / BUDGET_FRACTION {
             if let Some(spilled) = self.0.spill(bytes.to_vec()) {
-                return StoredBytes { store: self.clone(), place: BytesPlace::Disk(spilled) };
+                return StoredBytes { store: self.clone(), place: BytesPlace::Disk(spilled, false.into()) };
             }
             if resident > self.budget_bytes() / OVERDRAFT_FRACTION {
                 containment::fail(Self::NO_ROOM);
@@ -168,16 +170,22 @@ impl StoredBytes {
     pub(super) fn read(&self) -> Bytes {
         match &self.place {
             BytesPlace::Memory(bytes) => bytes.clone(),
-            BytesPlace::Disk(spilled) => match self.store.0.read_spilled(spilled) {
-                Ok(bytes) => bytes.into(),
-                Err(error) => containment::fail(format!("{}: {error}", RowStore::READ_FAILED)),
-            },
+            BytesPlace::Disk(spilled, has_failed) => {
+                let outcome = self.store.0.read_spilled(spilled);
+                has_failed.store(outcome.is_err(), Relaxed);
+                outcome.unwrap_or_else(|error| containment::fail(format!("{}: {error}", RowStore::READ_FAILED))).into()
+            }
         }
+    }
+
+    /// Whether the last attempt to read the bytes failed.
+    pub(super) fn has_failed(&self) -> bool {
+        matches!(&self.place, BytesPlace::Disk(_, has_failed) if has_failed.load(Relaxed))
     }
 
     /// Has the disk begin to read the bytes, if they are there.
     pub(super) fn prefetch(&self) {
-        if let BytesPlace::Disk(spilled) = &self.place {
+        if let BytesPlace::Disk(spilled, _) = &self.place {
             spilled.prefetch();
         }
     }

@@ -269,10 +269,11 @@ impl LocalCluster {
             let state = if process.is_some_and(LaunchedProcess::is_paused) {
                 Err("paused: send it SIGCONT".into())
             } else if process.is_none_or(LaunchedProcess::is_alive) {
-                let caught_up = health::ask_within(&self.config, name, STATUS_TIMEOUT);
-                let (caught_up, agrees) =
-                    tokio::join!(caught_up, health::check_file(&self.config, name, STATUS_TIMEOUT));
-                caught_up.and(agrees)
+                // The first question has the node read its file.
+                match health::ask_within(&self.config, name, STATUS_TIMEOUT).await {
+                    Ok(()) => health::check_file(&self.config, name, STATUS_TIMEOUT).await,
+                    why_not => why_not,
+                }
             } else if has_full_disk(&self.folder.join(name.to_string())) {
                 Err("not running, and its disk is full".into())
             } else {

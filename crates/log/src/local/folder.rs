@@ -128,7 +128,11 @@ impl Files {
         let folder = path.parent().expect("a blob is in a folder");
         let names = self.prepare(folder)?;
         let scratch = self.root.join(SCRATCH).join(self.scratch_files.fetch_add(1, Ordering::Relaxed).to_string());
-        write_whole(&scratch, &path, bytes)?;
+        // The scratch folder is nearly always empty, so a cleaner may have removed it.
+        write_whole(&scratch, &path, bytes).or_else(|error| {
+            fs::create_dir(self.root.join(SCRATCH)).map_err(|_| error)?;
+            write_whole(&scratch, &path, bytes)
+        })?;
         names.sync(folder)
     }
 
