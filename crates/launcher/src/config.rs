@@ -103,12 +103,7 @@ impl ClusterConfig {
     /// Parses a configuration file, without [checking](Self::check) it.
     pub fn read(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Self::parse(&text).with_context(|| format!("{} does not describe a cluster", path.display()))
-    }
-
-    /// Parses the text of a configuration file.
-    pub fn parse(text: &str) -> Result<Self> {
-        Ok(toml::from_str(text)?)
+        toml::from_str(&text).with_context(|| format!("{} does not describe a cluster", path.display()))
     }
 
     /// Fails, naming the key at fault, unless the configuration describes a cluster that can run.

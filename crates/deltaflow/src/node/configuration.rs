@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use deltaflow_cluster::{Sharding, Topology, WorkerAddress};
 use deltaflow_launcher::{ClusterConfig, NodeName, WorkerPool};
@@ -21,8 +21,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub(super) struct LiveConfiguration {
     file: Option<PathBuf>,
     own_name: NodeName,
-    /// The text of the file when it was last read, or the reason why it was not adopted.
-    last_read: Mutex<Result<String, String>>,
+    /// The modification time of the file when it was last read, or the reason why it was not adopted.
+    last_read: Mutex<Result<SystemTime, String>>,
     latest: watch::Sender<ClusterConfig>,
     pub(super) layout: CurrentLayout,
     /// The functions that are called with each new configuration and layout.
@@ -136,16 +136,16 @@ impl LiveConfiguration {
     }
 
     /// Adopts the file as it is now, or says why it cannot. A file that was refused is judged again each time, since the
-    /// reason may pass. Its time of modification is not relied on, since two edits can have the same.
+    /// reason may pass.
     fn refresh(&self) -> Result<(), String> {
         let Some(file) = &self.file else { return Ok(()) };
         let mut last_read = self.last_read.lock().expect("nothing panics while holding this lock");
         let read = || {
-            let text = std::fs::read_to_string(file)?;
-            if last_read.as_ref() != Ok(&text) {
-                self.adopt(ClusterConfig::parse(&text)?)?;
+            let written = file.metadata()?.modified()?;
+            if *last_read != Ok(written) {
+                self.adopt(ClusterConfig::read(file)?)?;
             }
-            anyhow::Ok(text)
+            anyhow::Ok(written)
         };
         let outcome = read().map_err(|error| format!("ignoring the change to {}: {error:#}", file.display()));
         if let Err(refusal) = &outcome

@@ -438,6 +438,11 @@ impl LocalCluster {
 fn write_config(folder: &Path, config: &ClusterConfig) -> Result<()> {
     let mut draft = File::create(folder.join(CONFIG_FILE).with_extension("draft"))?;
     draft.write_all(toml::to_string_pretty(config)?.as_bytes())?;
+    // Nodes notice an edit by its time, which a file system may keep only to the second.
+    let written = draft.metadata()?.modified()?;
+    if fs::metadata(folder.join(CONFIG_FILE)).and_then(|old| old.modified()).is_ok_and(|old| old == written) {
+        draft.set_modified(written + Duration::from_secs(1))?;
+    }
     draft.sync_all()?;
     fs::rename(folder.join(CONFIG_FILE).with_extension("draft"), folder.join(CONFIG_FILE))?;
     Ok(File::open(folder)?.sync_all()?)
