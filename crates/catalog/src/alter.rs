@@ -181,10 +181,18 @@ impl Catalog {
         self.purges_since(earlier).filter(|purge| purge.method() == PurgeMethod::Rebuild)
     }
 
-    /// The purges that have retracted rows at `time` or later, without their conditions.
-    pub fn retractions_since(&self, time: CommitTime) -> impl Iterator<Item = Arc<Purge>> {
+    /// Each table's last purge in place, without its condition, if a checkpoint at `time` may hold its rows. Erasing them usually
+    /// takes seconds, but waits for readers that lag and for room on disk.
+    pub fn recent_retractions(&self, time: CommitTime) -> impl Iterator<Item = Arc<Purge>> {
+        let time = time.saturating_sub(std::time::Duration::from_hours(24));
+        let mut seen = BTreeSet::new();
         let is_wanted = move |it: &&Arc<Purge>| it.method() == PurgeMethod::Retract && it.table.purged_at >= time;
-        self.purges.values().filter(is_wanted).map(|purge| Arc::new(purge.erased()))
+        self.purges
+            .values()
+            .rev()
+            .filter(is_wanted)
+            .filter(move |it| seen.insert(it.table.id))
+            .map(|purge| Arc::new(purge.erased()))
     }
 
     /// Whether rows may ever have been purged from this log, or from one that it was restored from.

@@ -27,7 +27,7 @@ const WORK_UNITS: usize = 50_000_000;
 /// Removes the rows that a table holds at one tick, and for which a condition is true.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
-    /// The table, with the columns that it had at the purge's tick.
+    /// The table, with the columns that it had at the purge's tick. In the catalog's record, its `purged_at` is that tick's time.
     pub table: Arc<Table>,
     /// A boolean expression that depends on the row alone. A row on which it fails, or is too costly, is kept.
     pub condition: Expr,
@@ -42,8 +42,8 @@ pub struct Purge {
 pub enum PurgeMethod {
     /// The table retracts the rows at the purge's tick, as it would for deletes. That copies nothing and replaces no view.
     ///
-    /// It is not the default, since the rows then stay in the workers' files until those happen to be merged. `IN PLACE`
-    /// asks for it, where they need not be erased. See `journal/purging-without-a-pause.md`.
+    /// `IN PLACE` asks for it. It is not the default, since input may wait for the search, and coded slabs keep the rows in
+    /// the workers' files until they expire. See `journal/erasing-purged-values.md`.
     Retract,
     /// The table's next revision is a copy without the rows, and the views that read the table get new ids.
     Revise,
@@ -108,6 +108,19 @@ impl Purge {
     /// How the workers follow the purge.
     pub fn method(&self) -> PurgeMethod {
         self.method.unwrap_or(PurgeMethod::Rebuild)
+    }
+
+    /// The condition for the table as it was when it had only `width` columns. Those that it has gained are null in such rows.
+    pub fn condition_within(&self, width: usize) -> Expr {
+        let mut condition = self.condition.clone();
+        condition.rewrite(&mut |part| {
+            if let Expr::Column(column, ty) = *part
+                && column >= width
+            {
+                *part = Expr::null(ty);
+            }
+        });
+        condition
     }
 
     /// Whether the condition has been forgotten. One that has not is a boolean.

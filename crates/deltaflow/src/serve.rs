@@ -70,6 +70,7 @@ pub struct Server {
     replicas: Replicas,
     sequencer: Sequencer,
     log: Log,
+    writer: Writer,
 }
 
 /// Serves until the operator interrupts, or a part fails.
@@ -102,6 +103,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
         tokio::select! {
             outcome = serving => outcome,
             never = clock.keep_copies(&options.data, &server.log) => match never {},
+            never = deltaflow_log::local::keep_purging_copies(&options.data, &server.writer) => match never {},
             never = steady.keep_recording(&options.data) => match never {},
         }
     };
@@ -179,12 +181,9 @@ impl Server {
         let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, sequencers_log, clock, 0);
         let host = Host::within(log.clone(), sequencer.link(), &options.data, memory);
         let replicas = Replicas::local(host, options.workers);
-        let gateway = Gateway::new(
-            Writer::start(log.clone(), sequencer.link()),
-            replicas.clone(),
-            options.token.as_deref(),
-            alone.place(&options.data),
-        );
+        let writer = Writer::start(log.clone(), sequencer.link());
+        let gateway =
+            Gateway::new(writer.clone(), replicas.clone(), options.token.as_deref(), alone.place(&options.data));
         Ok(Self {
             http: http.address()?,
             pg: pg.address()?,
@@ -193,6 +192,7 @@ impl Server {
             replicas,
             sequencer,
             log,
+            writer,
         })
     }
 

@@ -37,8 +37,16 @@ fn owner(from: SocketAddr, to: SocketAddr) -> Option<u32> {
     let header =
         [&REQUEST_BYTES.to_ne_bytes()[..], &SOCK_DIAG_BY_FAMILY.to_ne_bytes(), &NLM_F_REQUEST.to_ne_bytes(), &[0; 8]];
     let in_any_state = [family, i32::from(Protocol::TCP) as u8, 0, 0, 0xff, 0xff, 0xff, 0xff];
+    let on_any_interface = [0; 4];
     let with_any_cookie = [0xff; 8];
-    let id = [&from.port().to_be_bytes()[..], &to.port().to_be_bytes(), &padded(from), &padded(to), &with_any_cookie];
+    let id = [
+        &from.port().to_be_bytes()[..],
+        &to.port().to_be_bytes(),
+        &padded(from),
+        &padded(to),
+        &on_any_interface,
+        &with_any_cookie,
+    ];
 
     // The kernel has answered by the time that the request is sent, so nothing here waits.
     let mut kernel = Socket::new(AF_NETLINK.into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into())).ok()?;

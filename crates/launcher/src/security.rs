@@ -18,7 +18,7 @@ pub struct Security {
     /// Encrypts all traffic, and has nodes prove who they are, with the certificates in this folder.
     #[arg(long, value_name = "DIR")]
     pub tls: Option<PathBuf>,
-    /// Allows addresses beyond loopback without --tls or without a token. Only for a network that you trust.
+    /// Allows other users, and addresses beyond loopback, without --tls or a token. Only where you trust them all.
     #[arg(long, env = "DELTAFLOW_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     pub insecure: bool,
     /// Lets web pages from these origins call the HTTP API, such as `https://example.com`. They still need a token.

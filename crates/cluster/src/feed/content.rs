@@ -53,12 +53,19 @@ impl DeferredContent {
     /// Folds the updates into the base. It gives up, and returns `None`, as soon as the result is no longer `wanted`.
     ///
     /// For example, if the base has runs of 1000, 30 and 5 MB and the updates come to 3 MB, then those are merged with
-    /// the last two runs, and the first is kept as it is.
-    pub(super) fn into_base(self, store: &RowStore, wanted: impl Fn() -> bool) -> Option<Arc<Update>> {
+    /// the last two runs, and the first is kept as it is, unless the base `is_merged_whole`.
+    pub(super) fn into_base(
+        self,
+        store: &RowStore,
+        is_merged_whole: bool,
+        wanted: impl Fn() -> bool,
+    ) -> Option<Arc<Update>> {
         assert!(self.time >= self.base.time(), "a base only moves forward");
         let (mut sorter, errors) = self.sum_without_runs(store);
         let mut kept: Vec<Arc<SortedRun>> = self.base.runs().to_vec();
-        while let Some(run) = kept.pop_if(|run| run.value_bytes() <= RUN_RATIO * sorter.value_bytes()) {
+        while let Some(run) =
+            kept.pop_if(|run| is_merged_whole || run.value_bytes() <= RUN_RATIO * sorter.value_bytes())
+        {
             sorter.push_run(run);
         }
         while sorter.step(1) {

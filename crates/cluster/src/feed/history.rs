@@ -27,8 +27,6 @@ const MARKS_KEPT: usize = 68;
 /// The longest that a change waits to be merged into the base, so that a large, slowly changing view has a short
 /// history.
 const REBASE_WITHIN: Duration = Duration::from_secs(300);
-/// The same for a small view, whose base costs little to make. A row that was purged in place stays in the base until then.
-const REBASE_SMALL_WITHIN: Duration = Duration::from_secs(60);
 /// The most marks that are kept for a [pin](super::HistoryPin), which is an hour of them.
 const MAX_PINNED_MARKS: usize = 3600;
 /// The runs that are kept for pins may take this many times the size of the base, which allows for the whole view to
@@ -132,8 +130,7 @@ impl History {
     /// once the oldest of them has waited for [`REBASE_WITHIN`].
     pub(super) fn wants_rebase(&self, max_weight: usize) -> bool {
         let pending = || self.between(self.base.time(), self.outline.complete);
-        let within = if self.base.weight() <= max_weight { REBASE_SMALL_WITHIN } else { REBASE_WITHIN };
-        pending().next().is_some_and(|oldest| self.outline.complete.since(oldest.time()) > within)
+        pending().next().is_some_and(|oldest| self.outline.complete.since(oldest.time()) > REBASE_WITHIN)
             || pending().map(|update| update.cost()).sum::<usize>() > self.base.weight().min(max_weight)
     }
 

@@ -38,6 +38,9 @@ pub struct ViewFeed {
     state: Mutex<ViewFeedState>,
     /// A copy of the history's complete time that can be read without the lock. It is zero unless the view is live.
     complete: AtomicU64,
+    /// The time of the last purge that has retracted rows of the view's tables, and the last time at which the base was
+    /// merged into one run. A base keeps the rows that later runs retract, so it is merged again until that is no earlier.
+    erasure: Mutex<(CommitTime, CommitTime)>,
     moved: Notify,
     pub(super) store: RowStore,
     pub(super) pins: Mutex<HistoryPins>,
@@ -79,6 +82,7 @@ impl ViewFeed {
             id,
             state: Mutex::new(ViewFeedState::Backfilling),
             complete: AtomicU64::new(0),
+            erasure: Mutex::default(),
             moved: Notify::new(),
             store,
             pins: Mutex::default(),
@@ -324,10 +328,27 @@ impl ViewFeed {
         self.announce(&state);
     }
 
+    /// Has the base lose the rows that a purge has retracted at `time`.
+    pub(crate) fn note_purge(&self, time: CommitTime) {
+        let (purged_at, _) = &mut *self.erasure.lock();
+        *purged_at = time.max(*purged_at);
+    }
+
+    /// Whether a base at this `time` would be the first to lack some purged rows, and there is room to merge the `old` one.
+    fn would_erase(&self, old: &Update, time: CommitTime) -> bool {
+        let (purged_at, merged_at) = *self.erasure.lock();
+        let has_room =
+            |space: deltaflow_model::DiskSpace| space.free_bytes > 4 * old.bytes() as u64 + space.reserve_bytes();
+        merged_at < purged_at && purged_at <= time && self.store.memory().disk_space().is_none_or(has_room)
+    }
+
     /// What would make up a new base, if it is time for one.
     pub(super) fn due_rebase(&self) -> Option<DeferredContent> {
         let max_weight = self.store.small_bytes() / TYPICAL_ROW_BYTES;
-        let due = |it: &History| it.wants_rebase(max_weight).then(|| it.deferred_read(it.outline.complete));
+        let due = |it: &History| {
+            (it.wants_rebase(max_weight) || self.would_erase(&it.base, it.outline.complete))
+                .then(|| it.deferred_read(it.outline.complete))
+        };
         self.with_history(CommitTime(u64::MAX), due).ok().flatten()
     }
 
@@ -335,8 +356,12 @@ impl ViewFeed {
     pub(super) fn rebase(&self, content: DeferredContent) {
         self.stop_if_it_fails(|| {
             // The new base is computed without the lock, since that takes time in proportion to the view's size.
-            let base = content.into_base(&self.store, || self.complete().is_some());
+            let erases = self.would_erase(&content.base, content.time);
+            let base = content.into_base(&self.store, erases, || self.complete().is_some());
             if let (Some(base), ViewFeedState::Live { history, .. }) = (base, &mut *self.state.lock()) {
+                if erases && base.time() > history.base.time() {
+                    self.erasure.lock().1 = base.time();
+                }
                 history.rebase(base);
             }
         });

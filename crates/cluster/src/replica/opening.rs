@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{Command, HeldNodes, Install, Opening, WorkerState};
@@ -27,8 +27,6 @@ use crate::threads::blocking;
 
 /// How many batches of the tables' rows may be in flight.
 const BATCHES_IN_FLIGHT: u64 = 8;
-/// A checkpoint that is this long after a purge in place is taken to lack its rows. Erasing them usually takes seconds.
-const ERASED_WITHIN: Duration = Duration::from_hours(24);
 
 /// The state that a process starts with, which is empty by default.
 #[derive(Default)]
@@ -172,7 +170,7 @@ pub(super) async fn open(
     opened.position.catalog.prepared_purges().iter().for_each(|purge| process.send(Command::Purge(purge.clone())));
     let install = Install { held: Some(held), opening, ..Install::default() };
     publisher.migrate(migration, install).into_iter().for_each(|command| process.send(command));
-    let unerased = opened.position.catalog.retractions_since(opened.position.time.saturating_sub(ERASED_WITHIN));
+    let unerased = opened.position.catalog.recent_retractions(opened.position.time);
     unerased.for_each(|purge| process.send(Command::Purge(purge)));
     publisher.feed.pulse();
     Ok(opened)

@@ -105,6 +105,14 @@ impl Publisher {
         let entry = |id| (id, catalog.suspension(id).map(|reason| super::suspension::error(catalog, id, reason)));
         let owned = catalog.maintained_views().filter(|view| self.exchange.place().is_owner_of(view.id));
         self.feed.list(time, Some(owned.map(|view| entry(view.id)).collect()));
+        for purge in catalog.recent_retractions(time) {
+            for (&id, feed) in self.feed.listing().views.iter() {
+                let mut tables = catalog.view(id).into_iter().flat_map(|view| catalog.tables_read_by(view));
+                if tables.any(|table| table.id == purge.table.id) {
+                    feed.note_purge(purge.table.purged_at);
+                }
+            }
+        }
     }
 
     /// Prepares for the reports that a migration will cause, and returns the commands that carry it out. The

@@ -527,7 +527,7 @@ impl Transaction {
             self.catalog.edit(edit)?;
         }
         self.edits.extend(edits);
-        Ok(())
+        self.catalog.check_shadows_are_unused()
     }
 
     /// Whether the catalog has changed since a read that the transaction depends on, so that its names may mean other

@@ -15,6 +15,7 @@ mod boot_record;
 mod folder;
 mod lost_history;
 mod outage_copies;
+mod purged_copies;
 mod tick_files;
 
 use std::fs::{self, File, TryLockError};
@@ -29,6 +30,7 @@ pub use self::lost_history::{check_history_not_lost, mark_history_lost};
 pub use self::outage_copies::CopyingClock;
 #[cfg(test)]
 pub(crate) use self::outage_copies::{copy_after_outage, expire_outage_copies};
+pub use self::purged_copies::keep_purging_copies;
 use self::tick_files::TickFiles;
 use crate::Log;
 

@@ -139,11 +139,7 @@ async fn keep_copy(folder: &Path, now: CommitTime) {
 /// when none is left.
 pub(crate) async fn expire_outage_copies(folder: &Path, clock: &dyn Clock) {
     let started = tokio::time::Instant::now();
-    let listed = fs::read_dir(folder.join(FOLDER)).into_iter().flatten().flatten();
-    let dated = |copy: fs::DirEntry| Some((CommitTime(copy.file_name().to_str()?.parse().ok()?), copy.path()));
-    let mut copies: Vec<(CommitTime, PathBuf)> = listed.filter_map(dated).collect();
-    copies.sort();
-    for (made, copy) in copies {
+    for (made, copy) in list_copies(folder) {
         let is_old = || started.elapsed() > SETTLED_AFTER && clock.now().is_some_and(|now| now.since(made) > KEPT_FOR);
         // Input is refused a little before the disk is full, so a copy goes while the log's reserve is there twice.
         while has_room(folder, rustix::fs::statvfs(folder).map_or(0, |disk| reserve_of(&disk))) && !is_old() {
@@ -154,6 +150,15 @@ pub(crate) async fn expire_outage_copies(folder: &Path, clock: &dyn Clock) {
             tracing::warn!("cannot delete it: {error}");
         }
     }
+}
+
+/// The copies in `folder`, each with the time at which it was made, oldest first.
+pub(super) fn list_copies(folder: &Path) -> Vec<(CommitTime, PathBuf)> {
+    let listed = fs::read_dir(folder.join(FOLDER)).into_iter().flatten().flatten();
+    let dated = |copy: fs::DirEntry| Some((CommitTime(copy.file_name().to_str()?.parse().ok()?), copy.path()));
+    let mut copies = Vec::from_iter(listed.filter_map(dated));
+    copies.sort();
+    copies
 }
 
 fn copy_log(folder: &Path, copy: &Path) -> io::Result<()> {
