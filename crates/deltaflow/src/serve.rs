@@ -51,6 +51,9 @@ pub struct ServeOptions {
     /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
+    /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.
+    #[arg(long, requires = "restore")]
+    pub keep_tokens: bool,
     /// The settings for TLS.
     #[command(flatten)]
     pub security: Security,
@@ -67,6 +70,7 @@ pub struct Server {
     replicas: Replicas,
     sequencer: Sequencer,
     log: Log,
+    writer: Writer,
 }
 
 /// Serves until the operator interrupts, or a part fails.
@@ -78,7 +82,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;
-            let is_restored = backup::restore(&log, backup, &SystemClock).await?;
+            let is_restored = backup::restore(&log, backup, &SystemClock, options.keep_tokens).await?;
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
@@ -99,6 +103,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
         tokio::select! {
             outcome = serving => outcome,
             never = clock.keep_copies(&options.data, &server.log) => match never {},
+            never = deltaflow_log::local::keep_purging_copies(&options.data, &server.writer) => match never {},
             never = steady.keep_recording(&options.data) => match never {},
         }
     };
@@ -131,6 +136,7 @@ impl ServeOptions {
             workers,
             memory: None,
             restore: None,
+            keep_tokens: false,
             security: Security::default(),
         }
     }
@@ -144,7 +150,9 @@ impl ServeOptions {
             }
             watched_tls(&certificates, &host, meter)
         });
-        Listener::bind(address, tls.transpose()?).with_context(|| format!("cannot listen on {address}"))
+        let listener =
+            Listener::bind(address, tls.transpose()?).with_context(|| format!("cannot listen on {address}"))?;
+        Ok(listener.trusting_other_users(self.security.insecure))
     }
 }
 
@@ -173,12 +181,9 @@ impl Server {
         let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, sequencers_log, clock, 0);
         let host = Host::within(log.clone(), sequencer.link(), &options.data, memory);
         let replicas = Replicas::local(host, options.workers);
-        let gateway = Gateway::new(
-            Writer::start(log.clone(), sequencer.link()),
-            replicas.clone(),
-            options.token.as_deref(),
-            alone.place(&options.data),
-        );
+        let writer = Writer::start(log.clone(), sequencer.link());
+        let gateway =
+            Gateway::new(writer.clone(), replicas.clone(), options.token.as_deref(), alone.place(&options.data));
         Ok(Self {
             http: http.address()?,
             pg: pg.address()?,
@@ -187,6 +192,7 @@ impl Server {
             replicas,
             sequencer,
             log,
+            writer,
         })
     }
 
