@@ -190,19 +190,25 @@ impl ViewSubscription {
             self.client.request(Method::GET, address, &format!("/v1/subscribe?{}&positions=true{after}", self.target));
         match tokio::time::timeout(self.timeout, request.send()).await {
             Ok(Ok(response)) if response.status().is_success() => {
-                Ok(Some(SubscriptionConnection::new(address, response)))
+                return Ok(Some(SubscriptionConnection::new(address, response)));
             }
             Ok(Ok(response)) if !is_transient(response.status()) => {
                 let status = response.status();
-                let error = refusal(status, &response.bytes().await?);
-                Err(if status == StatusCode::GONE { error.context(LostHistory) } else { error.context("subscribing") })
+                // A body that is cut off is no answer.
+                if let Ok(Ok(body)) = tokio::time::timeout(self.timeout, response.bytes()).await {
+                    let error = refusal(status, &body);
+                    return Err(if status == StatusCode::GONE {
+                        error.context(LostHistory)
+                    } else {
+                        error.context("subscribing")
+                    });
+                }
             }
-            _ => {
-                self.client.gateways.avoid(address);
-                tokio::time::sleep(RETRY_PAUSE).await;
-                Ok(None)
-            }
+            _ => {}
         }
+        self.client.gateways.avoid(address);
+        tokio::time::sleep(RETRY_PAUSE).await;
+        Ok(None)
     }
 }
 
@@ -331,6 +337,19 @@ mod tests {
         while request.next_line().await.is_ok_and(|line| line.is_some_and(|line| !line.is_empty())) {}
         stream.write_all(response.as_bytes()).await.ok();
         stream
+    }
+
+    #[tokio::test]
+    async fn a_refusal_whose_body_is_cut_off_is_asked_for_again() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = ApiClient::new(vec![listener.local_addr().unwrap().to_string()], None).unwrap();
+        tokio::spawn(async move {
+            answer(&listener, "HTTP/1.1 410 Gone\r\nContent-Length: 9\r\n\r\n{").await;
+            loop {
+                answer(&listener, "HTTP/1.1 200 OK\r\n\r\n{\"complete\":1}\n").await;
+            }
+        });
+        assert_eq!(ViewSubscription::new(client, "v").next().await.unwrap().complete, 1);
     }
 
     #[tokio::test]

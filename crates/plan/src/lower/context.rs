@@ -40,6 +40,8 @@ pub(super) struct Lowering<'a> {
     /// The barriers that only keep joins from taking them apart. A request is pushed into them all the same.
     pub(super) barriers_for_now: HashSet<Relation>,
     pub(super) lowered_barriers: HashMap<Relation, Stream>,
+    /// The stream of each constant that has been lowered.
+    pub(super) lowered_constants: HashMap<Relation, Stream>,
     /// The inputs of joins that have been lowered on trial, for their facts. See `dimensions/find.rs`.
     pub(super) probes: HashMap<Relation, Stream>,
     /// The worker that groups the rows of a node that pass a filter, by that node and filter.

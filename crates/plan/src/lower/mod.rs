@@ -23,6 +23,7 @@ mod derive;
 mod dimensions;
 mod frames;
 mod join;
+mod limit_above;
 mod magnitudes;
 mod partitioned;
 mod partners;
@@ -89,6 +90,7 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
         barriers,
         barriers_for_now,
         lowered_barriers: HashMap::new(),
+        lowered_constants: HashMap::new(),
         probes: HashMap::new(),
         assigned_workers: HashMap::new(),
         candidates: SharingCandidates::new(),
@@ -139,8 +141,12 @@ impl Lowering<'_> {
                 self.apply(rows, request)
             }
             Operator::Constant { types, rows } => {
-                let rows = self.constant(types, rows.clone());
-                self.apply(rows, request)
+                // A table of the system catalog is a long constant that a query may read dozens of times.
+                if !self.lowered_constants.contains_key(relation) {
+                    let stream = self.constant(types, rows.clone());
+                    self.lowered_constants.insert(relation.clone(), stream);
+                }
+                self.apply(self.lowered_constants[relation].clone(), request)
             }
             Operator::Filter { input, predicate } => {
                 let filter = conjuncts(request.filter.into_iter().chain([predicate.clone()]));

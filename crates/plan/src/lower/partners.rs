@@ -27,6 +27,7 @@ use deltaflow_scalar::{Expr, Function};
 
 use super::barriers;
 use super::join::tighten;
+use super::limit_above::LimitAbove;
 use super::magnitudes::{may_really_fail, stays_in_range};
 use super::request::guards;
 use crate::exprs::{as_equality, can_fail, columns_of, conjuncts, fails_itself};
@@ -80,6 +81,8 @@ struct Surroundings {
     computed: Vec<Computation>,
     /// How many of the partners are joined only after the nearest operator above that needs its rows computed.
     late_partners: usize,
+    /// The limit that the rows come to, if each of them gets that far.
+    limit: Option<LimitAbove>,
 }
 
 #[derive(Clone)]
@@ -117,6 +120,7 @@ impl StraySearch {
     }
 
     fn visit_operator(&mut self, relation: &Relation, mut around: Surroundings) -> Relation {
+        let limit = around.limit.take();
         match relation.operator() {
             Operator::Filter { input, predicate } => {
                 let terms = conjuncts([predicate.clone()]);
@@ -126,6 +130,7 @@ impl StraySearch {
             }
             Operator::Project { input, exprs } => {
                 around.restate(|column, _| Some(exprs[column].clone()));
+                around.limit = limit.and_then(|limit| limit.below(exprs));
                 self.visit(input, around).project(exprs.clone())
             }
             Operator::Union { .. } => relation.operator().map_inputs(|input| self.visit(input, around.clone())).into(),
@@ -135,13 +140,17 @@ impl StraySearch {
                 if lowered == JoinType::Inner {
                     around.compute(conjuncts([on.clone()]));
                 }
-                let [of_left, of_right] =
-                    [0, 1].map(|side| self.around_side(&around, [left, right], side, lowered, on));
+                let limit = limit.filter(|limit| lowered == JoinType::Left && limit.reads_only(left));
+                let first_rows =
+                    limit.as_ref().and_then(|limit| limit.candidates(left)).unwrap_or_else(|| left.clone());
+                let of_left = Surroundings { limit, ..self.around_side(&around, [left, right], 0, lowered, on) };
+                let of_right = self.around_side(&around, [&first_rows, right], 1, lowered, on);
                 self.visit(left, of_left).join(self.visit(right, of_right), *kind, on.clone())
             }
             operator => {
                 let mut below = around.clone();
                 below.computed.clear();
+                below.limit = LimitAbove::of(operator);
                 below.late_partners = below.partners.len();
                 below.restate(|column, ty| Some(Expr::Column(source_of(operator, column)?, ty)));
                 let rewritten = operator.map_inputs(|input| {

@@ -346,3 +346,12 @@ fn the_catalog_shows_that_a_views_text_would_now_read_more_columns_of_another() 
         assert_eq!(ask(client, positions).unwrap()[0], expected);
     }
 }
+
+#[test]
+fn a_limit_guards_the_keys_in_a_subquery_of_the_rows_that_it_excludes() {
+    same("CREATE TABLE vans AS SELECT * FROM (VALUES (1, 5), (2, 0), (3, 5), (4, 9)) v (van, stops)
+         CREATE TABLE costs AS SELECT * FROM (VALUES (1, '7'), (2, 'none'), (3, '8')) v (van, note)
+         CREATE TABLE depots AS SELECT 7 AS depot
+         SELECT van, (SELECT count(DISTINCT depot) FROM costs c JOIN depots ON depot = note::int WHERE c.van = v.van) FROM vans v ORDER BY stops DESC LIMIT 2 OFFSET 1
+         SELECT van, (SELECT count(*) FROM costs c WHERE c.van = v.van GROUP BY note::int), (SELECT sum(note::int) OVER () FROM costs c WHERE c.van = v.van) FROM vans v ORDER BY stops DESC LIMIT 3");
+}
