@@ -720,3 +720,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [query-04](bug-query-04-where-no-longer-guards-a-left-join.md): `WHERE` no longer guarded an outer join's condition
 - [query-05](bug-query-05-grouped-extract-is-not-found.md): A grouped `extract` is not found beneath a cast
 - [ci-01](bug-ci-01-dropped-source-leaves-its-slot.md): A source that was dropped just after its first snapshot left its slot behind
+- [K87](bug-K87-invariants-of-key-tables.md): Releases did not check the invariants of key tables (K87, K88, K89)
+- [ci-02](bug-ci-02-expiry-tests-get-57P03.md): Two tests of expiry got `57P03` on a starved machine
+- [ci-03](bug-ci-03-read-behind-a-large-change-gets-503.md): A read that followed a large change got 503 from a healthy server (also K80)

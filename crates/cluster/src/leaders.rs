@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::protocol::WorkerProtocol;
+use crate::reading::is_only_busy;
 use crate::topology::{REPLICAS, Topology};
 
 /// The interval between attempts while a replica is missing. All nodes search at once, so the interval grows by this
@@ -51,6 +52,7 @@ pub(crate) struct Heard {
     /// The time that the leader said its replica had reached.
     pub(crate) time: CommitTime,
     pub(crate) caught_up: bool,
+    last_caught_up: Option<Instant>,
     /// Whether the replica has lost touch with the log or with another shard.
     pub(crate) is_cut_off: bool,
 }
@@ -98,6 +100,11 @@ impl Leaders {
         self.heard().iter().filter(|(_, heard)| heard.caught_up && heard.at.elapsed() < MAX_SILENCE).count()
     }
 
+    /// Whether a leader that is still connected was caught up lately. One that is busy with a large tick reports nothing.
+    pub(crate) fn is_any_at_work(&self) -> bool {
+        self.heard().iter().any(|(_, heard)| !heard.is_cut_off && is_only_busy(heard.last_caught_up))
+    }
+
     /// Adds and returns the next worker to try, if a replica is missing and no recent attempt is pending. `rank` is where the
     /// last search left off.
     fn next_to_try(&self, topology: &Topology, shard: usize, rank: &mut usize) -> Option<Arc<ReplicaLeader>> {
@@ -121,7 +128,9 @@ impl Leaders {
 
 impl ReplicaLeader {
     pub(crate) fn note(&self, time: CommitTime, caught_up: bool, is_cut_off: bool) {
-        *self.heard.lock() = Some(Heard { at: Instant::now(), time, caught_up, is_cut_off });
+        let (at, mut heard) = (Instant::now(), self.heard.lock());
+        let last_caught_up = if caught_up { Some(at) } else { heard.and_then(|earlier| earlier.last_caught_up) };
+        *heard = Some(Heard { at, time, caught_up, last_caught_up, is_cut_off });
     }
 
     pub(crate) fn heard(&self) -> Option<Heard> {

@@ -117,6 +117,10 @@ impl Mirror {
         self.topology.borrow().is_serving && self.owners.iter().all(|(_, leaders)| leaders.current() > 0)
     }
 
+    pub(crate) fn is_at_work(&self) -> bool {
+        self.topology.borrow().is_serving && self.owners.iter().all(|(_, leaders)| leaders.is_any_at_work())
+    }
+
     pub(crate) fn shards(&self) -> Vec<Vec<String>> {
         let topology = self.topology.borrow();
         (0..self.sharding.shards())

@@ -10,15 +10,28 @@ use crate::Replicas;
 
 /// How long a read waits while no replica is ready. It outlasts a failover to another replica or a short restart.
 const MAX_WAIT_FOR_REPLICA: Duration = Duration::from_secs(5);
+/// A replica that has been behind for this long may be hung.
+const MAX_BUSY: Duration = Duration::from_mins(1);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 impl Replicas {
-    /// Awaits `wait`, and fails with [`no_replica`] once no replica has been ready for five seconds on end.
+    /// Awaits `wait`, and fails with [`no_replica`] once no replica has been at work for five seconds on end. One that a
+    /// large change or a slow disk has put behind is still at work.
     ///
     /// There is no overall timeout, because a view may take long to backfill and a query may take long to run.
     pub async fn while_live<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        unless_unready(|| self.is_ready() || self.is_at_work(), wait).await
+    }
+
+    /// As [`Self::while_live`], but it does not wait for a replica that has fallen behind.
+    pub async fn while_ready<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
         unless_unready(|| self.is_ready(), wait).await
     }
+}
+
+/// Whether a replica that was last caught up at this moment is worth waiting for.
+pub(crate) fn is_only_busy(last_caught_up: Option<std::time::Instant>) -> bool {
+    last_caught_up.is_some_and(|moment| moment.elapsed() < MAX_BUSY)
 }
 
 async fn unless_unready<T>(is_ready: impl Fn() -> bool, wait: impl Future<Output = Result<T>>) -> Result<T> {

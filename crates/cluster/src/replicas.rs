@@ -15,6 +15,7 @@ use crate::checkpoint::{Incarnation, choose};
 use crate::host::memory_budget;
 use crate::lookup::{ProbeOutcome, TableProbe, ViewIndexes, answer_probe};
 use crate::pools::PoolMirrors;
+use crate::reading::is_only_busy;
 use crate::replica::{Replica, Restored, restore, superseded};
 use crate::stats::{SharedHealth, sketch_tables};
 use crate::threads::BackgroundTask;
@@ -138,6 +139,14 @@ impl Replicas {
         match &*self.location {
             ReplicaLocation::Local(replica, _) => replica.is_caught_up(),
             ReplicaLocation::Remote(pools) => pools.serving().is_ready(),
+        }
+    }
+
+    /// Whether every such shard has a replica that is reachable, is in touch with the log, and was caught up lately.
+    pub(crate) fn is_at_work(&self) -> bool {
+        match &*self.location {
+            ReplicaLocation::Local(replica, _) => is_only_busy(replica.health.lock().current_as_of),
+            ReplicaLocation::Remote(pools) => pools.serving().is_at_work(),
         }
     }
 

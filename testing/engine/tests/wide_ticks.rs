@@ -231,6 +231,30 @@ fn small(threads: usize) -> Size {
     Size { memory_bytes: SMALL_BUDGET_BYTES, ..Size::one_process(threads) }
 }
 
+#[test]
+fn a_join_of_unique_keys_is_right_if_a_key_changes_twice_in_a_wide_tick_and_its_partner_changes_too() {
+    const KEYS: i64 = 70_000;
+    for (definition, left) in [
+        ("(k int PRIMARY KEY, n int)", "a"),
+        ("(k int, n int) WITH (append_only = true)", "(SELECT DISTINCT ON (k) * FROM a ORDER BY k, n DESC)"),
+        ("(k int, n int) WITH (append_only = true)", "(SELECT k, max(n) AS n FROM a GROUP BY k)"),
+    ] {
+        for from in [format!("{left} l JOIN b USING (k)"), format!("b JOIN {left} l USING (k)")] {
+            let mut rig = start(
+                Size::one_process(1),
+                &format!(
+                    "CREATE TABLE a {definition}; CREATE TABLE b (k int PRIMARY KEY, m int);
+                     CREATE MATERIALIZED VIEW v AS SELECT k, n, m FROM {from}"
+                ),
+            );
+            tick(&mut rig, &[row("a", "0,1"), row("b", "0,10")]);
+            let others = upsert("a", 1..KEYS, |key| format!("{key},0"));
+            tick(&mut rig, &[row("a", "0,2"), others, row("a", "0,3"), row("b", "0,20")]);
+            assert_eq!(content(&mut rig), [[0, 3, 20]], "{from}");
+        }
+    }
+}
+
 fn start(size: Size, definitions: &str) -> Rig {
     let mut rig = Rig::start(size, CommitTime(1));
     rig.define(definitions).unwrap();

@@ -3,6 +3,7 @@
 mod illness;
 mod purges;
 mod shortcut;
+mod slow_reads;
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;

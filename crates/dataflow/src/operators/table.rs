@@ -228,3 +228,18 @@ fn add_and_remove(rows: &Arrangement, sent: &Chunk) -> Chunk {
     copies.iter().zip(held).enumerate().for_each(|(row, (copies, held))| changes.push(row, copies - held));
     changes.gather(&distinct.rows)
 }
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::{Layout, Value};
+
+    use super::*;
+
+    #[test]
+    fn a_row_that_comes_and_goes_in_one_step_is_not_passed_to_another_version() {
+        let change = |key, diff| Chunk::from_rows(&[Layout::Word], [([Value::Word(key)], diff)]);
+        let parts = vec![change(1, 1), change(2, 1), change(1, -1)];
+        let passed = Narrow { width: 1, takes_deletes: true }.step(CommitTime(1), vec![parts]);
+        assert_eq!(Vec::from_iter(passed), [change(2, 1)]);
+    }
+}

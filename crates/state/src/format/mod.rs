@@ -188,10 +188,13 @@ impl StateFormat {
         self.sort_ranked(rows, &ranks(rows, &self.key))
     }
 
-    /// Adds ranks to `rows` that are already sorted and consolidated.
+    /// Adds ranks to `rows` that are already sorted and consolidated. It panics if they are not.
     pub fn as_sorted(&self, rows: Chunk) -> Sorted {
-        debug_assert!(self.sort(&rows).rows == rows, "rows were taken for sorted that are not");
-        Sorted { ranks: ranks(&rows, &self.key), rows }
+        let ranks = ranks(&rows, &self.key);
+        let order = RowOrder::new(&rows, &rows, &self.order);
+        let ascends = |row: usize| ranks[row - 1].cmp(&ranks[row]).then_with(|| order.compare(row - 1, row)).is_lt();
+        assert!((1..rows.len()).all(ascends) && !rows.diffs().contains(&0), "rows were taken for sorted that are not");
+        Sorted { ranks, rows }
     }
 
     /// Divides sorted rows by key.

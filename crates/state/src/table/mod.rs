@@ -42,7 +42,7 @@ use std::sync::{Arc, OnceLock};
 
 use deltaflow_ir::Expiry;
 use deltaflow_model::work::{self, Work};
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, RowOrder};
 use parking_lot::{Mutex, RwLock};
 
 use self::ids::NO_ID;
@@ -230,7 +230,7 @@ impl KeyTable {
     }
 
     /// Applies `changes` at `time`. A key gets the row that is added under it, or loses its row if there are only
-    /// retractions.
+    /// retractions. It panics if a retraction is not of the row that its key has.
     pub(crate) fn insert(&self, time: CommitTime, changes: &Sorted) {
         let groups = self.0.format.groups(changes.clone());
         let diffs = groups.rows.diffs();
@@ -242,7 +242,17 @@ impl KeyTable {
         let writes = Vec::from_iter((0..groups.len()).map(write));
         let keys = groups.rows.project(groups.key.iter().copied());
         let keys = keys.gather(&Vec::from_iter(writes.iter().map(|write| write.row)));
-        let entries = self.entries_with(keys, &[], usize::MAX).expect("there is no limit");
+        let columns = if diffs.iter().any(|&diff| diff < 0) { &self.0.columns[..] } else { &[] };
+        let entries = self.entries_with(keys, columns, usize::MAX).expect("there is no limit");
+        let same = RowOrder::by_columns(&groups.rows, &entries.old.rows, columns.iter().copied());
+        let is_retracted = |&(held, &key): &(usize, &u32)| {
+            groups.rows_of(key as usize).any(|row| diffs[row] < 0 && same.equal(row, held))
+        };
+        assert!(
+            entries.old.groups.iter().enumerate().filter(is_retracted).count()
+                == diffs.iter().filter(|&&diff| diff < 0).count(),
+            "a retraction names a row that the key table does not hold"
+        );
         self.write(time, &entries, &writes, &groups.rows);
     }
 

@@ -112,8 +112,8 @@ fn an_old_snapshot_keeps_at_most_a_row_for_each_key() {
         // Half of the keys change, and others come and go.
         put(&table, 1000 * tick, 0..2500, tick);
         put(&table, 1000 * tick, 10_000 * tick..10_000 * tick + 2500, tick);
-        write(&table, 1000 * tick, 10_000 * (tick - 1) + 1000..10_000 * (tick - 1) + 2500, 0, -1);
-        write(&table, 1000 * tick, 10_000 * tick..10_000 * tick + 1000, 0, -1);
+        write(&table, 1000 * tick, 10_000 * (tick - 1) + 1000..10_000 * (tick - 1) + 2500, 1.max(tick - 1), -1);
+        write(&table, 1000 * tick, 10_000 * tick..10_000 * tick + 1000, tick, -1);
         bytes.push(table.bytes());
     }
     assert!(bytes[100..].iter().max() <= bytes[..50].iter().max(), "{bytes:?}");
@@ -176,7 +176,7 @@ fn an_image_is_searched_on_disk_without_indexes() {
             .sort(&Chunk::new(vec![keys.clone().into(), vec![step; keys.len()].into()], vec![diff; keys.len()]))
     };
     for (time, step, diff) in [(1, 2, 1), (2, 7, 1), (3, 11, -1), (4, 33, 1)] {
-        table.insert(CommitTime(time), &spread(0..20_000 / step, step, diff));
+        upsert(&table, CommitTime(time), &spread(0..20_000 / step, step, diff).rows, usize::MAX).unwrap();
         image(&table, time as i64 + 1).runs();
     }
     let image = image(&table, 5);
@@ -339,4 +339,20 @@ fn save(run: &Run) -> tempfile::NamedTempFile {
 /// The second column of every row.
 fn values(snapshot: &TableSnapshot) -> Vec<i64> {
     snapshot.scan_ranks(KeyRank::MIN..=KeyRank::MAX).flat_map(|rows| rows.column(1).words().to_vec()).collect()
+}
+
+#[test]
+#[should_panic(expected = "a retraction names a row that the key table does not hold")]
+fn a_retraction_of_another_row_under_a_key_is_refused() {
+    let table = words(TableSizes::TINY);
+    put(&table, 1, 0..10, 1);
+    let other = Chunk::from_rows(&[Layout::Word; 2], [([Value::Word(3), Value::Word(2)], -1)]);
+    table.insert(CommitTime(2), &table.0.format.sort(&other));
+}
+
+#[test]
+#[should_panic(expected = "rows were taken for sorted that are not")]
+fn rows_that_are_not_sorted_are_not_taken_for_sorted() {
+    let rows = [2, 1].map(|value| ([Value::Word(3), Value::Word(value)], 1));
+    words(TableSizes::TINY).0.format.as_sorted(Chunk::from_rows(&[Layout::Word; 2], rows));
 }

@@ -7,7 +7,7 @@ use deltaflow_log::ScriptedClock;
 use deltaflow_model::CommitTime;
 use deltaflow_tests::server::TestServer;
 
-use crate::pair::ask;
+use crate::pair::{ask, sqlstate};
 
 /// 2030-01-01 12:00 UTC.
 const NOON: CommitTime = CommitTime(1_893_499_200_000);
@@ -56,8 +56,7 @@ impl Depot {
     fn commit_a_minute_later(&mut self, statements: &str) -> Option<i64> {
         self.run(&format!("BEGIN; {statements}"));
         self.wait_a_minute();
-        let outcome =
-            self.client.batch_execute("COMMIT").map_err(|error| assert_eq!(error.code().unwrap().code(), "40001"));
+        let outcome = self.client.batch_execute("COMMIT").map_err(|error| assert_eq!(sqlstate(error), "40001"));
         let sum = self.other.query_one("SELECT sum(n) FROM t WHERE at > '2030-01-01 11:01:50'", &[]).unwrap().get(0);
         assert!(outcome.is_ok() || sum == 0, "{statements}");
         outcome.ok().map(|()| sum)

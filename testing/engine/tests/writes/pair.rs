@@ -38,6 +38,7 @@ pub(crate) fn ask_in_order(client: &mut Client, sql: &str) -> Reply {
 }
 
 pub(crate) fn sqlstate(error: postgres::Error) -> String {
+    println!("{:?}", error.as_db_error().map(|error| (error.code().code(), error.message())));
     error.code().unwrap_or_else(|| panic!("{error:?}")).code().into()
 }
 
