@@ -223,7 +223,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-348](bug-found-348-planning-copies-a-long-constant.md): Planning a statement that copied a long constant took gigabytes
 - [found-349](bug-found-349-caught-up-amid-new-views.md): A slower worker had caught up amid a stream of new views
 - [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
-- [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back (open)
+- [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back
 - [found-352](bug-found-352-batches-ignored-the-budget.md): The size of batches, and of all that were arriving, ignored `--memory`
 - [found-353](bug-found-353-heavy-input-of-wide-rows.md): Heavy input of wide rows overran a budget of 256 MiB
 - [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
@@ -723,3 +723,35 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [K87](bug-K87-invariants-of-key-tables.md): Releases did not check the invariants of key tables (K87, K88, K89)
 - [ci-02](bug-ci-02-expiry-tests-get-57P03.md): Two tests of expiry got `57P03` on a starved machine
 - [ci-03](bug-ci-03-read-behind-a-large-change-gets-503.md): A read that followed a large change got 503 from a healthy server (also K80)
+- [K3](bug-K3-two-wrong-clocks.md): Two wrong clocks among the witnesses expired rows for good
+- [K55](bug-K55-slow-clock-beside-a-dead-witness.md): With one witness down, another's clock held commit time back
+- [K57](bug-K57-restart-beside-a-dead-witness.md): A witness that restarted while another was down stopped the cluster
+- [K58](bug-K58-etcd-member-needs-a-restart.md): An etcd member can need a restart, and two lost disks need `--refound`
+- [K60](bug-K60-worker-without-spare-cores.md): A worker with no cores to spare may never catch up
+- [K61](bug-K61-restart-waits-for-new-views.md): A restart waits while costly views keep being created
+- [K76](bug-K76-shard-that-is-down.md): While a shard is down input is refused, and after ten minutes subscribers start again
+- [K77](bug-K77-history-of-a-replaced-view.md): A view's history begins again when it is replaced
+- [K83](bug-K83-replica-and-its-twins-zone.md): A replica is not formed again in its twin's zone
+- [disks-01](bug-disks-01-read-error-at-a-gateway.md): One read error ended a view at a gateway
+- [disks-02](bug-disks-02-read-error-suspends-a-view.md): One read error suspended a view
+- [disks-03](bug-disks-03-flipped-bit-in-etcd.md): One flipped bit in an etcd member kept the cluster from starting
+- [disks-06](bug-disks-06-full-store-keeps-others-busy.md): A full store had the others send it the log over and over
+- [follow-17](bug-follow-17-missing-bucket.md): A bucket that was missing for seconds ended the workers
+- [follow-18](bug-follow-18-stores-of-a-lost-zone.md): The stores of a lost zone could not be replaced
+- [follow-31](bug-follow-31-node-that-ignores-its-file.md): A gateway that ignored its file said that it had caught up
+- [follow-35](bug-follow-35-sequencer-without-etcd.md): A standby sequencer that could not reach etcd said that it had caught up
+- [history-05](bug-history-05-resize-after-a-resize.md): A resize straight after another never finished
+- [history-08](bug-history-08-only-shard-returns-empty.md): With one shard, a subscriber did not outlast the loss of both workers
+- [history-09](bug-history-09-sequencer-forgets-absent-workers.md): A new sequencer did not keep the log for workers that were away
+- [K15](bug-K15-dropped-source-hides-refused-rows.md): A table that lacked refused rows passed for whole without its source
+- [K8](bug-K8-views-omit-records-set-aside.md): Views answered without the records that a source had set aside
+- [inflow-09](bug-inflow-09-snapshot-after-a-late-start.md): After `start = 'latest'`, a snapshot deleted the rows of other upstream tables
+- [ledger-01](bug-ledger-01-object-aggregates-mix-two-rows.md): Two `jsonb_object_agg` took a repeated key's values from different rows
+- [ledger-02](bug-ledger-02-deferrable-key-overwrites-a-row.md): A `DEFERRABLE` key overwrote a row
+- [ledger-03](bug-ledger-03-alter-table-drops-what-it-added.md): `ALTER TABLE` dropped what it had just added
+- [ledger-04](bug-ledger-04-transaction-counts-its-own-expired-rows.md): A transaction counted its own expired rows
+- [ledger-05](bug-ledger-05-retention-only-hid-rows.md): A `DELETE` missed rows that a retention had only hidden
+- [ledger-06](bug-ledger-06-cut-error-taken-for-a-refusal.md): The TypeScript library took an error that was cut off for a refusal
+- [ledger-07](bug-ledger-07-rejected-padding-loses-a-guard.md): A cast failed for an excluded row if a later join rejected a left join's padding
+- [ops-01](bug-ops-01-lengthened-retention-cannot-be-set-back.md): A retention that the upgrade had lengthened could not be set back
+- [ops-03](bug-ops-03-dbt-keeps-a-stale-star.md): dbt left the readers of a model that had gained a column as they were

@@ -22,7 +22,7 @@ pub const MONITOR: &str = "monitor";
 pub struct Access {
     roles: BTreeMap<String, Arc<Role>>,
     /// Tokens have an `Arc` of their own, so that changing a grant does not copy thousands of them.
-    tokens: Arc<BTreeMap<Arc<str>, Arc<AccessToken>>>,
+    pub(crate) tokens: Arc<BTreeMap<Arc<str>, Arc<AccessToken>>>,
     /// Whether there was a token before some edit. Releases before 0.4.0 did not record that.
     had_tokens: bool,
 }
@@ -142,6 +142,18 @@ impl Access {
     /// Whether a token has ever been issued. Revoking the last one must not let everyone in.
     pub fn has_had_tokens(&self) -> bool {
         self.had_tokens || !self.tokens.is_empty()
+    }
+
+    /// Whether `edit` may keep some token from a read that it can make now.
+    pub fn is_narrowed_by(&self, edit: &AccessEdit) -> bool {
+        match edit {
+            AccessEdit::SetRole(name, new) => self.roles.get(name).is_some_and(|old| {
+                let is_lost = |name: &String| old.may(Privilege::Select, name) && !new.may(Privilege::Select, name);
+                old.limits.login && !new.limits.login || old.grants.keys().any(is_lost)
+            }),
+            AccessEdit::Issue(tokens) => tokens.iter().any(|token| self.tokens.contains_key(&token.name)),
+            AccessEdit::DropRole(_) | AccessEdit::DropTokens(_) => true,
+        }
     }
 
     /// Whether a role has this name, counting the built-in ones.

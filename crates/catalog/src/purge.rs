@@ -27,7 +27,7 @@ const WORK_UNITS: usize = 50_000_000;
 /// Removes the rows that a table holds at one tick, and for which a condition is true.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
-    /// The table, with the columns that it had at the purge's tick.
+    /// The table, with the columns that it had at the purge's tick. In the catalog's record, its `purged_at` is that tick's time.
     pub table: Arc<Table>,
     /// A boolean expression that depends on the row alone. A row on which it fails, or is too costly, is kept.
     pub condition: Expr,
@@ -42,8 +42,8 @@ pub struct Purge {
 pub enum PurgeMethod {
     /// The table retracts the rows at the purge's tick, as it would for deletes. That copies nothing and replaces no view.
     ///
-    /// It is not the default, since the rows then stay in the workers' files until those happen to be merged. `IN PLACE`
-    /// asks for it, where they need not be erased. See `journal/purging-without-a-pause.md`.
+    /// `IN PLACE` asks for it. It is not the default, since input may wait for the search, and coded slabs keep the rows in
+    /// the workers' files until they expire. See `journal/erasing-purged-values.md`.
     Retract,
     /// The table's next revision is a copy without the rows, and the views that read the table get new ids.
     Revise,
@@ -110,6 +110,29 @@ impl Purge {
         self.method.unwrap_or(PurgeMethod::Rebuild)
     }
 
+    /// The condition for the table as it was when it had only `width` columns. Those that it has gained are null in such rows.
+    pub fn condition_within(&self, width: usize) -> Expr {
+        let mut condition = self.condition.clone();
+        condition.rewrite(&mut |part| {
+            if let Expr::Column(column, ty) = *part
+                && column >= width
+            {
+                *part = Expr::null(ty);
+            }
+        });
+        condition
+    }
+
+    /// Whether the condition has been forgotten. One that has not is a boolean.
+    pub fn is_erased(&self) -> bool {
+        self.condition == Expr::null(Type::Int8)
+    }
+
+    /// A record of the purge that lacks its condition.
+    pub(crate) fn erased(&self) -> Self {
+        Self { table: self.table.clone(), condition: Expr::null(Type::Int8), ..*self }
+    }
+
     /// Whether this release is sure to remove the same rows as the one that made the purge. It is not if that was an earlier
     /// one, and the condition parses a text, matches a regular expression or calls another function that may have been corrected.
     pub fn is_repeatable(&self) -> bool {
@@ -123,7 +146,7 @@ impl Purge {
             | Expr::Call(Text(Append | Length | Like | Lower | OctetLength | StartsWith | Upper), ..) => false,
             other => matches!(other, Expr::Call(..)),
         };
-        !(self.bound_by.is_outdated() && self.condition.any(&may_differ))
+        !(self.bound_by.is_outdated() && (self.is_erased() || self.condition.any(&may_differ)))
     }
 
     /// The `rows` that the purge removes.
@@ -164,6 +187,7 @@ impl Purge {
     /// The same, with the verdict for a row that is too costly by itself. If there is none, such a row ends the work. A
     /// piece of rows that proves too costly is tried again in smaller ones.
     fn matches_or(&self, rows: &Chunk, if_too_costly: Option<bool>) -> Option<Vec<bool>> {
+        assert!(!self.is_erased(), "a purge is applied as its tick has it");
         let filter = Map { filter: vec![self.condition.clone()], project: Vec::new() }.prepare();
         let mut matches = Vec::with_capacity(rows.len());
         let mut piece_rows = rows.len();

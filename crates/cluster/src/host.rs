@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use deltaflow_dataflow::{CrashRecord, MemoryBudget, Shape, TableSizes, WorkerStats};
 use deltaflow_ir::Place;
 use deltaflow_log::{Clock, Log, SequencerLink, SystemClock};
+use deltaflow_memory::LEAST_BUDGET_BYTES;
 use deltaflow_model::Error;
 use tokio::sync::watch;
 
@@ -102,6 +103,15 @@ impl Host {
         }
     }
 
+    /// Once rows have been purged from the log, has the node erase whatever its files no longer need.
+    pub(crate) async fn keep_erasing(self) -> Error {
+        while !self.log.has_purged().await.unwrap_or(false) {
+            tokio::time::sleep(CHECKPOINT_EVERY).await;
+        }
+        self.folder.erasure.is_wanted.store(true, std::sync::atomic::Ordering::SeqCst);
+        keep_erasing_scratch(self.memory).await
+    }
+
     /// The shape of a replica that has this one process, and is about to start.
     pub(crate) fn shape(&self, threads: usize) -> Shape {
         let crash_record = CrashRecord::open(&self.crash_record, SystemClock.now().unwrap_or_default())
@@ -134,11 +144,26 @@ impl Host {
     }
 }
 
+/// Keeps erasing what the scratch files of a process no longer need, which may be rows that have been purged.
+pub(crate) async fn keep_erasing_scratch(memory: Arc<MemoryBudget>) -> Error {
+    const ERASE_EVERY: Duration = Duration::from_secs(30);
+    loop {
+        tokio::time::sleep(ERASE_EVERY).await;
+        let memory = memory.clone();
+        blocking(move || memory.erase_unused_blocks()).await;
+    }
+}
+
 /// Creates the budget of a process that spills what exceeds `memory_bytes` to a folder under `data`.
 pub fn memory_budget(data: &Path, memory_bytes: usize) -> Arc<MemoryBudget> {
     let spill_folder = data.join("spill");
     if let Err(error) = std::fs::create_dir_all(&spill_folder) {
         tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
+    }
+    if memory_bytes < LEAST_BUDGET_BYTES {
+        tracing::warn!(
+            "a --memory of less than 256 MiB sizes only the caches of state, and the process may still take 256 MiB"
+        );
     }
     let memory = MemoryBudget::new(memory_bytes, spill_folder);
     memory.watch_process();

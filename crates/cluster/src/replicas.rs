@@ -5,14 +5,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::{RowStore, statistics_of};
+use deltaflow_dataflow::{RowStore, TableSketch, have_kept_rows, statistics_of};
 use deltaflow_ir::{Relation, Sharding, Statistics};
 use deltaflow_log::Writer;
 use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
 use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};
-use crate::host::memory_budget;
+use crate::host::{keep_erasing_scratch, memory_budget};
 use crate::lookup::{ProbeOutcome, TableProbe, ViewIndexes, answer_probe};
 use crate::pools::PoolMirrors;
 use crate::reading::is_only_busy;
@@ -30,6 +30,8 @@ pub const LOCAL_NODE: &str = "local";
 pub struct Replicas {
     location: Arc<ReplicaLocation>,
     view_indexes: Arc<ViewIndexes>,
+    local_threads: usize,
+    _eraser: Arc<BackgroundTask>,
 }
 
 enum ReplicaLocation {
@@ -44,6 +46,7 @@ impl Replicas {
         let health = SharedHealth::default();
         let (replica, mut runner) = Replica::new(&host, health.clone());
         let replica_feed = replica.feed.clone();
+        let _eraser = Arc::new(BackgroundTask::spawn(host.clone().keep_erasing()));
         let task = BackgroundTask::spawn(async move {
             if threads == 0 {
                 return std::future::pending().await;
@@ -66,15 +69,27 @@ impl Replicas {
             }
         });
         let view_indexes = Arc::new(ViewIndexes::new(replica.feed.store().clone()));
-        Self { location: Arc::new(ReplicaLocation::Local(replica, task)), view_indexes }
+        Self {
+            location: Arc::new(ReplicaLocation::Local(replica, task)),
+            view_indexes,
+            local_threads: threads,
+            _eraser,
+        }
     }
 
     /// Follows whichever replicas the workers of the `pools` form, on the current Tokio runtime. Large views are kept
     /// under `data`, so that the process can stay within `memory_bytes`.
     pub fn remote(pools: watch::Receiver<Vec<Topology>>, data: &Path, memory_bytes: usize) -> Self {
-        let store = RowStore::new(&memory_budget(data, memory_bytes));
+        let memory = memory_budget(data, memory_bytes);
+        let store = RowStore::new(&memory);
+        let _eraser = Arc::new(BackgroundTask::spawn(keep_erasing_scratch(memory)));
         let view_indexes = Arc::new(ViewIndexes::new(store.clone()));
-        Self { location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))), view_indexes }
+        Self {
+            location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))),
+            view_indexes,
+            local_threads: 0,
+            _eraser,
+        }
     }
 
     /// The store in which this process keeps large sets of rows.
@@ -98,6 +113,17 @@ impl Replicas {
     pub(crate) fn replicas_heard(&self) -> usize {
         let ReplicaLocation::Remote(pools) = &*self.location else { return 1 };
         pools.serving().owners[0].1.heard().len()
+    }
+
+    /// The memory budget in bytes and the number of worker threads, of this process and of those in the serving pool.
+    pub fn process_sizes(&self) -> Vec<(usize, usize)> {
+        let mut sizes = vec![(self.row_store().budget_bytes(), self.local_threads)];
+        if let ReplicaLocation::Remote(pools) = &*self.location {
+            let serving = pools.serving();
+            let topology = serving.topology.borrow();
+            sizes.push((topology.memory_bytes, topology.threads));
+        }
+        sizes
     }
 
     /// How the computation is divided among shards.
@@ -191,11 +217,33 @@ impl Replicas {
     /// Measures `tables`, if possible as of the tick `at_least` or later. It takes half a second at most, and leaves
     /// out the tables about which no worker has answered by then.
     pub async fn statistics(&self, tables: Vec<TableId>, at_least: CommitTime) -> Statistics {
-        statistics_of(match &*self.location {
+        /// Rows are dealt to shards by a hash, so this many shards are a fair sample, however large the cluster is.
+        const SAMPLED_SHARDS: usize = 4;
+        statistics_of(self.sketches(&tables, at_least, SAMPLED_SHARDS).await)
+    }
+
+    /// Whether the workers know that no row of these `tables` has expired after `from` and by `through`. A replica must
+    /// have reached that time already.
+    pub async fn have_kept_rows(&self, tables: &[TableId], from: CommitTime, through: CommitTime) -> bool {
+        /// A worker that is busy may miss one request, or have yet to reach a table that the read did not need.
+        const MAX_REQUESTS: usize = 20;
+        for _ in 0..MAX_REQUESTS {
+            if let Some(have_kept) =
+                have_kept_rows(&self.sketches(tables, through, usize::MAX).await, tables, from, through)
+            {
+                return have_kept;
+            }
+            tokio::time::sleep(deltaflow_log::TICK).await;
+        }
+        false
+    }
+
+    async fn sketches(&self, tables: &[TableId], at_least: CommitTime, max_shards: usize) -> Vec<TableSketch> {
+        match &*self.location {
             _ if tables.is_empty() => Vec::new(),
-            ReplicaLocation::Local(replica, _) => sketch_tables(&replica.health, &tables, at_least).await,
-            ReplicaLocation::Remote(pools) => pools.serving().sketches(tables, at_least).await,
-        })
+            ReplicaLocation::Local(replica, _) => sketch_tables(&replica.health, tables, at_least).await,
+            ReplicaLocation::Remote(pools) => pools.serving().sketches(tables.to_vec(), at_least, max_shards).await,
+        }
     }
 
     /// Resolves if a local replica stops for good, after which the process should exit. Remote replicas are replaced

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota};
+use deltaflow_memory::{MemoryClass, MemoryTree, Reservation};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::{preemption, work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -12,24 +13,17 @@ use tokio::time::Instant;
 
 use crate::Gateway;
 use crate::access::Principal;
-use crate::budget::{Allowance, ByteBudget};
+use crate::budget::Allowance;
 use crate::offload::{offload, offload_decoding};
 
-/// The inputs that are being decoded may take one part in this many of the memory budget.
-const ROOM_FRACTION: usize = 4;
-/// One input's cells may take one part in this many of the memory budget. The gateway, the replica and compaction each
-/// hold them, and a run of such inputs was measured at nine times the size of one.
-const CELL_FRACTION: usize = 16;
-/// Under any budget, an input has room for the cells of 100,000 rows of 19 text columns.
-const MIN_CELL_BYTES: usize = 32 << 20;
-/// One input, and its values once it is decoded, may take one part in this many of the memory budget. A run of batches
-/// of wide rows was measured at eight times the size of one.
-const INPUT_FRACTION: usize = 16;
-/// Under any budget, an input has room for the largest row, and for a batch of the Python client.
-const MIN_INPUT_BYTES: usize = 20 << 20;
-/// A smaller budget serves only to force state onto the disk, and a larger one has room for any inputs.
-const MIN_BUDGET_BYTES: usize = 256 << 20;
-const MAX_BUDGET_BYTES: usize = 64 << 30;
+/// This is room to decode any inputs.
+const MAX_ROOM_BYTES: usize = 16 << 30;
+/// The gateway, the log and the replica were measured to hold this many copies of a large input's rows at once.
+const COPIES: usize = 4;
+/// How long a large input waits for room for those, in rounds. Earlier input has been applied by then, so what still fills the
+/// process will not go away by waiting.
+const WAIT_ROUNDS: usize = 60;
+const WAIT_ROUND: Duration = Duration::from_millis(50);
 /// An input is first decoded with room for this many times its size, or for [`MIN_USUAL_BYTES`] if that is more.
 const USUAL_EXPANSION: usize = 4;
 const MIN_USUAL_BYTES: usize = 4 << 20;
@@ -46,22 +40,20 @@ const MAX_PREEMPTED_INPUTS: usize = 1024;
 /// The memory that inputs may take while they are being decoded.
 pub(crate) struct DecodingRoom {
     pub(crate) max_input_bytes: usize,
-    /// The budget for HTTP bodies. A batch counts until its stamp, since it is held several times over, by the gateway,
-    /// the log and its readers.
-    pub(crate) bodies: ByteBudget,
+    memory: MemoryTree,
     max_cell_bytes: usize,
     total_mib: usize,
     free_mib: Arc<Semaphore>,
     waiters: Waiters,
-    /// The budget for what decoded rows take beyond the usual for their input's size, while they await their stamp.
-    expansion: ByteBudget,
+    /// Held by the one large input that is waiting for the process to have room.
+    large_turn: tokio::sync::Mutex<()>,
 }
 
 /// The name of a limited token, or `None` for any other caller.
 type InputSender = Option<Arc<str>>;
 
 /// Enough to recognise an input that is resent. One that is mistaken for another only waits for longer.
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 struct InputId {
     sender: InputSender,
     sent_bytes: usize,
@@ -118,6 +110,7 @@ impl Gateway {
         }
         let permit = self.decoding_permit(caller).await;
         self.make_room_for_input(sent_bytes).await;
+        let copies = self.wait_for_room_to_copy(sent_bytes).await;
         let attempt = async |quota: Quota, decode: F, permit| {
             let input = InputId { sender: caller.limited().map(|token| token.name.clone()), sent_bytes };
             let room = self.decoding_room.reserve(&input, sent_bytes + quota.peak_bytes()).await;
@@ -137,10 +130,28 @@ impl Gateway {
         let usual = whole.at_most(usual_bytes(sent_bytes));
         match attempt(usual, decode, permit).await {
             (Err(error), decode, permit) if error.code == Code::TooLarge && usual.peak_bytes() < whole.peak_bytes() => {
+                drop(copies);
+                let _copies =
+                    self.wait_for_room_to_copy(whole.peak_bytes().min(self.decoding_room.max_cell_bytes)).await;
                 attempt(whole, decode, permit).await.0
             }
             (outcome, ..) => outcome,
         }
+    }
+
+    /// If rows of this size are large for the process, waits a while until their copies fit beside those of earlier input.
+    async fn wait_for_room_to_copy(&self, bytes: usize) -> Option<Reservation> {
+        let process = self.replicas.row_store().memory();
+        if !process.is_large_input(bytes) {
+            return None;
+        }
+        let _turn = self.decoding_room.large_turn.lock().await;
+        for _ in (0..WAIT_ROUNDS).take_while(|_| !process.fits(COPIES * bytes)) {
+            tokio::time::sleep(WAIT_ROUND).await;
+        }
+        let mut copies = self.memory.reservation(MemoryClass::Decoding, None);
+        copies.set(COPIES * bytes);
+        Some(copies)
     }
 
     /// If an input of this size is large for the process, evicts state so that the copies of all input fit.
@@ -148,34 +159,31 @@ impl Gateway {
         let memory = self.replicas.row_store().memory();
         if memory.is_large_input(bytes) {
             let memory = Arc::clone(memory);
-            let all_bytes = self.budget.spent_bytes().max(bytes);
+            let all_bytes = self.input_bytes().max(bytes);
             offload(move || memory.make_room_for_input(all_bytes)).await;
         }
     }
 }
 
 impl DecodingRoom {
-    /// The room in a process whose memory budget is `budget_bytes`.
-    pub(crate) fn within(budget_bytes: usize) -> Self {
-        let budget_bytes = budget_bytes.clamp(MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
-        let total_mib = (budget_bytes / ROOM_FRACTION) >> 20;
-        let max_cell_bytes = (budget_bytes / CELL_FRACTION).max(MIN_CELL_BYTES);
-        let input_bytes = (budget_bytes / INPUT_FRACTION).max(MIN_INPUT_BYTES);
+    /// The room in the process that has this `memory`. One input may take half of the room for bodies, and of that for expansion.
+    pub(crate) fn within(memory: &MemoryTree) -> Self {
+        let total_mib = memory.limit_bytes(MemoryClass::Decoding).min(MAX_ROOM_BYTES) >> 20;
         Self {
-            max_input_bytes: input_bytes.min(MAX_BYTES),
-            bodies: ByteBudget::new(2 * input_bytes),
-            max_cell_bytes,
+            max_input_bytes: (memory.limit_bytes(MemoryClass::Bodies) / 2).min(MAX_BYTES),
+            memory: memory.clone(),
+            max_cell_bytes: memory.limit_bytes(MemoryClass::Expansion) / 2,
             total_mib,
             free_mib: Arc::new(Semaphore::new(total_mib)),
             waiters: Waiters::default(),
-            expansion: ByteBudget::new(2 * max_cell_bytes),
+            large_turn: tokio::sync::Mutex::default(),
         }
     }
 
     /// Makes room to keep the `row_bytes` that an input of `sent_bytes` has been decoded to, or fails with
     /// [`Code::Overloaded`]. Ordinary inputs need none, and any one input fits alone.
     pub(crate) fn keep(&self, sent_bytes: usize, row_bytes: usize) -> Result<Allowance> {
-        let mut allowance = self.expansion.empty_allowance(None);
+        let mut allowance = Allowance(self.memory.reservation(MemoryClass::Expansion, None));
         allowance.grow(row_bytes.saturating_sub(usual_bytes(sent_bytes)).min(self.max_cell_bytes)).map(|()| allowance)
     }
 
@@ -203,7 +211,7 @@ impl Waiters {
         let outcome = preemption::unless(move || is_overdue() && waiters.preempt(&holder), decode);
         let mut inputs = self.preempted.lock().unwrap();
         match outcome {
-            None => match inputs.iter_mut().find(|other| other.id == *input) {
+            None => match inputs.iter_mut().find(|other| other.id.resembles(input)) {
                 None => inputs.push_back(PreemptedInput {
                     id: input.clone(),
                     since: Instant::now(),
@@ -213,7 +221,7 @@ impl Waiters {
                 Some(known) if known.is_backing_off() => {}
                 Some(known) => (known.since, known.backoff) = (Instant::now(), 2 * known.backoff),
             },
-            Some(Ok(_)) => inputs.retain(|other| other.id != *input),
+            Some(Ok(_)) => inputs.retain(|other| !other.id.resembles(input)),
             // An input that is too large for its first quota waits again, for a larger one.
             Some(Err(_)) => {}
         }
@@ -234,10 +242,19 @@ impl Waiters {
 
     /// Whether `holder` is a limited token, and someone else is waiting who is not backing off.
     fn preempt(&self, holder: &InputSender) -> bool {
-        let is_backing_off =
-            |input: &InputId| self.preempted.lock().unwrap().iter().any(|it| it.id == *input && it.is_backing_off());
+        let is_backing_off = |input: &InputId| {
+            self.preempted.lock().unwrap().iter().any(|it| it.id.resembles(input) && it.is_backing_off())
+        };
         let preempts = |waiter: Arc<InputId>| waiter.sender != *holder && !is_backing_off(&waiter);
         holder.is_some() && self.waiting.lock().unwrap().iter().filter_map(Weak::upgrade).any(preempts)
+    }
+}
+
+impl InputId {
+    /// Whether `other` may be this input again. A client that is refused often sends a few rows more or fewer.
+    fn resembles(&self, other: &Self) -> bool {
+        self.sender == other.sender
+            && self.sent_bytes.abs_diff(other.sent_bytes) <= self.sent_bytes.min(other.sent_bytes)
     }
 }
 
@@ -273,7 +290,7 @@ mod tests {
 
     #[tokio::test]
     async fn inputs_wait_for_room_and_one_that_needs_more_than_there_is_goes_alone() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let small = [room.reserve(&UNLIMITED, 100 << 20).await, room.reserve(&UNLIMITED, 100 << 20).await];
         assert!(room.reserve(&UNLIMITED, 100 << 20).now_or_never().is_none());
         drop(small);
@@ -283,7 +300,7 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_limited_token_is_preempted_and_only_while_someone_else_waits() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let holder = input("holder", 1);
         let _all = room.reserve(&holder, 1 << 30).await;
         let mut own = room.reserve(&holder, 1).boxed();
@@ -301,7 +318,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_preempted_input_that_is_resent_waits_its_turn_but_other_inputs_of_its_token_do_not() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let _all = room.reserve(&UNLIMITED, 1 << 30).await;
         let gives_way = |holder: &InputId, waiter: &InputId| {
             let mut waiting = room.reserve(waiter, 1).boxed();
@@ -316,6 +333,7 @@ mod tests {
         let truck = input("truck", 5_000_000);
         assert!(gives_way(&van, &truck));
         assert!(!gives_way(&truck, &van));
+        assert!(!gives_way(&truck, &input("van", 4_999_949)), "a resend with a row fewer is the same input");
         assert!(gives_way(&truck, &input("van", 700_000)));
         // Both have now been preempted. Once one has been decoded, the next of its size is a new input.
         assert!(!gives_way(&van, &truck));
@@ -324,7 +342,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_preempted_input_waits_for_a_limited_time_which_doubles_once_it_has_passed() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let _all = room.reserve(&UNLIMITED, 1 << 30).await;
         let [van, thief] = [input("van", 1), input("thief", 1)];
         let decode = || {
@@ -349,7 +367,7 @@ mod tests {
 
     #[test]
     fn rows_that_are_far_larger_than_their_input_are_deferred_while_others_are_kept() {
-        let room = DecodingRoom::within(1 << 30);
+        let room = DecodingRoom::within(&MemoryTree::new(1 << 30));
         let _sparse = room.keep(1 << 20, 200 << 20).unwrap();
         assert_eq!(room.keep(1 << 20, 200 << 20).err().map(|error| error.code), Some(Code::Overloaded));
         assert!(room.keep(60 << 20, 200 << 20).is_ok());

@@ -37,6 +37,10 @@ pub struct ClusterConfig {
     /// The backup that the cluster first starts from: a folder or s3://BUCKET/PREFIX, and perhaps @TIME. Give it to every node.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
+    /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.
+    #[arg(long, requires = "restore")]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keep_tokens: bool,
     /// The nodes that give stamps, one at a time. With a bucket there must be three.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub sequencers: Vec<Address>,
@@ -103,12 +107,7 @@ impl ClusterConfig {
     /// Parses a configuration file, without [checking](Self::check) it.
     pub fn read(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Self::parse(&text).with_context(|| format!("{} does not describe a cluster", path.display()))
-    }
-
-    /// Parses the text of a configuration file.
-    pub fn parse(text: &str) -> Result<Self> {
-        Ok(toml::from_str(text)?)
+        toml::from_str(&text).with_context(|| format!("{} does not describe a cluster", path.display()))
     }
 
     /// Fails, naming the key at fault, unless the configuration describes a cluster that can run.

@@ -1,5 +1,6 @@
 //! Tests workers that talk over real sockets, each on its own runtime so that it can be killed or frozen alone.
 
+mod erasure;
 mod illness;
 mod purges;
 mod shortcut;
@@ -78,6 +79,7 @@ impl Cluster {
             draining: 0,
             processes_per_replica,
             threads: 2,
+            memory_bytes: MEMORY_BYTES,
         });
         let mut cluster = Self {
             topology,

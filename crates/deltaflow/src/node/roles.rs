@@ -11,7 +11,7 @@ use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress, NodeReports};
 use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER, check_reach};
-use deltaflow_log::local::Folder;
+use deltaflow_log::local::{Folder, keep_recording_time, recorded_time};
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, ClusterLayout, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
@@ -147,7 +147,7 @@ impl NodeProcess {
             // The backup is read only while the log is uninitialised, because it may have been deleted since the
             // restore.
             if !log.has_begun().await.map_err(explain)? {
-                backup::restore(&log, backup, &*clock).await?;
+                backup::restore(&log, backup, &*clock, self.cluster_config.keep_tokens).await?;
             }
         }
         let ticks = self.ticks();
@@ -246,8 +246,10 @@ impl NodeProcess {
             .transpose()?;
         let http = admit(self.listen_address.first(), tls.clone())
             .await?
+            .trusting_other_users(self.cluster_config.security.insecure)
             .allowing_origins(&self.cluster_config.security.allow_origins);
-        let postgres = admit(self.listen_address.second(), tls).await?;
+        let postgres =
+            admit(self.listen_address.second(), tls).await?.trusting_other_users(self.cluster_config.security.insecure);
         let writer = Writer::with_sharding(self.live.serving_sharding(), self.log().await?, self.link());
         let neighbours = Box::new(ConfiguredNeighbours { live: self.live.clone(), own_name: self.name });
         let place =
@@ -284,6 +286,10 @@ impl NodeProcess {
             Arc::new(SystemClock),
         );
         let witness = witness.context("cannot open the witness's ledger")?;
+        recorded_time(&self.data).into_iter().for_each(|time| witness.resume_time(time));
+        let keeper = witness.clone();
+        let folder = self.data.clone();
+        tokio::spawn(async move { keep_recording_time(&folder, move || keeper.kept_time()).await });
         tokio::spawn(witness.clone().run(listen(self.listen_address.second()).await?, self.cluster()));
         // A store that is retired while it is still a witness has been given up as lost.
         let mut configs = self.live.subscribe();

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
-use deltaflow_log::{Position, TICK, TableLease};
+use deltaflow_log::{Origin, TICK, TableLease};
 use deltaflow_model::{Code, Error, Result, Table, TableId};
 use deltaflow_sql::Invocation;
 use futures::FutureExt;
@@ -22,9 +22,10 @@ use super::call::StatementCall;
 use super::changes::takes_same_rows;
 use super::digest::OutcomeDigest;
 use super::rerun::Rerun;
-use super::shadow_view::{ShadowPlan, ShadowViews};
+use super::shadow_lease::ShadowViews;
+use super::shadow_view::ShadowPlan;
 use super::state::{SqlSession, StatementOutcome};
-use super::transaction::Step;
+use super::transaction::{MAX_RACES, Step};
 use crate::access::RateUnit;
 use crate::operations::ClientProtocol;
 
@@ -38,17 +39,33 @@ const MAX_TABLE_LEASE: Duration = Duration::from_secs(3);
 const STAMP_LEADS: [(f64, u64); 4] = [(1.25, 10), (1.5, 100), (2.0, 500), (3.0, 2_000)];
 /// How often statements run again with a later `now()`, because their rows turned late on their way to the log.
 pub(crate) const MAX_RETIMINGS: usize = 3;
+/// How often a transaction builds its shadow views, if others keep dropping them. Each time may take as long as the first.
+const MAX_SHADOW_BUILDS: usize = 3;
 
 impl SqlSession {
+    /// Uses up the [identity](crate::single_runs) of the script with these `calls`, unless it only reads.
+    pub(crate) async fn claim_run(&mut self, origin: Origin, calls: &[StatementCall]) -> Result<()> {
+        if !calls.iter().all(|call| call.parsed.changes_nothing()) {
+            let writes = calls.iter().any(|call| call.parsed.writes() || call.parsed.fills_table());
+            self.pending_claim = self.interruptible(self.gateway.claim_run(origin, writes)).await?;
+        }
+        Ok(())
+    }
+
     /// Commits the transaction, and leaves it empty whether or not that succeeds. If the statements had to run again,
     /// returns the new outcome of the last one, if it has a new one.
     pub(super) async fn commit(&mut self) -> Result<Option<StatementOutcome>> {
         let definitions = self.transaction.definitions();
         let texts = definitions.iter().map(|call| &**call.parsed.excerpt());
         let audited = (!definitions.is_empty()).then(|| self.gateway.audit.definitions(&self.activity, texts));
+        let before = self.transaction.head().catalog.clone();
         let outcome = self.persist().await;
         if let Some(audited) = audited {
             audited.settle(&outcome).await;
+        }
+        let revokes = |edit: &Edit| matches!(edit, Edit::Access(edit) if before.access().is_narrowed_by(edit));
+        if outcome.is_ok() && self.transaction.edits().iter().any(revokes) {
+            self.gateway.spread_rights(self.gateway.writer.latest().time).boxed().await;
         }
         if outcome.is_ok() {
             let effect = std::mem::take(&mut self.transaction.effect);
@@ -68,8 +85,8 @@ impl SqlSession {
             let rows = self.transaction.changes.writes().iter().map(|(_, _, rows)| rows.len()).sum();
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
-        if let Some(origin) = self.unclaimed_run.take_if(|_| !self.transaction.is_empty()) {
-            self.interruptible(self.gateway.claim_run(origin, !self.transaction.changes.is_empty())).await?;
+        if let Some(claim) = self.pending_claim.clone().filter(|_| !self.transaction.changes.is_empty()) {
+            self.interruptible(claim).await?;
         }
         let mut last = self.backfill_shadow_views().await?;
         self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;
@@ -118,49 +135,49 @@ impl SqlSession {
 
     /// If the transaction replaces a materialized view or revises a table, creates the shadow views and waits until they
     /// have caught up. Returns the new outcome of the last step, if that had to run again meanwhile.
+    ///
+    /// In the end it does without those that others keep dropping. Their views are then backfilled after the commit.
     async fn backfill_shadow_views(&mut self) -> Result<Option<StatementOutcome>> {
         let mut last = None;
         let is_revision = matches!(self.transaction.edits(), [Edit::Revise(_), ..]);
         let is_replacement = |edit: &Edit| matches!(edit, Edit::Replace(view) if view.materialized);
-        while is_revision || self.transaction.edits().iter().any(is_replacement) {
+        let mut builds = 0;
+        for _ in 0..MAX_RACES {
+            if builds == MAX_SHADOW_BUILDS || !is_revision && !self.transaction.edits().iter().any(is_replacement) {
+                break;
+            }
             if !self.transaction.refresh().await? {
                 last = self.run_again().await?;
             }
             let draft = self.transaction.catalog().clone();
             let edits = self.transaction.edits();
+            let head = self.transaction.head();
             let plan = match is_revision {
-                true => self.gateway.shadows_of_revision(edits, self.transaction.head(), &draft).boxed().await,
-                false => ShadowPlan::of_replacements(edits, &draft),
+                true => self.gateway.shadows_of_revision(edits, head, &draft, builds > 0).boxed().await,
+                false => ShadowPlan::of_replacements(edits, &head.catalog, &draft),
             };
             let Some(ShadowPlan { views, edits, awaited }) = plan else { break };
             let version = draft.version();
-            let ids = Vec::from_iter(views.iter().map(|view| view.id));
             let sliceable = draft.unplanned_views().map(|view| view.id).collect();
             let plans = self.transaction.choose_plans(draft, sliceable).await?;
-            let creations = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view))));
-            let edits = creations.chain(edits).chain(plans).collect();
-            if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
-                let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };
-                match self.interruptible(shadow_views.catch_up(&awaited, &self.activity)).await {
-                    Err(error) if self.were_shadow_views_overtaken(&error).await => continue,
-                    // There may be no room for two of each view, which is no reason to keep the rows.
-                    Err(error) if is_revision && error.code == Code::ViewSuspended => {}
-                    outcome => outcome?,
-                }
-                self.transaction.shadow_views = Some(shadow_views);
+            let held = self.transaction.shadow_views.get_or_insert_with(|| ShadowViews::hold(&self.gateway.writer));
+            let edits = [vec![held.begin(views)], edits, plans].concat();
+            // Without shadow views, readers wait for the backfill, but no view is held twice.
+            if self.gateway.check_memory_for(&self.transaction.head().catalog, &edits).await.is_err() {
                 break;
+            }
+            if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
+                match self.interruptible(self.gateway.catch_up_shadows(&awaited, &self.activity)).await {
+                    Ok(true) => break,
+                    Ok(false) => builds += 1,
+                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => builds += 1,
+                    // There may be no room for two of each view, which is no reason to keep the rows.
+                    Err(error) if is_revision && error.code == Code::ViewSuspended => break,
+                    Err(error) => return Err(error),
+                }
             }
         }
         Ok(last)
-    }
-
-    /// Whether the shadow views may have ended with `error` only because what they read has been built again, which
-    /// drops them.
-    async fn were_shadow_views_overtaken(&self, error: &Error) -> bool {
-        let head = self.transaction.head();
-        let has_purge = |later: Position| later.catalog.purges_since(&head.catalog).next().is_some();
-        error.code == Code::UndefinedTable
-            && (self.gateway.writer.head().await.is_ok_and(has_purge) || self.gateway.was_overtaken(head, error).await)
     }
 
     /// Takes a lease of `length` on the tables in the read set. A role that may not does without one, if the conflict
@@ -276,7 +293,10 @@ impl SqlSession {
         let is_conflict = |error: &Error| told.is_some() && error.code != Code::Forbidden;
         let bound = bound.map_err(|error| if is_conflict(&error) { differs() } else { error })?;
         let count = self.transaction.steps.len();
-        let outcome = self.touch_rows(&call, bound, told.is_some()).await?;
+        let mentions = bound.mentions.clone();
+        let outcome = self.touch_rows(&call, bound, told.is_some()).await;
+        let outcome =
+            outcome.map_err(|it| self.gateway.as_seen_by(&self.caller, self.transaction.catalog(), &mentions, it))?;
         // Savepoints count steps, so this statement must stay exactly one step, even if it would not be recorded now.
         self.transaction.steps.truncate(count);
         self.transaction.steps.push(Step::Read { call, invocation, told });

@@ -22,6 +22,7 @@ mod read_set;
 mod rerun;
 mod rows;
 mod savepoints;
+mod shadow_lease;
 mod shadow_view;
 mod snapshot;
 mod state;
@@ -182,7 +183,9 @@ impl SqlSession {
                         self.refresh().await?;
                         Box::pin(self.bind_and_perform(call, is_told)).await
                     }
-                    outcome => outcome,
+                    outcome => {
+                        outcome.map_err(|it| gateway.as_seen_by(&caller, self.transaction.catalog(), &mentions, it))
+                    }
                 }
             }
             Statement::Verify(view) => {

@@ -111,10 +111,10 @@ impl SqlSession {
         Ok(outcome)
     }
 
-    /// Gives a notice for each of the tables and views with these `names` whose source is failing.
+    /// Gives a notice for each of the tables and views with these `names` that may lack some of a source's rows.
     fn warn_of_stopped_sources(&mut self, names: &BTreeSet<String>) {
-        for name in deltaflow_connectors::stale_among(&self.gateway.writer.latest(), names) {
-            let message = format!("\"{name}\" may be out of date, since a source of its rows is failing");
+        for (name, trouble) in deltaflow_connectors::stale_among(&self.gateway.writer.latest(), names) {
+            let message = format!("\"{name}\" may be out of date, since a source of its rows {trouble}");
             if self.notices.iter().all(|notice| notice.message != message) {
                 self.notices.push(SqlNotice { message, hint: "SHOW SOURCES says why." });
             }
@@ -267,6 +267,9 @@ impl SqlSession {
         let _room = room.transpose().map_err(|error| {
             error.with_hint("The statement reads many rows that its own transaction has changed. COMMIT first.")
         })?;
+        if matters {
+            self.rely_on_own_rows(relation);
+        }
         // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
         let relation = overlay::apply(relation, &self.transaction);
         let rights = self.gateway.rights(&self.caller)?;

@@ -269,10 +269,11 @@ impl LocalCluster {
             let state = if process.is_some_and(LaunchedProcess::is_paused) {
                 Err("paused: send it SIGCONT".into())
             } else if process.is_none_or(LaunchedProcess::is_alive) {
-                let caught_up = health::ask_within(&self.config, name, STATUS_TIMEOUT);
-                let (caught_up, agrees) =
-                    tokio::join!(caught_up, health::check_file(&self.config, name, STATUS_TIMEOUT));
-                caught_up.and(agrees)
+                // The first question has the node read its file.
+                match health::ask_within(&self.config, name, STATUS_TIMEOUT).await {
+                    Ok(()) => health::check_file(&self.config, name, STATUS_TIMEOUT).await,
+                    why_not => why_not,
+                }
             } else if has_full_disk(&self.folder.join(name.to_string())) {
                 Err("not running, and its disk is full".into())
             } else {
@@ -437,6 +438,11 @@ impl LocalCluster {
 fn write_config(folder: &Path, config: &ClusterConfig) -> Result<()> {
     let mut draft = File::create(folder.join(CONFIG_FILE).with_extension("draft"))?;
     draft.write_all(toml::to_string_pretty(config)?.as_bytes())?;
+    // Nodes notice an edit by its time, which a file system may keep only to the second.
+    let written = draft.metadata()?.modified()?;
+    if fs::metadata(folder.join(CONFIG_FILE)).and_then(|old| old.modified()).is_ok_and(|old| old == written) {
+        draft.set_modified(written + Duration::from_secs(1))?;
+    }
     draft.sync_all()?;
     fs::rename(folder.join(CONFIG_FILE).with_extension("draft"), folder.join(CONFIG_FILE))?;
     Ok(File::open(folder)?.sync_all()?)

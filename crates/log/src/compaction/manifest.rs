@@ -84,6 +84,7 @@ impl Manifest {
 
         let generation = self.generation + 1;
         let script = Some(script);
+        let position = Position { catalog: position.catalog.without_conditions().into(), ..position };
         let mut next = Self { name: None, generation, position, tables, dedup, script, earlier, retired: Vec::new() };
         // Retire the blobs that this generation no longer uses, and forget those that no kept snapshot needs.
         let current: BTreeSet<&BlobName> = next.base_blobs().collect();
@@ -112,6 +113,7 @@ impl Manifest {
             generation: self.generation,
             manifest: self.name.clone(),
             oldest: self.oldest().next,
+            has_purged: self.position.catalog.may_have_purged(),
             running,
         }
     }

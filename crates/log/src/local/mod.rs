@@ -15,6 +15,7 @@ mod boot_record;
 mod folder;
 mod lost_history;
 mod outage_copies;
+mod purged_copies;
 mod tick_files;
 
 use std::fs::{self, File, TryLockError};
@@ -24,11 +25,13 @@ use std::sync::Arc;
 
 use deltaflow_model::{Code, DiskSpace, Error, Result};
 
+pub use self::boot_record::{keep_recording_time, recorded_time};
 pub use self::folder::Folder;
 pub use self::lost_history::{check_history_not_lost, mark_history_lost};
 pub use self::outage_copies::CopyingClock;
 #[cfg(test)]
 pub(crate) use self::outage_copies::{copy_after_outage, expire_outage_copies};
+pub use self::purged_copies::keep_purging_copies;
 use self::tick_files::TickFiles;
 use crate::Log;
 

@@ -29,7 +29,7 @@ use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef,
 pub(crate) use failures::Failures;
 pub(crate) use list::write_key;
 pub(crate) use pattern::{check_like, check_regex, is_valid_pattern};
-pub use pattern::{fit_patterns_to, with_fresh_patterns};
+pub use pattern::{compiled_patterns, fit_patterns_to, with_fresh_patterns};
 pub(crate) use repeated::Repeated;
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth, starts_char};
 pub(crate) use time::stride;
@@ -250,6 +250,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Cast => cast::cast(call),
         Function::FitLength => cast::fit_length(call),
         Function::Relabel | Function::OrNull => call.unchanged(),
+        Function::RecordField(position) => call.map(|record: &[u8]| crate::record::field(record, position, call.ty)),
         Function::Record => call.leniently(|row| {
             crate::record::of((0..call.columns.len()).map(|field| (call.reader(field).read(row), call.type_of(field))))
         }),

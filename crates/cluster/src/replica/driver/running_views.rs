@@ -2,7 +2,7 @@
 //!
 //! Invariant: the planner, the footprints and the engine all stand at `position`, except while a tick is being applied.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use deltaflow_catalog::{Build, Edit};
@@ -86,7 +86,7 @@ impl RunningViews {
         note: impl FnOnce(CommitTime, TickIndex, &[(TableId, Op, Chunk)]),
     ) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
-        let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
+        let batches = self.lookahead.without_purged_rows(&self.position, batches).await;
         // A purge comes after the batches of its tick, whereas a table is searched for its rows before them.
         let batches = leave_out(change.iter().flat_map(|change| change.purges()).cloned().collect(), batches).await;
         for edit in change.iter().flat_map(|change| &change.edits) {
@@ -104,7 +104,8 @@ impl RunningViews {
         let slices =
             change.iter().flat_map(|change| change.slices(pool)).filter(|_| position.catalog.build(pool) == self.build);
         let slices = Vec::from_iter(slices.copied());
-        let change = change.filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. }, ..]));
+        let change = change
+            .filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. } | Edit::RenewShadows { .. }, ..]));
         if change.is_some() {
             // The list must change before the tick is sent, or a dropped view might become complete at the very time at
             // which another of the same name begins.
@@ -119,13 +120,17 @@ impl RunningViews {
         if change.is_none() {
             return self.publisher.feed.list(self.position.time, None);
         }
+        let was_all_installed = self.deferred.is_none() && !self.planner.has_backfills();
         let mut planner = std::mem::take(&mut self.planner);
         let mut lookahead = std::mem::take(&mut self.lookahead);
         let position = self.position.clone();
         let follow = move || (lookahead.follow(Arc::make_mut(&mut planner), &position), planner, lookahead);
-        let ((migration, held), planner, lookahead) = blocking(follow).await;
+        let ((mut migration, held), planner, lookahead) = blocking(follow).await;
         self.planner = planner;
         self.lookahead = lookahead;
+        if was_all_installed && held.nodes.is_empty() && held.sliced.is_empty() {
+            self.drop_before_installing(&mut migration);
+        }
         self.migrate(migration, Some(held));
         self.note_backfilling_views();
     }
@@ -151,14 +156,38 @@ impl RunningViews {
 
     pub(super) fn migrate(&mut self, mut migration: Migration, held: Option<HeldNodes>) {
         migration.views.retain(|&(view, _)| !is_deferred(self.deferred.as_ref(), view));
-        for view in &migration.dropped_views {
+        self.forget(&migration.dropped_views);
+        self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
+        let commands = self.publisher.migrate(migration, Install { held, ..Install::default() });
+        commands.into_iter().for_each(|command| self.process.send(command));
+    }
+
+    /// Drops those views of a renewed table whose nodes the `migration` has no use for, and takes them out of it. Otherwise a
+    /// `TRUNCATE` or a `PURGE` would need the memory for two of each view.
+    fn drop_before_installing(&mut self, migration: &mut Migration) {
+        if migration.tables.is_empty() || migration.dropped_views.is_empty() {
+            return;
+        }
+        let backfilling = self.planner.backfilling();
+        let new = [&*migration, &backfilling].map(|it| Footprint::of(&it.views, &it.graph, self.host.place));
+        let needed = new.iter().flatten().flat_map(|(_, footprint)| footprint.all_nodes());
+        let indexes = migration.indexes.iter().flat_map(|indexes| indexes.values().copied());
+        let mut needed: HashSet<_> = needed.chain(migration.graph.reachable(indexes)).collect();
+        let mut is_spare = |old: &Footprint| !old.keeps_any_of(&mut needed);
+        let spare = migration.dropped_views.extract_if(.., |view| self.footprints.get(view).is_some_and(&mut is_spare));
+        let spare = Vec::from_iter(spare);
+        self.forget(&spare);
+        let [_, drop] =
+            self.publisher.migrate(Migration { dropped_views: spare, ..Migration::default() }, Install::default());
+        self.process.send(drop);
+    }
+
+    fn forget(&mut self, dropped_views: &[ViewId]) {
+        for view in dropped_views {
             self.footprints.remove(view);
             let reason = "the query was stopped: it went over its budget or was cancelled, or what it reads was dropped or purged";
             self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
         }
-        self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
-        let commands = self.publisher.migrate(migration, Install { held, ..Install::default() });
-        commands.into_iter().for_each(|command| self.process.send(command));
     }
 
     pub(super) fn begin_checkpoint(&mut self, fallback: CommitTime) -> Position {
