@@ -84,6 +84,8 @@ pub(crate) struct AdmissionControl {
     accumulated_lag: Duration,
     /// The number of shards that report their progress. The limits on weights are multiplied by it.
     shards: usize,
+    /// The number of shards whose workers are in other processes.
+    pub(crate) remote_shards: usize,
     /// The weight that the replicas have applied in a second, on average over the latest ticks.
     weight_per_second: f64,
 }
@@ -122,6 +124,7 @@ impl AdmissionControl {
             backlog_window: MIN_BACKLOG_WINDOW,
             accumulated_lag: Duration::ZERO,
             shards: 1,
+            remote_shards: 0,
             weight_per_second: 0.0,
         }
     }
@@ -194,7 +197,8 @@ impl AdmissionControl {
         let peers = || self.replicas.values().filter(is_peer);
         // A lone replica that restarts has a new id, and must not be taken for the peer of its former self.
         let had_peer = peers().any(|peer| peer.first_heard + REPORT_TIMEOUT < reporter.last_heard);
-        let is_last = peers().all(|peer| peer.last_heard < reporter.last_heard + REPORT_TIMEOUT);
+        let is_last = reporter.report.shard < self.remote_shards
+            && peers().all(|peer| peer.last_heard < reporter.last_heard + REPORT_TIMEOUT);
         is_last || had_peer && peers().filter(|peer| now - peer.last_heard < REPORT_TIMEOUT).count() < 2
     }
 
@@ -307,10 +311,10 @@ impl AdmissionControl {
     }
 
     /// The first tick that some replica may still need. That is tick 0 until every replica has had time to report. If one of
-    /// the `expected_shards` has not reported at all, its replicas were away before this sequencer started.
-    pub(crate) fn pinned_from(&self, expected_shards: usize, now: Instant) -> Option<TickIndex> {
+    /// the remote shards has not reported at all, its replicas were away before this sequencer started.
+    pub(crate) fn pinned_from(&self, now: Instant) -> Option<TickIndex> {
         let heard = self.replicas.values().filter(|it| it.report.applied.is_some()).map(|it| it.report.shard);
-        let misses_a_shard = || heard.filter(|&shard| shard < expected_shards).unique().count() < expected_shards;
+        let misses_a_shard = || heard.filter(|&shard| shard < self.remote_shards).unique().count() < self.remote_shards;
         if now - self.started < STARTUP_GRACE || now - self.started < ABSENCE_TIMEOUT && misses_a_shard() {
             return Some(0);
         }
@@ -340,7 +344,7 @@ mod tests {
     fn pinned_after(seconds: u64, replicas: &[std::ops::Range<u64>]) -> Option<TickIndex> {
         let started = Instant::now();
         let at = |second| started + Duration::from_secs(second);
-        let mut control = AdmissionControl::new(started);
+        let mut control = AdmissionControl { remote_shards: 1, ..AdmissionControl::new(started) };
         for second in 0..=seconds {
             for (replica, _) in (0..).zip(replicas).filter(|(_, alive)| alive.contains(&second)) {
                 let applied = Some(AppliedTicks::before(second));
@@ -348,7 +352,7 @@ mod tests {
             }
             control.forget_silent_reporters(at(second));
         }
-        control.pinned_from(1, at(seconds))
+        control.pinned_from(at(seconds))
     }
 
     #[test]

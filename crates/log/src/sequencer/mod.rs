@@ -187,6 +187,7 @@ impl SequencerShell {
                 proposer.receive(message, Instant::now());
             }
         }
+        proposer.expect_shards(self.log.ticks.remote_shards());
         let log = &self.log;
         let known = &*proposer;
         let header = async |segment, index| match known.header(segment) {
@@ -207,7 +208,7 @@ impl SequencerShell {
             *compactor = None;
             return;
         };
-        let status = proposer.status(self.log.ticks.remote_shards(), Instant::now());
+        let status = proposer.status(Instant::now());
         match compactor {
             Some(compactor) if compactor.epoch() == grant.epoch => compactor.update(status),
             _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status, self.lacked_room.clone())),

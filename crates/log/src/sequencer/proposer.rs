@@ -275,15 +275,20 @@ impl Proposer {
         self.waiting.iter().find(|notice| notice.segment == *segment).map(|notice| &notice.header)
     }
 
+    /// Notes how many shards have workers in other processes, for which the log is kept while they are away.
+    pub(crate) fn expect_shards(&mut self, remote_shards: usize) {
+        self.admission.remote_shards = remote_shards;
+    }
+
     pub(crate) fn is_leading(&self) -> bool {
         self.leading
     }
 
     /// What the compactor needs to know of the present.
-    pub(crate) fn status(&self, remote_shards: usize, now: Instant) -> SequencerStatus {
+    pub(crate) fn status(&self, now: Instant) -> SequencerStatus {
         SequencerStatus {
             head: self.ledger.position.clone(),
-            pinned_from: self.admission.pinned_from(remote_shards, now),
+            pinned_from: self.admission.pinned_from(now),
             shards: self.admission.shards(),
             budget_bytes: self.budget_bytes,
         }
