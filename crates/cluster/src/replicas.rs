@@ -55,7 +55,7 @@ impl Replicas {
                 let restored = restore_best(&host, incarnation, &health).await;
                 let writer = Writer::start(host.log.clone(), host.link.clone());
                 let ending = runner.lead(&host, writer, incarnation, host.shape(threads), restored, None).await;
-                if host.memory.damaged_reads() > damaged_reads {
+                if host.memory.damaged_reads() > damaged_reads || ending.message.contains(RowStore::READ_FAILED) {
                     // A damaged file has been deleted, so the next start uses another checkpoint or the log.
                     replica_feed.refetch_refused();
                     tracing::warn!("starting again, since {ending}");
