@@ -44,7 +44,7 @@ impl Gateway {
             }
             Ok(method)
         };
-        if let Ok(method) = self.replicas.while_live(checks).await {
+        if let Ok(method) = self.replicas.while_ready(checks).await {
             return Ok(method);
         }
         // That this gateway hears no replica says little. The sequencer knows which of them follow the log.
