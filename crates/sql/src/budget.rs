@@ -25,6 +25,8 @@ const UNMETERED_UNITS_PER_TOKEN: usize = 1_200;
 const UNMETERED_UNITS_PER_BYTE: usize = 16;
 /// The further budget for planning a query of the system catalog.
 const SYSTEM_CATALOG_UNITS: usize = 120_000_000;
+/// A value of the system catalog pays for as much work as one that the statement spells out.
+const UNITS_PER_SYSTEM_VALUE: usize = UNMETERED_UNITS_PER_TOKEN;
 
 /// Runs `parse` within the budget for a script whose tokens cost `pass_units` to read once.
 pub(crate) fn for_parsing<T>(pass_units: usize, parse: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -43,7 +45,12 @@ pub(crate) fn for_binding<T>(tokens: usize, text_bytes: usize, bind: impl FnOnce
         .unwrap_or_else(|| Err(too_complex("Planning it and computing its constants would take too long.")))
 }
 
-/// Extends the budget for the system catalog, whose views, functions and rows become part of a statement that reads it.
+/// Extends the budget for so many `values` of the system catalog, of which each pass over the statement makes a copy.
+pub(crate) fn add_system_values(values: usize) {
+    work::grant((UNITS_PER_SYSTEM_VALUE * values).min(meter::room_bytes().unwrap_or(usize::MAX)));
+}
+
+/// Extends the budget for the system catalog, whose views and functions become part of a statement that reads it.
 pub(crate) fn add_system_catalog() {
     work::grant(SYSTEM_CATALOG_UNITS);
 }

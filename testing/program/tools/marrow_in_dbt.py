@@ -109,6 +109,9 @@ try:
     edit("models/inputs/scans.sql", "6 hours", "5 hours")
     dbt("run", "--select", "parcel_status", fails_with="cannot be replaced in place")
     dbt("run", "--select", "scans", "--full-refresh", fails_with="differs from its model")
+    edit("models/outputs/boards.sql", "schema = 'live'", "schema = 'other'")
+    dbt("run", "--select", "boards", fails_with="in its options")
+    edit("models/outputs/boards.sql", "schema = 'other'", "schema = 'live'")
     assert subscriber.poll() is None
 finally:
     is_done.set()

@@ -3,7 +3,7 @@
 //!
 //! Invariant: each left row makes at least one row, so one that enough others come before cannot reach the answer.
 
-use deltaflow_ir::{Operator, Ranking, Relation, Window};
+use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::SortKey;
 use deltaflow_scalar::Expr;
 

@@ -12,9 +12,12 @@ CREATE TABLE pg_df_classes (
 -- Each way in which a query may write the name of a class or a type.
 CREATE TABLE pg_df_spellings (oid oid, is_type bool, spelled text);
 
--- For a table, `positions` lists the columns that the view reads. By them the dbt adapter knows whether an added column
+-- `positions` lists the columns that the view reads of a table, or knows of a view. By them the dbt adapter knows whether an added column
 -- would change the view.
 CREATE TABLE pg_df_dependencies (view_oid oid, class oid, positions text);
+
+-- By this hash the dbt adapter knows whether a connector has the options of its model.
+CREATE TABLE pg_df_connectors (name text, options int8);
 
 -- What the session's role may do, and the grants that it may know of.
 CREATE TABLE pg_df_privileges (class oid, privilege text);

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, Commented, Item, PUBLIC, Privilege, View, full_name, split_name};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use deltaflow_catalog::{
+    Catalog, Commented, Connector, Flow, Item, PUBLIC, PostgresInflow, Privilege, View, full_name, split_name,
+};
 use deltaflow_ir::Operator;
 use deltaflow_model::{EnumType, Field, StoredExpr, Table, Type, Value, ValueRef, float_to_word};
 use deltaflow_scalar::postgres::quoted;
@@ -48,6 +52,7 @@ pub(crate) fn table(name: &str, fields: &[Field], catalog: &Catalog, settings: &
         "pg_df_dependencies" => {
             catalog.items().filter_map(Item::as_view).flat_map(|view| dependencies(catalog, view)).collect()
         }
+        "pg_df_connectors" => catalog.connectors().map(|it| vec![text(&it.name), options_hash(it).into()]).collect(),
         "pg_df_privileges" => catalog.items().flat_map(|item| privileges(item, settings)).collect(),
         "pg_df_grants" => grants(catalog, settings),
         "pg_df_indexes" => catalog
@@ -67,6 +72,7 @@ pub(crate) fn table(name: &str, fields: &[Field], catalog: &Catalog, settings: &
         "pg_df_settings" => settings.all().map(|(name, value)| vec![name.into(), value.into()]).collect(),
         _ => Vec::new(),
     };
+    crate::budget::add_system_values(rows.len() * fields.len());
     let types = fields.iter().map(|field| field.ty).collect();
     Query::unordered(Operator::Constant { types, rows }.into(), fields.to_vec())
 }
@@ -152,6 +158,19 @@ fn dependencies(catalog: &Catalog, view: &View) -> impl Iterator<Item = Vec<Valu
         let mut positions = of_table.chain(of_view.filter_map(|(_, position)| position)).map(|column| column + 1);
         vec![oid(view.id.0).into(), oid(item.id()).into(), text(&positions.join(","))]
     })
+}
+
+/// A hash of what a connector's statement says, without what it has learnt since. It is never stored.
+fn options_hash(connector: &Connector) -> i64 {
+    let flow = match connector.flow.clone() {
+        Flow::PostgresSource(inflow) => {
+            Some(Flow::PostgresSource(PostgresInflow { snapshots_requested: 0, state: Default::default(), ..inflow }))
+        }
+        // Its only option belongs to its table.
+        Flow::Archive(_) => None,
+        other => Some(other),
+    };
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(format!("{:?}", (&connector.endpoint, flow))).cast_signed()
 }
 
 /// What the session's role may do with a table or a view.

@@ -71,7 +71,7 @@ fn two_ordered_arrays_that_are_unnested_side_by_side_are_planned() {
 #[test]
 fn a_query_that_calls_many_functions_of_the_system_catalog_is_planned() {
     let table = |at| format!("CREATE TABLE t{at} (a int PRIMARY KEY, b text, c numeric(5, 2), d varchar(4));");
-    let database = Database::with(&(0..12).map(table).join(""));
+    let database = Database::with(&(0..400).map(table).join(""));
     let query = "SELECT c.*, format_type(a.atttypid, a.atttypmod), (udt_schema || '.' || udt_name)::regtype::text,
             col_description((quote_ident(table_schema) || '.' || quote_ident(table_name))::regclass::oid, ordinal_position)
         FROM information_schema.columns c LEFT JOIN pg_attribute a ON a.attname = column_name AND a.attrelid = (

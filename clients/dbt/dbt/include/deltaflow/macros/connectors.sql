@@ -29,6 +29,13 @@
         'The ' ~ kind ~ ' "' ~ name ~ '" differs from its model in its ' ~ column ~ '. Change it with ALTER, or drop it yourself.'
       ) %}
     {% endfor %}
+    {% set options = 'select name, options from pg_df_connectors order by name' %}
+    {% set stated = adapter.rows_after(again, options) | selectattr('name', '==', name) | list %}
+    {% if stated != adapter.rows_after(none, options) | selectattr('name', '==', name) | list %}
+      {% do exceptions.raise_compiler_error(
+        'The ' ~ kind ~ ' "' ~ name ~ '" differs from its model in its options. Change it with ALTER, or drop it yourself.'
+      ) %}
+    {% endif %}
     {% call noop_statement('main', 'EXISTS', 'EXISTS') %}{{ statement_text }}{% endcall %}
   {% else %}
     {% set after = adapter.rows_after(statement_text, listing) or [] %}
