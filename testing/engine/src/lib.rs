@@ -7,3 +7,4 @@ pub mod server;
 pub mod skipping;
 pub mod suites;
 pub mod tools;
+pub mod waiting;
