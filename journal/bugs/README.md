@@ -740,3 +740,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [history-05](bug-history-05-resize-after-a-resize.md): A resize straight after another never finished
 - [history-08](bug-history-08-only-shard-returns-empty.md): With one shard, a subscriber did not outlast the loss of both workers
 - [history-09](bug-history-09-sequencer-forgets-absent-workers.md): A new sequencer did not keep the log for workers that were away
+- [K37](bug-K37-slow-readers-starve-ordered-reads.md): Two slow readers kept others from reading a large ordered view
+- [K40](bug-K40-roles-share-audit-files.md): One role could push another's records out of the audit log
+- [K93](bug-K93-former-catalogs-of-roles.md): The estimate of former catalogs left out most of a catalog
+- [stress-01](bug-stress-01-key-table-widens-at-once.md): One batch that filled a wide table's empty columns overran the budget
+- [stress-02](bug-stress-02-accounts-add-up.md): The gateway's accounts added up to more than the budget
+- [stress-03](bug-stress-03-view-limit-ignores-workers.md): The limit on views ignored the number of workers
+- [stress-09](bug-stress-09-purge-doubles-the-views.md): A `PURGE` held two of every view of its table
+- [stress-13](bug-stress-13-long-rows-on-many-workers.md): Twelve workers copied very long rows at once
+- [stress-14](bug-stress-14-input-stops-after-a-burst.md): Input stopped for 12 s after each burst of memory

@@ -1,7 +1,5 @@
 # One token's stalled upload kept out others' large batches under a small budget
 
-**This bug is partly open.** It still happens at a gateway whose disk is nearly full.
-
 **How it showed.** Under `--memory 256MiB`, a scanner sent 19 MiB of an upload and stopped. Another token's batch of 12 MiB got 429. Release 0.1.0 applies it.
 Nothing was lost, and batches of up to 10 MiB still got in. From 2 GiB on, batches of every size did.
 
@@ -31,9 +29,9 @@ In a run by hand, eight clients of five tokens sent batches of up to 19 MiB for 
 **Cost.** Unfinished bodies may take as much disk as the room for input, which is 256 to 512 MiB, and the scratch files keep up to 128 MiB of that for reuse. The large batch waits while they are written.
 A gateway whose disk has less than twice its reserve free, which is 512 MiB on most disks, answers 429 as before. The uploads of administrators, and those at a server without a token, are never moved.
 
-**What remains.** The 429 on a nearly full disk was at first taken for a refusal that the contract allows, but it is the same bug. Promise 7 lets what is too large be refused, and says that everything else carries on.
+**What remained.** The 429 on a nearly full disk was at first taken for a refusal that the contract allows, but it is the same bug. Promise 7 lets what is too large be refused, and says that everything else carries on.
 This batch is within every size limit, and is applied on the same disk once the upload has gone. Promise 5 allows backpressure under overload, but this gateway is idle, and one token can keep the refusal up for as long as it likes.
-Nothing is lost, and smaller batches get in. No further fix has been tried. `testing/known_issues/found/found-492-stalled-upload-on-a-nearly-full-disk.py` shows it.
+Nothing is lost, and smaller batches get in. No further fix has been tried.
 
 **Review.** Eleven clients of six tokens sent batches of up to 20 MiB for 30 s, with pauses, and broke off about a third, at one process and at a cluster's gateway. Each acknowledged batch was there once and whole, and no other was.
 Nothing hung, no charge remained, and the scratch file kept under 90 MiB. It has no name, so it goes with the process, but a purge does not overwrite what it held.
@@ -41,3 +39,5 @@ With the scratch file damaged, the moved upload got 503 and nothing of it was ap
 Moved bodies of 63 MiB took the process to 116 MiB of its 256. A disk that hangs was not tried.
 On file systems of 2 GiB and 128 MiB, each at five levels from over twice the reserve to just above it, 22 uploads stalled while another token sent small batches.
 None of those got `disk_full`, and moved bodies took the free space to no less than about twice the reserve.
+
+**The fix in 0.4.0.** (K29) An upload that cannot go to disk gives up its room among the bodies all the same, and [the tree of reservations](../one-tree-of-reservations.md) bounds it as input. The test is `a_slow_upload_makes_way_even_if_it_cannot_go_to_disk`.

@@ -4,9 +4,9 @@ use deltaflow_catalog::NameEdit;
 
 use super::*;
 
-/// A table with as many columns as a table may have. The definitions of 20 of them fill the memory for former catalogs.
+/// A table with many columns of long names. The definitions of 20 of them fill the memory for former catalogs.
 fn wide_table(id: u64) -> Table {
-    let field = |column| Field { name: format!("column_{column}"), ty: Type::Int8, nullable: true };
+    let field = |column| Field { name: format!("column_{column:0150}"), ty: Type::Int8, nullable: true };
     Table::new(TableId(id), "wide", (0..1600).map(field).collect())
 }
 
