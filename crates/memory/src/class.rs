@@ -1,5 +1,7 @@
 //! The uses of memory, and how much of a budget each may have.
 
+use crate::LEAST_BUDGET_BYTES;
+
 const MIB: usize = 1 << 20;
 
 /// What one worker was measured to take for one node of a plan that holds no rows, with the allocator's slack.
@@ -38,7 +40,8 @@ impl MemoryClass {
     pub(crate) const COUNT: usize = Self::Definitions as usize + 1;
 
     /// The most that the class may hold of a budget, even if nothing else needs any.
-    pub(crate) fn limit_bytes(self, budget_bytes: usize) -> usize {
+    pub(crate) fn limit_bytes(self, given_bytes: usize) -> usize {
+        let budget_bytes = given_bytes.max(LEAST_BUDGET_BYTES);
         match self {
             Self::Input => (budget_bytes / 2).clamp(256 * MIB, 512 * MIB),
             // Half of this is room for the largest row, and for a batch of the Python client.
@@ -48,7 +51,7 @@ impl MemoryClass {
             Self::Uncommitted => usize::MAX,
             // Half of this is room for the cells of 100,000 rows of 19 text columns.
             Self::Expansion => (budget_bytes / 8).max(64 * MIB),
-            Self::Statements => budget_bytes / 2,
+            Self::Statements => (given_bytes / 2).max(64 * MIB),
             Self::ShortStatements => budget_bytes / 16,
             Self::Decoding | Self::Readers | Self::Connections | Self::Requests => budget_bytes / 4,
             Self::SortedAnswers => 512 * MIB,
@@ -62,13 +65,17 @@ impl MemoryClass {
         match self {
             // The largest batch or `COPY` must fit both as it was sent and as rows.
             Self::Input => (budget_bytes / 4 + 4 * MIB).min(384 * MIB),
-            _ => budget_bytes / 32,
+            // No reader reserves more than this at once.
+            Self::Readers => budget_bytes / 16 + 2 * MIB,
+            _ => budget_bytes / 32 + 2 * MIB,
         }
     }
 
-    /// How full the process may become through this class. What clients keep for long leaves room for input.
+    /// How full the process may become through this class. What clients keep for long leaves room for the assured parts of
+    /// input and of a few other classes, within the tenth by which the budget may be passed.
     pub(crate) fn ceiling_bytes(self, budget_bytes: usize) -> usize {
-        if self == Self::Input { budget_bytes } else { budget_bytes - budget_bytes / 8 }
+        let for_input = Self::Input.assured_bytes(budget_bytes).saturating_sub(budget_bytes / 10);
+        if self == Self::Input { budget_bytes } else { budget_bytes - budget_bytes / 16 - for_input }
     }
 
     /// Whether the class is a child of the root. The others are counted as input too, or need not be in memory.

@@ -20,6 +20,8 @@ pub struct MemoryTree(pub(crate) Arc<TreeRoot>);
 
 #[derive(Debug, Default)]
 pub(crate) struct TreeRoot {
+    /// The budget as it was given, and as it is kept.
+    given_bytes: usize,
     budget_bytes: usize,
     pub(crate) class_bytes: [AtomicUsize; MemoryClass::COUNT],
     /// What the classes under the root hold together.
@@ -35,7 +37,11 @@ pub(crate) struct TreeRoot {
 impl MemoryTree {
     /// The tree of a process that was given `budget_bytes`.
     pub fn new(budget_bytes: usize) -> Self {
-        Self(Arc::new(TreeRoot { budget_bytes: budget_bytes.max(LEAST_BUDGET_BYTES), ..TreeRoot::default() }))
+        Self(Arc::new(TreeRoot {
+            given_bytes: budget_bytes,
+            budget_bytes: budget_bytes.max(LEAST_BUDGET_BYTES),
+            ..TreeRoot::default()
+        }))
     }
 
     /// The budget that the process keeps, which is at least [`LEAST_BUDGET_BYTES`].
@@ -45,7 +51,7 @@ impl MemoryTree {
 
     /// The most that `class` may hold, even if nothing else needs any memory.
     pub fn limit_bytes(&self, class: MemoryClass) -> usize {
-        class.limit_bytes(self.0.budget_bytes)
+        class.limit_bytes(self.0.given_bytes)
     }
 
     /// What all the reservations of `class` hold.

@@ -66,7 +66,7 @@ pub(crate) struct Workspace {
 }
 
 /// Some of the working memory, which is given back when this is dropped.
-pub(super) struct Reservation<'a> {
+pub(super) struct WorkspaceReservation<'a> {
     memory: &'a WorkingMemory,
     bytes: usize,
 }
@@ -79,7 +79,7 @@ pub(super) struct PieceAllowance<'a> {
     kind: PieceKind,
     pub(super) taken_bytes: usize,
     read_updates: usize,
-    reservation: Option<Reservation<'a>>,
+    reservation: Option<WorkspaceReservation<'a>>,
 }
 
 /// What becomes of a piece that is larger than a batch should be.
@@ -150,21 +150,21 @@ impl Workspace {
     }
 
     /// Waits until `bytes` are free and takes them, or fails the view if they never can be. Only offloaded work may wait.
-    pub(super) fn reserve(&self, bytes: usize, purpose: &str) -> Reservation<'_> {
+    pub(super) fn reserve(&self, bytes: usize, purpose: &str) -> WorkspaceReservation<'_> {
         if bytes > self.limit_bytes() {
             self.fail(purpose);
         }
         let mut reserved = self.memory.reserved_bytes.lock();
         self.memory.released.wait_while(&mut reserved, |reserved| *reserved + bytes > self.limit_bytes());
         *reserved += bytes;
-        Reservation { memory: &self.memory, bytes }
+        WorkspaceReservation { memory: &self.memory, bytes }
     }
 
     /// Takes `bytes` if they are free now.
-    fn try_reserve(&self, bytes: usize) -> Option<Reservation<'_>> {
+    fn try_reserve(&self, bytes: usize) -> Option<WorkspaceReservation<'_>> {
         let mut reserved = self.memory.reserved_bytes.lock();
         *reserved = Some(*reserved + bytes).filter(|&total| total <= self.limit_bytes())?;
-        Some(Reservation { memory: &self.memory, bytes })
+        Some(WorkspaceReservation { memory: &self.memory, bytes })
     }
 
     /// Fails the view, because what `purpose` names needs more than can be reserved.
@@ -267,7 +267,7 @@ impl<T: 'static> Offloaded<T> {
     }
 }
 
-impl Drop for Reservation<'_> {
+impl Drop for WorkspaceReservation<'_> {
     fn drop(&mut self) {
         *self.memory.reserved_bytes.lock() -= self.bytes;
         self.memory.released.notify_all();
