@@ -740,3 +740,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [history-05](bug-history-05-resize-after-a-resize.md): A resize straight after another never finished
 - [history-08](bug-history-08-only-shard-returns-empty.md): With one shard, a subscriber did not outlast the loss of both workers
 - [history-09](bug-history-09-sequencer-forgets-absent-workers.md): A new sequencer did not keep the log for workers that were away
+- [K31](bug-K31-purged-rows-stay-in-files.md): Purged rows stay in files
+- [K32](bug-K32-restore-brings-back-revoked-tokens.md): A restore brings back revoked tokens
+- [K33](bug-K33-any-local-user-can-do-anything.md): With no flags, any local user can do anything
+- [K34](bug-K34-revoked-token-reads-stale-views.md): A revoked token reads with max_staleness
+- [K38](bug-K38-errors-quote-hidden-rows.md): A row's error quotes values that its reader may not see
+- [K41](bug-K41-password-in-clear-text.md): A connector sends a password in clear text
+- [K68](bug-K68-dead-gateway-leaves-shadow-views.md): A dead gateway leaves its shadow views
+- [follow-25](bug-follow-25-backup-keeps-shadow-views.md): A backup keeps the shadow views of a purge
+- [follow-34](bug-follow-34-one-cut-rebuilds-every-view.md): One gateway's cut makes a purge rebuild every view
+- [follow-36](bug-follow-36-outage-leaves-shadow-views.md): An outage of the log leaves shadow views
+- [history-07](bug-history-07-early-hang-up-leaves-shadow-views.md): An early hang-up leaves shadow views
+- [history-10](bug-history-10-spare-keeps-purged-rows.md): A spare keeps purged rows
+- [known-09](bug-known-09-a-purge-keeps-its-condition.md): A purge keeps its condition (K30)
+- [operator-05](bug-operator-05-suspended-view-blocks-a-purge.md): A suspended view blocks a purge
+- [operator-06](bug-operator-06-purge-starts-over-for-ever.md): A purge starts over for ever
+- [stress-06](bug-stress-06-grant-outlives-a-shadow-view.md): A grant outlives a shadow view
+- [stress-11](bug-stress-11-refused-row-names-hidden-tables.md): A refused row's error names hidden tables

@@ -1,6 +1,6 @@
 # Each of a series of purges replays more of the log
 
-**This bug is open.** Three fixes were considered, and none was built, because none could be shown to be safe.
+**Who found it.** The history checker. The known issues listed it as K51.
 
 **How it showed.** With seed 903 of the history checker, three purges a minute apart each started the workers of two shards from the same snapshot. It was 56, 120 and 184 s old, although newer ones had been published.
 A rolling restart waited for the last two rebuilds, and took 181 s. On a lightly loaded cluster, a purge every 4 s shows the same growth, and one every 20 s replayed at most 96 s. It costs only time.
@@ -8,7 +8,7 @@ A rolling restart waited for the last two rebuilds, and took 181 s. On a lightly
 **Cause.** A purge begins a new build but keeps the `base` of the old one. `choose_start` in `crates/cluster/src/placement/recovery.rs` joins that build as long as the log has its snapshot, and joining pins the snapshot again.
 By reading, only the limit of two hours on a pin ends that. What held the pin for a minute between the purges of seed 903 was not traced.
 
-**Why it is not fixed.** Every shard of a pool must start from the same snapshot, and they agree only because each reads `base` from the catalog.
+**Why it was left at first.** Every shard of a pool must start from the same snapshot, and they agree only because each reads `base` from the catalog.
 
 | option | why not |
 | --- | --- |
@@ -18,4 +18,6 @@ By reading, only the limit of two hours on a pin ends that. What held the pin fo
 
 The simulation could check none of them. It deals no purges, and its workers have no engine and never call `choose_start`. Since the bug costs only time, recovery was left as it is.
 
-**Test.** `testing/known_issues/found/found-673-repeated-purges-replay-ever-more.py`.
+**Fix.** The gateway commits one `Edit::RestartFrom` with the purge, which gives every pool the log's present base. It leaves that out if no replica is ready or the base cannot be read in 3 s, so a purge needs no more than it did.
+
+**Test.** `the_shards_of_a_purge_with_a_rebuild_start_from_the_base_that_comes_with_it` in `crates/cluster/src/tests/failover/purges.rs`.

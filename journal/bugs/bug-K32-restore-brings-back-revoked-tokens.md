@@ -1,0 +1,13 @@
+# A restore brings back revoked tokens
+
+**Who found it.** The manual listed it.
+
+**How it showed.** A token that was revoked after a backup worked in the restored engine.
+
+**Cause.** A backup cannot know what came after it.
+
+**Fix.** A restore revokes every token, unless it is given `--keep-tokens`. The engine stays closed.
+
+**Test.** `a_restore_ends_the_leases_on_shadow_views_and_revokes_the_tokens_unless_told_to_keep_them` in `crates/log/src/tests/backups.rs`.
+
+**What remains.** Backups of releases before 0.4.0 keep their tokens, since those releases promised that stored data opens whole. Revoked grants come back, but no token has them until one is issued.
