@@ -720,6 +720,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [query-04](bug-query-04-where-no-longer-guards-a-left-join.md): `WHERE` no longer guarded an outer join's condition
 - [query-05](bug-query-05-grouped-extract-is-not-found.md): A grouped `extract` is not found beneath a cast
 - [ci-01](bug-ci-01-dropped-source-leaves-its-slot.md): A source that was dropped just after its first snapshot left its slot behind
+- [K87](bug-K87-invariants-of-key-tables.md): Releases did not check the invariants of key tables (K87, K88, K89)
+- [ci-02](bug-ci-02-expiry-tests-get-57P03.md): Two tests of expiry got `57P03` on a starved machine
+- [ci-03](bug-ci-03-read-behind-a-large-change-gets-503.md): A read that followed a large change got 503 from a healthy server (also K80)
 - [K3](bug-K3-two-wrong-clocks.md): Two wrong clocks among the witnesses expired rows for good
 - [K55](bug-K55-slow-clock-beside-a-dead-witness.md): With one witness down, another's clock held commit time back
 - [K57](bug-K57-restart-beside-a-dead-witness.md): A witness that restarted while another was down stopped the cluster
@@ -757,3 +760,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [operator-06](bug-operator-06-purge-starts-over-for-ever.md): A purge starts over for ever
 - [stress-06](bug-stress-06-grant-outlives-a-shadow-view.md): A grant outlives a shadow view
 - [stress-11](bug-stress-11-refused-row-names-hidden-tables.md): A refused row's error names hidden tables
+- [K15](bug-K15-dropped-source-hides-refused-rows.md): A table that lacked refused rows passed for whole without its source
+- [K8](bug-K8-views-omit-records-set-aside.md): Views answered without the records that a source had set aside
+- [inflow-09](bug-inflow-09-snapshot-after-a-late-start.md): After `start = 'latest'`, a snapshot deleted the rows of other upstream tables
+- [ledger-01](bug-ledger-01-object-aggregates-mix-two-rows.md): Two `jsonb_object_agg` took a repeated key's values from different rows
+- [ledger-02](bug-ledger-02-deferrable-key-overwrites-a-row.md): A `DEFERRABLE` key overwrote a row
+- [ledger-03](bug-ledger-03-alter-table-drops-what-it-added.md): `ALTER TABLE` dropped what it had just added
+- [ledger-04](bug-ledger-04-transaction-counts-its-own-expired-rows.md): A transaction counted its own expired rows
+- [ledger-05](bug-ledger-05-retention-only-hid-rows.md): A `DELETE` missed rows that a retention had only hidden
+- [ledger-06](bug-ledger-06-cut-error-taken-for-a-refusal.md): The TypeScript library took an error that was cut off for a refusal
+- [ledger-07](bug-ledger-07-rejected-padding-loses-a-guard.md): A cast failed for an excluded row if a later join rejected a left join's padding
+- [ops-01](bug-ops-01-lengthened-retention-cannot-be-set-back.md): A retention that the upgrade had lengthened could not be set back
+- [ops-03](bug-ops-03-dbt-keeps-a-stale-star.md): dbt left the readers of a model that had gained a column as they were

@@ -4,6 +4,7 @@ mod erasure;
 mod illness;
 mod purges;
 mod shortcut;
+mod slow_reads;
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;

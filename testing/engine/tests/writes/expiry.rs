@@ -7,7 +7,7 @@ use deltaflow_log::ScriptedClock;
 use deltaflow_model::CommitTime;
 use deltaflow_tests::server::TestServer;
 
-use crate::pair::ask;
+use crate::pair::{ask, sqlstate};
 
 /// 2030-01-01 12:00 UTC.
 const NOON: CommitTime = CommitTime(1_893_499_200_000);
@@ -61,8 +61,7 @@ impl Depot {
     fn commit_a_minute_later(&mut self, statements: &str) -> Option<i64> {
         self.run(&format!("BEGIN; {statements}"));
         self.wait_a_minute();
-        let outcome =
-            self.client.batch_execute("COMMIT").map_err(|error| assert_eq!(error.code().unwrap().code(), "40001"));
+        let outcome = self.client.batch_execute("COMMIT").map_err(|error| assert_eq!(sqlstate(error), "40001"));
         let sum = self.other.query_one("SELECT sum(n) FROM t WHERE at > '2030-01-01 11:01:50'", &[]).unwrap().get(0);
         assert!(outcome.is_ok() || sum == 0, "{statements}");
         outcome.ok().map(|()| sum)
@@ -116,7 +115,7 @@ fn a_transaction_whose_results_still_hold_acts_on_the_rows_that_are_left() {
         ("SELECT * FROM t; UPDATE t SET n = 1, at = now() WHERE k = 2", 1),
         ("UPDATE t SET n = (SELECT count(*) FROM t) WHERE k = 2", 1),
         ("INSERT INTO t VALUES (1, 7, now()) ON CONFLICT (k) DO UPDATE SET n = t.n + 1, at = excluded.at", 7),
-        ("INSERT INTO t VALUES (3, 5, '2020-01-01'); UPDATE t SET at = now() WHERE k = 3", 5),
+        ("INSERT INTO t VALUES (3, 5, '2020-01-01'); UPDATE t SET at = now() WHERE k = 3", 0),
     ] {
         assert_eq!(commit_a_minute_later(SPARSE, statements), Some(sum), "{statements}");
     }
@@ -254,4 +253,21 @@ fn a_repeatable_read_is_refused_if_time_has_changed_what_no_history_can_answer()
         let answer = ask(reader, query).map(|rows| rows[0].clone());
         assert_eq!(answer, count.map(String::from).ok_or("40001".into()), "{query}");
     }
+}
+
+#[test]
+fn a_transaction_does_not_rely_on_rows_of_its_own_that_have_expired() {
+    let mut depot = Depot::with("VALUES (2, 0, now())");
+    depot.run("BEGIN; INSERT INTO t VALUES (3, 0, '2030-01-01'); UPDATE t SET at = '2030-01-01' WHERE k = 2");
+    assert_eq!(depot.run("TABLE total")[0], "0");
+    depot.run("INSERT INTO t VALUES (3, 0, now()) ON CONFLICT DO NOTHING; COMMIT");
+    assert_eq!(depot.run("SELECT k FROM t"), ["3", "~1"]);
+    let count = format!("{SERIALIZABLE}; INSERT INTO t VALUES (4, 0, '2030-01-01 11:00:30'); SELECT count(*) FROM t");
+    assert_eq!(depot.commit_a_minute_later(&count), None);
+}
+
+#[test]
+fn a_transaction_cannot_bring_back_the_rows_that_its_retention_has_hidden() {
+    let script = "ALTER TABLE t SET (retention = '1 minute'); DELETE FROM t; ALTER TABLE t SET (retention = '1 hour')";
+    assert_eq!(ask(&mut Depot::with(SPARSE).client, script), Err("0A000".into()));
 }
