@@ -7,6 +7,7 @@
 
 pub mod avro;
 mod binary_decimal;
+pub mod canonical;
 pub mod decode;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;

@@ -131,18 +131,23 @@ impl SinkWindows<'_> {
         Ok(errors.is_empty() && first >= self.windows.first_kept(time))
     }
 
-    /// Whether a target that is at this time was last written before this log was restored from a backup. Its windows
-    /// may then count rows that the backup lacks, and be the only record of them.
+    /// Whether a target that is at this time was last written before this log was restored from a backup, or from
+    /// ticks that the log has lost. Its windows may then count rows that the log lacks, and be the only record of them.
     pub(crate) fn is_from_before_restore(&self, complete: Option<CommitTime>) -> bool {
-        let restored_at = self.context.writer.latest().restored_at;
-        complete.is_some_and(|complete| self.reporter.read().delivered.unwrap_or(complete) <= restored_at)
+        let Some(complete) = complete else { return false };
+        let latest = self.context.writer.latest();
+        if latest.stood_still_at(complete) {
+            self.reporter.has_outrun_log();
+        }
+        let report = self.reporter.read();
+        report.has_outrun_log || report.delivered.unwrap_or(complete) <= latest.restored_at
     }
 
     /// The error of a sink that would change such windows.
     pub(crate) fn disagreement(&self) -> Error {
         let message = format!(
-            "final windows that were delivered before the backup was restored differ from those of \"{}\", and may count rows \
-             that it has lost. Copy them elsewhere. Then, to have them replaced, {}",
+            "final windows that were delivered before the log was restored or repaired differ from those of \"{}\", and may \
+             count rows that it has lost. Copy them elsewhere. Then, to have them replaced, {}",
             self.view.name, self.cure
         );
         Error::new(Code::HistoryGone, message)

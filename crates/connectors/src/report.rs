@@ -49,6 +49,12 @@ pub(crate) struct ConnectorReport {
     /// For a sink that keeps final windows, which of them it keeps equal to each view.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub coverage: BTreeMap<String, WindowCoverage>,
+    /// For a sink, whether its target was found to be at a time that this log never declared.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_outrun_log: bool,
+    /// Whether the other system has kept the connector waiting for [`STALLED_AFTER`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_kept_waiting: bool,
 }
 
 /// The final windows in which a sink's target equals its view.
@@ -103,6 +109,7 @@ impl StatusReporter {
         let mut report = self.report.lock().clone();
         if matches!(report.state, ConnectorState::Running | ConnectorState::Snapshotting) && self.stalls.is_stalled() {
             report.state = ConnectorState::Starting;
+            report.is_kept_waiting = true;
         }
         report
     }
@@ -137,6 +144,12 @@ impl StatusReporter {
     /// Reports in which windows a sink's target now equals `view`.
     pub(crate) fn covers(&self, view: &str, coverage: WindowCoverage) {
         self.report.lock().coverage.insert(view.into(), coverage);
+    }
+
+    /// Reports, until the sink delivers again, that its target is at a time that this log never declared. The log itself soon
+    /// forgets when it stood still.
+    pub(crate) fn has_outrun_log(&self) {
+        self.report.lock().has_outrun_log = true;
     }
 
     pub(crate) fn coverage(&self, view: &str) -> Option<WindowCoverage> {

@@ -2,6 +2,7 @@
 //!
 //! Reading blocks, so it must be done off the async threads.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, Write};
@@ -28,6 +29,7 @@ const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 const ZSTD_MAGIC: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
 /// How much of an object one request fetches. One long request would time out whenever the engine slows the load down.
 const RANGE_BYTES: u64 = 8 << 20;
+const BUFFER_BYTES: usize = 1 << 20;
 
 /// One file to load.
 #[derive(Clone)]
@@ -153,15 +155,17 @@ async fn check_prefixes_above(store: &AmazonS3, mut key: &str) -> Result<()> {
     }
 }
 
-fn copy_and_hash(from: impl Read, mut to: impl Write, hasher: &mut Xxh3) -> io::Result<()> {
-    let mut from = BufReader::with_capacity(1 << 20, from);
+/// Returns how many bytes there were.
+fn copy_and_hash(mut from: impl BufRead, mut to: impl Write, hasher: &mut Xxh3) -> io::Result<u64> {
+    let mut copied_bytes = 0;
     while let bytes @ [_, ..] = from.fill_buf()? {
         hasher.update(bytes);
         to.write_all(bytes)?;
         let length_bytes = bytes.len();
         from.consume(length_bytes);
+        copied_bytes += length_bytes as u64;
     }
-    Ok(())
+    Ok(copied_bytes)
 }
 
 fn real_path(path: &Path) -> PathBuf {
@@ -184,7 +188,8 @@ impl LoadInput {
     fn copy_of(name: String, stream: impl Read) -> Result<Self> {
         let copy = tempfile::tempfile()?;
         let mut hasher = Xxh3::new();
-        copy_and_hash(stream, &copy, &mut hasher).context("it cannot be copied to a temporary file in TMPDIR")?;
+        copy_and_hash(BufReader::with_capacity(BUFFER_BYTES, stream), &copy, &mut hasher)
+            .context("it cannot be copied to a temporary file in TMPDIR")?;
         Ok(Self::Stream { name, copy: copy.into(), digest: hasher.digest() })
     }
 
@@ -229,18 +234,35 @@ impl LoadInput {
         Ok(Some(xxh3_64(&serde_json::to_vec(&(path, self.partition_values()?))?)))
     }
 
-    /// The input's place. This reads a local file, since some tools give every file the same time.
-    pub(super) fn place(&self) -> Result<Option<FilePlace>> {
-        let Some((location, (_, written))) = self.location()?.zip(self.whereabouts()?) else { return Ok(None) };
+    /// The input's place. This reads a local file, since some tools give every file the same time. For each of the `lengths`
+    /// that such a file has, it also returns the hash of so many first bytes.
+    pub(super) fn place(&self, lengths: &BTreeSet<u64>) -> Result<(Option<FilePlace>, BTreeMap<u64, u64>)> {
+        let mut beginnings = BTreeMap::new();
+        let Some((location, (_, written))) = self.location()?.zip(self.whereabouts()?) else {
+            return Ok((None, beginnings));
+        };
         let mut version = Xxh3::new();
+        let mut length_bytes = 0;
         match self {
-            Self::File(path) => copy_and_hash(File::open(path)?, io::sink(), &mut version)?,
+            Self::File(path) => {
+                let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
+                for &end in lengths.iter().chain([&u64::MAX]) {
+                    length_bytes += copy_and_hash(file.by_ref().take(end - length_bytes), io::sink(), &mut version)?;
+                    if length_bytes < end {
+                        break;
+                    }
+                    beginnings.insert(end, version.digest());
+                }
+            }
             Self::Object { object, .. } => {
                 version.update(object.e_tag.as_ref().unwrap_or(&written.to_string()).as_bytes())
             }
             Self::Stream { .. } => {}
         }
-        Ok(Some(FilePlace(location, version.digest(), written as u64)))
+        Ok((
+            Some(FilePlace { location, version: version.digest(), written: written as u64, length_bytes, turn: 0 }),
+            beginnings,
+        ))
     }
 
     /// A hash of the input's bytes, if it is a stream.

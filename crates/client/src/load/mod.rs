@@ -187,7 +187,8 @@ impl Loader {
     /// Reads `input`. If it has no record, but an earlier release has marked it as loaded, also returns the name for one.
     fn survey(&mut self, input: &LoadInput, widths: &[usize]) -> Result<(FileSurvey, Option<String>)> {
         self.sender.enter(input)?;
-        let survey = self.sender.survey(input, &self.records, widths)?;
+        let mut survey = self.sender.survey(input, &self.records, widths)?;
+        self.records.number(&mut survey);
         let marked = if self.records.claim(&survey) { None } else { self.earlier.adopt_marked(input, &self.sender)? };
         Ok((survey, marked.filter(|name| !self.records.has_name(name))))
     }
@@ -208,8 +209,10 @@ impl Loader {
         if let Some((name, rows)) = adoption {
             return Ok(FileRecord::new(name, self.label, width, rows));
         }
-        // Streams that are loaded at the same time have no place to tell them apart.
-        let source = survey.place.map_or_else(|| input.to_string(), |place| place.0.to_string());
+        // Streams that are loaded at the same time have no place to tell them apart, and files of two machines may have one.
+        let source = survey
+            .place
+            .map_or_else(|| input.to_string(), |place| format!("{} {:?}", place.location, survey.first_row));
         let source = format!("{} {:?} {source} {:?}", self.sender.table_origin, self.label, input.stream_digest());
         Ok(self.records.find(survey)?.unwrap_or_else(|| self.records.begin(&source, width)))
     }

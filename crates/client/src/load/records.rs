@@ -6,11 +6,11 @@
 //! Invariant: a batch takes the sequence after that of the note on which it builds. So of all the runs that build on one
 //! note, only one succeeds. See `journal/knowing-a-file.md`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::summary::RowsSummary;
@@ -19,6 +19,8 @@ use super::summary::RowsSummary;
 const MAX_PLACES: usize = 10;
 /// Files from different places may share fewer rows than this by chance.
 const MIN_SHARED_ROWS: usize = 2;
+/// This much of a file is more than its header, and less than a batch.
+pub(super) const HEAD_BYTES: u64 = 16 << 10;
 
 /// A producer of this command, as the engine lists it.
 #[derive(Deserialize)]
@@ -44,11 +46,44 @@ pub(super) struct FileNote {
     /// How many rows the batches before this one stored.
     pub stored: u64,
     pub is_finished: bool,
+    #[serde(default)]
+    pub origin: FileOrigin,
 }
 
-/// The hashes of where a file is, and of its bytes, and the time at which those were written.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct FilePlace(pub u64, pub u64, pub u64);
+/// Hashes of the circumstances in which a file's rows were read.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct FileOrigin {
+    /// The machine and the token. Another machine has other files under the same paths.
+    pub sender: u64,
+    /// The file's first [`HEAD_BYTES`], if it has so many.
+    pub head: Option<u64>,
+    /// The columns that its folders fill.
+    pub partition_names: u64,
+    /// The values that they give to those.
+    pub partition_values: u64,
+}
+
+/// A file as it was seen in one place. A note lists these numbers in their order, without their names.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+pub(super) struct FilePlace {
+    /// A hash of where the file is.
+    pub location: u64,
+    /// A hash of its bytes.
+    pub version: u64,
+    /// The time at which those were written.
+    pub written: u64,
+    #[serde(default)]
+    pub length_bytes: u64,
+    /// This is higher than for any other file that has been seen there before.
+    #[serde(default)]
+    pub turn: u64,
+}
+
+impl Serialize for FilePlace {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        [self.location, self.version, self.written, self.length_bytes, self.turn].serialize(serializer)
+    }
+}
 
 /// The point from which a file is sent.
 #[derive(Clone)]
@@ -62,12 +97,17 @@ pub(super) struct FileRecord {
 }
 
 /// What one reading of a whole file has found.
+#[derive(Default)]
 pub(super) struct FileSurvey {
     /// A stream has no place.
     pub place: Option<FilePlace>,
     pub rows: u64,
-    /// Those of the records' [traces](RowsSummary::traces) that the file has.
+    /// Those of the records' [traces](RowsSummary::traces) that the file has, and those of their
+    /// [versions](FilePlace::version) that it begins with.
     pub traces: HashSet<u64>,
+    pub origin: FileOrigin,
+    /// The hash of the first row.
+    pub first_row: Option<u64>,
 }
 
 /// The records of one table.
@@ -79,6 +119,12 @@ pub(super) struct FileRecords {
     names: HashSet<String>,
     /// The latest record at each place.
     by_place: HashMap<u64, usize>,
+    /// The highest turn at each place, whatever the label.
+    turns: HashMap<u64, u64>,
+    /// The numbers of first bytes whose hashes the records have.
+    pub lengths: BTreeSet<u64>,
+    /// The record that the table's last batch belongs to, until this command takes up another file.
+    last_written: Option<usize>,
     by_trace: HashMap<u64, Vec<usize>>,
     /// The records that files of this command have turned out to be.
     claimed: HashSet<usize>,
@@ -90,10 +136,14 @@ pub(super) struct FileRecords {
 }
 
 impl FileNote {
+    fn traces(&self) -> impl Iterator<Item = u64> {
+        self.sent.traces().chain(self.places.iter().map(|place| place.version))
+    }
+
     /// Notes that the file has been seen at `place`.
     pub(super) fn visit(&mut self, place: FilePlace) {
         if !self.places.contains(&place) {
-            self.places.retain(|known| known.0 != place.0);
+            self.places.retain(|known| known.location != place.location);
             self.places.insert(0, place);
             self.places.truncate(MAX_PLACES);
         }
@@ -110,14 +160,24 @@ impl FileRecords {
         };
         // Each token that has sent a part of a file has a producer of that name.
         let all = loads.iter().filter_map(read).sorted_by_key(|(time, record)| (*time, record.sequence));
-        let latest = all.rev().map(|(_, record)| record).unique_by(|record| record.name.clone());
-        let mut records = latest.filter(|record| label.is_none() || record.note.label == label).collect_vec();
+        let latest = all.rev().map(|(_, record)| record).unique_by(|record| record.name.clone()).collect_vec();
+        let places = || latest.iter().flat_map(|record| &record.note.places);
+        let turns = places().map(|place| (place.location, place.turn)).into_grouping_map().max();
+        let lengths = places().map(|place| place.length_bytes).chain([HEAD_BYTES]).collect();
+        let last_name = latest.first().map(|record| record.name.clone());
+        let mut records =
+            latest.into_iter().filter(|record| label.is_none() || record.note.label == label).collect_vec();
         records.reverse();
         let notes = || records.iter().map(|record| &record.note).enumerate();
+        let visits =
+            notes().flat_map(|(at, note)| note.places.iter().map(move |place| (place.turn, at, place.location)));
         Self {
+            turns,
+            lengths,
+            last_written: records.iter().rposition(|record| Some(&record.name) == last_name.as_ref()),
             names: loads.iter().map(|load| load.name.clone()).collect(),
-            by_place: notes().flat_map(|(at, note)| note.places.iter().map(move |place| (place.0, at))).collect(),
-            by_trace: notes().flat_map(|(at, note)| note.sent.traces().map(move |trace| (trace, at))).into_group_map(),
+            by_place: visits.sorted().map(|(_, at, location)| (location, at)).collect(),
+            by_trace: notes().flat_map(|(at, note)| note.traces().map(move |trace| (trace, at))).into_group_map(),
             records,
             label,
             ..Self::default()
@@ -132,9 +192,22 @@ impl FileRecords {
     /// The survey of a file whose bytes are the same as when all of it was sent. Its rows are not read again, since the
     /// table or the options may no longer suit them.
     pub(super) fn untouched(&self, place: FilePlace) -> Option<FileSurvey> {
-        let note = &self.records[*self.by_place.get(&place.0)?].note;
-        let survey = || FileSurvey { place: Some(place), rows: note.sent.rows, traces: [note.sent.digest].into() };
-        (note.is_finished && note.places.iter().any(|known| (known.0, known.1) == (place.0, place.1))).then(survey)
+        let note = &self.records[*self.by_place.get(&place.location)?].note;
+        let traces = [note.sent.digest].into();
+        let survey =
+            || FileSurvey { place: Some(place), rows: note.sent.rows, traces, origin: note.origin, first_row: None };
+        (note.is_finished
+            && note.places.iter().any(|known| (known.location, known.version) == (place.location, place.version)))
+        .then(survey)
+    }
+
+    /// Gives the place of a `file` its turn: the one that it has had there, or else the next.
+    pub(super) fn number(&self, file: &mut FileSurvey) {
+        let mut known = self.own(file).into_iter().flat_map(|at| &self.records[at].note.places);
+        if let Some(place) = &mut file.place {
+            let next = self.turns.get(&place.location).map_or(0, |turn| turn + 1);
+            place.turn = known.find(|known| known.location == place.location).map_or(next, |known| known.turn);
+        }
     }
 
     pub(super) fn has_trace(&self, trace: u64) -> bool {
@@ -166,6 +239,10 @@ impl FileRecords {
             let note = note(at);
             let has_grown = file.rows > note.sent.rows;
             let is_untouched = file.place.is_some_and(|place| note.places.contains(&place));
+            // Another file may have replaced the rows that this one would pass over.
+            if self.replaces_rows && !note.is_finished && self.last_written != Some(at) {
+                return Ok(None);
+            }
             let is_certain = !note.is_finished || own.is_some() && (has_grown && !self.replaces_rows || is_untouched);
             if is_certain || self.skips_copies || self.label.is_some() {
                 self.claimed.insert(at);
@@ -187,13 +264,14 @@ impl FileRecords {
         let is_in_doubt = |&at: &usize| {
             Some(at) == self.latest_at(file) && file.may_be_edit_of(note(at))
                 || self.label.is_none() && file.resembles(note(at))
+                || !self.claimed.contains(&at) && file.has_bytes_of(note(at))
         };
         if let Some(note) = related.iter().copied().rfind(is_in_doubt).map(note) {
             bail!(
                 "nothing was loaded, because it may repeat some of the first {} rows of {}, which were sent before. Those \
-                 rows have been edited or copied since, or are read differently now, as with another --null. To go on, \
-                 restore them, or put just the new rows in a file of their own. To load every row, load the file by itself \
-                 with --again",
+                 rows have been edited or copied since, or are read differently now, as with another --null or folder. To \
+                 go on, restore them, or put just the new rows in a file of their own. To load every row, load the file by \
+                 itself with --again",
                 note.sent.rows,
                 note.title
             );
@@ -203,13 +281,14 @@ impl FileRecords {
 
     /// Begins the record of a new file. Two commands that do so at once for one `source` choose the same name.
     pub(super) fn begin(&mut self, source: &str, width: usize) -> FileRecord {
+        self.last_written = None;
         let mut names = (0_u64..).map(|number| name_from(&format!("{source} {number}")));
         let name = names.find(|name| self.names.insert(name.clone())).expect("the numbers never end");
         FileRecord::new(name, self.label, width, 0)
     }
 
     fn latest_at(&self, file: &FileSurvey) -> Option<usize> {
-        self.by_place.get(&file.place?.0).copied()
+        self.by_place.get(&file.place?.location).copied()
     }
 
     fn own(&self, file: &FileSurvey) -> Option<usize> {
@@ -232,7 +311,17 @@ impl FileSurvey {
 
     /// Whether this may be the file of a `note` that was made at the same place, and not one that has replaced it.
     fn may_be_edit_of(&self, note: &FileNote) -> bool {
-        !note.is_finished || note.sent.known_rows().any(|row| self.traces.contains(&row))
+        let is_same_disk =
+            self.origin.sender == note.origin.sender || self.origin.head.is_some_and(|it| Some(it) == note.origin.head);
+        !note.is_finished && is_same_disk || note.sent.known_rows().any(|row| self.traces.contains(&row))
+    }
+
+    /// Whether this begins with all the bytes that the file of a `note` had, however they are read now. Two partitions of one
+    /// kind may well have equal files.
+    fn has_bytes_of(&self, note: &FileNote) -> bool {
+        let is_other_partition = self.origin.partition_names == note.origin.partition_names
+            && self.origin.partition_values != note.origin.partition_values;
+        !is_other_partition && note.places.iter().any(|place| self.traces.contains(&place.version))
     }
 
     /// Whether this has more in common with the file of a `note` than chance explains. Rows that repeat within that file

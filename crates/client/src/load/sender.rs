@@ -1,18 +1,18 @@
 //! Reads a file once to see what it holds, and once more to send the rows that follow its record.
 
-use std::collections::HashSet;
-
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use deltaflow_model::Field;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::batches::NDJSON;
 use super::inputs::LoadInput;
 use super::queries::BatchQuery;
-use super::records::{FileNote, FileRecord, FileRecords, FileSurvey};
+use super::records::{FileNote, FileOrigin, FileRecord, FileRecords, FileSurvey, HEAD_BYTES};
 use super::rows::{FileReading, FileRows};
 use super::summary::{RowsSummary, ValueHasher};
 use super::tally::LoadTally;
@@ -62,22 +62,48 @@ impl FileSender {
 
     /// The producer of this `name`, at this `sequence`. A role's token may use only names that begin with its own.
     pub(super) fn producer(&self, name: &str, sequence: u64) -> BatchProducer {
-        let token = self.client.token().and_then(|token| token.split_once('~'));
-        let owner = token.filter(|(_, secret)| secret.len() == SECRET_DIGITS).map(|(owner, _)| format!("{owner}/"));
+        let owner = self.owner().map(|owner| format!("{owner}/"));
         BatchProducer::at(self.client.clone(), owner.unwrap_or_default() + name, sequence)
+    }
+
+    fn owner(&self) -> Option<&str> {
+        let (owner, secret) = self.client.token()?.split_once('~')?;
+        (secret.len() == SECRET_DIGITS).then_some(owner)
+    }
+
+    /// The origin of `input`, whose first bytes have the hash `head`.
+    fn origin(&self, input: &LoadInput, head: Option<u64>) -> FileOrigin {
+        let hash = |json: serde_json::Value| xxh3_64(json.to_string().as_bytes());
+        // Every machine sees the same objects.
+        let sender = matches!(input, LoadInput::File(_)).then(|| (sysinfo::System::host_name().ok(), self.owner()));
+        FileOrigin {
+            sender: hash(json!(sender)),
+            head,
+            partition_names: hash(self.query.defaults.keys().cloned().collect()),
+            partition_values: hash(json!(self.query.defaults)),
+        }
     }
 
     /// Reads all of `input`, which checks its checksums, and looks in it for the rows of the `records`. This blocks.
     pub(super) fn survey(&self, input: &LoadInput, records: &FileRecords, widths: &[usize]) -> Result<FileSurvey> {
-        let mut survey = FileSurvey { place: input.place()?, rows: 0, traces: HashSet::new() };
-        if let Some(known) = survey.place.and_then(|place| records.untouched(place)) {
+        let (place, beginnings) = input.place(&records.lengths)?;
+        if let Some(known) = place.and_then(|place| records.untouched(place)) {
             return Ok(known);
         }
+        let origin = self.origin(input, beginnings.get(&HEAD_BYTES).copied());
+        let versions = beginnings.into_values().chain(place.map(|place| place.version)).chain(input.stream_digest());
+        let traces = versions.filter(|&version| records.has_trace(version)).collect();
+        let mut survey = FileSurvey { place, traces, origin, ..FileSurvey::default() };
         let hasher = ValueHasher::new(&self.fields, &self.query);
         let mut summaries = Vec::from_iter(widths.iter().copied().map(RowsSummary::new));
         let bar = progress_bar()?.with_message("checked");
         for rows in self.reading.rows(input)? {
             let rows = rows?;
+            if survey.rows == 0 {
+                // Rows that cannot be decoded are reported when they are sent.
+                survey.first_row =
+                    hasher.hashes(&rows, &[self.fields.len()]).ok().and_then(|it| it[0].first().copied());
+            }
             survey.rows += rows.rows as u64;
             let hashes = if widths.is_empty() { Vec::new() } else { hasher.hashes(&rows, widths)? };
             for (summary, hashes) in summaries.iter_mut().zip(hashes) {
@@ -104,6 +130,7 @@ impl FileSender {
         let mut transfer =
             FileTransfer { sender: self, record, length_rows: survey.rows, recorded, tally, bar: progress_bar()? };
         if transfer.record.sequence == 0 || survey.rows > transfer.recorded.sent.rows {
+            transfer.record.note.origin = survey.origin;
             transfer.send_rest(input).await?;
         }
         transfer.record.note.is_finished = true;

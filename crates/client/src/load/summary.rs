@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
+use deltaflow_codec::canonical::{canonical, has_several_forms};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES, Quota};
-use deltaflow_model::{Code, Error, Field, Op, Table, TableId, ValueRef};
+use deltaflow_model::{Code, Error, Field, Op, Table, TableId, Value, ValueRef};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -100,7 +101,10 @@ impl ValueHasher {
         let mut add = |body: Bytes| {
             let decoded =
                 format.decode_within(Quota::for_input(MAX_BYTES), body, &self.table, Op::Upsert, &self.dialect)?;
-            hashes.iter_mut().zip(widths).for_each(|(hashes, &width)| hashes.extend(hash_rows(&decoded, width)));
+            hashes
+                .iter_mut()
+                .zip(widths)
+                .for_each(|(hashes, &width)| hashes.extend(hash_rows(&decoded, &self.table.fields, width)));
             Ok::<_, Error>(())
         };
         let whole =
@@ -116,11 +120,12 @@ impl ValueHasher {
     }
 }
 
-fn hash_rows(Decoded { rows, malformed }: &Decoded, width: usize) -> impl Iterator<Item = u64> {
+fn hash_rows(Decoded { rows, malformed }: &Decoded, fields: &[Field], width: usize) -> impl Iterator<Item = u64> {
     let mut hashes = vec![width as u64; rows.len()];
-    for (position, column) in (1_u64..).zip(rows.columns().iter().take(width)) {
+    for (position, (column, field)) in (1_u64..).zip(rows.columns().iter().zip(fields).take(width)) {
         for (hash, value) in hashes.iter_mut().zip(column.iter()) {
-            let value = match value {
+            let plain = has_several_forms(field.ty).then(|| canonical(value, field.ty).ok()).flatten();
+            let value = match plain.as_ref().map_or(value, Value::as_ref) {
                 ValueRef::Word(word) => word as u64,
                 ValueRef::Bytes(bytes) => xxh3_64_with_seed(bytes, 0),
                 ValueRef::Null => continue,

@@ -30,6 +30,8 @@ pub struct AvroField {
     pub kind: String,
     /// The labels that Debezium lists for an enum, between commas.
     pub labels: Option<String>,
+    /// The name, the length and the scale that Debezium gives for the column's type in its database.
+    pub source_type: [Option<String>; 3],
     /// Whether it may be null and has no other default.
     pub defaults_to_null: bool,
     aliases: Vec<String>,
@@ -161,6 +163,13 @@ impl AvroSchema {
             "float" => AvroType::Float,
             "double" => AvroType::Double,
             "string" => AvroType::String,
+            "bytes" if holds_text(json, json) => AvroType::String,
+            "array" if branches_of(&json["items"]).iter().any(|item| holds_text(json, item)) => {
+                let as_text = |item: &Value| if holds_text(json, item) { "string".into() } else { item.clone() };
+                let items =
+                    json["items"].as_array().map_or("string".into(), |it| Value::from_iter(it.iter().map(as_text)));
+                AvroType::Array(self.add(&items, namespace)?)
+            }
             "bytes" => AvroType::Bytes(None, bytes_meaning(json)),
             "array" => AvroType::Array(self.add(&json["items"], namespace)?),
             "map" => AvroType::Map(self.add(&json["values"], namespace)?),
@@ -203,8 +212,28 @@ impl AvroSchema {
     }
 }
 
+/// Whether the bytes that Debezium sends for a column of this type in its database are text, as they are if it does not know the type.
+pub fn sends_text_as_bytes(source_type: &str) -> bool {
+    !["BYTEA", "BLOB", "BINARY", "RAW", "IMAGE"].iter().any(|binary| source_type.ends_with(binary))
+}
+
+/// Whether a `value`, which is a `column` or an element of it, is such bytes. They are encoded just as a string is.
+fn holds_text(column: &Value, value: &Value) -> bool {
+    (value == "bytes" || value["type"] == "bytes" && value["connect.name"].is_null() && value["logicalType"].is_null())
+        && source_parameter(column, "type").is_some_and(sends_text_as_bytes)
+}
+
+fn source_parameter<'a>(ty: &'a Value, name: &str) -> Option<&'a str> {
+    ty["connect.parameters"][format!("__debezium.source.column.{name}")].as_str()
+}
+
+fn branches_of(ty: &Value) -> &[Value] {
+    ty.as_array().map_or(std::slice::from_ref(ty), Vec::as_slice)
+}
+
 fn declared_field(field: &Value) -> AvroField {
-    let branches = field["type"].as_array().map_or(std::slice::from_ref(&field["type"]), Vec::as_slice);
+    let branches = branches_of(&field["type"]);
+    let of_source = |name| branches.iter().find_map(|ty| source_parameter(ty, name)).map(Into::into);
     let mut kind = String::new();
     let mut labels = None;
     for ty in branches.iter().filter(|branch| *branch != "null").flat_map(|branch| [branch, &branch["items"]]) {
@@ -217,6 +246,7 @@ fn declared_field(field: &Value) -> AvroField {
         name: field["name"].as_str().unwrap_or_default().into(),
         kind,
         labels: labels.map(Into::into),
+        source_type: ["type", "length", "scale"].map(of_source),
         defaults_to_null: branches.iter().any(|branch| branch == "null") && !has_nullable_default(field),
         aliases: aliases.map(Into::into).collect(),
     }

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Doubt, Edit, Item, KnownColumn, NameEdit, SuspensionCause, View};
+use deltaflow_catalog::{Catalog, Doubt, Edit, Flow, Item, KnownColumn, NameEdit, SinkFormat, SuspensionCause, View};
 use deltaflow_ir::Relation;
 use deltaflow_model::{Code, EnumType, Error, Result, Table, ViewId};
 use deltaflow_scalar::{Expr, Function};
@@ -30,8 +30,33 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
         return Err(invalid(format!("view \"{}\" would depend on itself", view.name)));
     }
     check_replacement(catalog, &view)?;
+    check_expired_windows_stay(catalog, &view)?;
     let refusal = format!("cannot replace \"{}\" because other objects depend on it", view.name);
     with_dependents(catalog, Edit::Replace(Arc::new(view)), dependents, &refusal)
+}
+
+/// Fails if `view` lacks the `EMIT FINAL` by which a sink keeps the expired windows of the view that it replaces. The sink would
+/// delete them, and it has the only copy.
+fn check_expired_windows_stay(catalog: &Catalog, view: &View) -> Result<()> {
+    let loses_windows = |old: &Arc<View>| {
+        old.name == view.name
+            && catalog
+                .tables_read_by(old)
+                .iter()
+                .any(|table| table.retention.is_some() || table.former_limits.iter().any(|it| it.retention.is_some()))
+    };
+    for sink in catalog.connectors().filter(|sink| !view.is_final() && catalog.final_views_of(sink).any(loses_windows))
+    {
+        if !matches!(&sink.flow, Flow::KafkaSink(outflow) if outflow.format == SinkFormat::Changes) {
+            let message = format!(
+                "cannot replace \"{}\" because sink \"{}\" would delete its expired windows",
+                view.name, sink.name
+            );
+            let hint = "Keep EMIT FINAL. Or else drop the sink, and give a new one another table or topic.";
+            return Err(Error::new(Code::DependentObjects, message).with_hint(hint));
+        }
+    }
+    Ok(())
 }
 
 /// The edits that make `change` to the retention of `table`, and that bind again each view whose windows leave by it.

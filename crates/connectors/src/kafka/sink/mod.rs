@@ -18,14 +18,14 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::{Connector, KeptWindows, Outflow, SinkFormat};
 use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, ViewFeed};
 use deltaflow_log::Watermark;
-use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result};
 use itertools::Either;
 
 use self::progress::SinkProgress;
 use self::records::{Encoder, KafkaMark, SinkTransaction};
 use self::topic_producer::TopicProducer;
 use crate::context::ConnectorContext;
-use crate::final_windows::SinkWindows;
+use crate::final_windows::{DepartedWindows, SinkWindows};
 use crate::report::StatusReporter;
 use crate::thread::DedicatedThread;
 
@@ -152,11 +152,15 @@ impl KafkaSink<'_> {
         let encoder = self.encoder.clone();
         let content = self.content(time).await?;
         let sealed = self.watermark.at(time).await?;
-        let departed = match &self.windows {
-            Some(windows) => windows.departed(delivered, time).await?.rows,
-            None => None,
-        };
-        let departed = departed.map(|rows| ChangeSet { rows, errors: Vec::new() });
+        let mut departed = None;
+        if let Some(windows) = &self.windows {
+            let DepartedWindows { first, rows } = windows.departed(delivered, time).await?;
+            departed = rows.map(|rows| ChangeSet { rows, errors: Vec::new() });
+            if windows.is_from_before_restore(delivered) {
+                let contents = departed.iter().chain([&content]).cloned().collect();
+                self.check_takes_nothing_back(windows, first, contents).await?;
+            }
+        }
         let deliver = move |topic_producer: &mut TopicProducer| {
             let mark = KafkaMark::new(time, sealed, records::checksum(encoder.encode(&content)));
             let first_time = CommitTime(time.0 - u64::from(departed.is_some()));
@@ -172,6 +176,27 @@ impl KafkaSink<'_> {
             topic_producer.deliver(SinkTransaction { reset, changes, mark }, &SinkProgress::default())
         };
         Ok((subscription, self.topic_producer.call(deliver).await?))
+    }
+
+    /// Fails if the topic has a row of a window from the start `first` on that these `contents` lack.
+    async fn check_takes_nothing_back(
+        &self,
+        windows: &SinkWindows<'_>,
+        first: EventTime,
+        contents: Vec<ChangeSet>,
+    ) -> Result<()> {
+        let held = replay::sum(self.connector, self.context.replicas.row_store().clone()).await?;
+        let encoder = self.encoder.clone();
+        let view = windows.view.clone();
+        let bound = windows.windows.bound;
+        let takes_back = move |_: &mut TopicProducer| {
+            let is_kept = |row: &[u8]| {
+                bound.and_then(|it| records::window_start_in(row, &view, it)).is_none_or(|start| start >= first)
+            };
+            let mut changes = held.difference(contents.iter().flat_map(|rows| encoder.encode(rows)));
+            Ok(changes.any(|(subject, copies)| copies < 0 && subject.row().is_some_and(is_kept)))
+        };
+        if self.topic_producer.call(takes_back).await? { Err(windows.disagreement()) } else { Ok(()) }
     }
 
     /// Delivers the changes after `mark` until an error occurs. It leaves out those that `progress` says the topic

@@ -9,12 +9,14 @@
 //! Rows are compared and summed as the very text that was sent, so nothing has to be parsed back into a value.
 
 use std::borrow::Borrow;
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use deltaflow_catalog::View;
+use deltaflow_catalog::{View, WindowBound};
 use deltaflow_cluster::{ChangeSet, RowSorter, RowStore};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Layout, Result, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, EventTime, Layout, Result, Value, ValueRef};
+use deltaflow_scalar::text;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -130,6 +132,17 @@ pub(super) fn key_columns(view: &View, names: &[String]) -> Result<Vec<usize>> {
     names.iter().map(position).collect()
 }
 
+/// The start of the window of a row that has been sent as this `json`, if it has the column of `view` that is its `bound`.
+pub(super) fn window_start_in(json: &[u8], view: &View, bound: WindowBound) -> Option<EventTime> {
+    let field = &view.fields[bound.column];
+    let members: HashMap<String, &RawValue> = serde_json::from_slice(json).ok()?;
+    let written: String = serde_json::from_str(members.get(&field.name)?.get()).ok()?;
+    match text::parse(&written, field.ty, &mut Vec::new()) {
+        Ok(ValueRef::Word(time)) => Some(EventTime(time).saturating_sub(bound.offset)),
+        _ => None,
+    }
+}
+
 /// The checksum of some changes. It is additive: the checksum of two sets of changes is the wrapping sum of theirs.
 pub(super) fn checksum(changes: impl Iterator<Item = impl Borrow<Change>>) -> u64 {
     changes.fold(0, |sum, change| sum.wrapping_add(change.borrow().0.weighted_hash(change.borrow().1)))
@@ -140,6 +153,11 @@ impl RecordSubject {
     /// was inserted.
     pub(super) fn partition(&self, partitions: usize) -> usize {
         (xxh3_64(self.key.as_ref().unwrap_or(&self.member)) % partitions as u64) as usize
+    }
+
+    /// The JSON of the row, unless this is an error.
+    pub(super) fn row(&self) -> Option<&[u8]> {
+        self.member.strip_prefix(b"\"row\":")
     }
 
     pub(super) fn value(&self, time: CommitTime, diff: Diff) -> Vec<u8> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::Inflow;
-use deltaflow_codec::avro::{AvroField, AvroSchema};
+use deltaflow_codec::avro::{AvroField, AvroSchema, sends_text_as_bytes};
 use deltaflow_codec::decode::{DeclaredMember, EventEvidence, Notation, NotationAmbiguity, Notations};
 use deltaflow_model::{Code, Error, Op, Result};
 use serde::Deserialize;
@@ -271,12 +271,26 @@ pub(super) fn begins_snapshot(value: &[u8]) -> bool {
 pub(super) fn avro_columns(schema: &AvroSchema) -> Arc<[EventColumn]> {
     let column = |field: &AvroField| EventColumn {
         name: field.name.clone(),
-        types: [Some(hash([&*field.kind]) as u32), None],
+        types: [Some(hash([&*field.kind]) as u32), source_type_hash(field.source_type.each_ref())],
         labels: label_hashes(field.labels.as_deref()),
         is_key: false,
         fills_rows: !field.defaults_to_null,
     };
     schema.fields_in("after").map(column).collect()
+}
+
+/// A hash of the type and the scale in the database, for the types that share a schema. A snapshot and the stream describe some
+/// others differently, such as a `serial`.
+fn source_type_hash([name, length, scale]: [&Option<String>; 3]) -> Option<u32> {
+    let described = match name.as_deref()? {
+        "TEXT" | "VARCHAR" => ["TEXT", ""],
+        // These are the lengths of a `numeric` that has no precision.
+        "NUMERIC" if matches!(length.as_deref(), None | Some("0" | "131089")) => ["NUMERIC", ""],
+        name @ ("NUMERIC" | "TIMESTAMP" | "TIMESTAMPTZ") => [name, scale.as_deref()?],
+        name @ ("BPCHAR" | "MONEY" | "JSON" | "JSONB") => [name, ""],
+        _ => return None,
+    };
+    Some(hash(described) as u32)
 }
 
 fn label_hashes(labels: Option<&str>) -> Vec<u32> {
@@ -330,36 +344,21 @@ impl Schema {
         let parameters = value.parameters.as_ref();
         let scale = parameters.and_then(|it| it.scale.as_deref());
         let kind = hash([&*self.kind, &value.kind, value.name.as_deref().unwrap_or(""), scale.unwrap_or("")]);
+        let in_database = self.parameters.as_ref().map(|it| [&it.source_type, &it.source_length, &it.source_scale]);
         EventColumn {
             name: self.field.clone(),
-            types: [Some(kind), self.source_type().map(hash)].map(|it| it.map(|hash| hash as u32)),
+            types: [Some(kind as u32), in_database.and_then(source_type_hash)],
             labels: label_hashes(parameters.and_then(|it| it.allowed.as_deref())),
             is_key: false,
             fills_rows: !self.optional || self.default.is_some(),
         }
     }
 
-    /// The type and the scale in the database, for the types that share a schema. A snapshot and the stream describe some
-    /// others differently, such as a `serial`.
-    fn source_type(&self) -> Option<[&str; 2]> {
-        let DebeziumParameters { source_type, source_length, source_scale, .. } = self.parameters.as_ref()?;
-        Some(match source_type.as_deref()? {
-            "TEXT" | "VARCHAR" => ["TEXT", ""],
-            // These are the lengths of a `numeric` that has no precision.
-            "NUMERIC" if matches!(source_length.as_deref(), None | Some("0" | "131089")) => ["NUMERIC", ""],
-            name @ ("NUMERIC" | "TIMESTAMP" | "TIMESTAMPTZ") => [name, source_scale.as_deref()?],
-            name @ ("BPCHAR" | "MONEY" | "JSON" | "JSONB") => [name, ""],
-            _ => return None,
-        })
-    }
-
     fn member(&self) -> DeclaredMember {
         let value = self.items.as_deref().unwrap_or(self);
         let connect_type = value.name.as_deref().and_then(|name| name.strip_prefix("org.apache.kafka.connect.data."));
-        // Debezium sends the text of a type that it does not know as bytes.
         let source_type = self.parameters.as_ref().and_then(|it| it.source_type.as_ref());
-        let is_foreign = source_type
-            .is_some_and(|ty| !["BYTEA", "BLOB", "BINARY", "RAW", "IMAGE"].iter().any(|it| ty.ends_with(it)));
+        let is_foreign = source_type.is_some_and(|ty| sends_text_as_bytes(ty));
         DeclaredMember {
             name: self.field.clone(),
             notation: match value.notation() {

@@ -18,6 +18,7 @@ mod past;
 mod reader;
 mod replace;
 mod shared_keys;
+mod stragglers;
 mod unreadable;
 mod versions;
 
@@ -26,6 +27,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use deltaflow_catalog::{Catalog, Connector, Envelope, Flow, Inflow};
 use deltaflow_log::{Divert, Write};
@@ -39,6 +41,7 @@ use self::offsets::Offsets;
 use self::past::TopicPast;
 use self::reader::TopicReader;
 use self::shared_keys::{SeenCreates, shared_key};
+use self::stragglers::StragglerWatch;
 use crate::context::{ConnectorContext, required_table};
 use crate::kafka::registry::{AvroTranscoder, RegistryClient};
 use crate::offsets::{SourceCommitter, recorded_identity};
@@ -113,24 +116,31 @@ pub(crate) async fn run(
     let room = Semaphore::new(max_bytes);
     let room_for = |batch: &SourceBatch| batch.bytes().min(max_bytes);
     let reading = async {
+        let mut stragglers = StragglerWatch::new(&tables.rows, Instant::now());
         loop {
             // The log's time is right even if this machine's clock is not.
             let positions = context.writer.positions();
             let batch = reader.call(move |reader| reader.next_batch(|| positions.borrow().time)).await?;
+            let is_settled = stragglers.is_over_after(&batch, Instant::now());
             room.acquire_many(room_for(&batch) as u32).await.expect("it is never closed").forget();
-            _ = hand_over.send(batch).await;
+            _ = hand_over.send((batch, is_settled)).await;
         }
     };
     let committing = async {
+        let mut is_settled = false;
         loop {
-            if let Some(offsets) = committed.as_mut().filter(|offsets| offsets.history.has_ended_snapshot()) {
+            if let Some(offsets) =
+                committed.as_mut().filter(|offsets| is_settled && offsets.history.has_ended_snapshot())
+            {
                 replace::delete_unwritten(context, source, inflow, &tables, &mut committer, offsets, &mut memory)
                     .await?;
                 offsets.history.replacement = None;
                 committer.commit_rows(offsets.encode(), Vec::new()).await?;
             }
-            let mut batches = Vec::new();
-            read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
+            let mut received = Vec::new();
+            read.recv_many(&mut received, MAX_BATCHES_PER_COMMIT).await;
+            is_settled = received.last().is_some_and(|&(_, is_settled)| is_settled);
+            let mut batches = Vec::from_iter(received.into_iter().map(|(batch, _)| batch));
             room.add_permits(batches.iter().map(room_for).sum());
             let last = &batches[batches.len() - 1];
             let history = match &committed {
@@ -221,6 +231,7 @@ pub(crate) async fn run(
                     // The rows that a snapshot lacks go before the changes that follow it, unless this commit may add some.
                     if let Some(committed) = &committed
                         && offsets.history.has_ended_snapshot()
+                        && is_settled
                         && !findings.precedes_snapshot
                     {
                         replace::delete_unwritten(

@@ -54,6 +54,9 @@ impl PostgresSource<'_> {
                     check_columns_remain(known, definition)?;
                 }
                 let table = draft.stage(known, definition)?;
+                if let Some(known) = known.filter(|_| !is_requested) {
+                    check_no_column_is_usurped(known, definition, &table.targets)?;
+                }
                 if table.name == inflow.refused || tables.iter().any(|other| other.name == table.name) {
                     return Err(unfit(definition, &table.name, "this source needs that name for another table"));
                 }
@@ -149,6 +152,7 @@ impl PostgresSource<'_> {
             for (known, PublishedTable { definition, .. }) in state.tables.iter_mut().zip(published) {
                 let old = required_table(&head.catalog, &known.name)?;
                 let (new, targets) = with_new_columns(&head.catalog, &old, Some(known), definition)?;
+                check_no_column_is_usurped(known, definition, &targets)?;
                 if !targets.starts_with(&known.targets) {
                     return Err(Error::new(Code::Unavailable, format!("table \"{}\" has been altered", known.name)));
                 }
@@ -405,6 +409,27 @@ fn check_columns_remain(known: &ReplicatedTable, upstream: &UpstreamTable) -> Re
         column.name
     );
     Err(unfit(upstream, &known.name, &why))
+}
+
+/// Fails if by these `targets` a new column would fill one that another has filled so far, because its name fits better.
+fn check_no_column_is_usurped(
+    known: &ReplicatedTable,
+    upstream: &UpstreamTable,
+    targets: &[Option<usize>],
+) -> Result<()> {
+    let old = &known.upstream.columns;
+    for (new, target) in
+        upstream.columns.iter().zip(targets).filter(|(new, _)| old.iter().all(|it| it.name != new.name))
+    {
+        if let Some(at) = known.targets.iter().position(|filled| filled.is_some() && filled == target) {
+            let why = format!(
+                "the new column \"{}\" would take the place of \"{}\" here. To let it, run ALTER SOURCE ... RESNAPSHOT",
+                new.name, old[at].name
+            );
+            return Err(unfit(upstream, &known.name, &why));
+        }
+    }
+    Ok(())
 }
 
 /// The column of `upstream` that has the name and the type of `old`.

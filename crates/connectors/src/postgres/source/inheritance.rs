@@ -50,9 +50,17 @@ pub(super) fn define_unions(draft: &mut CatalogDraft, tables: &[ReplicatedTable]
     for parent in tables {
         let Some(name) = &parent.union else { continue };
         let replicated = parent.upstream.columns.iter().zip(&parent.targets).filter(|(_, target)| target.is_some());
-        let columns = replicated.map(|(column, _)| identifier(&column.name)).join(", ");
+        // A column here may spell its name in another way.
+        let name_in = |table: &ReplicatedTable, name: &str| {
+            let target = table.upstream.columns.iter().position(|it| it.name == name).and_then(|at| table.targets[at]);
+            let field = target.and_then(|at| draft.catalog.get(&table.name)?.fields().get(at));
+            identifier(field.map_or(name, |field| &field.name))
+        };
         let descendants = tables.iter().filter(|table| parent.upstream.descendants.contains(&table.upstream.oid));
-        let select = |table: &ReplicatedTable| format!("SELECT {columns} FROM {}", qualified(&table.name));
+        let select = |table: &ReplicatedTable| {
+            let columns = replicated.clone().map(|(column, _)| name_in(table, &column.name)).join(", ");
+            format!("SELECT {columns} FROM {}", qualified(&table.name))
+        };
         let query = [parent].into_iter().chain(descendants).map(select).join(" UNION ALL ");
         if draft.catalog.get(name).and_then(Item::as_view).is_none_or(|view| view.sql != query) {
             draft.run(&format!("CREATE OR REPLACE VIEW {} AS {query}", qualified(name))).map_err(|error| {

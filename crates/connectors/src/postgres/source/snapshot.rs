@@ -158,17 +158,11 @@ async fn lock_tables(connection: &mut PostgresConnection, published: &[Published
 }
 
 /// The query for a table's published rows. The children of a table are published separately, unless it is partitioned.
-/// A partition that is attached during the snapshot is left out, since no lock prevents that and its rows are older.
-fn selection(PublishedTable { definition: table, partitions, .. }: &PublishedTable) -> String {
+fn selection(PublishedTable { definition: table, .. }: &PublishedTable) -> String {
     let columns = table.columns.iter().map(|column| identifier(&column.name)).join(", ");
     let only = if table.file.is_some() { "ONLY" } else { "" };
     let filter = table.filter.as_deref().unwrap_or("true");
-    let parts = partitions.iter().map(|(oid, _)| oid).chain([&table.oid]).join(",");
-    format!(
-        "SELECT {columns} FROM {only} {}.{} WHERE ({filter}) AND tableoid = ANY ('{{{parts}}}')",
-        identifier(&table.schema),
-        identifier(&table.name)
-    )
+    format!("SELECT {columns} FROM {only} {}.{} WHERE ({filter})", identifier(&table.schema), identifier(&table.name))
 }
 
 /// Reads a table, and hands its rows over in groups of about `commit_bytes`.
@@ -180,7 +174,13 @@ async fn copy_table(
     commit_bytes: usize,
     hand_over: &mpsc::Sender<(Arc<TargetTable>, Vec<Tuple>)>,
 ) -> Result<()> {
-    let rows = selection(table);
+    // No lock keeps a partition from being attached during the snapshot, and its rows are older. They are left out by their
+    // `tableoid`. A user with rights on single columns may not read that, and must then begin again.
+    let oid = table.definition.oid;
+    let known = format!("ANY ('{{{}}}'::oid[])", table.partitions.iter().map(|it| it.0).chain([oid]).join(","));
+    let right = format!("SELECT 1 WHERE has_column_privilege({oid}::oid, 'tableoid', 'SELECT')");
+    let may_filter = connection.query_value(&right).await?.is_some();
+    let rows = if may_filter { format!("{} AND tableoid = {known}", selection(table)) } else { selection(table) };
     connection.begin_copy(&format!("COPY ({rows}) TO STDOUT (ENCODING {})", literal(&encoding.name))).await?;
     let mut tuples = Vec::new();
     let mut bytes = 0;
@@ -197,7 +197,13 @@ async fn copy_table(
     if !tuples.is_empty() {
         _ = hand_over.send((target, tuples)).await;
     }
-    connection.reply().await.map(drop)
+    connection.reply().await?;
+    let attached =
+        format!("SELECT 1 FROM pg_partition_tree({oid}::oid) WHERE isleaf AND NOT relid::oid = {known} LIMIT 1");
+    if !may_filter && connection.query_value(&attached).await?.is_some() {
+        return Err(Error::new(Code::Unavailable, "a partition was attached during the snapshot"));
+    }
+    Ok(())
 }
 
 /// Splits a line of `COPY`'s text format into its values. In a line that was truncated, the last value and all that

@@ -69,7 +69,7 @@ impl KeyedChange {
 
 impl ViewScope {
     /// Whether the view decides what becomes of the row that has this `key` and `window`. A row with no window is of a
-    /// view that had no `EMIT FINAL`.
+    /// view that had other columns.
     pub(super) fn covers(&self, key: &[u8], window: Option<WindowId>) -> bool {
         let is_covered =
             |window: WindowId| window.start >= Some(self.first) || self.window_hashes.contains(&window.hash);

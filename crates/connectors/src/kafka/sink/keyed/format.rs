@@ -10,6 +10,7 @@ use std::sync::Arc;
 use deltaflow_catalog::{KeptWindows, Outflow, SinkFormat, View, WindowBound};
 use deltaflow_cluster::RowSet;
 use deltaflow_codec::avro::{AvroRowWriter, AvroSchema};
+use deltaflow_codec::canonical::{canonical, has_several_forms, without_trailing_zeros};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Chunk, Diff, EventTime, Field, Result, Type, Value, ValueRef};
 use deltaflow_scalar::{array, text};
@@ -17,10 +18,9 @@ use serde_json::json;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
-use super::canonical::{canonical, has_several_forms, without_trailing_zeros};
 use super::difference::{KeyedChange, WindowId};
 use crate::kafka::registry::{RegistryClient, frame};
-use crate::kafka::sink::records::key_columns;
+use crate::kafka::sink::records::{key_columns, window_start_in};
 
 /// The most that an error shows of a key.
 const MAX_DESCRIBED_KEY_BYTES: usize = 200;
@@ -42,6 +42,7 @@ struct AvroFrames {
     key: Vec<u8>,
     value: Vec<u8>,
     key_schema: AvroSchema,
+    row_schema: AvroSchema,
 }
 
 /// A row of the view, as it is written.
@@ -70,6 +71,7 @@ impl KeyedEncoder {
             let writer = AvroRowWriter { fields: &view.fields };
             let key_schema = writer.schema("deltaflow.Key", key.iter().copied());
             let mut value_schema = writer.schema("deltaflow.Value", 0..view.fields.len());
+            let row_schema = AvroSchema::parse(&[value_schema.to_string()])?;
             if outflow.format == SinkFormat::Debezium {
                 let origin = json!([{"name": "table", "type": "string"}, {"name": "ts_ms", "type": "long"}]);
                 value_schema = json!({"type": "record", "name": "deltaflow.Envelope", "fields": [
@@ -84,6 +86,7 @@ impl KeyedEncoder {
                 key: frame(registry.register(&format!("{topic}-key"), &key_schema).await?),
                 value: frame(registry.register(&format!("{topic}-value"), &value_schema).await?),
                 key_schema: AvroSchema::parse(&[key_schema.to_string()])?,
+                row_schema,
             });
         }
         // Equal values that are written differently, such as 1.0 and 1.00, must make one key.
@@ -227,12 +230,32 @@ impl KeyedEncoder {
         serde_json::from_slice(&json).ok()
     }
 
-    /// The column's name counts too, since the view that replaces this one may select the other bound of its windows.
+    /// The final window that the `key` and the `row` of a record name, for one whose headers do not. Release 0.2.0 wrote such
+    /// records, and so does a view without `EMIT FINAL`.
+    pub(super) fn window_named_by(&self, key: &[u8], row: &[u8]) -> Option<WindowId> {
+        let bound = self.windows.as_ref()?.bound?;
+        let start_in = |record: &[u8], avro: Option<(&Vec<u8>, &AvroSchema)>| match avro {
+            Some((frame, schema)) => {
+                window_start_in(&schema.to_json(record.strip_prefix(&frame[..])?, usize::MAX).ok()?, &self.view, bound)
+            }
+            None => window_start_in(record, &self.view, bound),
+        };
+        let row = row.strip_prefix(&[u8::MAX]).unwrap_or(row);
+        let start = start_in(key, self.avro.as_ref().map(|it| (&it.key, &it.key_schema)))
+            .or_else(|| start_in(row, self.avro.as_ref().map(|it| (&it.value, &it.row_schema))))?;
+        Some(self.window_id(bound, start.saturating_add(bound.offset).0))
+    }
+
     fn window_of(&self, rows: &Chunk, row: usize) -> Option<WindowId> {
-        let WindowBound { column, offset } = self.windows.as_ref()?.bound?;
-        let ValueRef::Word(bound) = rows.column(column).get(row) else { return None };
+        let bound = self.windows.as_ref()?.bound?;
+        let ValueRef::Word(value) = rows.column(bound.column).get(row) else { return None };
+        Some(self.window_id(bound, value))
+    }
+
+    /// The column's name counts too, since the view that replaces this one may select the other bound of its windows.
+    fn window_id(&self, WindowBound { column, offset }: WindowBound, bound: i64) -> WindowId {
         let hash = xxh3_64_with_seed(self.view.fields[column].name.as_bytes(), bound as u64);
-        Some(WindowId { hash, start: Some(EventTime(bound).saturating_sub(offset)) })
+        WindowId { hash, start: Some(EventTime(bound).saturating_sub(offset)) }
     }
 
     fn encode_key(&self, rows: &Chunk, row: usize) -> Result<Vec<u8>> {

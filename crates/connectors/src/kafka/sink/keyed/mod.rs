@@ -11,7 +11,6 @@
 //! The topic of a view with `EMIT FINAL` also keeps the windows that expire. They leave the checksums without a record, and
 //! are never compared again. See `journal/bugs/bug-sink-deletes-final-windows.md`.
 
-mod canonical;
 mod difference;
 mod format;
 mod topic;
@@ -194,7 +193,8 @@ impl KeyedSink<'_> {
         };
         let time = subscription.position();
         let sink = self.connector.clone();
-        let restored = self.windows.as_ref().filter(|it| it.is_from_before_restore(self.reporter.read().delivered));
+        let delivered = self.delivered().await?;
+        let restored = self.windows.as_ref().filter(|it| it.is_from_before_restore(delivered));
         let disagreement = restored.map(SinkWindows::disagreement);
         let deliver = move |(topic, view): &mut (KeyedTopic, KeyedView)| {
             topic.check_no_row_has_expired(&sink, &held)?;
@@ -226,9 +226,7 @@ impl KeyedSink<'_> {
         content: &RowSet,
     ) -> Result<Option<(Option<RowSet>, (ViewScope, WindowCoverage))>> {
         let Some(windows) = &self.windows else { return Ok(None) };
-        let written = self.state.call(|(topic, _)| Ok(topic.last_time())).await?;
-        let delivered = self.reporter.read().delivered.map(|delivered| delivered.max(written));
-        let DepartedWindows { first, rows } = windows.departed(delivered, time).await?;
+        let DepartedWindows { first, rows } = windows.departed(self.delivered().await?, time).await?;
         let contents = Vec::from_iter(rows.iter().chain([content]).cloned());
         let coverage = windows.scope(first, time, contents.clone()).await?.coverage;
         let first = coverage.first;
@@ -242,6 +240,12 @@ impl KeyedSink<'_> {
             sorter.finish()
         };
         Ok(Some((offload(move || rows.map(sort)).await?, (scope, coverage))))
+    }
+
+    /// The latest time that this sink is known to have delivered, unless it is new.
+    async fn delivered(&self) -> Result<Option<CommitTime>> {
+        let written = self.state.call(|(topic, _)| Ok(topic.last_time())).await?;
+        Ok(self.reporter.read().delivered.map(|delivered| delivered.max(written)))
     }
 
     /// Subscribes from a time that is later than every record of the topic, and returns the view's rows at that time.

@@ -204,7 +204,8 @@ pub(super) async fn read_rows(
         let row = headers.place.and_then(|place| encoder.row_in(value, place));
         *has_former_key |= record.payload().is_none() && encoder.writes_key_otherwise(key);
         first_times.entry(record.partition() as usize).or_insert(headers.time);
-        rows.set(key.into(), row.filter(|_| scope.as_ref().is_none_or(|scope| scope.covers(key, headers.window))))
+        let window = |row: &[u8]| headers.window.or_else(|| encoder.window_named_by(key, row));
+        rows.set(key.into(), row.filter(|row| scope.as_ref().is_none_or(|scope| scope.covers(key, window(row)))))
     };
     let rows = KeyedRows::new(max_bytes);
     let empty = TopicContent { rows, has_former_key: false, first_times: BTreeMap::new(), encoder, scope };

@@ -1,17 +1,17 @@
-//! Chooses one form for values that are equal in SQL but are written differently. Kafka compares keys as bytes, so two
-//! forms of a key would lie in different partitions, and a consumer could read the tombstone of one after the row of the
-//! other.
+//! Chooses one form for values that are equal in SQL but are written differently, for those who compare them as bytes: Kafka
+//! does so with keys, and `deltaflow load` with the rows of files.
 
 use deltaflow_model::{Result, Type, Value, ValueRef};
 use deltaflow_scalar::{Interval, array, text};
 
-pub(super) fn has_several_forms(ty: Type) -> bool {
+/// Whether two values of this type can be equal and yet be written differently.
+pub fn has_several_forms(ty: Type) -> bool {
     matches!(ty.element().unwrap_or(ty), Type::Numeric(None) | Type::Interval | Type::Jsonb | Type::Char(None))
 }
 
 /// Returns the one form of all the values that equal `value`: a number has no trailing zeros, a `bpchar` has no trailing
 /// spaces, and an interval is whole days and a remainder.
-pub(super) fn canonical(value: ValueRef<'_>, ty: Type) -> Result<Value> {
+pub fn canonical(value: ValueRef<'_>, ty: Type) -> Result<Value> {
     let bytes = match value {
         ValueRef::Bytes(bytes) if has_several_forms(ty) => bytes,
         _ => return Ok(value.to_value()),
@@ -47,7 +47,7 @@ fn json_without_trailing_zeros(mut json: &str) -> String {
 }
 
 /// Turns `1.50` into `1.5`, and `1.00` into `1`.
-pub(super) fn without_trailing_zeros(number: &str) -> &str {
+pub fn without_trailing_zeros(number: &str) -> &str {
     let has_decimals = number.contains('.') && !number.contains('e');
     if has_decimals { number.trim_end_matches('0').trim_end_matches('.') } else { number }
 }
