@@ -34,6 +34,8 @@ class LiveQuery:
         self.complete: int | None = None
         #: How often the whole answer has been fetched: once, and again after each outage that was too long to resume.
         self.openings = 0
+        #: Whether a source of the rows is failing or paused, so that the answer may be of any age.
+        self.is_stale = False
         self._client = client
         options = {"query": query, "parameters": to_json(list(parameters)), "positions": "true"}
         self._path = "/v1/subscribe?" + urlencode(options)
@@ -63,7 +65,7 @@ class LiveQuery:
     @property
     def staleness_s(self) -> float:
         """How old the answer may be, by this machine's clock. While all is well it stays under about 1.5 s."""
-        return math.inf if self.complete is None else max(0.0, time.time() - self.complete / 1000)
+        return math.inf if self.complete is None or self.is_stale else max(0.0, time.time() - self.complete / 1000)
 
     def close(self) -> None:
         """Ends the subscription."""
@@ -139,7 +141,7 @@ class LiveQuery:
                     elif "view" in line:
                         changes.append(line)
                     else:
-                        self._apply(columns, changes, line["complete"], is_opening=after is None)
+                        self._apply(columns, changes, line, is_opening=after is None)
                         after = line["position"]
                         changes = []
                         socket.settimeout(SILENCE_S)
@@ -147,7 +149,8 @@ class LiveQuery:
         finally:
             connection.close()
 
-    def _apply(self, columns: list[str], lines: list[dict[str, Any]], complete: int, is_opening: bool) -> None:
+    def _apply(self, columns: list[str], lines: list[dict[str, Any]], mark: dict[str, Any], is_opening: bool) -> None:
+        complete = mark["complete"]
         with self._progress:
             if is_opening:
                 self.openings += 1
@@ -161,6 +164,7 @@ class LiveQuery:
                 self._changed_at = complete
             self._columns = columns
             self.complete = complete
+            self.is_stale = mark.get("stale", False)
             self._progress.notify_all()
 
 

@@ -35,6 +35,8 @@ export class Copy {
 export class LiveQuery<T = Record<string, unknown>> {
   /** The commit time as of which the answer is right, or undefined until the first answer has come. */
   complete?: number;
+  /** Whether a source of the rows is failing or paused, so that the answer may be of any age. */
+  isStale = false;
   /** Resolves after `close()`, and rejects with an error that resuming cannot mend, such as a revoked token. */
   readonly ended: Promise<void>;
   /** When `complete` last advanced, by a clock that no server can set. */
@@ -49,12 +51,13 @@ export class LiveQuery<T = Record<string, unknown>> {
     target: Exclude<Target, { views: string[] }>,
     onChange?: (query: LiveQuery<T>) => void,
   ) {
-    this.ended = follow(client, target, this.stop.signal, ({ complete, isOpening, changes, columns }) => {
+    this.ended = follow(client, target, this.stop.signal, ({ complete, stale, isOpening, changes, columns }) => {
       if (isOpening) this.copy = new Copy();
       changes.forEach((change) => this.copy.apply(change));
       this.columns = columns;
       if (complete > (this.complete ?? 0)) this.advancedAt = performance.now();
       this.complete = complete;
+      this.isStale = stale ?? false;
       if (changes.length) onChange?.(this);
     });
   }
@@ -72,7 +75,7 @@ export class LiveQuery<T = Record<string, unknown>> {
 
   /** How old the answer may be. While all is well it stays under about 1,500 ms, and it grows while nothing is heard. */
   get stalenessMs() {
-    if (this.complete === undefined) return Infinity;
+    if (this.complete === undefined || this.isStale) return Infinity;
     return Math.max(this.client.now() - this.complete, performance.now() - this.advancedAt);
   }
 

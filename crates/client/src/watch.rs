@@ -16,6 +16,7 @@ use crate::{ApiClient, ConnectOptions, ViewSubscription, now_ms};
 
 const FRAME: Duration = Duration::from_millis(250);
 const STALE_MS: u64 = 1000;
+const SOURCE_WARNING: &str = "the rows may be out of date; see SHOW SOURCES";
 
 /// The arguments of `deltaflow watch`.
 #[derive(Clone, Debug, clap::Args)]
@@ -33,6 +34,8 @@ struct WatchedTable {
     complete: u64,
     /// When that became known. No wrong clock can make the rows seem younger than this.
     confirmed_at: Instant,
+    /// Whether one of the view's sources is failing or paused.
+    is_stale: bool,
 }
 
 /// Shows the view until interrupted. A terminal is redrawn in place, and a pipe gets the whole table after each change.
@@ -49,7 +52,9 @@ pub async fn run(WatchOptions { view, target }: WatchOptions) -> Result<()> {
 /// Keeps `shown` up to date, until the subscription ends.
 async fn follow(client: &ApiClient, view: &str, shown: watch::Sender<Option<WatchedTable>>) -> Result<()> {
     let mut subscription = ViewSubscription::new(client.clone(), view).starting_again();
-    let mut complete = subscription.next().await?.complete;
+    let opening = subscription.next().await?;
+    let mut complete = opening.complete;
+    let mut is_stale = opening.is_stale;
     let mut confirmed_at = Instant::now();
     let mut table = None;
     loop {
@@ -60,13 +65,14 @@ async fn follow(client: &ApiClient, view: &str, shown: watch::Sender<Option<Watc
         // An error is shown instead of the rows, and the view is read again, since it may recover without a change.
         table = lines.as_ref().ok().cloned();
         let lines = lines.unwrap_or_else(|error| format!("{error:#}").lines().map(|line| text_cell(line).0).collect());
-        shown.send_replace(Some(WatchedTable { lines, complete, confirmed_at }));
+        shown.send_replace(Some(WatchedTable { lines, complete, confirmed_at, is_stale }));
 
         let next_frame = Instant::now() + FRAME;
         while let Ok(progress) = timeout_at(next_frame, subscription.next()).await {
             let progress = progress?;
             table.take_if(|_| progress.complete != complete);
             complete = progress.complete;
+            is_stale = progress.is_stale;
             confirmed_at = Instant::now();
         }
     }
@@ -75,6 +81,7 @@ async fn follow(client: &ApiClient, view: &str, shown: watch::Sender<Option<Watc
 async fn draw(view: &str, mut to_show: watch::Receiver<Option<WatchedTable>>) -> Result<()> {
     let terminal = Term::buffered_stdout();
     let mut drawn = Vec::new();
+    let mut was_stale = false;
     loop {
         timeout(FRAME, to_show.changed()).await.ok();
         let Some(table) = &*to_show.borrow_and_update() else { continue };
@@ -90,10 +97,16 @@ async fn draw(view: &str, mut to_show: watch::Receiver<Option<WatchedTable>>) ->
             terminal.write_line(&format!("{}\n", drawn.join("\n")))?;
         }
         terminal.flush()?;
+        if !std::mem::replace(&mut was_stale, table.is_stale) && table.is_stale && !terminal.is_term() {
+            eprintln!("warning: {SOURCE_WARNING}");
+        }
     }
 }
 
 fn heading(view: &str, table: &WatchedTable) -> String {
+    if table.is_stale {
+        return format!("{}  {}, {SOURCE_WARNING}", style(view).bold(), style("STALE").red().bold());
+    }
     let age_ms = now_ms().saturating_sub(table.complete).max(table.confirmed_at.elapsed().as_millis() as u64);
     let state = if age_ms > STALE_MS { style("STALE").red().bold() } else { style("live").green() };
     format!("{}  {state}, {age_ms} ms old", style(view).bold())

@@ -85,6 +85,11 @@ pub fn stale_among<'a>(
     names.into_iter().filter_map(|name| Some((name, trouble_behind(name)?))).collect()
 }
 
+/// Whether the view with this `name` is [stale](stale_among).
+pub(crate) fn is_stale(position: &Position, name: &String) -> bool {
+    !stale_among(position, [name]).is_empty()
+}
+
 fn trouble_of(source: &Connector, position: &Position) -> Option<&'static str> {
     let report = ConnectorStatus::of(source, position).report;
     let has_refused = report.refused_rows > Some(0);

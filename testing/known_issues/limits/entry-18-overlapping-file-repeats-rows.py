@@ -1,6 +1,6 @@
 """`load` repeats rows if a new file shares only a small part of an older one (K18).
 
-Steps: Tuesday's export begins with the last ten of Monday's thousand rows.
+Steps: Tuesday's export begins with ten from the middle of Monday's thousand rows.
 Expected: the second file is refused, or each row is there once.
 """
 
@@ -20,6 +20,6 @@ def load(name, ids):
 
 
 assert load("monday.csv", range(1000)) == 0
-code = load("tuesday.csv", range(990, 2000))
+code = load("tuesday.csv", [*range(500, 510), *range(1000, 2000)])
 [[repeats]] = must(A, "SELECT (count(*) - count(DISTINCT id))::int FROM scans")["rows"]
 verdict(repeats > 0, f"the second load ended with {code}, and {repeats} rows are there twice")

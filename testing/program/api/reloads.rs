@@ -103,6 +103,74 @@ async fn a_rotated_file_is_not_loaded_again_and_its_successor_is() {
     landing.put("day=1/log.csv", "n\n3\n");
     landing.refuses(&["."], "add --skip-copies").await;
     assert_eq!(landing.rows().await, json!([[1, 1], [2, 1], [3, 1]]));
+
+    println!("the successor grows after the older file has been noted in its new place");
+    landing.refuses(&[".", "--skip-copies"], "loaded before").await;
+    landing.put("day=1/log.csv", "n\n3\n4\n");
+    landing.load(&["."]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([[1, 1], [2, 1], [3, 1], [4, 1]]));
+}
+
+#[tokio::test]
+async fn a_file_is_known_although_every_row_of_it_is_read_differently() {
+    let landing = Landing::new("n int, note text, kg numeric, region text").await;
+    landing.put("a.csv", "n,note\n1,NA\n2,NA\n");
+    landing.load(&["a.csv"]).await.unwrap();
+    landing.put("region=north/a.csv", "n,note\n1,NA\n2,NA\n");
+    landing.refuses(&["region=north"], "may repeat").await;
+    landing.put("a.csv", "n,note\n1,NA\n2,NA\n3,NA\n");
+    landing.refuses(&["a.csv", "--null=NA"], "may repeat").await;
+
+    landing.put("b.csv", "n,kg\n4,1.5\n");
+    landing.load(&["b.csv"]).await.unwrap();
+    landing.put("b.csv", "n,kg\n4,1.50\n5,2.00\n");
+    landing.load(&["b.csv"]).await.unwrap();
+    assert_eq!(landing.engine.rows("SELECT n FROM t ORDER BY n").await, json!([[1], [2], [4], [5]]));
+}
+
+#[tokio::test]
+async fn a_load_that_stopped_on_another_machine_holds_up_no_other_file_of_that_path() {
+    let landing = Landing::new("n int").await;
+    landing.put("scans.csv", "n\n1\n");
+    landing.load(&["scans.csv"]).await.unwrap();
+    let listing = landing.engine.get("/v1/tables/t/loads").await.expect(200);
+    let mut note: serde_json::Value = serde_json::from_str(listing["loads"][0]["note"].as_str().unwrap()).unwrap();
+    note["is_finished"] = false.into();
+    landing.put("scans.csv", "n\n2\n");
+    for (sequence, is_elsewhere) in [(8, false), (9, true)] {
+        if is_elsewhere {
+            note["origin"]["sender"] = 0.into();
+        }
+        let target = format!("t?load={}:{note}", listing["origin"]);
+        let request = landing.engine.batch(&target, "text/csv", "n\n1\n").header("Deltaflow-Sequence", sequence);
+        let request = request.header("Deltaflow-Producer", listing["loads"][0]["name"].as_str().unwrap());
+        request.send().await.unwrap().error_for_status().unwrap();
+        assert_eq!(landing.load(&["scans.csv"]).await.is_ok(), is_elsewhere);
+    }
+}
+
+#[tokio::test]
+async fn an_export_that_overlaps_either_end_of_an_older_one_is_refused() {
+    let landing = Landing::new("n int").await;
+    for (name, mut rows) in [("old.csv", 1_000..2_000), ("after.csv", 1_998..3_000), ("before.csv", 0..1_002)] {
+        landing.put(name, format!("n\n{}\n", rows.join("\n")));
+    }
+    landing.load(&["old.csv"]).await.unwrap();
+    landing.refuses(&["after.csv"], "may repeat").await;
+    landing.refuses(&["before.csv"], "may repeat").await;
+}
+
+#[tokio::test]
+async fn a_load_that_once_stopped_makes_no_later_export_skip_rows_that_were_replaced_since() {
+    let landing = Landing::new("item int PRIMARY KEY, price int").await;
+    let export = |end| landing.put("prices.csv", format!("item,price\n{},10\n{end}", (0..20_000).join(",10\n")));
+    export("20000,n/a\n");
+    landing.refuses(&["prices.csv"], "the first 20,000 rows are loaded").await;
+    landing.put("offer.csv", "item,price\n0,5\n");
+    landing.load(&["offer.csv"]).await.unwrap();
+    export("20000,10\n");
+    landing.load(&["prices.csv"]).await.unwrap();
+    assert_eq!(landing.engine.rows("SELECT min(price) FROM t").await, json!([[10]]));
 }
 
 #[tokio::test]

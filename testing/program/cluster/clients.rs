@@ -14,7 +14,7 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::engine::Engine;
-use crate::rig::{Cluster, Ports, TIMEOUT};
+use crate::rig::{Cluster, Ports, TIMEOUT, deltaflow};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const SCHEMA: &str = "
@@ -142,4 +142,27 @@ async fn what_is_written_is_what_is_read_through_every_client_and_format() {
     python.env_remove("DELTAFLOW_TOKEN").current_dir(&folder).kill_on_drop(true);
     let output = timeout(TIMEOUT, python.output()).await.expect("the program ends").unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[tokio::test]
+async fn live_queries_and_watch_say_that_a_source_is_stopped() {
+    build_typescript_client().await;
+    let ports = Ports::reserve();
+    let Engine { sql, .. } = &Engine::start(ports.first, String::new(), &[]);
+    let source =
+        format!("CREATE SOURCE s INTO scans FROM KAFKA (brokers = '127.0.0.1:{}', topic = 't')", ports.first + 1);
+    sql.run("CREATE TABLE scans (id int); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM scans").await;
+    sql.run(&format!("{source}; ALTER SOURCE s PAUSE")).await;
+    let address = &sql.0.addresses()[0];
+    for (interpreter, program) in
+        [(tools::folder().join("frames/bin/python"), "stale.py"), ("node".into(), "stale.mjs")]
+    {
+        let mut command = Command::new(interpreter);
+        command.arg(format!("{ROOT}/testing/program/drivers/{program}")).arg(format!("http://{address}"));
+        command.env("PYTHONPATH", format!("{ROOT}/clients/python")).kill_on_drop(true);
+        assert!(timeout(TIMEOUT, command.status()).await.unwrap().unwrap().success(), "{program}");
+    }
+    let mut watch = deltaflow().args(["watch", "total", "--http", address]).stderr(Stdio::piped()).spawn().unwrap();
+    let warning = timeout(TIMEOUT, BufReader::new(watch.stderr.take().unwrap()).lines().next_line()).await;
+    assert!(warning.unwrap().unwrap().unwrap().contains("may be out of date"));
 }

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::summary::RowsSummary;
+use super::summary::{RowsSummary, SAMPLE_ROWS};
 
 /// A note has the latest of its file's places, up to this many, so that it stays within the engine's limit.
 const MAX_PLACES: usize = 10;
@@ -329,7 +329,9 @@ impl FileSurvey {
     fn resembles(&self, note: &FileNote) -> bool {
         let singles = || note.sent.sample.iter().filter(|&(_, &is_single)| is_single);
         let shared = singles().filter(|(row, _)| self.traces.contains(row)).count();
+        let are_distinct = singles().count() == SAMPLE_ROWS;
         shared >= MIN_SHARED_ROWS && 2 * shared > singles().count()
+            || are_distinct && note.sent.ends().any(|pair| self.traces.contains(&pair))
             || note.sent.opening.is_some_and(|opening| self.traces.contains(&opening))
     }
 }

@@ -109,7 +109,8 @@ impl FileSender {
             for (summary, hashes) in summaries.iter_mut().zip(hashes) {
                 for hash in hashes {
                     summary.add(hash);
-                    survey.traces.extend([hash, summary.digest].into_iter().filter(|&trace| records.has_trace(trace)));
+                    let traces = [hash, summary.digest].into_iter().chain(summary.possible_ends());
+                    survey.traces.extend(traces.filter(|&trace| records.has_trace(trace)));
                 }
             }
             bar.set_position((1000.0 * rows.progress) as u64);

@@ -22,7 +22,7 @@ const MALFORMED: u64 = 0;
 /// Two files that agree in this many first rows hardly do so by chance.
 const OPENING_ROWS: u64 = 100;
 /// If one row in a hundred is edited, a sample of this size loses its majority less than once in a million times.
-const SAMPLE_ROWS: usize = 8;
+pub(super) const SAMPLE_ROWS: usize = 8;
 
 /// What is remembered of the first rows of a file.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,12 @@ pub(super) struct RowsSummary {
     pub first: Option<u64>,
     /// The lowest hashes of rows, each with whether only one row has it. These are a sample that no order changes.
     pub sample: BTreeMap<u64, bool>,
+    /// The hashes of the last two rows.
+    #[serde(default)]
+    pub last: [u64; 2],
+    /// The complement of the [pair](Self::last_pair) of the first two rows.
+    #[serde(default)]
+    pub first_pair: Option<u64>,
 }
 
 /// Reads rows as one table does, but for its constraints and defaults.
@@ -66,9 +72,29 @@ impl RowsSummary {
                 self.sample.pop_last();
             }
         }
+        self.last = [self.last[1], hash];
+        if self.rows == 2 {
+            self.first_pair = self.last_pair().map(|pair| !pair);
+        }
         if self.rows == OPENING_ROWS {
             self.opening = self.first.and(Some(self.digest));
         }
+    }
+
+    /// A hash of the last two rows in their order, if they are sound and differ.
+    pub(super) fn last_pair(&self) -> Option<u64> {
+        let [before, last] = self.last;
+        (before != last && !self.last.contains(&MALFORMED)).then(|| xxh3_64_with_seed(&last.to_le_bytes(), before))
+    }
+
+    /// The pairs at both ends. An export of a range that overlaps these rows has one of them, unless it lies within them.
+    pub(super) fn ends(&self) -> impl Iterator<Item = u64> {
+        self.first_pair.into_iter().chain(self.last_pair())
+    }
+
+    /// The [ends](Self::ends) of other files that the last two rows may be. Two files that merely begin alike do not overlap.
+    pub(super) fn possible_ends(&self) -> impl Iterator<Item = u64> {
+        self.last_pair().into_iter().chain(self.last_pair().filter(|_| self.rows > 2).map(|pair| !pair))
     }
 
     /// The hashes of the rows that are remembered one by one.
@@ -78,7 +104,7 @@ impl RowsSummary {
 
     /// Every hash and digest by which these rows can be noticed in a file.
     pub(super) fn traces(&self) -> impl Iterator<Item = u64> {
-        self.known_rows().chain(self.opening).chain([self.digest])
+        self.known_rows().chain(self.opening).chain(self.ends()).chain([self.digest])
     }
 }
 

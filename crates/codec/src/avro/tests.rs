@@ -67,3 +67,16 @@ fn a_default_that_may_stand_for_a_null_is_found() {
     assert!(!has_one(r#""type": ["null", "int"], "default": null"#));
     assert!(!has_one(r#""type": "int", "default": 10"#));
 }
+
+#[test]
+fn the_bytes_of_a_type_that_debezium_does_not_know_are_its_text() {
+    let of = |avro: &str, source: &str| {
+        format!(r#"{{"type": {avro}, "connect.parameters": {{"__debezium.source.column.type": "{source}"}}}}"#)
+    };
+    assert_eq!(read(&of(r#""bytes""#, "ADDRESS"), b"\x04()"), r#""()""#);
+    assert_eq!(read(&of(r#""bytes""#, "BYTEA"), b"\x04()"), r#""\\x2829""#);
+    assert_eq!(
+        read(&of(r#""array", "items": ["null", "bytes"]"#, "_ADDRESS"), b"\x04\x00\x02\x04()\x00"),
+        r#"[null,"()"]"#
+    );
+}

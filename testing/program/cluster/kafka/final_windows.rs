@@ -1,5 +1,7 @@
 //! The topic of a keyed sink keeps the final windows that have left its view.
 
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::BaseRecord;
 use serde_json::json;
 
 use super::broker::Broker;
@@ -72,4 +74,30 @@ async fn a_sink_that_was_away_for_a_long_session_gets_it() {
         until("the session is in its topic", async || broker.records(topic).pop().filter(|(_, row)| row["n"] == 2))
             .await;
     }
+}
+
+#[tokio::test]
+async fn an_expired_window_stays_in_a_topic_although_no_header_names_it() {
+    let broker = Broker::with(&["bill"]).await;
+    let engine = broker.engine();
+    // These are records as release 0.2.0 wrote them. The view decides about the second, which has not expired.
+    let producer = broker.producer(&[]);
+    for end in ["2020-01-01T00:00:00Z", "2999-01-01T00:00:00Z"] {
+        let key = format!(r#"{{"hub":{}}}"#, &end[..4]);
+        let row = key.replace('{', &format!(r#"{{"window_end":"{end}","#));
+        let headers = OwnedHeaders::new()
+            .insert(Header { key: "deltaflow-time", value: Some("1") })
+            .insert(Header { key: "deltaflow-state", value: Some(&format!("0 0 0 {}", row.len())) });
+        producer.0.send(BaseRecord::to("bill").key(&key).payload(&row).headers(headers)).unwrap();
+    }
+    producer.flush();
+    engine.sql.run(&format!("{SCANS}; {}", view("bill", "window_end, hub", "true"))).await;
+    let sink =
+        format!("CREATE SINK bill FROM bill INTO KAFKA ({}, format = 'upsert', key = 'hub')", broker.topic("bill"));
+    engine.sql.has_delivered("bill", engine.sql.run(&sink).await).await;
+    let deleted = until("a row is deleted", async || {
+        let keys = Vec::from_iter(broker.records("bill").into_iter().filter(|it| it.1.is_null()).filter_map(|it| it.0));
+        (!keys.is_empty()).then_some(keys)
+    });
+    assert_eq!(deleted.await, [r#"{"hub":2999}"#]);
 }

@@ -196,10 +196,12 @@ async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows()
 
 #[tokio::test]
 async fn records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not() {
-    let broker = Broker::with(&["scans", "marked", "aborted", "narrow"]).await;
+    let broker = Broker::with(&["scans", "marked", "aborted", "undone", "narrow"]).await;
     let eager = [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];
     broker.alter("scans", &eager).await;
-    broker.alter("marked", &[("cleanup.policy", "compact"), ("delete.retention.ms", "1")]).await;
+    for topic in ["marked", "undone"] {
+        broker.alter(topic, &[("cleanup.policy", "compact"), ("delete.retention.ms", "1")]).await;
+    }
     broker.compact("aborted").await;
     let Engine { sql, .. } = &broker.engine();
     let source = |name: &str| format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({})", broker.topic(name));
@@ -209,12 +211,12 @@ async fn records_that_compaction_has_removed_are_noted_and_those_of_transactions
 
     let producer = broker.producer(&[("transactional.id", "upstream")]);
     producer.0.init_transactions(TIMEOUT).unwrap();
-    for (name, key) in [("marked", "PRIMARY KEY"), ("aborted", "")] {
+    for (name, key) in [("marked", "PRIMARY KEY"), ("aborted", ""), ("undone", "PRIMARY KEY")] {
         for id in 1..=3 {
             producer.0.begin_transaction().unwrap();
             producer.send(name, 0, &id.to_string(), json!({"id": id}).to_string());
             producer.flush();
-            let aborts = name == "aborted" && id == 2;
+            let aborts = name != "marked" && id == 2;
             if aborts { producer.0.abort_transaction(TIMEOUT) } else { producer.0.commit_transaction(TIMEOUT) }
                 .unwrap();
         }

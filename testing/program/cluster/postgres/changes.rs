@@ -178,6 +178,7 @@ async fn a_source_that_waits_for_its_slot_to_be_released_is_not_shown_as_running
     let sender = until("the WAL sender is stopped while idle", async || stop_idle_sender(database).await).await;
     database.run("ALTER TABLE t ADD bay int; INSERT INTO t VALUES (2, 2, 2)").await;
     sql.shows("erp", |line| line["status"] == "starting").await;
+    until("readers are told", async || sql.0.sql("TABLE t").await.unwrap().notices.pop()).await;
     kill_process(sender, Signal::CONT).unwrap();
     sql.shows("erp", |line| line["status"] == "running").await;
     database.is_replicated(sql, "t", "id bay").await;

@@ -127,4 +127,29 @@ async fn a_column_fills_one_whose_name_differs_only_by_case() {
     database.run(&format!("{table}; INSERT INTO t VALUES (1, 7, 8, 9); CREATE PUBLICATION erp FOR TABLE t")).await;
     sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, hub_id int, bay int); {}", database.source())).await;
     sql.comes_to("TABLE t", json!([[1, 7, 9]])).await;
+
+    println!("a new column takes the place of such a one only on request");
+    database.run("ALTER TABLE t ADD hub_id int; UPDATE t SET hub_id = 5").await;
+    sql.fails_with("erp", "would take the place of \"hubId\" here. To let it, run ALTER SOURCE ... RESNAPSHOT").await;
+    sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    sql.comes_to("SELECT hub_id FROM t", json!([[5]])).await;
+
+    println!("a parent and its child may each spell a name in their own way");
+    sql.run("CREATE TABLE parent_only (id int PRIMARY KEY, hub_id int)").await;
+    let family = r#"CREATE TABLE parent (id int PRIMARY KEY, "hubId" int); CREATE TABLE child () INHERITS (parent)"#;
+    database.run(&format!("{family}; INSERT INTO child VALUES (1, 7); ALTER PUBLICATION erp ADD TABLE parent")).await;
+    database.is_replicated(sql, "parent", "id").await;
+    assert_eq!(sql.rows("SELECT hub_id FROM parent").await, json!([[7]]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_needs_rights_on_only_the_published_columns() {
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, pay int); INSERT INTO t VALUES (1, 100);
+        CREATE TABLE parted (id int PRIMARY KEY, pay int) PARTITION BY LIST (id);
+        CREATE TABLE part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (2, 100);
+        REVOKE SELECT ON t, parted FROM erp; GRANT SELECT (id) ON t, parted TO erp";
+    let published = "TABLE t (id), parted (id) WITH (publish_via_partition_root)";
+    let (_database, Engine { sql, .. }) = &replicating(schema, published).await;
+    sql.comes_to("SELECT * FROM t, parted", json!([[1, 2]])).await;
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use super::{KINDS, SALES, Sinks, final_view};
-use crate::engine::Engine;
+use crate::engine::{Engine, until};
 use crate::rig::{Ports, deltaflow};
 
 const SECONDS: &str = "TUMBLE(sales, at, '1 second') AS sale";
@@ -64,6 +64,10 @@ async fn a_window_that_has_not_expired_follows_its_view_through_a_purge_and_a_re
     sinks.sql().run("PURGE FROM sales WHERE shop = 1").await;
     check(&[2], &[1, 2]).await;
 
+    println!("a view without EMIT FINAL would have the sinks delete the windows that have expired");
+    let refusal = sinks.sql().0.sql(&views[0].replace("EMIT FINAL", "")).await.err().unwrap().to_string();
+    assert!(refusal.contains("would delete its expired windows"), "{refusal}");
+
     println!("a view that waits for another table has yet to seal the windows");
     let joined =
         format!("{SECONDS} LEFT JOIN TUMBLE(refunds, at, '1 second') AS refund USING (window_start, window_end)");
@@ -100,10 +104,10 @@ async fn a_restored_sink_replaces_no_window_that_counts_rows_which_the_backup_la
     let flags = vec!["--restore", place.path().display().to_string().leak()].leak();
     sinks.engine = Engine::start(ports.first, String::new(), flags);
     sinks.for_each("ALTER SINK * RESUME").await;
-    for sink in ["seconds_table", "seconds_upsert"] {
-        sinks.sql().fails_with(sink, "Copy them elsewhere").await;
+    for sink in sinks.names() {
+        sinks.sql().fails_with(&sink, "Copy them elsewhere").await;
     }
-    sinks.check("seconds", &KINDS[..2], &[1], &[1, 2]).await;
+    sinks.check("seconds", &KINDS, &[1], &[1, 2]).await;
 
     println!("each carries on once it is told to");
     sinks.database.run("UPDATE deltaflow_sink_progress SET complete = NULL").await;
@@ -165,4 +169,21 @@ async fn a_sink_that_knows_nothing_of_its_tables_windows_keeps_them_and_goes_on(
     sql.run(&format!("TRUNCATE sales; {seconds}")).await;
     sql.has_delivered("seconds_table", sql.run("TABLE seconds").await + 1).await;
     sinks.check("seconds", &KINDS[..1], &[1], &[1, 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_says_while_a_source_of_its_view_is_stopped() {
+    let sinks = Sinks::start(&[SALES, &final_view("seconds", START, SECONDS)], &["seconds"]).await;
+    let source = format!("CREATE SOURCE tills INTO sales FROM KAFKA ({})", sinks.broker.topic("seconds_upsert"));
+    for (statement, is_stale) in
+        [(source + "; ALTER SOURCE tills PAUSE", true), ("ALTER SOURCE tills RESUME".into(), false)]
+    {
+        sinks.sql().run(&statement).await;
+        until("the progress table and the last mark say so", async || {
+            let noted = sinks.database.rows("SELECT stale::text FROM deltaflow_sink_progress").await;
+            let (_, mark) = sinks.broker.records("seconds_changes").pop()?;
+            (noted == json!([[is_stale.to_string()]]) && (mark["stale"] == true) == is_stale).then_some(())
+        })
+        .await;
+    }
 }

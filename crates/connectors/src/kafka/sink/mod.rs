@@ -27,6 +27,7 @@ use self::topic_producer::TopicProducer;
 use crate::context::ConnectorContext;
 use crate::final_windows::{DepartedWindows, SinkWindows};
 use crate::report::StatusReporter;
+use crate::status::is_stale;
 use crate::thread::DedicatedThread;
 
 /// How often a mark is sent while the view does not change. Changes are sent at once, together with their mark.
@@ -38,6 +39,7 @@ const CURE: &str = "drop the sink and create it again";
 struct KafkaSink<'a> {
     context: &'a ConnectorContext,
     connector: &'a Connector,
+    view: &'a String,
     feed: Arc<ViewFeed>,
     encoder: Arc<Encoder>,
     watermark: Watermark,
@@ -82,7 +84,8 @@ pub(crate) async fn run(
         .as_ref()
         .zip(progress.oldest())
         .is_some_and(|(it, mark)| !head.lost_windows(sink.id, &view.name, &it.windows, mark.complete).is_empty());
-    let mut sink = KafkaSink { context, connector: sink, feed, encoder, watermark, windows, topic_producer };
+    let mut sink =
+        KafkaSink { context, connector: sink, view: &outflow.view, feed, encoder, watermark, windows, topic_producer };
 
     // Resume from the topic's marks if the view's history allows it, and otherwise send the difference.
     let (subscription, mark) = match sink.resume(&progress).await?.filter(|_| delivered.is_some() || !has_lost_windows)
@@ -152,6 +155,7 @@ impl KafkaSink<'_> {
         let encoder = self.encoder.clone();
         let content = self.content(time).await?;
         let sealed = self.watermark.at(time).await?;
+        let is_stale = is_stale(&self.context.writer.latest(), self.view);
         let mut departed = None;
         if let Some(windows) = &self.windows {
             let DepartedWindows { first, rows } = windows.departed(delivered, time).await?;
@@ -162,7 +166,7 @@ impl KafkaSink<'_> {
             }
         }
         let deliver = move |topic_producer: &mut TopicProducer| {
-            let mark = KafkaMark::new(time, sealed, records::checksum(encoder.encode(&content)));
+            let mark = KafkaMark::new(time, sealed, records::checksum(encoder.encode(&content)), is_stale);
             let first_time = CommitTime(time.0 - u64::from(departed.is_some()));
             let departed = || departed.iter().flat_map(|rows| encoder.encode(rows));
             let whole = departed().chain(encoder.encode(&content));
@@ -231,6 +235,7 @@ impl KafkaSink<'_> {
             let encoder = self.encoder.clone();
             let progress = progress.clone();
             let sealed = self.watermark.at(advance.complete).await?;
+            let is_stale = is_stale(&self.context.writer.latest(), self.view);
             let deliver = move |topic_producer: &mut TopicProducer| {
                 let encode = || {
                     let updates = advance.updates.iter().map(|(_, update)| update);
@@ -243,7 +248,7 @@ impl KafkaSink<'_> {
                     false => records::checksum(kept.iter().map(|(_, change)| change)),
                 };
                 let checksum = mark.checksum.wrapping_add(sum);
-                let mark = KafkaMark::new(advance.complete, sealed, checksum);
+                let mark = KafkaMark::new(advance.complete, sealed, checksum, is_stale);
                 let changes = kept.into_iter().chain(is_large.then(encode).into_iter().flatten());
                 topic_producer.deliver(SinkTransaction { reset: None, changes, mark }, &progress)
             };

@@ -47,6 +47,8 @@ pub(super) struct KafkaMark {
     pub partitions: usize,
     /// The checksum of the view's content at the time `complete`.
     pub checksum: u64,
+    /// Whether a source of the view was failing or paused when the mark was sent. It is not read back.
+    is_stale: bool,
 }
 
 /// The row or the error that a change record inserts or retracts, as the bytes that are sent.
@@ -118,8 +120,8 @@ impl Encoder {
 
 impl KafkaMark {
     /// A mark whose number of partitions is filled in when it is sent.
-    pub(super) fn new(complete: CommitTime, sealed: Option<i64>, checksum: u64) -> Self {
-        Self { complete, sealed, partitions: 0, checksum }
+    pub(super) fn new(complete: CommitTime, sealed: Option<i64>, checksum: u64, is_stale: bool) -> Self {
+        Self { complete, sealed, partitions: 0, checksum, is_stale }
     }
 }
 
@@ -173,7 +175,10 @@ impl KafkaMark {
     pub(super) fn value(&self) -> String {
         let Self { complete, partitions, checksum, .. } = self;
         let sealed = serde_json::Value::from(self.sealed);
-        format!(r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"}}"#)
+        let stale = if self.is_stale { r#","stale":true"# } else { "" };
+        format!(
+            r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"{stale}}}"#
+        )
     }
 }
 
@@ -198,7 +203,13 @@ impl ParsedRecord {
             SinkRecordJson { reset: Some(time), .. } => return Some(Self::Reset(time)),
             SinkRecordJson { complete: Some(complete), sealed, partitions, checksum: Some(digits), .. } => {
                 let checksum = u64::from_str_radix(digits, 16).ok()?;
-                return Some(Self::Mark(KafkaMark { complete, sealed, partitions: partitions?, checksum }));
+                return Some(Self::Mark(KafkaMark {
+                    complete,
+                    sealed,
+                    partitions: partitions?,
+                    checksum,
+                    is_stale: false,
+                }));
             }
             SinkRecordJson { row: Some(row), .. } => format!("\"row\":{row}"),
             SinkRecordJson { error, .. } => format!("\"error\":{}", error?),

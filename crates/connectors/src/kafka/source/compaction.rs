@@ -60,12 +60,14 @@ impl CompactionWatch {
         self.sampled_ends = Some(ends);
     }
 
-    /// Notes that some `offsets` of a partition that ends at `end` had no records.
+    pub(super) fn may_compact(&self) -> bool {
+        self.cleanup.may_compact
+    }
+
+    /// Notes that compaction has emptied some `offsets` of a partition that ends at `end`.
     pub(super) fn skip(&mut self, partition: usize, offsets: Range<i64>, end: i64) {
-        if self.cleanup.may_compact && !offsets.is_empty() {
-            self.compacted_before.insert(partition, end);
-            self.gaps.entry(partition).or_insert(offsets);
-        }
+        self.compacted_before.insert(partition, end);
+        self.gaps.entry(partition).or_insert(offsets);
     }
 
     /// Whether the record at `offset` may have replaced records that were not read.

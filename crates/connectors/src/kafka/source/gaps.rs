@@ -30,12 +30,8 @@ impl RemovedRecords {
         partition: usize,
         offsets: Range<i64>,
     ) -> Result<()> {
-        if consumer.fetches().may_be_aborted(partition, &offsets) {
-            let uncommitted = read_uncommitted(source, partition, &offsets)?;
-            consumer.fetches().learn_from(&uncommitted.fetches());
-            if consumer.fetches().are_occupied(partition, &offsets) {
-                return Ok(());
-            }
+        if are_aborted(source, consumer, partition, &offsets)? {
+            return Ok(());
         }
         self.is_compacted = self.is_compacted || describe_cleanup(source)?.may_compact;
         if self.is_compacted {
@@ -54,6 +50,20 @@ impl RemovedRecords {
             (SourceRecord { partition, offset: start, ..SourceRecord::default() }, Error::new(Code::HistoryGone, why))
         })
     }
+}
+
+/// Whether aborted transactions and markers account for all these `offsets`, at which `consumer` got no record.
+pub(super) fn are_aborted(
+    source: &Connector,
+    consumer: &Consumer,
+    partition: usize,
+    offsets: &Range<i64>,
+) -> Result<bool> {
+    if consumer.fetches().may_be_aborted(partition, offsets) {
+        let uncommitted = read_uncommitted(source, partition, offsets)?;
+        consumer.fetches().learn_from(&uncommitted.fetches());
+    }
+    Ok(consumer.fetches().are_occupied(partition, offsets))
 }
 
 /// Returns a consumer that has fetched these `offsets` with their aborted records.

@@ -20,7 +20,7 @@ use rdkafka::message::BorrowedMessage;
 use super::batch::{RecordContext, Records, SourceBatch, SourceRecord, max_record_bytes};
 use super::compaction::CompactionWatch;
 use super::debezium::begins_snapshot;
-use super::gaps::RemovedRecords;
+use super::gaps::{RemovedRecords, are_aborted};
 use super::merge::{PartitionMerge, PolledRecord};
 use super::offsets::{Offsets, PartitionOffset, RecordDigest};
 use super::unreadable;
@@ -339,6 +339,8 @@ impl TopicReader {
         }
         if !self.consumer.fetches().are_occupied(partition, &gap) {
             match &mut self.compaction {
+                Some(compaction)
+                    if !compaction.may_compact() || are_aborted(&self.source, &self.consumer, partition, &gap)? => {}
                 Some(compaction) => compaction.skip(partition, gap, self.ends[partition]),
                 None => self.removed.examine(&self.source, &self.consumer, partition, gap)?,
             }

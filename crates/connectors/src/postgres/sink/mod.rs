@@ -219,7 +219,7 @@ impl PostgresSink<'_> {
         }
 
         self.reporter.recovering();
-        self.progress.begin(&mut self.connection, time, &self.checksums).await?;
+        self.progress.begin(&mut self.connection, &self.context.writer.latest(), time, &self.checksums).await?;
         writing::write(&mut self.connection, &self.tables, &self.order, &writes).await?;
         self.connection.query("COMMIT").await?;
         report_scopes(self.reporter, &self.tables, scopes);
@@ -262,7 +262,7 @@ impl PostgresSink<'_> {
         let Some((changes, checksums)) = offload(add_up).await? else { return Ok(false) };
 
         self.checksums = checksums;
-        self.progress.begin(&mut self.connection, complete, &self.checksums).await?;
+        self.progress.begin(&mut self.connection, &self.context.writer.latest(), complete, &self.checksums).await?;
         if !writing::write(&mut self.connection, &self.tables, &self.order, &changes).await? {
             return self.connection.query("ROLLBACK").await.map(|_| false);
         }

@@ -4,12 +4,14 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{View, split_name};
+use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use super::table::{Authorship, SinkTable};
 use crate::postgres::connection::PostgresConnection;
 use crate::postgres::{identifier, literal};
+use crate::status::is_stale;
 
 const NAME: &str = "deltaflow_sink_progress";
 const COLUMNS: &str = "table_name text PRIMARY KEY, instance bigint NOT NULL, complete bigint, checksum bigint";
@@ -25,6 +27,9 @@ pub(super) struct ProgressTable {
     /// The assignment that notes which transactions were under way when a row of progress was written. It is empty if
     /// the table has no column for that, and belongs to another user.
     note_snapshot: &'static str,
+    /// Likewise, the assignment that notes whether a source of a table's view is failing or paused.
+    note_stale: &'static str,
+    views: Vec<Arc<View>>,
 }
 
 /// What all of a sink's tables held when an instance began.
@@ -58,8 +63,10 @@ impl ProgressTable {
             connection.query(&format!("CREATE TABLE {relation} ({COLUMNS})")).await?;
         }
 
-        let has_snapshots = provide_snapshot_column(connection, &relation).await?;
+        let has_snapshots = provide_column(connection, &relation, "snapshot", "pg_snapshot").await?;
         let note_snapshot = if has_snapshots { ", snapshot = pg_current_snapshot()" } else { "" };
+        let has_stale = provide_column(connection, &relation, "stale", "boolean").await?;
+        let note_stale = if has_stale { ", stale = new.stale" } else { "" };
 
         let mut sink_tables = Vec::new();
         let mut delivered = Vec::new();
@@ -98,7 +105,11 @@ impl ProgressTable {
             let checksums = delivered.iter().map(|(_, checksum)| *checksum as u64).collect();
             Some(DeliveredContent { complete: CommitTime(complete as u64), checksums })
         });
-        Ok((Self { relation, instance, tables, note_snapshot }, sink_tables, delivered))
+        Ok((
+            Self { relation, instance, tables, note_snapshot, note_stale, views: views.into() },
+            sink_tables,
+            delivered,
+        ))
     }
 
     /// Begins the transaction that takes the tables to the time `complete`, at which they have these `checksums`. Fails
@@ -106,16 +117,18 @@ impl ProgressTable {
     pub(super) async fn begin(
         &self,
         connection: &mut PostgresConnection,
+        latest: &Position,
         complete: CommitTime,
         checksums: &[u64],
     ) -> Result<()> {
-        let Self { relation, instance, tables, note_snapshot } = self;
-        let values =
-            tables.iter().zip(checksums).map(|(name, &checksum)| format!("({name}, {})", checksum as i64)).join(", ");
+        let Self { relation, instance, tables, note_snapshot, note_stale, views } = self;
+        let values = izip!(tables, checksums, views)
+            .map(|(name, &checksum, view)| format!("({name}, {}, {})", checksum as i64, is_stale(latest, &view.name)))
+            .join(", ");
         let update = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED; \
-             UPDATE {relation} SET complete = {complete}, checksum = new.sum{note_snapshot} \
-             FROM (VALUES {values}) AS new (name, sum) \
+             UPDATE {relation} SET complete = {complete}, checksum = new.sum{note_snapshot}{note_stale} \
+             FROM (VALUES {values}) AS new (name, sum, stale) \
              WHERE table_name = new.name AND instance = {instance}"
         );
         if connection.query(&update).await?.changed != tables.len() as u64 {
@@ -125,18 +138,18 @@ impl ProgressTable {
     }
 }
 
-/// Adds the column `snapshot` to the progress table if it is missing and the table is this user's, and returns whether it
+/// Adds a column to the progress table if it is missing and the table is this user's, and returns whether it
 /// is there.
-async fn provide_snapshot_column(connection: &mut PostgresConnection, relation: &str) -> Result<bool> {
+async fn provide_column(connection: &mut PostgresConnection, relation: &str, name: &str, ty: &str) -> Result<bool> {
     let oid = format!("{}::regclass", literal(relation));
-    let column = format!("SELECT 1 FROM pg_attribute WHERE attrelid = {oid} AND attname = 'snapshot'");
+    let column = format!("SELECT 1 FROM pg_attribute WHERE attrelid = {oid} AND attname = '{name}'");
     if connection.query_value(&column).await?.is_some() {
         return Ok(true);
     }
     let owned = format!("SELECT 1 FROM pg_class WHERE oid = {oid} AND pg_has_role(relowner, 'USAGE')");
     let is_owned = connection.query_value(&owned).await?.is_some();
     if is_owned {
-        connection.query(&format!("ALTER TABLE {relation} ADD IF NOT EXISTS snapshot pg_snapshot")).await?;
+        connection.query(&format!("ALTER TABLE {relation} ADD IF NOT EXISTS {name} {ty}")).await?;
     }
     Ok(is_owned)
 }
