@@ -24,4 +24,4 @@ A `numeric` without a precision is described differently in a snapshot and in th
 forbid columns of the user's own. A wider type stops the source, since the event does not say whether `USING` changed the values.
 
 **What no source can see.** Debezium's defaults drop truncations and turn a `NaN` into null before the topic (K12). A restored broker whose last read record is gone from a compacted or trimmed topic has the
-same id and the same offsets as one that was only cleaned (K7). Leader epochs might show some such restores, and were not tried.
+same id and the same offsets as one that was only cleaned (K7). [Leader epochs do not tell them apart](bugs/bug-K7-restored-broker-hides-records.md).

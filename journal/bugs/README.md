@@ -755,3 +755,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ledger-07](bug-ledger-07-rejected-padding-loses-a-guard.md): A cast failed for an excluded row if a later join rejected a left join's padding
 - [ops-01](bug-ops-01-lengthened-retention-cannot-be-set-back.md): A retention that the upgrade had lengthened could not be set back
 - [ops-03](bug-ops-03-dbt-keeps-a-stale-star.md): dbt left the readers of a model that had gained a column as they were
+- [K17](bug-K17-line-of-totals.md): A line of totals is loaded as a row
+- [K18](bug-K18-overlapping-exports.md): An export that overlapped an older one repeated rows
+- [links-01](bug-links-01-column-grants-stop-a-snapshot.md): Rights on single columns were too few for a snapshot
+- [links-03](bug-links-03-live-query-hides-a-failing-source.md): Live queries and `watch` hid a failing source
+- [links-04](bug-links-04-second-snapshot-deletes-live-rows.md): Debezium's second snapshot deleted live rows
+- [links-05](bug-links-05-avro-keeps-unknown-types-as-hex.md): Avro stored a composite as hexadecimal
+- [links-06](bug-links-06-file-read-differently-loads-twice.md): A file whose every row was read differently was loaded twice
+- [links-07](bug-links-07-old-stop-skips-a-keyed-export.md): An old stopped load made an export skip rows
+- [links-08](bug-links-08-rotation-refuses-a-grown-file.md): After a rotation, `load` refused the successor's new rows
+- [links-09](bug-links-09-replacement-deletes-expired-windows.md): A view that lost `EMIT FINAL` emptied its sinks
+- [links-10](bug-links-10-namesake-column-jams-a-source.md): A new column with a better-fitting name jammed a source
+- [ops-02](bug-ops-02-restored-sink-of-changes-retracts-windows.md): A restored sink of changes retracted final windows
+- [ops-04](bug-ops-04-files-of-two-machines.md): `load` took the files of two machines for one
+- [ops-07](bug-ops-07-upgrade-deletes-windows-from-a-topic.md): An upgrade deleted expired windows from a keyed topic
+- [K7](bug-K7-restored-broker-hides-records.md): A restored broker can hide records from a source

@@ -6,6 +6,8 @@
 
 **Cause.** Only `SHOW SOURCES` and the metrics had the error.
 
-**Fix.** Statements and `SUBSCRIBE` get a notice, and reads and subscriptions over HTTP get `stale`. So they do while it is paused, or loads a snapshot of PostgreSQL. A prepared lookup, which at first got no notice (links-02), then runs as any other statement. Sinks do not carry it.
+**Fix.** Statements and `SUBSCRIBE` get a notice, and reads and subscriptions over HTTP get `stale`. So they do while it is paused, or loads a snapshot of PostgreSQL. A prepared lookup, which at first got no notice (links-02), then runs as any other statement. They are also told once PostgreSQL has kept the source waiting for 15 s. A sink of changes says `stale` in its marks, and a PostgreSQL sink in its progress table.
 
-**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`.
+**Left.** A keyed topic cannot say it. Its consumers take every record for a row, and a header would need a row to change, which none does while the source is stopped.
+
+**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`, and `a_sink_says_while_a_source_of_its_view_is_stopped` in `testing/program/cluster/windows/absences.rs`.

@@ -6,6 +6,12 @@
 
 **Cause.** The client hides a marker as it does an emptied offset.
 
-**Fix.** The client's log of each fetch shows whether every offset had an entry. An aborted transaction still counts as a gap for a table that takes deletes. The other parts of K82 were not tried.
+**Fix.** The client's log of each fetch shows whether every offset had an entry. Where it shows an aborted transaction, a second consumer reads those offsets uncommitted.
+
+**Left.** These fail with a message, and none gives a wrong answer. They were reasoned about, and no fix was built.
+
+- A keyed sink whose topic has expired rows stops if it must read the topic back. The keys that need a tombstone are then neither in the view nor in the topic.
+- No type here holds an `infinity`, or a `numeric` that is `NaN`. Without the row a count is wrong, and with a null in its place a filter is. Only new values of those types would do.
+- A keyless row that was refused, and that fits once its table has been loosened, cannot be told from one that was stored. `RESNAPSHOT` corrects the count.
 
 **Test.** `records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not` in `testing/program/cluster/kafka/history.rs`.

@@ -6,6 +6,6 @@
 
 **Cause.** A reload replaces every window that has not expired.
 
-**Fix.** Until it has delivered in the restored log, a PostgreSQL or keyed sink stops sooner than change or delete a final window. See [the design](../final-windows-reach-every-sink.md). A topic of changes keeps its old records anyway.
+**Fix.** Until it has delivered in the restored log, a sink stops sooner than change or delete a final window. See [the design](../final-windows-reach-every-sink.md).
 
 **Test.** `a_restored_sink_replaces_no_window_that_counts_rows_which_the_backup_lacks` in `testing/program/cluster/windows/absences.rs`.

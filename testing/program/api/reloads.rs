@@ -129,6 +129,14 @@ async fn a_file_is_known_although_every_row_of_it_is_read_differently() {
 }
 
 #[tokio::test]
+async fn a_line_that_has_only_a_byte_order_mark_is_no_row() {
+    let landing = Landing::new("n int").await;
+    landing.put("t.ndjson", "\u{feff}\r\n{\"n\": 1}\r\n");
+    landing.load(&["t.ndjson"]).await.unwrap();
+    assert_eq!(landing.engine.rows("TABLE t").await, json!([[1]]));
+}
+
+#[tokio::test]
 async fn a_load_that_stopped_on_another_machine_holds_up_no_other_file_of_that_path() {
     let landing = Landing::new("n int").await;
     landing.put("scans.csv", "n\n1\n");

@@ -257,7 +257,9 @@ fn read_line(file: &mut impl BufRead, body: &mut Vec<u8>) -> Result<bool> {
         let start = body.len();
         if file.read_until(b'\n', body)? == 0 {
             return Ok(false);
-        } else if !body[start..].trim_ascii().is_empty() {
+        }
+        let line = body.strip_prefix("\u{feff}".as_bytes()).filter(|_| start == 0).unwrap_or(&body[start..]);
+        if !line.trim_ascii().is_empty() {
             return Ok(true);
         }
     }

@@ -1,5 +1,6 @@
 //! Each final window reaches each sink once, whoever is away while it comes and goes.
 
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::json;
@@ -186,4 +187,23 @@ async fn a_sink_says_while_a_source_of_its_view_is_stopped() {
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_replaces_no_window_that_counts_rows_of_ticks_which_the_log_has_lost() {
+    let sales = SALES.replace("16 seconds", "1 day");
+    let mut sinks = Sinks::start(&[&sales, &final_view("seconds", START, SECONDS)], &["seconds"]).await;
+    let folder = sinks.engine.folder.path().to_owned();
+    let shell =
+        |script| assert!(Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap().success());
+    sinks.engine.while_stopped(|| shell("cp -a data earlier")).await;
+    sinks.sell("sales", 1).await;
+    sinks.sql().comes_to("SELECT count(*) = 2 FROM seconds", json!([[true]])).await;
+    sinks.catch_up().await;
+
+    sinks.engine.while_stopped(|| shell("rm -r data && mv earlier data")).await;
+    for sink in sinks.names() {
+        sinks.sql().fails_with(&sink, "Copy them elsewhere").await;
+    }
+    sinks.check("seconds", &KINDS, &[1], &[1, 2]).await;
 }
