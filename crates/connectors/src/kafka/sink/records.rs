@@ -9,12 +9,14 @@
 //! Rows are compared and summed as the very text that was sent, so nothing has to be parsed back into a value.
 
 use std::borrow::Borrow;
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use deltaflow_catalog::View;
+use deltaflow_catalog::{View, WindowBound};
 use deltaflow_cluster::{ChangeSet, RowSorter, RowStore};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Layout, Result, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, EventTime, Layout, Result, Value, ValueRef};
+use deltaflow_scalar::text;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -45,6 +47,8 @@ pub(super) struct KafkaMark {
     pub partitions: usize,
     /// The checksum of the view's content at the time `complete`.
     pub checksum: u64,
+    /// Whether a source of the view was failing or paused when the mark was sent. It is not read back.
+    is_stale: bool,
 }
 
 /// The row or the error that a change record inserts or retracts, as the bytes that are sent.
@@ -116,8 +120,8 @@ impl Encoder {
 
 impl KafkaMark {
     /// A mark whose number of partitions is filled in when it is sent.
-    pub(super) fn new(complete: CommitTime, sealed: Option<i64>, checksum: u64) -> Self {
-        Self { complete, sealed, partitions: 0, checksum }
+    pub(super) fn new(complete: CommitTime, sealed: Option<i64>, checksum: u64, is_stale: bool) -> Self {
+        Self { complete, sealed, partitions: 0, checksum, is_stale }
     }
 }
 
@@ -130,6 +134,17 @@ pub(super) fn key_columns(view: &View, names: &[String]) -> Result<Vec<usize>> {
     names.iter().map(position).collect()
 }
 
+/// The start of the window of a row that has been sent as this `json`, if it has the column of `view` that is its `bound`.
+pub(super) fn window_start_in(json: &[u8], view: &View, bound: WindowBound) -> Option<EventTime> {
+    let field = &view.fields[bound.column];
+    let members: HashMap<String, &RawValue> = serde_json::from_slice(json).ok()?;
+    let written: String = serde_json::from_str(members.get(&field.name)?.get()).ok()?;
+    match text::parse(&written, field.ty, &mut Vec::new()) {
+        Ok(ValueRef::Word(time)) => Some(EventTime(time).saturating_sub(bound.offset)),
+        _ => None,
+    }
+}
+
 /// The checksum of some changes. It is additive: the checksum of two sets of changes is the wrapping sum of theirs.
 pub(super) fn checksum(changes: impl Iterator<Item = impl Borrow<Change>>) -> u64 {
     changes.fold(0, |sum, change| sum.wrapping_add(change.borrow().0.weighted_hash(change.borrow().1)))
@@ -140,6 +155,11 @@ impl RecordSubject {
     /// was inserted.
     pub(super) fn partition(&self, partitions: usize) -> usize {
         (xxh3_64(self.key.as_ref().unwrap_or(&self.member)) % partitions as u64) as usize
+    }
+
+    /// The JSON of the row, unless this is an error.
+    pub(super) fn row(&self) -> Option<&[u8]> {
+        self.member.strip_prefix(b"\"row\":")
     }
 
     pub(super) fn value(&self, time: CommitTime, diff: Diff) -> Vec<u8> {
@@ -155,7 +175,10 @@ impl KafkaMark {
     pub(super) fn value(&self) -> String {
         let Self { complete, partitions, checksum, .. } = self;
         let sealed = serde_json::Value::from(self.sealed);
-        format!(r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"}}"#)
+        let stale = if self.is_stale { r#","stale":true"# } else { "" };
+        format!(
+            r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"{stale}}}"#
+        )
     }
 }
 
@@ -180,7 +203,13 @@ impl ParsedRecord {
             SinkRecordJson { reset: Some(time), .. } => return Some(Self::Reset(time)),
             SinkRecordJson { complete: Some(complete), sealed, partitions, checksum: Some(digits), .. } => {
                 let checksum = u64::from_str_radix(digits, 16).ok()?;
-                return Some(Self::Mark(KafkaMark { complete, sealed, partitions: partitions?, checksum }));
+                return Some(Self::Mark(KafkaMark {
+                    complete,
+                    sealed,
+                    partitions: partitions?,
+                    checksum,
+                    is_stale: false,
+                }));
             }
             SinkRecordJson { row: Some(row), .. } => format!("\"row\":{row}"),
             SinkRecordJson { error, .. } => format!("\"error\":{}", error?),
