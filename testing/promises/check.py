@@ -455,7 +455,8 @@ class Judge:
         for event in history["one-zone"]:
             self.expect("one-zone", event["served"], lambda: f"nothing was served for a minute from {self.when(event['t0'])}, with only this fault: {event['fault']} {event['nodes']}")
             lost_at = max(fault["t0"] for fault in history["fault-begun"] if fault["t0"] <= event["t0"])
-            if any(d.op == "purge" and d.t0 < event["t1"] and d.t1 + AFTERMATH_MS > lost_at for d in self.definitions): continue  # That computes every view anew.
+            rebuilds_begun = {begun["t0"] for begun in history["define-begun"] if begun["text"].startswith("PURGE REBUILD")}
+            if any(d.t0 in rebuilds_begun and d.t0 < event["t1"] and d.t1 + AFTERMATH_MS > lost_at for d in self.definitions): continue  # That computes every view anew.
             self.expect("no-rebuild", not event["rebuilds"], lambda: f"views were computed anew by {self.when(event['t1'])}, with only this fault: {event['fault']} {event['nodes']}")
         for event in history["recovery"]: self.expect("recover", event["recovered"], lambda: f"no recovery from {self.when(event['t0'])} to {self.when(event['t1'])}:\n{event['detail']}")
         for event in history["readable"]: self.expect("recover", event["readable"], lambda: f"{event['name']} could not be read after the last fault")

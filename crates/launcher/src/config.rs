@@ -65,7 +65,7 @@ pub struct ClusterConfig {
     /// How many threads each worker runs. Set it if their machines differ [default: by the machine's cores].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
-    /// How much memory each worker and gateway uses. State that doesn't fit goes to disk [default: half its machine's].
+    /// How much memory each worker, gateway and sequencer uses. State that doesn't fit goes to disk [default: half its machine's].
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "in_bytes")]
     pub memory: Option<ByteSize>,

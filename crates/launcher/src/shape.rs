@@ -61,7 +61,7 @@ pub struct ClusterShape {
     /// How many threads each worker runs [default: by the cores of its machine, and how many share them].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
-    /// How much memory each worker and gateway uses. State that doesn't fit goes to disk [default: so that the replicas have half the machine's].
+    /// How much memory each worker, gateway and sequencer uses. State that doesn't fit goes to disk [default: so that the replicas have half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// The time between ticks [default: 50, or more if the workers are too many for the cores].

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use deltaflow_tests::wait_while;
 use serde_json::{Value, json};
 
 use crate::client::{Engine, NOON};
@@ -82,7 +83,7 @@ async fn a_constraint_that_commits_as_a_window_begins_to_expire_loses_no_window(
     // in which that is whole, and gets its rows in the one after.
     let time = NOON.saturating_add(Duration::from_millis(180_000 - 2));
     engine.clock.set(time);
-    while engine.sql("SELECT count(*) FROM t").await.time() < time.0 {}
+    wait_while!(engine.sql("SELECT count(*) FROM t").await.time() < time.0);
     session.batch_execute("COMMIT").await.unwrap();
     engine.sql("ALTER SINK a RESUME").await.expect(200);
     assert_eq!(once_caught_up(&engine, "SELECT sum(n)::int FROM a").await, json!([[2]]));

@@ -11,6 +11,7 @@ use arrow_array::builder::{ListBuilder, StringViewBuilder};
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, DictionaryArray, Int64Array, RecordBatch, StringArray, StringViewArray, StructArray};
 use deltaflow_model::CommitTime;
+use deltaflow_tests::wait_while;
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
@@ -483,9 +484,9 @@ async fn a_watched_view_turns_stale_while_a_read_of_it_waits() {
     terminal.args(["watch", "totals", "--http", &relay_address]).env_remove("DELTAFLOW_TOKEN").kill_on_drop(true);
     let mut watch = terminal.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
-    while !lines.next_line().await.unwrap().unwrap().contains("kinds") {}
+    wait_while!(!lines.next_line().await.unwrap().unwrap().contains("kinds"));
     engine.csv("t", "n\n1").await.expect(200);
-    while !lines.next_line().await.unwrap().expect("it turns stale before it gives up").contains("STALE") {}
+    wait_while!(!lines.next_line().await.unwrap().expect("it turns stale before it gives up").contains("STALE"));
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow_ipc::writer::StreamWriter;
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::ScriptedClock;
+use deltaflow_tests::wait_while;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
@@ -138,7 +139,7 @@ async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
     engine.csv("hubs", "id,name\n2,Hull").await.fails(429, "overloaded");
 
     drop(stalled);
-    while engine.csv("hubs", &large).await.status == 429 {}
+    wait_while!(engine.csv("hubs", &large).await.status == 429);
     assert_eq!(engine.rows("SELECT * FROM names").await, json!([["Leeds"]]));
 }
 
@@ -390,7 +391,7 @@ async fn stall(client: &Client, path: &str, bytes: usize, held_bytes: usize) -> 
     let mut stream = TcpStream::connect(client.address).await.unwrap();
     let head = format!("POST {path} HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n", bytes + 1);
     stream.write_all(&[head.as_bytes(), &vec![b'\n'; bytes]].concat()).await.unwrap();
-    while !client.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {held_bytes}\n")) {}
+    wait_while!(!client.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {held_bytes}\n")));
     stream
 }
 
@@ -418,7 +419,7 @@ async fn the_size_of_one_batch_and_of_all_that_are_arriving_follows_the_memory()
     client.csv("t", &body(16)).await.fails(429, "overloaded");
     client.csv("t", &body(1)).await.expect(200);
     drop(stalled);
-    while !client.get("/metrics").await.text.contains("deltaflow_in_flight_bytes 0\n") {}
+    wait_while!(!client.get("/metrics").await.text.contains("deltaflow_in_flight_bytes 0\n"));
     client.csv("t", &body(19)).await.expect(200);
 }
 

@@ -13,6 +13,7 @@ use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
 use deltaflow_model::Result;
+use deltaflow_tests::wait_while;
 use futures::StreamExt;
 use futures::future::join_all;
 use itertools::Itertools;
@@ -210,7 +211,7 @@ impl TwoGateways {
                 tokio::spawn(gateway.serve(http.served_by(runtime), pg));
                 client
             });
-        while near.get("/readyz").await.status != 200 {}
+        wait_while!(near.get("/readyz").await.status != 200);
         Self { near, far, cut, _sequencer: sequencer, _data: data }
     }
 }
@@ -257,7 +258,7 @@ async fn a_gateway_that_is_cut_off_soon_stops_trusting_tokens_however_stale_they
     let schema = "CREATE MATERIALIZED VIEW v AS SELECT 1;
         CREATE ROLE dashboard; GRANT SELECT ON v TO dashboard; CREATE TOKEN wall FOR ROLE dashboard";
     let wall = far.bearing(near.bearing("sesame").rows(schema).await[0][1].as_str().unwrap());
-    while wall.get("/v1/views/v?max_staleness=60s").await.status != 200 {}
+    wait_while!(wall.get("/v1/views/v?max_staleness=60s").await.status != 200);
     let read = format!("/v1/views/v?max_staleness=60s&as_of={}", wall.get("/v1/views/v").await.time());
 
     cut.send_replace(true);
@@ -314,7 +315,7 @@ async fn a_lookup_that_loses_its_table_is_not_refused_as_a_query() {
         *FAR_RUNTIME.lock().unwrap() = Some(runtime);
         let reader = far.bearing(token);
         // This plans nothing, and makes the far gateway catch up, so that a stale read finds the table too.
-        while reader.get(&lookup("absent")).await.status != 403 {}
+        wait_while!(reader.get(&lookup("absent")).await.status != 403);
         let path = lookup("t") + options;
         let mut read = std::pin::pin!(reader.get(&path));
         tokio::select! {
@@ -361,7 +362,7 @@ async fn a_restored_engine_warns_of_lost_revocations_and_no_file_is_for_other_us
     serve.args(["serve", "--workers=1", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--data"]).arg(&data);
     let mut server = serve.arg("--restore").arg(&backup).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut said = BufReader::new(server.stderr.take().unwrap()).lines();
-    while !said.next_line().await.unwrap().expect("it warns").contains("revoked after") {}
+    wait_while!(!said.next_line().await.unwrap().expect("it warns").contains("revoked after"));
 
     let is_private = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o077 == 0;
     assert!(is_private(&backup) && is_private(&data) && is_private(&data.join("lock")));
@@ -445,7 +446,7 @@ async fn a_gateway_lets_no_stranger_in_before_it_has_read_the_log() {
     let status = gateways.far.get("/v1/status").await.status;
     assert_eq!(status, 503);
     gateways.cut.send_replace(false);
-    while gateways.far.get("/v1/status").await.status == 503 {}
+    wait_while!(gateways.far.get("/v1/status").await.status == 503);
     gateways.far.get("/v1/status").await.fails(401, "unauthorized");
 }
 
@@ -454,7 +455,7 @@ async fn revoking_the_last_token_lets_no_stranger_in() {
     let gateways = TwoGateways::start(None, false).await;
     let issued = gateways.near.bearing("sesame").rows("CREATE TOKEN ada FOR ROLE admin").await;
     let ada = gateways.far.bearing(issued[0][1].as_str().unwrap());
-    while gateways.far.get("/v1/catalog").await.status != 401 {}
+    wait_while!(gateways.far.get("/v1/catalog").await.status != 401);
     ada.sql("DROP TOKEN ada").await;
     for client in [&ada, &gateways.far] {
         client.get("/v1/catalog").await.fails(401, "unauthorized");
@@ -468,7 +469,7 @@ async fn a_stale_read_shows_a_revoked_token_nothing_from_after_its_revocation() 
     let schema = "CREATE TABLE t (secret text PRIMARY KEY); CREATE MATERIALIZED VIEW v AS TABLE t;
         CREATE ROLE dashboard LOGIN; GRANT SELECT ON t, v TO dashboard; CREATE TOKEN wall FOR ROLE dashboard";
     let wall = gateways.far.bearing(owner.rows(schema).await[0][1].as_str().unwrap());
-    while wall.get("/v1/views/v?max_staleness=60s").await.status != 200 {}
+    wait_while!(wall.get("/v1/views/v?max_staleness=60s").await.status != 200);
 
     gateways.cut.send_replace(true);
     owner.sql("DROP TOKEN wall").await.expect(200);
@@ -493,7 +494,7 @@ async fn a_stale_read_names_no_time_at_which_its_name_belonged_to_another_view()
         CREATE MATERIALIZED VIEW a AS SELECT 'former', count(*) FROM t;
         CREATE MATERIALIZED VIEW b AS SELECT 'latter', count(*) FROM t";
     near.sql(schema).await.expect(200);
-    while far.get("/v1/views/a?max_staleness=60s").await.status != 200 {}
+    wait_while!(far.get("/v1/views/a?max_staleness=60s").await.status != 200);
 
     gateways.cut.send_replace(true);
     near.sql("ALTER MATERIALIZED VIEW a RENAME TO c; ALTER MATERIALIZED VIEW b RENAME TO a").await.expect(200);
@@ -585,7 +586,7 @@ async fn a_row_that_repeats_a_long_value_too_often_stops_only_its_query() {
 async fn json_that_repeats_a_long_value_is_refused_before_it_is_copied() {
     let data = TempDir::new().unwrap();
     let (server, client) = launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path()).await;
-    while client.get("/readyz").await.status != 200 {}
+    wait_while!(client.get("/readyz").await.status != 200);
     let long = "SELECT string_agg(repeat('x', 100000), '') AS s FROM generate_series(1, 10)";
     let arguments = ["s"; 1000].join(", ");
     for function in ["jsonb_build_array", "json_build_object"] {
@@ -599,7 +600,7 @@ async fn json_that_repeats_a_long_value_is_refused_before_it_is_copied() {
 async fn sort_keys_that_repeat_a_long_value_are_refused_before_they_are_copied() {
     let data = TempDir::new().unwrap();
     let (server, client) = launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path()).await;
-    while client.get("/readyz").await.status != 200 {}
+    wait_while!(client.get("/readyz").await.status != 200);
     let long = "SELECT string_agg(repeat('x', 100000), '') AS s FROM generate_series(1, 10)";
     let keys = ["s"; 500].join(", ");
     client
@@ -621,12 +622,12 @@ async fn a_burst_of_kills_costs_no_live_query() {
     let data = TempDir::new().unwrap();
     let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
     let (mut server, mut client) = start().await;
-    while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
+    wait_while!(live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200);
     let subscribed = std::time::Instant::now();
     for _ in 0..5 {
         server.kill().await.unwrap();
         (server, client) = start().await;
-        while client.get("/readyz").await.status != 200 {}
+        wait_while!(client.get("/readyz").await.status != 200);
         // A live query that has no subscriber is kept only for a minute.
         assert!(client.rows("SHOW LIVE QUERIES").await != json!([]) || subscribed.elapsed().as_secs() > 50);
     }
@@ -637,14 +638,14 @@ async fn a_server_that_keeps_dying_soon_after_its_start_drops_the_live_queries_t
     let data = TempDir::new().unwrap();
     let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
     let (mut server, client) = start().await;
-    while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
+    wait_while!(live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200);
     let sound = client.rows("SHOW LIVE QUERIES").await;
-    while live::query(&client, "SELECT 'suspect'", &json!([])).send().await.unwrap().status() != 200 {}
+    wait_while!(live::query(&client, "SELECT 'suspect'", &json!([])).send().await.unwrap().status() != 200);
     server.kill().await.unwrap();
     // Three starts have not lasted, over two minutes, and only the first query has caught up in them.
     std::fs::write(data.path().join("failed-starts"), format!("3 120000 0 {}", sound[0][0].as_str().unwrap())).unwrap();
     let (_server, client) = start().await;
-    while client.get("/readyz").await.status != 200 {}
+    wait_while!(client.get("/readyz").await.status != 200);
     let left = client.rows("SHOW LIVE QUERIES").await;
     assert_eq!(Vec::from_iter(left.as_array().unwrap().iter().map(|query| &query[0])), [&sound[0][0]]);
 }
@@ -670,7 +671,7 @@ fn endless_query() -> String {
 async fn await_endless_query(depot: &Depot) -> JoinHandle<reqwest::Result<reqwest::Response>> {
     let wall = depot.client("wall", "dashboard").await;
     let request = tokio::spawn(live::query(&wall, &endless_query(), &json!([])).send());
-    while depot.owner.rows("SHOW LIVE QUERIES").await == json!([]) {}
+    wait_while!(depot.owner.rows("SHOW LIVE QUERIES").await == json!([]));
     request
 }
 
@@ -689,7 +690,7 @@ async fn a_live_query_that_has_no_answer_yet_is_dropped_once_nobody_waits_for_it
         () = both_run => {}
     }
     let dropped = async {
-        while depot.owner.rows("SHOW SESSIONS").await.to_string().contains("desk") {}
+        wait_while!(depot.owner.rows("SHOW SESSIONS").await.to_string().contains("desk"));
         while depot.owner.rows("SHOW LIVE QUERIES").await != json!([]) {
             live::skip(&depot.engine, &depot.owner, 30).await;
         }
@@ -759,7 +760,7 @@ async fn one_roles_live_queries_do_not_crowd_out_anothers() {
     let data = TempDir::new().unwrap();
     let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
     let (_server, server) = launch_with(program, data.path(), &["--token=sesame", "--memory=256MiB"]).await;
-    while server.get("/readyz").await.status != 200 {}
+    wait_while!(server.get("/readyz").await.status != 200);
     let owner = server.bearing("sesame");
     let schema =
         "CREATE TABLE t (note text); INSERT INTO t SELECT repeat('x', 10000) || n FROM generate_series(1, 900) n;
@@ -828,7 +829,7 @@ async fn lookups_that_would_need_much_memory_are_left_to_the_workers() {
     let data = TempDir::new().unwrap();
     let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
     let (server, client) = launch_with(program, data.path(), &["--memory=512MiB"]).await;
-    while client.get("/readyz").await.status != 200 {}
+    wait_while!(client.get("/readyz").await.status != 200);
     let schema = "CREATE TABLE t (hub int, v int); CREATE INDEX ON t (hub); INSERT INTO t SELECT 1, 1 FROM generate_series(1, 1800)";
     client.sql(schema).await.expect(200);
     client.sql("SELECT count(*) FROM t WHERE hub = 1").await.expect(200);
@@ -861,7 +862,7 @@ async fn a_transaction_cannot_read_more_of_its_own_rows_than_there_is_memory_for
     let data = TempDir::new().unwrap();
     let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
     let (_server, client) = launch_with(program, data.path(), &["--memory=256MiB"]).await;
-    while client.get("/readyz").await.status != 200 {}
+    wait_while!(client.get("/readyz").await.status != 200);
     client.sql("CREATE TABLE t (a int, b int, c int, d int); CREATE TABLE other (a int)").await.expect(200);
     let script = |rows, read| {
         format!(
@@ -909,7 +910,7 @@ async fn planning_stops_at_the_memory_budget_but_may_copy_and_free_more() {
         let data = TempDir::new().unwrap();
         let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
         let (_server, client) = launch_with(program, data.path(), &["--memory=512MiB"]).await;
-        while client.get("/readyz").await.status != 200 {}
+        wait_while!(client.get("/readyz").await.status != 200);
         client.sql(&query).await
     };
     let ids = (1_000_000..1_100_000).join(",");

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use deltaflow_tests::wait_while;
 use reqwest::Method;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -54,7 +55,7 @@ async fn readers_that_stop_reading_are_counted_and_those_beyond_the_budget_are_r
     assert!(stalled.len() > 20, "only {} readers were let in", stalled.len());
     // There is room again once the readers have gone.
     stalled.clear();
-    while is_refused("/v1/subscribe?views=v", &mut Vec::new()).await {}
+    wait_while!(is_refused("/v1/subscribe?views=v", &mut Vec::new()).await);
 }
 
 #[tokio::test]
@@ -178,7 +179,7 @@ async fn connections_stay_open_only_while_they_fit_in_the_budget_and_requests_ar
     assert_eq!(client.rows("SELECT * FROM v").await, json!([[1]]));
 
     sessions.clear();
-    while connect().await.is_err() {}
+    wait_while!(connect().await.is_err());
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use deltaflow_tests::wait_while;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -108,7 +109,7 @@ async fn one_token_cannot_hold_a_copy_of_a_view_on_each_of_its_connections() {
     assert_eq!([unread[0].status(), unread[11].status()], [200, 429]);
     assert_eq!(depot.client("desk", "dashboard").await.get("/v1/views/wide").await.status, 200);
     drop(unread);
-    while wall.get("/v1/views/wide").await.status == 429 {}
+    wait_while!(wall.get("/v1/views/wide").await.status == 429);
 }
 
 #[tokio::test]

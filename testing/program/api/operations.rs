@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use deltaflow_tests::wait_while;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -131,7 +132,7 @@ async fn a_subscription_over_http_is_listed_and_ended() {
     let session = session_in(&depot.owner, "subscribed").await;
     assert_eq!(session["query"], "GET /v1/subscribe?views=by_hub");
     depot.owner.sql(&format!("CANCEL QUERY {}", session["id"])).await.expect(200);
-    while stream.chunk().await.is_ok_and(|chunk| chunk.is_some()) {}
+    wait_while!(stream.chunk().await.is_ok_and(|chunk| chunk.is_some()));
 }
 
 #[tokio::test]
@@ -218,7 +219,7 @@ async fn a_token_expires_and_its_connections_end_with_it() {
     let mut lines = wall.subscribe("views=by_hub").await;
 
     depot.engine.clock.set(NOON.saturating_add(Duration::from_secs(60)));
-    while lines.next().await["error"]["code"] != "unauthorized" {}
+    wait_while!(lines.next().await["error"]["code"] != "unauthorized");
     let refusal = wall.get("/v1/views/by_hub").await.fails(401, "unauthorized");
     assert_eq!(refusal["message"], "token \"wall\" has expired");
     session.batch_execute("SELECT 1").await.unwrap_err();
@@ -254,7 +255,7 @@ async fn a_token_that_passes_its_rate_is_held_back_and_others_are_not() {
         .await
         .expect(200);
     greedy.csv("scans", "parcel,hub\n1,7").await.expect(200);
-    while greedy.get("/v1/catalog").await.status != 429 {}
+    wait_while!(greedy.get("/v1/catalog").await.status != 429);
 }
 
 #[tokio::test]

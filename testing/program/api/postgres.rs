@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use deltaflow_tests::wait_while;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
@@ -68,7 +69,7 @@ async fn psql_subscribes_through_copy() {
     let mut child = psql(&engine, "", &["COPY (SUBSCRIBE v) TO STDOUT"]).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
     engine.csv("t", &format!("s\n{long}y")).await.expect(200);
-    while !lines.next_line().await.unwrap().unwrap().ends_with("\tf\t\\N\t1\t\\N\ta\\tb") {}
+    wait_while!(!lines.next_line().await.unwrap().unwrap().ends_with("\tf\t\\N\t1\t\\N\ta\\tb"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! Roles and tokens: each may do what it was granted, and learns nothing of the rest.
 
+use deltaflow_tests::wait_while;
 use reqwest::Method;
 use serde_json::json;
 use tokio_postgres::NoTls;
@@ -273,7 +274,7 @@ async fn revoking_ends_subscriptions_and_connections() {
     {
         let mut lines = depot.client("wall", "dashboard").await.subscribe("views=by_hub").await;
         depot.owner.sql(revocation).await.expect(200);
-        while lines.next().await["error"]["code"] != code {}
+        wait_while!(lines.next().await["error"]["code"] != code);
         assert_eq!(lines.next_text().await, None);
     }
 
@@ -329,7 +330,7 @@ async fn revoking_ends_a_subscription_that_is_waiting_for_a_backfill() {
         depot.owner.sql("GRANT SELECT ON endless TO dashboard").await.expect(200);
         let path = format!("/v1/subscribe?{target}");
         let revoke = async {
-            while !depot.owner.rows("SHOW SESSIONS").await.to_string().contains("/v1/subscribe") {}
+            wait_while!(!depot.owner.rows("SHOW SESSIONS").await.to_string().contains("/v1/subscribe"));
             // A definition is committed at a later tick, by when the subscription has checked its rights.
             depot.owner.sql("CREATE ROLE passing").await.expect(200);
             depot.owner.sql("DROP ROLE passing; REVOKE ALL ON endless FROM dashboard").await.expect(200);
@@ -357,7 +358,7 @@ async fn revoking_ends_the_reads_that_are_waiting_for_its_view_and_no_others() {
         [replies.0, replies.1]
     };
     let revoke = async {
-        while depot.owner.rows("SHOW SESSIONS").await.to_string().matches("endless").count() < 3 {}
+        wait_while!(depot.owner.rows("SHOW SESSIONS").await.to_string().matches("endless").count() < 3);
         depot.owner.sql("REVOKE ALL ON by_hub FROM other").await.expect(200);
         depot.owner.sql("REVOKE ALL ON endless FROM dashboard").await.expect(200);
     };
@@ -395,7 +396,7 @@ async fn a_token_has_only_so_many_connections() {
     wall.get("/v1/head").await.fails(429, "overloaded");
     other.get("/v1/head").await.expect(200);
     drop(held);
-    while send(wall.request(Method::GET, "/v1/head")).await.status != 200 {}
+    wait_while!(send(wall.request(Method::GET, "/v1/head")).await.status != 200);
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use deltaflow::serve::NoNeighbours;
 use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Log, Sequencer, SystemClock, Writer};
+use deltaflow_tests::wait_while;
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -97,9 +98,9 @@ async fn a_purge_at_a_gateway_that_alone_hears_no_replica_rebuilds_nothing() {
         tokio::spawn(gateway.serve(http, pg));
         client
     });
-    while near.get("/readyz").await.status != 200 {}
+    wait_while!(near.get("/readyz").await.status != 200);
     near.sql(&format!("{SCHEMA}; INSERT INTO t VALUES (1), (2)")).await.expect(200);
-    while deaf.sql("PURGE FROM t WHERE n = 1").await.status == 503 {}
+    wait_while!(deaf.sql("PURGE FROM t WHERE n = 1").await.status == 503);
     assert_eq!(near.rows("TABLE v").await, json!([[1]]));
     assert_eq!(writer.latest().catalog.build(0).restarts, 0);
 }

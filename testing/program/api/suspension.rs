@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::{Duration, Instant};
 
+use deltaflow_tests::wait_while;
 use reqwest::Method;
 use serde_json::json;
 use tempfile::TempDir;
@@ -184,7 +185,7 @@ async fn a_replacement_that_a_purge_overtakes_is_backfilled_again() {
     let replace =
         "CREATE OR REPLACE MATERIALIZED VIEW sums AS SELECT count(*) FROM u, generate_series(1, n) i WHERE i % 7 = n";
     let purge = async {
-        while !engine.rows("SHOW BACKFILLS").await.to_string().contains("replacement") {}
+        wait_while!(!engine.rows("SHOW BACKFILLS").await.to_string().contains("replacement"));
         // A definition is committed at a later tick, by when the statement is waiting for its shadow view.
         engine.sql("CREATE TABLE passing (n int)").await.expect(200);
         engine.sql("PURGE FROM u WHERE n > 3").await.expect(200);
@@ -254,7 +255,7 @@ async fn a_group_that_cannot_be_divided_and_does_not_fit_suspends_its_view_but_a
         let message = suspension(&client, name).await;
         assert!(message.contains("would take more than 64 MiB at once"), "{message}");
     }
-    while client.get("/v1/views/running").await.status == 503 {}
+    wait_while!(client.get("/v1/views/running").await.status == 503);
     assert_eq!(client.rows("TABLE running").await, json!([[8000]]));
 }
 

@@ -1,5 +1,6 @@
 //! Reading views, and subscribing to them.
 
+use deltaflow_tests::wait_while;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -143,7 +144,7 @@ async fn dropping_a_view_ends_its_subscriptions_with_an_error_line() {
     let engine = Engine::with(SCHEMA).await;
     let mut lines = engine.subscribe("views=*").await;
     engine.sql("DROP MATERIALIZED VIEW total").await.expect(200);
-    while lines.next().await["error"]["code"] != "undefined_table" {}
+    wait_while!(lines.next().await["error"]["code"] != "undefined_table");
     assert_eq!(lines.next_text().await, None);
 }
 
@@ -155,7 +156,7 @@ async fn events_resume_from_the_id_of_the_last_complete() {
     let request = engine.request(Method::GET, "/v1/subscribe?views=shares").header("Accept", "text/event-stream");
     let mut events = Lines::open(request.header("Last-Event-ID", before)).await;
     let change = format!(r#"data: {{"view":"shares","time":{stamp},"changes":[[1,[6]]]}}"#);
-    while events.next_text().await.unwrap() != change {}
+    wait_while!(events.next_text().await.unwrap() != change);
     assert_eq!(events.next_text().await.unwrap(), "");
     let id = events.next_text().await.unwrap().strip_prefix("id: ").unwrap().to_owned();
     assert_eq!(events.next_text().await.unwrap(), format!(r#"data: {{"complete":{id},"sealed":null}}"#));

@@ -8,6 +8,7 @@ use std::process::Stdio;
 
 use deltaflow_tests::postgres::Postgres;
 use deltaflow_tests::tools;
+use deltaflow_tests::wait_while;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
@@ -74,7 +75,7 @@ async fn psql_cancels_at_control_c(address: &str) {
     let mut lines = BufReader::new(psql.stdout.take().unwrap()).lines();
     assert!(lines.next_line().await.unwrap().unwrap().ends_with("\t7\t2"));
     kill_process(Pid::from_raw(psql.id().unwrap().cast_signed()).unwrap(), Signal::INT).unwrap();
-    while lines.next_line().await.unwrap().is_some() {}
+    wait_while!(lines.next_line().await.unwrap().is_some());
     let complaint = String::from_utf8(psql.wait_with_output().await.unwrap().stderr).unwrap();
     assert!(complaint.contains("canceling statement due to user request"), "{complaint}");
 }

@@ -4,12 +4,14 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use deltaflow_tests::wait_while;
+
 use crate::rig::{Cluster, deltaflow};
 
 /// Runs `cluster up` on a stopped cluster, kills it as soon as `is_time` holds, and runs it again.
 async fn interrupt_up(cluster: &Cluster, is_time: impl Fn() -> bool) {
     let mut up = deltaflow().args(["cluster", "up"]).arg(cluster.config_file().parent().unwrap()).spawn().unwrap();
-    while !is_time() && up.try_wait().unwrap().is_none() {}
+    wait_while!(!is_time() && up.try_wait().unwrap().is_none());
     up.kill().await.unwrap();
     cluster.run("up", &[]).await;
     cluster.run("status", &[]).await;

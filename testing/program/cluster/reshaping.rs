@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use deltaflow_launcher::{Address, ClusterConfig, health};
+use deltaflow_tests::wait_while;
 use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::sleep;
@@ -200,7 +201,7 @@ async fn a_pool_does_not_take_over_while_another_machine_runs_its_workers_at_an_
     command.args(["cluster", "reshard"]).arg(cluster.config_file().parent().unwrap());
     let mut command = command.args(["--shards", "1", "--memory", "432MiB"]).stderr(Stdio::piped()).spawn().unwrap();
     let mut reports = BufReader::new(command.stderr.take().unwrap()).lines();
-    while !reports.next_line().await.unwrap().expect("the command should wait").contains("another size") {}
+    wait_while!(!reports.next_line().await.unwrap().expect("the command should wait").contains("another size"));
     assert_eq!(cluster.config(), resized);
 
     File::open(cluster.config_file()).unwrap().set_modified(SystemTime::now()).unwrap();

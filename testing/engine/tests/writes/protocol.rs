@@ -3,6 +3,8 @@
 use std::io::{BufReader, Read, Write};
 use std::net::TcpStream;
 
+use deltaflow_tests::wait_while;
+
 use crate::pair::ask;
 use crate::races::Race;
 
@@ -78,7 +80,7 @@ fn a_write_that_has_committed_is_not_cancelled() {
     let mut wire = Wire::connect(&race, "").unwrap();
     wire.send(&[(b'Q', b"DELETE FROM queue RETURNING body\0")]);
     // The rows are more than the sockets hold, so most have yet to be sent when the first arrives.
-    while wire.read().unwrap().0 != b'D' {}
+    wait_while!(wire.read().unwrap().0 != b'D');
     let mut canceller = Wire {
         socket: BufReader::new(TcpStream::connect(race.server.postgres()).unwrap()),
         key: Vec::new(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use deltaflow_log::{Clock, ScriptedClock};
 use deltaflow_model::CommitTime;
 use deltaflow_tests::server::TestServer;
+use deltaflow_tests::wait_while;
 
 use crate::pair::ask;
 
@@ -27,7 +28,7 @@ fn now_is_one_time_for_a_whole_transaction() {
     let look_up = |client: &mut postgres::Client| client.query_one(&lookup, &[&1]).unwrap().get::<_, String>(0);
     let now = look_up(&mut client);
     clock.set(NOON.saturating_add(Duration::from_mins(1)));
-    while ask(&mut other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] != "t" {}
+    wait_while!(ask(&mut other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] != "t");
     assert_eq!(look_up(&mut client), now);
 
     ask(&mut client, "INSERT INTO items VALUES (2, now())").unwrap();
@@ -51,7 +52,7 @@ fn a_copy_is_not_refused_for_a_default_time_that_turns_late_while_it_is_sent() {
     ask(&mut client, schema).unwrap();
     let mut copy = client.copy_in("COPY t (n) FROM STDIN").unwrap();
     clock.set(NOON.saturating_add(Duration::from_mins(1)));
-    while ask(&mut other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] != "t" {}
+    wait_while!(ask(&mut other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] != "t");
     copy.write_all(b"1\n").unwrap();
     assert_eq!(copy.finish().unwrap(), 1);
     assert_eq!(ask(&mut client, "SELECT n FROM t").unwrap(), ["1", "~1"]);

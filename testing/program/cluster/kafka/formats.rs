@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::process::Stdio;
 
 use deltaflow_tests::tools;
+use deltaflow_tests::wait_while;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -182,7 +183,7 @@ async fn a_schema_and_its_references_are_taken_from_the_context_of_the_topic() {
         while let Ok((mut connection, _)) = listener.accept().await {
             let mut lines = BufReader::new(&mut connection).lines();
             let Ok(Some(request)) = lines.next_line().await else { continue };
-            while lines.next_line().await.is_ok_and(|line| line.is_some_and(|line| !line.is_empty())) {}
+            wait_while!(lines.next_line().await.is_ok_and(|line| line.is_some_and(|line| !line.is_empty())));
             let answer = answer_with_contexts(request.split(' ').nth(1).unwrap());
             let (status, body) = answer.map_or((404, json!({"error_code": 40403})), |body| (200, body));
             _ = connection.write_all(format!("HTTP/1.0 {status} -\r\n\r\n{body}").as_bytes()).await;

@@ -1,5 +1,6 @@
 //! What a source makes of a topic's past: snapshots, repeats, moved keys, changed schemas and removed records.
 
+use deltaflow_tests::wait_while;
 use rdkafka::producer::Producer as _;
 use serde_json::{Value, json};
 
@@ -80,7 +81,7 @@ async fn a_table_follows_the_snapshots_and_the_order_of_its_events() {
     assert!(!text(http.post(url("sql")).body("TABLE again")).await.contains("may be out of date"));
     assert!(text(http.get(url("views/total"))).await.contains(r#""stale":true"#));
     let mut lines = http.get(url("subscribe?views=total")).timeout(TIMEOUT).send().await.unwrap();
-    while !String::from_utf8_lossy(&lines.chunk().await.unwrap().unwrap()).contains(r#""stale":true"#) {}
+    wait_while!(!String::from_utf8_lossy(&lines.chunk().await.unwrap().unwrap()).contains(r#""stale":true"#));
 
     println!("the cure that the error names works");
     let options = broker.topic("expired") + ", format = 'debezium', start = 'latest'";
