@@ -1,5 +1,7 @@
 # The errors of a hundred or more views overran the budget
 
+**This bug is partly fixed.**
+
 **How it showed.** It is a sibling of [found-93](bug-found-93-errors-of-many-views.md). Every view cast a text column to an integer, and every row of every batch raised a different error in each.
 Most of the views were suspended, but the process passed its budget first. These peaks were measured on a busy machine, with debug builds after the fix and mostly release builds before it.
 
@@ -33,9 +35,9 @@ did not exist, and the other views filled it. In the collector, each view could 
 **Cost.** A flood of errors suspends more views than it did, and which ones depends on timing. A view that gains about two hundred errors during another's flood can be among them.
 Errors may be written to disk and read back. While the disk is full they stay in memory, where only the earlier limit of 256 KiB for each view and time bounds them.
 
-**What remained.** A thousand views take 228 MiB of a budget of 256 MiB under that load even if they raise no error. With errors, the process passes its budget and goes on growing for tens of seconds, until the suspensions
+**What remains.** A thousand views take 228 MiB of a budget of 256 MiB under that load even if they raise no error. With errors, the process passes its budget and goes on growing for tens of seconds, until the suspensions
 take effect. In a second run it had reached 302 MiB when we sampled it. The feeds held only 16 MiB of errors by then. The largest item was 26 MiB of the arrangements' directories of runs, and 77 MiB were not in use
-but had not been given back. So a lower limit on errors would not close the gap.
+but had not been given back. So a lower limit on errors would not close the gap. `testing/known_issues/found/found-580-errors-of-hundreds-of-views.py` now shows it.
 
 **Review.** Subscribers of four views and a live query added up their rows and errors at every change, while ad-hoc queries read the broken views, 30 other views were flooded, and views were created, dropped, suspended and resumed.
 That ran on one process and on two shards, with three kills each, and once with a full disk for spilling. No broken view answered as if it were sound, and no sum was wrong. It found two bugs, which are fixed:
@@ -43,4 +45,4 @@ That ran on one process and on two shards, with three kills each, and once with 
 When the spill file was damaged amid the flood, `serve` ended with "spilled state is damaged", as it does for any spilled state. The build before the fix ran on in the same case.
 The reproductions of memory-07 and memory-08 passed. With both further fixes, the first case above peaked at 202 and 203 MiB.
 
-**The fix in 0.4.0.** (K45) Nothing was aimed at the errors. Workers share the nodes of plans, views are weighed before they are created, and input is slowed sooner. The case peaks at about 280 MiB, which is at the limit.
+**Tried in 0.4.0.** (K45) Nothing was aimed at the errors. Workers share the nodes of plans, views are weighed before they are created, and input is slowed sooner. The case peaks at 277 to 285 MiB, where 281 are allowed.

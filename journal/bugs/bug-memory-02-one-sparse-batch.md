@@ -22,4 +22,4 @@ among its threads, and where the gateway decodes a batch only to refuse it. With
 Nothing keeps the gateway, the replica and compaction from holding different batches at the same moment. Making compaction wait did not help, and neither did having the allocator give memory back at once.
 We left the change out, since it did not end the overrun, altered how every table without a key takes its rows, and gave more batches 429.
 
-**The fix in 0.4.0.** (K46) An input that expands far waits up to 3 s until [the tree of reservations](../one-tree-of-reservations.md) has room for its copies. The case peaks at about 280 MiB. That is the whole resident size of a development build, of which 69 MiB are the program's file. Only the reproduction measures this.
+**The fix in 0.4.0.** (K46) An input that expands far waits up to 3 s until [the tree of reservations](../one-tree-of-reservations.md) has room for its copies. The case peaks at 268 to 280 MiB. That is the whole resident size of a development build, of which 69 MiB are the program's file. Only the reproduction measures this.

@@ -6,6 +6,6 @@
 
 **Cause.** Each account had a fraction of the whole budget, and knew nothing of the others.
 
-**Fix.** They are classes of [the tree of reservations](../one-tree-of-reservations.md). The case peaked at 443 MiB in its first version, which counted the program's file.
+**Fix.** They are classes of [the tree of reservations](../one-tree-of-reservations.md). The case peaks at 510 MiB.
 
 **Test.** `each_class_can_reach_its_limit_alone_but_together_they_stay_within_the_budget`.
