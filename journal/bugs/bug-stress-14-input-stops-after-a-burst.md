@@ -6,6 +6,6 @@
 
 **Cause.** The rows that had gathered during one stop caused the next burst.
 
-**Fix.** Input is held back for a part of each second, which grows as the process nears its limit (`crates/cluster/src/replica/overrun.rs`). The longest wait was 5 s, and the peak 554 MiB besides the program's own file, which is not counted. The benchmark of 24 million scans in 1 GiB was not run again.
+**Fix.** Input is held back for a part of each second, which grows as the process nears its limit (`crates/cluster/src/replica/overrun.rs`). The longest waits of two runs were 5 and 8 s, and the peak 554 MiB besides the program's own file, which is not counted. The benchmark of 24 million scans in 1 GiB was not run again.
 
 **Test.** `after_a_burst_input_flows_in_every_second_and_is_slowed_ever_less`.
