@@ -252,3 +252,14 @@ async fn a_view_that_a_mirrors_disk_has_lost_is_fetched_again() {
     FeedConnection::open(&replica, &mirror).pass_until(&mirror, START).await;
     mirror.assert_holds(START, 0..ROWS).await;
 }
+
+#[tokio::test]
+async fn the_base_of_a_large_view_loses_the_rows_that_a_purge_has_retracted() {
+    let replica = SpillingFeed::replica();
+    replica.advance(START + 50, &[(0..3, -1)]);
+    replica.view(0).note_purge(CommitTime(START + 50));
+    replica.view(0).due_rebase().into_iter().for_each(|content| replica.view(0).rebase(content));
+    assert_eq!(replica.view(0).history().unwrap().base.rows(), ROWS as usize - 3);
+    assert!(replica.view(0).due_rebase().is_none());
+    replica.assert_holds(START, 0..ROWS).await;
+}

@@ -15,7 +15,7 @@ fn may_hold(world: &TestWorld, name: &str, secret: &str) -> bool {
 
 async fn add_people(world: &TestWorld) -> CommitTime {
     let schema = "CREATE TABLE people (id bigint PRIMARY KEY, note text); CREATE TABLE other (id bigint, note text);
-        CREATE MATERIALIZED VIEW notes AS SELECT DISTINCT note FROM people UNION ALL SELECT note FROM other";
+        CREATE MATERIALIZED VIEW notes AS SELECT count(DISTINCT note) FROM people";
     world.define(schema).await;
     let write = |name, notes: Vec<String>| {
         let rows = (0..).zip(notes).map(|(id, note)| ([Value::Word(id), Value::from(&*note)], 1));
