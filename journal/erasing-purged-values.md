@@ -11,7 +11,7 @@
 | Runs, key tables' images and views' bases, after `IN PLACE`. | Each that depends on the table is merged or copied once, at about 20 MB a second on each worker. A start within a day does so again. | Copying the table later would end its views' history, which `IN PLACE` promises to keep. |
 | A lone server's copies from before an outage. | The copy is a log, so it gets the purge and runs for 100 s by its own clock. | Deleting it could lose the only rows that a wrong clock has expired. |
 
-**Trial.** Sixteen tables of six kinds, with up to 110,000 rows and three views and an index each, were purged of one secret each under 256 MiB, in `serve` and on two shards. Every file was then searched every 30 s.
+**Trial.** Sixteen tables of six kinds, with up to 110,000 rows and three views and an index each, were purged of one secret each under 256 MiB, in `serve` and on two shards. Every file was then searched every 30 s. With all of the above, `serve` had none of them after 114 s. The two shards ran only before the views' bases were mended, and then had the same five left as `serve`.
 
 **A wrong guess.** We took a view's base to be made afresh within five minutes. Five secrets were still in checkpoints after eight, since the base of a large view keeps its oldest run.
 

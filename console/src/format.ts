@@ -24,6 +24,19 @@ export function span(ms: number) {
   return [hours && `${hours} h`, minutes % 60 && `${minutes % 60} min`].filter(Boolean).join(" ");
 }
 
+/** Writes a duration that is a setting, and so must not be rounded. */
+export function exactSpan(ms: number): string {
+  const days = ms >= 48 * 3_600_000 ? Math.floor(ms / 86_400_000) : 0;
+  const amounts = {
+    days,
+    h: Math.floor(ms / 3_600_000) - 24 * days,
+    min: Math.floor(ms / 60_000) % 60,
+    s: (ms % 60_000) / 1000,
+  };
+  const parts = Object.entries(amounts).filter(([, amount]) => amount);
+  return parts.map(([unit, amount]) => `${amount} ${unit}`).join(" ") || "0 s";
+}
+
 /** Lists the first few names, and counts the rest. */
 export function some(names: string[], most = 4) {
   return names.slice(0, most).join(", ") + (names.length > most ? ` and ${count(names.length - most)} more` : "");
@@ -32,7 +45,11 @@ export function some(names: string[], most = 4) {
 /** Writes a name, which may begin with a schema, as SQL needs it. */
 export function identifier(name: string) {
   const quoted = (part: string) => (/^[a-z_][a-z0-9_]*$/.test(part) ? part : `"${part.replaceAll('"', '""')}"`);
-  return name.split(".").map(quoted).join(".");
+  // Only the first dot parts a schema from a name.
+  return name
+    .split(/(?<=^[^.]*)\./)
+    .map(quoted)
+    .join(".");
 }
 
 /** Whether `text` has what is `sought`, in any case. The quotes that SQL needs around a name are not a part of it. */

@@ -116,7 +116,7 @@ function usePlace<Title extends string>(titles: Title[]): [Title, string] {
   useEffect(() => {
     const stop = new AbortController();
     const onKey = ({ key, target, ctrlKey, metaKey, altKey }: KeyboardEvent) => {
-      const isTyping = (target as Element).closest("input, [contenteditable]") || ctrlKey || metaKey || altKey;
+      const isTyping = (target as Element).closest("input, select, [contenteditable]") || ctrlKey || metaKey || altKey;
       if (!isTyping && titles[Number(key) - 1]) location.hash = titles[Number(key) - 1].toLowerCase();
     };
     addEventListener("hashchange", () => setHash(location.hash), stop);

@@ -772,3 +772,16 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ledger-07](bug-ledger-07-rejected-padding-loses-a-guard.md): A cast failed for an excluded row if a later join rejected a left join's padding
 - [ops-01](bug-ops-01-lengthened-retention-cannot-be-set-back.md): A retention that the upgrade had lengthened could not be set back
 - [ops-03](bug-ops-03-dbt-keeps-a-stale-star.md): dbt left the readers of a model that had gained a column as they were
+- [console-05](bug-console-05-editor-loses-its-text.md): Signing in again erases the editor's text
+- [console-06](bug-console-06-sessions-hides-clients.md): The Sessions page hides clients that have listed the sessions
+- [console-07](bug-console-07-unknown-shown-as-zero.md): Unknown figures are shown as zero
+- [console-08](bug-console-08-limits-are-rounded.md): A table's retention and lateness are rounded
+- [console-09](bug-console-09-board-ignores-errors.md): The board is live while a row breaks one of its views
+- [console-10](bug-console-10-timestamp-gets-a-zone.md): A timestamp without a zone is shown with a Z
+- [console-13](bug-console-13-watched-view-grows.md): A watched view that grows freezes the tab
+- [console-14](bug-console-14-chart-values.md): One infinite value flattens a chart
+- [console-15](bug-console-15-track-stays-failed.md): The Track page stays failed
+- [console-16](bug-console-16-track-omits-scans.md): The Track page leaves out a scan at an unknown hub
+- [console-18](bug-console-18-long-script-is-lost.md): A very long script is lost without a word
+- [console-20](bug-console-20-names-are-not-quoted.md): Some names are not quoted
+- [console-22](bug-console-22-digit-leaves-a-list.md): A digit that is typed in a list switches the page

@@ -6,6 +6,9 @@
 
 **Cause.** A stale read accepted stale rights too.
 
-**Fix.** A gateway trusts a token for 5 s after it last asked for the head of the log. A revocation returns once every gateway has read it, or after those 5 s. So created tokens make no stale reads in a longer outage.
+**Fix.** A gateway trusts a token for 5 s after it last asked for the head of the log. A revocation returns once every gateway has read it, or after those 5 s.
+
+**Cost.** Created tokens make no stale reads once their gateway has lacked the log for 5 s. That weakens no promise: `max_staleness` promises a read that is recent enough or a refusal, whereas the contract says that a token reads nothing
+once its revocation has returned. Keeping both would make every revocation take a minute while any gateway is down.
 
 **Test.** `a_gateway_that_is_cut_off_soon_stops_trusting_tokens_however_stale_they_accept` in `testing/program/api/intruders.rs`.

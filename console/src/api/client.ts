@@ -19,9 +19,10 @@ class ConsoleClient extends Client {
     return sessionStorage.getItem("token");
   }
 
-  /** Whatever the tab has stored belongs to the last token's user, so it goes with that token. */
+  /** Whatever the tab has stored belongs to the last token's user, so it stays only for a token of the same name. */
   override set token(token) {
-    sessionStorage.clear();
+    const nameOf = (it: string) => it.split("~")[0];
+    if (!token || (this.token && nameOf(this.token) !== nameOf(token))) sessionStorage.clear();
     if (token) sessionStorage.setItem("token", token);
   }
 

@@ -66,12 +66,24 @@ export function useLiveQuery<T>(query: string, parameters?: unknown[]): { live?:
   const [state, setState] = useState<{ live?: LiveQuery<T>; failure?: Failure }>({});
   useEffect(() => {
     if (!parameters) return setState({});
-    const live = new LiveQuery<T>(client, { query, parameters });
+    let live: LiveQuery<T>;
     let failure: Failure | undefined;
-    live.ended.catch((error) => (failure = asFailure(error)));
-    const timer = setInterval(() => setState({ live, failure }), REDRAW_MS);
-    setState({ live });
-    return () => (live.close(), clearInterval(timer));
+    let reopening = 0;
+    const open = () => {
+      live = new LiveQuery<T>(client, { query, parameters });
+      live.ended.catch((error) => {
+        failure = asFailure(error);
+        if (!isRefusal(failure)) reopening = setTimeout(() => ((reopening = 0), open()), REOPEN_MS);
+      });
+    };
+    const show = () => {
+      if (failure && !isRefusal(failure) && !reopening && live.complete) failure = undefined;
+      setState({ live, failure });
+    };
+    open();
+    show();
+    const timer = setInterval(show, REDRAW_MS);
+    return () => (live.close(), clearInterval(timer), clearTimeout(reopening));
   }, [query, JSON.stringify(parameters)]);
   return state;
 }

@@ -7,7 +7,7 @@ import { client } from "../api/client";
 import { useLive } from "../api/live";
 import { clock, count, span, sum } from "../format";
 import { Bar, Freshness, Panel, STALE_MS } from "../parts/figures";
-import { Empty, Waiting } from "../parts/states";
+import { Empty, Trouble, Waiting } from "../parts/states";
 
 export const BOARD_VIEWS = ["board_routes", "board_hubs", "board_hours", "board_news"];
 const HOUR_MS = 3_600_000;
@@ -28,6 +28,11 @@ export function Board() {
     note(corrections, changes, time),
   );
   if (!views || failure) return <Waiting what="Opening the board" failure={failure} />;
+  const broken = BOARD_VIEWS.find((name) => views[name].errors().length);
+  if (broken) {
+    const hint = `A row breaks ${broken}, so the board has no answer. It recovers when that row goes.`;
+    return <Trouble problem={{ message: views[broken].errors()[0], hint }} />;
+  }
   const [routes, hubs, hours, news] = BOARD_VIEWS.map((name) => views[name].rows()) as [
     Route[],
     Tally[],

@@ -19,7 +19,7 @@ export function Sessions() {
   const [sought, setSought] = useState("");
   if (!latest || failure) return <Waiting what="Asking the gateways" failure={failure} />;
 
-  const sessions = latest.rows.filter(({ query }) => query !== LISTING);
+  const sessions = latest.rows.filter(({ query, protocol }) => query !== LISTING || protocol.toLowerCase() !== "http");
   const rank = ({ state }: Session) => Object.keys(STATES).indexOf(state);
   const found = sessions
     .filter((session) => matches(Object.values(session).join(" "), sought))

@@ -4,7 +4,7 @@ import { useRef, useState } from "preact/hooks";
 import { asFailure, type Failure } from "../api/client";
 import { RunningScript } from "../api/script";
 import type { Answer, Catalog, Committed, Item, Problem } from "../api/types";
-import { clock, count, matches, plural, some, span } from "../format";
+import { clock, count, identifier, matches, plural, some, span } from "../format";
 import { Editor, type Script } from "../parts/Editor";
 import { Find, Notices, Panel } from "../parts/figures";
 import { Result, Watch } from "../parts/Result";
@@ -64,6 +64,7 @@ export function Sql({ catalog, chosen, runner }: { catalog: Catalog; chosen?: st
   const [text] = useState(() => sessionStorage.getItem("sql") ?? suggestion(catalog));
   const script = useRef<Script>({ text, from: 0, isSelection: false });
   const [isSelection, setSelection] = useState(false);
+  const [isKept, setKept] = useState(true);
   const watched = catalog.items.find((item) => item.name === chosen && item.kind === "materialized view");
   const { phase, outcome, cancel } = runner;
   const run = () => runner.run(script.current);
@@ -71,7 +72,13 @@ export function Sql({ catalog, chosen, runner }: { catalog: Catalog; chosen?: st
   function edit(whole: string, toRun: Script) {
     script.current = toRun;
     setSelection(toRun.isSelection);
-    sessionStorage.setItem("sql", whole);
+    try {
+      sessionStorage.setItem("sql", whole);
+      setKept(true);
+    } catch {
+      sessionStorage.removeItem("sql");
+      setKept(false);
+    }
   }
 
   const { answer, tookMs, fault, effect } = outcome;
@@ -94,6 +101,7 @@ export function Sql({ catalog, chosen, runner }: { catalog: Catalog; chosen?: st
             {answer && !answer.columns.length && <span role="status">Done {took}</span>}
           </footer>
         </div>
+        {!isKept && <Notices notices={["This script is too long to keep. It is lost when you leave the page."]} />}
         {problem && <Trouble problem={problem} />}
         {effect && (
           <p class={`problem ${problem ? "warn" : "good"}`} role="status">
@@ -174,5 +182,5 @@ function Schema({ items, chosen }: { items: Item[]; chosen?: string }) {
 
 function suggestion({ items }: Catalog) {
   const item = items.find(({ kind }) => kind === "materialized view") ?? items[0];
-  return item ? `SELECT * FROM ${item.name} LIMIT 100;` : FIRST_STEPS;
+  return item ? `SELECT * FROM ${identifier(item.name)} LIMIT 100;` : FIRST_STEPS;
 }

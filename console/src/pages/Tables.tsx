@@ -3,7 +3,7 @@
 import { client } from "../api/client";
 import { useInputs, usePoll, useStatus } from "../api/poll";
 import type { Catalog, Connector, Status, TableStatus } from "../api/types";
-import { count, link, roughly, span, sum } from "../format";
+import { count, exactSpan, link, roughly, sum } from "../format";
 import { Bar, Panel, Tile } from "../parts/figures";
 import { History } from "../parts/History";
 import { Refused } from "../parts/Refused";
@@ -30,8 +30,10 @@ export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string 
         <div class="tiles">
           <Tile label="Rows">{rowsOf(table)}</Tile>
           <Tile label="Changes a second">{rateOf(table)}</Tile>
-          <Tile label="Rows are kept">{table.retention_ms === null ? "for ever" : span(table.retention_ms)}</Tile>
-          <Tile label="Rows may be late by">{table.lateness_ms === null ? "any time" : span(table.lateness_ms)}</Tile>
+          <Tile label="Rows are kept">{table.retention_ms === null ? "for ever" : exactSpan(table.retention_ms)}</Tile>
+          <Tile label="Rows may be late by">
+            {table.lateness_ms === null ? "any time" : exactSpan(table.lateness_ms)}
+          </Tile>
         </div>
         <LineageGraph catalog={catalog} status={status.latest} focus={table.name} />
         <Panel title="Columns" aside={table.is_append_only && <span class="badge">append only</span>}>
@@ -58,8 +60,8 @@ export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string 
     <PolledPage class="views" polled={[polled, status]}>
       <div class="tiles">
         <Tile label="Tables">{count(tables.length)}</Tile>
-        <Tile label="Rows">{roughly(sum(tables.map((table) => table.rows ?? 0)))}</Tile>
-        <Tile label="Changes a second">{roughly(sum(tables.map((table) => table.changes_per_minute ?? 0)) / 60)}</Tile>
+        <Tile label="Rows">{totalOf(tables.map((table) => table.rows))}</Tile>
+        <Tile label="Changes a second">{totalOf(tables.map(({ changes_per_minute: rate }) => rate && rate / 60))}</Tile>
       </div>
       <TableList tables={tables} catalog={catalog} status={status.latest} />
       <div class="column">
@@ -106,8 +108,8 @@ function TableList({ tables, catalog, status }: { tables: TableStatus[]; catalog
                   </td>
                   <td class="number">{rowsOf(table)}</td>
                   <td class="number">{rateOf(table)}</td>
-                  <td class="number">{table.retention_ms === null ? "–" : span(table.retention_ms)}</td>
-                  <td class="number">{table.lateness_ms === null ? "–" : span(table.lateness_ms)}</td>
+                  <td class="number">{table.retention_ms === null ? "–" : exactSpan(table.retention_ms)}</td>
+                  <td class="number">{table.lateness_ms === null ? "–" : exactSpan(table.lateness_ms)}</td>
                   <td class="number">
                     {count(catalog.items.filter(({ reads }) => reads?.includes(table.name)).length)}
                   </td>
@@ -134,6 +136,7 @@ function Source({ source }: { source: Connector }) {
   );
 }
 
+const totalOf = (values: (number | null)[]) => (values.every((it) => it !== null) ? roughly(sum(values)) : "–");
 const rowsOf = ({ rows }: TableStatus) => (rows === null ? "–" : roughly(rows));
 const rateOf = ({ changes_per_minute: rate }: TableStatus) =>
   rate === null ? "–" : roughly(Math.round(rate / 6) / 10);

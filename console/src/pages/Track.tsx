@@ -9,12 +9,12 @@ import { RowTable } from "../parts/Rows";
 import { Empty, Trouble, Waiting } from "../parts/states";
 
 const SCANS = `SELECT scanned_at, kind, hubs.name AS hub, region
-  FROM scans JOIN hubs USING (hub_id) WHERE parcel_id = $1`;
+  FROM scans LEFT JOIN hubs USING (hub_id) WHERE parcel_id = $1`;
 const COLUMNS = ["scanned at", "what happened", "hub", "region"].map((name) => ({ name, type: "text" }));
 /** An answer that does not change is confirmed once a second, so one that is older than this has lost its gateway. */
 const STALE_MS = 2500;
 
-type Scan = { scanned_at: string; kind: string; hub: string; region: string };
+type Scan = { scanned_at: string; kind: string; hub: string | null; region: string | null };
 
 export function Track({ chosen }: { chosen: string }) {
   const { live, failure } = useLiveQuery<Scan>(SCANS, chosen ? [chosen] : undefined);

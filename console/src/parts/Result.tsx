@@ -1,7 +1,7 @@
 // Shows a query's result or a view, a page at a time, with a switch between a table and a chart.
 
 import { type ComponentChildren, createContext } from "preact";
-import { useContext, useMemo, useState } from "preact/hooks";
+import { useContext, useEffect, useMemo, useState } from "preact/hooks";
 import { client } from "../api/client";
 import { useLive, useRedraws } from "../api/live";
 import { usePoll } from "../api/poll";
@@ -102,8 +102,13 @@ function MeasuredView({ view }: { view: Item }) {
 
 function SmallView({ view }: { view: Item }) {
   const hasSlot = useSubscriptionSlot();
+  const [hasGrown, setGrown] = useState(false);
   if (hasSlot === undefined) return <Waiting what={`Opening ${view.name}`} />;
-  return hasSlot ? <CopiedView name={view.name} /> : <PagedView view={view} />;
+  return hasSlot && !hasGrown ? (
+    <CopiedView name={view.name} onGrowth={() => setGrown(true)} />
+  ) : (
+    <PagedView view={view} />
+  );
 }
 
 function readPage(name: string, limit: number, cursor?: string) {
@@ -137,14 +142,16 @@ function PagedView({ view: { name } }: { view: Item }) {
   );
 }
 
-function CopiedView({ name }: { name: string }) {
+function CopiedView({ name, onGrowth }: { name: string; onGrowth(): void }) {
   const { views, complete, advancedAt, openings, failure } = useLive([name]);
   // The name may mean another view each time that the subscription opens, so its definition is read after that.
   const define = async () => ({ openings, items: openings ? (await client.get<Catalog>("/v1/catalog")).items : [] });
   const defined = usePoll(define, Infinity, openings);
   const view = defined.latest?.items.find((item) => item.name === name);
   const copy = views?.[name];
-  if (!copy || failure || !view || defined.latest?.openings !== openings)
+  const isTooLarge = !!copy && copy.rows().length > MAX_COPIED_ROWS;
+  useEffect(() => void (isTooLarge && onGrowth()), [isTooLarge]);
+  if (!copy || isTooLarge || failure || !view || defined.latest?.openings !== openings)
     return <Waiting what={`Opening ${name}`} failure={failure ?? defined.failure} />;
   if (!isSortable(view)) return <PagedView key={openings} view={view} />;
   const { columns, order = [] } = view;

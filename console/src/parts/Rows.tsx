@@ -40,8 +40,8 @@ export function RowTable({ columns, rows }: Props) {
         <tbody>
           {rows.slice(0, PAGE_ROWS).map((row) => (
             <tr>
-              {columns.map((_, at) => (
-                <td class={row[at] === null ? `${classes[at]} quiet` : classes[at]}>{text(row[at])}</td>
+              {columns.map(({ type }, at) => (
+                <td class={row[at] === null ? `${classes[at]} quiet` : classes[at]}>{cellText(row[at], type)}</td>
               ))}
             </tr>
           ))}
@@ -83,16 +83,18 @@ export function RowChart({ columns, rows }: Props) {
     const across = shown.map(([time], at) => (overTime ? Date.parse(time as string) / 1000 : at));
     plot.current?.setData([
       across,
-      ...plotted.map((at) => shown.map((row) => (row[at] === null ? null : Number(row[at])))),
+      ...plotted.map((at) => shown.map((row) => (isDrawable(row[at]) ? Number(row[at]) : null))),
     ]);
   });
 
   if (!plotted.length) return <Empty>There is no column of numbers to draw.</Empty>;
   const undated = overTime ? rows.filter(([time]) => time === null).length : 0;
+  const endless = rows.flatMap((row) => plotted.filter((at) => row[at] !== null && !isDrawable(row[at]))).length;
   return (
     <>
       <div class="chart" ref={holder} />
       {undated > 0 && <Empty>The chart leaves out {plural(undated, "row")} with no time.</Empty>}
+      {endless > 0 && <Empty>The chart leaves out {plural(endless, "value")} of infinity or NaN.</Empty>}
     </>
   );
 }
@@ -158,4 +160,13 @@ function options(
 
 function text(value: unknown) {
   return typeof value === "string" ? value : JSON.stringify(value);
+}
+
+function isDrawable(value: unknown): boolean {
+  return value !== null && Number.isFinite(Number(value));
+}
+
+/** The API writes a timestamp without a zone as if it were in UTC. */
+function cellText(value: unknown, type: string): string {
+  return /^timestamp(\(\d\))?( without time zone)?$/.test(type) ? text(value).replace(/Z$/, "") : text(value);
 }

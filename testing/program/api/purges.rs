@@ -26,6 +26,19 @@ async fn two_purges_and_a_shorter_retention_at_once_all_take_effect_and_leave_no
     engine.sql("ALTER MATERIALIZED VIEW paused SUSPEND").await.expect(200);
     assert_eq!(engine.rows("TABLE total").await, json!([[299_999]]));
 
+    // Shadow views take a version of the catalog for themselves. There are none until the workers have measured the table.
+    let version = async || engine.get("/v1/catalog").await.expect(200)["version"].as_u64().unwrap();
+    let until_shadowed = async {
+        loop {
+            let before = version().await;
+            engine.sql("PURGE FROM scans WHERE n = 0").await.expect(200);
+            if version().await >= before + 2 {
+                break;
+            }
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(600), until_shadowed).await.expect("no purge had shadow views");
+
     let replies = tokio::join!(
         engine.sql("PURGE FROM scans WHERE n = 150000"),
         engine.sql("PURGE FROM scans WHERE n = 149998"),

@@ -1,0 +1,9 @@
+# One infinite value flattens a chart
+
+**Who found it.** The tester of the console (a model), in Chromium.
+
+**Cause.** It was drawn.
+
+**Fix.** It is left out, with a note. The legend still rounds.
+
+**Test.** `testing/console/truth.test.js`.
