@@ -12,4 +12,4 @@
 
 **Test.** `crates/quorum/src/ticks/kept_time.rs`, and `testing/simulation/src/mishaps.rs`.
 
-**What remains.** Commit time still lags if that machine boots with its slow clock, or if its monotonic clock is slow too. The argument of found-351 holds for those.
+**What remains.** Commit time still lags if that witness restarts meanwhile with its slow clock, or if its monotonic clock is slow too. The argument of found-351 holds for those.

@@ -12,6 +12,7 @@ use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
 use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};
+use crate::feed::rows_lost;
 use crate::host::{keep_erasing_scratch, memory_budget};
 use crate::lookup::{ProbeOutcome, TableProbe, ViewIndexes, answer_probe};
 use crate::pools::PoolMirrors;
@@ -59,7 +60,7 @@ impl Replicas {
                 let restored = restore_best(&host, incarnation, &health).await;
                 let writer = Writer::start(host.log.clone(), host.link.clone());
                 let ending = runner.lead(&host, writer, incarnation, host.shape(threads), restored, None).await;
-                if host.memory.damaged_reads() > damaged_reads || ending.message.contains(RowStore::READ_FAILED) {
+                if host.memory.damaged_reads() > damaged_reads || ending == rows_lost() {
                     // A damaged file has been deleted, so the next start uses another checkpoint or the log.
                     replica_feed.refetch_refused();
                     tracing::warn!("starting again, since {ending}");

@@ -33,8 +33,8 @@ pub(crate) use self::message::{FeedMessage, FeedReceiver, Follower, Positions};
 use self::pin::HistoryPin;
 pub use self::subscription::{Advance, FeedSubscription};
 pub use self::update::Update;
-pub(crate) use self::view::ViewDelta;
 pub use self::view::ViewFeed;
+pub(crate) use self::view::{ViewDelta, rows_lost};
 use crate::threads::blocking;
 
 const COMPACT_EVERY: Duration = Duration::from_millis(500);
@@ -134,6 +134,11 @@ impl Feed {
             }
             !refused.is_empty()
         })
+    }
+
+    /// Whether some view has ended because the disk did not return its rows.
+    pub(crate) fn has_lost_rows(&self) -> bool {
+        self.listing().views.values().any(|view| view.complete().is_none() && view.ending() == Some(rows_lost()))
     }
 
     /// The views that have failed in this feed, or that the disk refused and has yet to take, each with the reason.

@@ -506,10 +506,17 @@ const ONE_IS_WRONG: &str = "One of the two has computed a wrong answer, and ther
 
 fn stopped(reason: &str) -> Error {
     let message = format!("the view was stopped: {reason}");
-    if reason == RowStore::NO_ROOM || reason.starts_with(RowStore::READ_FAILED) {
+    if reason.starts_with(RowStore::READ_FAILED) {
+        return rows_lost();
+    } else if reason == RowStore::NO_ROOM {
         return Error::new(Code::Unavailable, message).with_hint(SEE_TO_THE_DISK);
     }
     Error::new(Code::Damaged, message).with_hint(HOW_TO_RESTART)
+}
+
+/// The error with which a view ends, and then its replica, if the disk does not return its rows.
+pub(crate) fn rows_lost() -> Error {
+    Error::new(Code::Unavailable, format!("a view was stopped: {}", RowStore::READ_FAILED)).with_hint(SEE_TO_THE_DISK)
 }
 
 fn is_of_the_disk(ending: &Error) -> bool {

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::Witness;
 use super::kept_time::ClockReading;
 use super::protocol::WitnessRequest;
-use crate::clock::since_epoch;
+use crate::clock::{TOLERANCE, since_epoch};
 use crate::etcd::MemberTerm;
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -38,9 +38,12 @@ impl Witness {
         self.time.lock().at(Instant::now()).map(|time| CommitTime(0).saturating_add(time))
     }
 
-    /// Has the witness go on with the `time` that it would be keeping now, had it not been restarted.
+    /// Has the witness go on with the `time` that it would be keeping now, had it not been restarted. A time that is
+    /// ahead of the wall clock is ignored, so that an old or a copied record can expire no row.
     pub fn resume_time(&self, time: CommitTime) {
-        self.time.lock().resume(since_epoch(time), Instant::now());
+        if let Some(wall) = self.clock.now().filter(|&wall| time.since(wall) <= TOLERANCE) {
+            self.time.lock().resume(since_epoch(time.min(wall)), Instant::now());
+        }
     }
 
     pub(super) async fn keep_making_rounds(&self) {

@@ -568,3 +568,17 @@ async fn the_log_goes_on_whatever_has_become_of_the_head_in_etcd() {
     }
     rig.assert_holds(0..3).await;
 }
+
+#[tokio::test]
+async fn a_recorded_time_is_resumed_only_if_it_is_not_ahead_of_the_clock() {
+    let folder = TempDir::new().unwrap();
+    let [address] = reserve_addresses();
+    let peers = Witnesses::connect(&CurrentLayout::new(ClusterLayout::default(), ClusterId::named("test")));
+    let etcd = Etcd::new(&[format!("http://{address}")], "test");
+    let day = |number: u64| CommitTime(number * 86_400_000);
+    let witness = Witness::open(folder.path(), address, peers, etcd, Arc::new(ScriptedClock::new(day(2)))).unwrap();
+    witness.resume_time(day(3));
+    assert_eq!(witness.kept_time(), None);
+    witness.resume_time(day(1));
+    assert!((day(1)..day(2)).contains(&witness.kept_time().unwrap()));
+}

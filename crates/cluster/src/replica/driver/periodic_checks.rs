@@ -11,6 +11,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use super::Driver;
 use super::lag_watch::LagCheck;
 use super::progress_survey::by_node;
+use crate::feed::rows_lost;
 use crate::replica::stall::Stall;
 use crate::replica::trouble::{Cause, Trouble};
 use crate::stats::{CAUGHT_UP_WITHIN, Usage};
@@ -28,9 +29,10 @@ impl Driver {
         self.note_progress(done, &stalls);
         self.input.review_overload(self.running, &usages, &self.survey, &self.views);
         let mut troubles = self.troubles(&usages, &stalls);
-        if let Some((view, lost)) = troubles.iter().find(|(_, trouble)| trouble.reason.contains(RowStore::READ_FAILED))
+        if self.failed.values().any(|reason| reason.starts_with(RowStore::READ_FAILED))
+            || self.views.publisher.feed.has_lost_rows()
         {
-            return Err(Error::new(Code::Unavailable, format!("a disk has failed view {}: {}", view.0, lost.reason)));
+            return Err(rows_lost());
         }
 
         // An ad-hoc or live query can be run again, so it is stopped at once, unless it only lacks room here. What
