@@ -743,6 +743,32 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [history-05](bug-history-05-resize-after-a-resize.md): A resize straight after another never finished
 - [history-08](bug-history-08-only-shard-returns-empty.md): With one shard, a subscriber did not outlast the loss of both workers
 - [history-09](bug-history-09-sequencer-forgets-absent-workers.md): A new sequencer did not keep the log for workers that were away
+- [K37](bug-K37-slow-readers-starve-ordered-reads.md): Two slow readers kept others from reading a large ordered view
+- [K40](bug-K40-roles-share-audit-files.md): One role could push another's records out of the audit log
+- [K93](bug-K93-former-catalogs-of-roles.md): The estimate of former catalogs left out most of a catalog
+- [stress-01](bug-stress-01-key-table-widens-at-once.md): One batch that filled a wide table's empty columns overran the budget
+- [stress-02](bug-stress-02-accounts-add-up.md): The gateway's accounts added up to more than the budget
+- [stress-03](bug-stress-03-view-limit-ignores-workers.md): The limit on views ignored the number of workers
+- [stress-09](bug-stress-09-purge-doubles-the-views.md): A `PURGE` held two of every view of its table
+- [stress-13](bug-stress-13-long-rows-on-many-workers.md): Twelve workers copied very long rows at once
+- [stress-14](bug-stress-14-input-stops-after-a-burst.md): Input stopped for 12 s after each burst of memory
+- [K31](bug-K31-purged-rows-stay-in-files.md): Purged rows stay in files
+- [K32](bug-K32-restore-brings-back-revoked-tokens.md): A restore brings back revoked tokens
+- [K33](bug-K33-any-local-user-can-do-anything.md): With no flags, any local user can do anything
+- [K34](bug-K34-revoked-token-reads-stale-views.md): A revoked token reads with max_staleness
+- [K38](bug-K38-errors-quote-hidden-rows.md): A row's error quotes values that its reader may not see
+- [K41](bug-K41-password-in-clear-text.md): A connector sends a password in clear text
+- [K68](bug-K68-dead-gateway-leaves-shadow-views.md): A dead gateway leaves its shadow views
+- [follow-25](bug-follow-25-backup-keeps-shadow-views.md): A backup keeps the shadow views of a purge
+- [follow-34](bug-follow-34-one-cut-rebuilds-every-view.md): One gateway's cut makes a purge rebuild every view
+- [follow-36](bug-follow-36-outage-leaves-shadow-views.md): An outage of the log leaves shadow views
+- [history-07](bug-history-07-early-hang-up-leaves-shadow-views.md): An early hang-up leaves shadow views
+- [history-10](bug-history-10-spare-keeps-purged-rows.md): A spare keeps purged rows
+- [known-09](bug-known-09-a-purge-keeps-its-condition.md): A purge keeps its condition (K30)
+- [operator-05](bug-operator-05-suspended-view-blocks-a-purge.md): A suspended view blocks a purge
+- [operator-06](bug-operator-06-purge-starts-over-for-ever.md): A purge starts over for ever
+- [stress-06](bug-stress-06-grant-outlives-a-shadow-view.md): A grant outlives a shadow view
+- [stress-11](bug-stress-11-refused-row-names-hidden-tables.md): A refused row's error names hidden tables
 - [K15](bug-K15-dropped-source-hides-refused-rows.md): A table that lacked refused rows passed for whole without its source
 - [K8](bug-K8-views-omit-records-set-aside.md): Views answered without the records that a source had set aside
 - [inflow-09](bug-inflow-09-snapshot-after-a-late-start.md): After `start = 'latest'`, a snapshot deleted the rows of other upstream tables
@@ -755,3 +781,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ledger-07](bug-ledger-07-rejected-padding-loses-a-guard.md): A cast failed for an excluded row if a later join rejected a left join's padding
 - [ops-01](bug-ops-01-lengthened-retention-cannot-be-set-back.md): A retention that the upgrade had lengthened could not be set back
 - [ops-03](bug-ops-03-dbt-keeps-a-stale-star.md): dbt left the readers of a model that had gained a column as they were
+- [K17](bug-K17-line-of-totals.md): A line of totals is loaded as a row
+- [K18](bug-K18-overlapping-exports.md): An export that overlapped an older one repeated rows
+- [links-01](bug-links-01-column-grants-stop-a-snapshot.md): Rights on single columns were too few for a snapshot
+- [links-03](bug-links-03-live-query-hides-a-failing-source.md): Live queries and `watch` hid a failing source
+- [links-04](bug-links-04-second-snapshot-deletes-live-rows.md): Debezium's second snapshot deleted live rows
+- [links-05](bug-links-05-avro-keeps-unknown-types-as-hex.md): Avro stored a composite as hexadecimal
+- [links-06](bug-links-06-file-read-differently-loads-twice.md): A file whose every row was read differently was loaded twice
+- [links-07](bug-links-07-old-stop-skips-a-keyed-export.md): An old stopped load made an export skip rows
+- [links-08](bug-links-08-rotation-refuses-a-grown-file.md): After a rotation, `load` refused the successor's new rows
+- [links-09](bug-links-09-replacement-deletes-expired-windows.md): A view that lost `EMIT FINAL` emptied its sinks
+- [links-10](bug-links-10-namesake-column-jams-a-source.md): A new column with a better-fitting name jammed a source
+- [ops-02](bug-ops-02-restored-sink-of-changes-retracts-windows.md): A restored sink of changes retracted final windows
+- [ops-04](bug-ops-04-files-of-two-machines.md): `load` took the files of two machines for one
+- [ops-07](bug-ops-07-upgrade-deletes-windows-from-a-topic.md): An upgrade deleted expired windows from a keyed topic
+- [K7](bug-K7-restored-broker-hides-records.md): A restored broker can hide records from a source

@@ -85,12 +85,18 @@ pub fn stale_among<'a>(
     names.into_iter().filter_map(|name| Some((name, trouble_behind(name)?))).collect()
 }
 
+/// Whether the view with this `name` is [stale](stale_among).
+pub(crate) fn is_stale(position: &Position, name: &String) -> bool {
+    !stale_among(position, [name]).is_empty()
+}
+
 fn trouble_of(source: &Connector, position: &Position) -> Option<&'static str> {
     let report = ConnectorStatus::of(source, position).report;
     let has_refused = report.refused_rows > Some(0);
     match &source.flow {
         _ if source.paused => Some("is paused"),
         _ if report.error.is_some() => Some("is failing"),
+        _ if report.is_kept_waiting => Some("gets no answer"),
         Flow::PostgresSource(inflow) if !inflow.state.is_loaded => Some("is loading a snapshot"),
         Flow::PostgresSource(inflow) if !(inflow.sets_rows_aside && has_refused) => None,
         _ if has_refused || committed_refusals(position, source.id) > report.counted_refusals => {

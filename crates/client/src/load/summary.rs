@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
+use deltaflow_codec::canonical::{canonical, has_several_forms};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES, Quota};
-use deltaflow_model::{Code, Error, Field, Op, Table, TableId, ValueRef};
+use deltaflow_model::{Code, Error, Field, Op, Table, TableId, Value, ValueRef};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -21,7 +22,7 @@ const MALFORMED: u64 = 0;
 /// Two files that agree in this many first rows hardly do so by chance.
 const OPENING_ROWS: u64 = 100;
 /// If one row in a hundred is edited, a sample of this size loses its majority less than once in a million times.
-const SAMPLE_ROWS: usize = 8;
+pub(super) const SAMPLE_ROWS: usize = 8;
 
 /// What is remembered of the first rows of a file.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -37,6 +38,12 @@ pub(super) struct RowsSummary {
     pub first: Option<u64>,
     /// The lowest hashes of rows, each with whether only one row has it. These are a sample that no order changes.
     pub sample: BTreeMap<u64, bool>,
+    /// The hashes of the last two rows.
+    #[serde(default)]
+    pub last: [u64; 2],
+    /// The complement of the [pair](Self::last_pair) of the first two rows.
+    #[serde(default)]
+    pub first_pair: Option<u64>,
 }
 
 /// Reads rows as one table does, but for its constraints and defaults.
@@ -65,9 +72,29 @@ impl RowsSummary {
                 self.sample.pop_last();
             }
         }
+        self.last = [self.last[1], hash];
+        if self.rows == 2 {
+            self.first_pair = self.last_pair().map(|pair| !pair);
+        }
         if self.rows == OPENING_ROWS {
             self.opening = self.first.and(Some(self.digest));
         }
+    }
+
+    /// A hash of the last two rows in their order, if they are sound and differ.
+    pub(super) fn last_pair(&self) -> Option<u64> {
+        let [before, last] = self.last;
+        (before != last && !self.last.contains(&MALFORMED)).then(|| xxh3_64_with_seed(&last.to_le_bytes(), before))
+    }
+
+    /// The pairs at both ends. An export of a range that overlaps these rows has one of them, unless it lies within them.
+    pub(super) fn ends(&self) -> impl Iterator<Item = u64> {
+        self.first_pair.into_iter().chain(self.last_pair())
+    }
+
+    /// The [ends](Self::ends) of other files that the last two rows may be. Two files that merely begin alike do not overlap.
+    pub(super) fn possible_ends(&self) -> impl Iterator<Item = u64> {
+        self.last_pair().into_iter().chain(self.last_pair().filter(|_| self.rows > 2).map(|pair| !pair))
     }
 
     /// The hashes of the rows that are remembered one by one.
@@ -77,7 +104,7 @@ impl RowsSummary {
 
     /// Every hash and digest by which these rows can be noticed in a file.
     pub(super) fn traces(&self) -> impl Iterator<Item = u64> {
-        self.known_rows().chain(self.opening).chain([self.digest])
+        self.known_rows().chain(self.opening).chain(self.ends()).chain([self.digest])
     }
 }
 
@@ -100,7 +127,10 @@ impl ValueHasher {
         let mut add = |body: Bytes| {
             let decoded =
                 format.decode_within(Quota::for_input(MAX_BYTES), body, &self.table, Op::Upsert, &self.dialect)?;
-            hashes.iter_mut().zip(widths).for_each(|(hashes, &width)| hashes.extend(hash_rows(&decoded, width)));
+            hashes
+                .iter_mut()
+                .zip(widths)
+                .for_each(|(hashes, &width)| hashes.extend(hash_rows(&decoded, &self.table.fields, width)));
             Ok::<_, Error>(())
         };
         let whole =
@@ -116,11 +146,12 @@ impl ValueHasher {
     }
 }
 
-fn hash_rows(Decoded { rows, malformed }: &Decoded, width: usize) -> impl Iterator<Item = u64> {
+fn hash_rows(Decoded { rows, malformed }: &Decoded, fields: &[Field], width: usize) -> impl Iterator<Item = u64> {
     let mut hashes = vec![width as u64; rows.len()];
-    for (position, column) in (1_u64..).zip(rows.columns().iter().take(width)) {
+    for (position, (column, field)) in (1_u64..).zip(rows.columns().iter().zip(fields).take(width)) {
         for (hash, value) in hashes.iter_mut().zip(column.iter()) {
-            let value = match value {
+            let plain = has_several_forms(field.ty).then(|| canonical(value, field.ty).ok()).flatten();
+            let value = match plain.as_ref().map_or(value, Value::as_ref) {
                 ValueRef::Word(word) => word as u64,
                 ValueRef::Bytes(bytes) => xxh3_64_with_seed(bytes, 0),
                 ValueRef::Null => continue,
