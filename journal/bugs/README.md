@@ -796,3 +796,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ops-04](bug-ops-04-files-of-two-machines.md): `load` took the files of two machines for one
 - [ops-07](bug-ops-07-upgrade-deletes-windows-from-a-topic.md): An upgrade deleted expired windows from a keyed topic
 - [K7](bug-K7-restored-broker-hides-records.md): A restored broker can hide records from a source
+- [ring-04](bug-ring-04-frozen-machine-holds-time-back.md): A frozen machine handed its time to two witnesses that had rebooted
+- [ring-05](bug-ring-05-worker-deleted-from-the-middle.md): Nodes adopted a list from whose middle a worker had been deleted

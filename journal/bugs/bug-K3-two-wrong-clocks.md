@@ -12,4 +12,4 @@
 
 **Test.** `crates/quorum/src/ticks/kept_time.rs`, and `testing/simulation/src/mishaps.rs`.
 
-**What remains.** Two clocks that are ahead are followed if all three machines boot with them, if the third witness has been down for a minute, or if their uptime leaps too. The first reads exactly as a long outage with one slow clock does, which the contract says that a cluster survives.
+**What remains.** Two clocks that are ahead are followed if both machines boot with them at about the same time, if the third witness has been down for a minute, or if their uptime leaps too. The first reads exactly as a long outage with one slow clock does, which the contract says that a cluster survives.

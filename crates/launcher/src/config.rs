@@ -1,6 +1,6 @@
 //! The configuration of a cluster: its nodes, their addresses and their settings. Every node is given the same one.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -13,6 +13,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, ClusterZone, NodeName, NodeRole, Security, WorkerPool};
+
+const ONLY_AT_THE_END: &str = "workers can be added and removed only at the end of their list";
 
 /// A cluster's configuration, from a TOML file or from flags that have the same names as the file's keys. The keys
 /// that record a change of the cluster's shape have no flags, since running nodes must see them change.
@@ -85,6 +87,9 @@ pub struct ClusterConfig {
     /// The number in the name of the first of the `workers`, which is 0 until the cluster is resharded.
     #[arg(skip)]
     pub first_worker: Option<usize>,
+    /// How often `deltaflow cluster resize` has added workers.
+    #[arg(skip)]
+    pub additions: Option<u64>,
     /// The number of the store that is assigned no more blobs, and that can go once the others have copied its own.
     #[arg(skip)]
     pub retiring_store: Option<usize>,
@@ -158,6 +163,12 @@ impl ClusterConfig {
     /// Those may have drained any worker but the first of each shard, and put another in its place.
     pub fn check_adoptable(&self, next: &Self, own: NodeName) -> Result<()> {
         self.check_keeps_workers(next, self.shards())?;
+        // A worker's address passes to another only if one is deleted by mistake, or a command has reused it.
+        if (next.layout_version(), next.additions) == (self.layout_version(), self.additions) {
+            let places = HashMap::<_, _>::from_iter(self.workers.iter().zip(0..));
+            let stays = |(address, place): (_, usize)| places.get(address).is_none_or(|&before| before == place);
+            ensure!(next.workers.iter().zip(0..).all(stays), ONLY_AT_THE_END);
+        }
         if let (Ok(now), Ok(next)) = (self.address(own), next.address(own)) {
             ensure!(now == next, "it puts {own} at {next}, and this node listens at {now}");
         }
@@ -174,7 +185,7 @@ impl ClusterConfig {
         }
         next.check_layout(&self.layout())?;
         let are_in_place = self.workers.iter().zip(&next.workers).take(count).all(|(now, next)| now == next);
-        ensure!(are_in_place, "workers can be added and removed only at the end of their list");
+        ensure!(are_in_place, ONLY_AT_THE_END);
         Ok(())
     }
 

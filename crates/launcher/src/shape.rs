@@ -262,6 +262,9 @@ impl Resize {
         let mut pool = config.serving_pool();
         pool.workers.extend(old.free_addresses(self.nodes.saturating_sub(nodes), usual_host)?);
         config.place_in_zones(&mut pool, old.workers.len(), &self.worker_machines, host)?;
+        if pool.workers.len() > old.workers.len() {
+            config.additions = Some(old.additions.unwrap_or(0) + 1);
+        }
         config.workers = pool.workers;
         config.draining = Some(config.workers.len() - after).filter(|&draining| draining > 0);
         old.check_change(&config).map(|()| config)

@@ -73,3 +73,14 @@ fn doubling_the_workers_doubles_the_replicas_and_halving_them_drains_the_new() {
     assert_eq!([&first, &doubled, &halved].map(shape), [(10, 4, 90, None), (10, 8, 180, None), (10, 4, 180, Some(90))]);
     assert_eq!(resize(&halved, 100), halved);
 }
+
+#[test]
+fn an_address_passes_to_another_worker_only_through_a_resize() {
+    let old = config("--nodes 14").unwrap();
+    let gateway = "gateway-0".parse().unwrap();
+    let mut next = ClusterConfig { processes_per_replica: Some(1), ..old.clone() };
+    next.workers.remove(2);
+    assert!(old.check_adoptable(&next, gateway).unwrap_err().to_string().contains("only at the end"));
+    next.additions = Some(1);
+    old.check_adoptable(&next, gateway).unwrap();
+}

@@ -225,7 +225,9 @@ impl AdmissionControl {
     /// How many shards have a replica whose tables are near tick `next`, or that only holds input back for lack of memory.
     pub(crate) fn shards_at_work(&self, next: TickIndex, now: Instant) -> u32 {
         let living = self.replicas.values().filter(|it| now - it.last_heard < REPORT_TIMEOUT).map(|it| it.report);
-        let keeps_up = |applied: AppliedTicks| applied.by_tables == 0 || next < applied.by_tables + 2 * MAX_LAG_TICKS;
+        let keeps_up = |applied: AppliedTicks| {
+            applied.by_tables == 0 || next < applied.by_tables.saturating_add(2 * MAX_LAG_TICKS)
+        };
         living.filter(|report| report.applied.is_some_and(keeps_up)).map(|report| report.shard).unique().count() as u32
     }
 

@@ -76,11 +76,11 @@ impl KeptTime {
         let time = seconded.or(match theirs[..] {
             [early, late] => Some(own.unwrap_or(wall).clamp(early, late)),
             _ if own.is_some() => None,
-            // Either may be wrong, and a time that is too early destroys nothing.
-            [kept] => (kept < wall).then_some(kept),
-            // All have just started, so the wall clocks are all that there is to go by.
-            _ => (has_heard_all_but_for(CONFIRMED_WITHIN) && peers.iter().any(|peer| agree(peer.wall, wall)))
-                .then_some(wall),
+            // One kept time may be that of a machine that was frozen, so two witnesses that have just booted outvote it.
+            _ => {
+                let is_shared = peers.iter().any(|peer| peer.kept.is_none() && agree(peer.wall, wall));
+                (is_shared && has_heard_all_but_for(CONFIRMED_WITHIN)).then_some(wall)
+            }
         });
         // Small corrections are left out, since they could add up to anything.
         if let Some(time) = time.filter(|&time| own.is_none_or(|own| !agree(own, time))) {
@@ -145,7 +145,7 @@ mod tests {
         assert_eq!(Rig::started_with([0; 3]).run(600, |second| [second / 2, second / 2, 0]), [1, 1, 0]);
         let mut rig = Rig::started_with([0; 3]);
         assert_eq!(rig.run(600, |_| [DAY_S, DAY_S, 0]), [0; 3]);
-        for restarted in [&[0, 1][..], &[2], &[1, 2]] {
+        for restarted in [&[0][..], &[1], &[2], &[1, 2]] {
             restarted.iter().for_each(|&witness| rig.restart(witness));
             assert_eq!(rig.run(100, |_| [DAY_S, DAY_S, 0]), [0; 3]);
         }
@@ -167,6 +167,17 @@ mod tests {
         rig.witnesses[0] = None;
         assert_eq!(rig.run(30, |_| [2 * DAY_S; 3]), [DAY_S; 2]);
         assert_eq!(rig.run(30, |_| [2 * DAY_S; 3]), [2 * DAY_S; 2]);
+    }
+
+    #[test]
+    fn a_machine_that_was_frozen_does_not_hand_its_time_to_two_that_have_booted() {
+        let mut rig = Rig::started_with([-DAY_S; 3]);
+        rig.witnesses[2] = None;
+        for witness in [1, 2] {
+            rig.restart(witness);
+            rig.run(100, |_| [-DAY_S, 0, 0]);
+        }
+        assert_eq!(rig.run(1, |_| [-DAY_S, 0, 0]), [0; 3]);
     }
 
     #[test]
