@@ -798,3 +798,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [K7](bug-K7-restored-broker-hides-records.md): A restored broker can hide records from a source
 - [ring-04](bug-ring-04-frozen-machine-holds-time-back.md): A frozen machine handed its time to two witnesses that had rebooted
 - [ring-05](bug-ring-05-worker-deleted-from-the-middle.md): Nodes adopted a list from whose middle a worker had been deleted
+- [ring-06](bug-ring-06-witness-counts-its-own-absence.md): A witness took its own pause for a peer's absence

@@ -11,16 +11,20 @@ use std::time::Duration;
 use itertools::Itertools;
 use tokio::time::Instant;
 
+use crate::Witnesses;
 use crate::clock::TOLERANCE;
 
 /// A witness that has just started has no vote for this long, unless it has compared its time with both its peers' sooner.
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
 /// A witness that is silent may be about to deny a step, until it has been silent for longer than a restart takes.
 const DOWN_AFTER: Duration = Duration::from_secs(60);
+/// A longer gap between two comparisons is this witness's own absence.
+const MAX_ROUND: Duration = Duration::from_secs(3);
 
 /// What one witness's clocks say. Times are since the Unix epoch.
 #[derive(Clone, Copy)]
 pub(super) struct ClockReading {
+    pub(super) witness: usize,
     pub(super) wall: Duration,
     pub(super) kept: Option<Duration>,
 }
@@ -30,13 +34,16 @@ pub(super) struct KeptTime {
     started: Instant,
     /// The time that was last confirmed, and when.
     confirmed: Option<(Duration, Instant)>,
-    /// When both peers last answered.
-    both_heard: Instant,
+    /// When the clocks were last compared.
+    compared: Instant,
+    /// For how long each witness has been found silent while another answered.
+    silent_for: [Duration; Witnesses::COUNT],
+    has_heard_both: bool,
 }
 
 impl KeptTime {
     pub(super) fn new(now: Instant) -> Self {
-        Self { started: now, confirmed: None, both_heard: now }
+        Self { started: now, confirmed: None, compared: now, silent_for: Default::default(), has_heard_both: false }
     }
 
     /// Goes on with the `time` that an earlier run would be keeping now.
@@ -52,9 +59,7 @@ impl KeptTime {
     /// The time to vote for, given what the `wall` clock says.
     pub(super) fn vote(&self, wall: Duration, now: Instant) -> Option<Duration> {
         match self.at(now) {
-            kept if (kept.is_none() || self.both_heard == self.started) && now - self.started < CONFIRMED_WITHIN => {
-                None
-            }
+            kept if (kept.is_none() || !self.has_heard_both) && now - self.started < CONFIRMED_WITHIN => None,
             Some(kept) if !agree(kept, wall) => Some(kept),
             _ => Some(wall),
         }
@@ -62,10 +67,15 @@ impl KeptTime {
 
     /// Compares this witness's `wall` clock with the clocks of those `peers` that have just answered.
     pub(super) fn compare(&mut self, wall: Duration, peers: &[ClockReading], now: Instant) {
-        if peers.len() == 2 {
-            self.both_heard = now;
+        let gap = (now - std::mem::replace(&mut self.compared, now)).min(MAX_ROUND);
+        if !peers.is_empty() {
+            self.silent_for.iter_mut().for_each(|silence| *silence += gap);
+            peers.iter().for_each(|peer| self.silent_for[peer.witness] = Duration::ZERO);
         }
-        let has_heard_all_but_for = |wait| peers.len() == 2 || peers.len() == 1 && now - self.both_heard >= wait;
+        self.has_heard_both |= peers.len() == 2;
+        // This witness never hears itself, so the middle one of the three silences is that of the missing peer.
+        let [_, silence, _] = self.silent_for.into_iter().sorted().collect_array().expect("there are three");
+        let has_heard_all_but_for = |wait| peers.len() == 2 || peers.len() == 1 && silence >= wait;
         let own = self.at(now);
         let theirs = peers.iter().filter_map(|peer| peer.kept).sorted().collect_vec();
         if has_heard_all_but_for(DOWN_AFTER) && peers.iter().all(|peer| agree(peer.wall, wall)) {
@@ -124,7 +134,11 @@ mod tests {
                 votes.clear();
                 for own in 0..3 {
                     let read = |it: usize| {
-                        Some(ClockReading { wall: walls[it], kept: self.witnesses[it].as_ref()?.at(self.now) })
+                        Some(ClockReading {
+                            witness: it,
+                            wall: walls[it],
+                            kept: self.witnesses[it].as_ref()?.at(self.now),
+                        })
                     };
                     let peers = Vec::from_iter((0..3).filter(|&peer| peer != own).filter_map(read));
                     let Some(witness) = &mut self.witnesses[own] else { continue };
@@ -158,6 +172,17 @@ mod tests {
         rig.run(100, |_| [0; 3]);
         assert_eq!(rig.run(600, |second| [0, -second, 0]), [-1, 0]);
         assert_eq!(rig.run(600, |second| [0, -3 * (second / 4), 0]), [0, 0]);
+    }
+
+    #[test]
+    fn a_witness_does_not_take_its_own_pause_or_one_peers_absence_for_the_others() {
+        let mut rig = Rig::started_with([0; 3]);
+        let absent = rig.witnesses[1].take();
+        rig.run(100, |_| [DAY_S, DAY_S, 0]);
+        rig.now += 2 * DOWN_AFTER;
+        rig.witnesses[1] = absent;
+        rig.witnesses[2] = None;
+        assert_eq!(rig.run(30, |_| [DAY_S, DAY_S, 0]), [0; 2]);
     }
 
     #[test]

@@ -58,9 +58,13 @@ impl Witness {
             let answers = Vec::from_iter(join_all(self.peers().map(ask)).await.into_iter().flatten());
 
             let timely = answers.iter().filter(|&&(_, _, arrived)| arrived - asked <= MAX_ROUND_TRIP);
-            let readings = Vec::from_iter(timely.filter_map(|(_, status, arrived)| {
+            let readings = Vec::from_iter(timely.filter_map(|(peer, status, arrived)| {
                 let by_now = |time| since_epoch(time).saturating_add(arrived.elapsed());
-                Some(ClockReading { wall: by_now(status.wall_clock?), kept: status.kept_time.map(by_now) })
+                Some(ClockReading {
+                    witness: *peer,
+                    wall: by_now(status.wall_clock?),
+                    kept: status.kept_time.map(by_now),
+                })
             }));
             // The wall clock is read first, so that a pause in between can only make the kept time early.
             if let Some(wall) = self.clock.now() {
