@@ -128,7 +128,8 @@ impl Leaders {
 
 impl ReplicaLeader {
     pub(crate) fn note(&self, time: CommitTime, caught_up: bool, is_cut_off: bool) {
-        let (at, mut heard) = (Instant::now(), self.heard.lock());
+        let at = Instant::now();
+        let mut heard = self.heard.lock();
         let last_caught_up = if caught_up { Some(at) } else { heard.and_then(|earlier| earlier.last_caught_up) };
         *heard = Some(Heard { at, time, caught_up, last_caught_up, is_cut_off });
     }
