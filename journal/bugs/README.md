@@ -809,3 +809,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [console-18](bug-console-18-long-script-is-lost.md): A very long script is lost without a word
 - [console-20](bug-console-20-names-are-not-quoted.md): Some names are not quoted
 - [console-22](bug-console-22-digit-leaves-a-list.md): A digit that is typed in a list switches the page
+- [ring-04](bug-ring-04-frozen-machine-holds-time-back.md): A frozen machine handed its time to two witnesses that had rebooted
+- [ring-05](bug-ring-05-worker-deleted-from-the-middle.md): Nodes adopted a list from whose middle a worker had been deleted
+- [ring-06](bug-ring-06-witness-counts-its-own-absence.md): A witness took its own pause for a peer's absence

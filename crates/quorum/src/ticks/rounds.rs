@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::Witness;
 use super::kept_time::ClockReading;
 use super::protocol::WitnessRequest;
-use crate::clock::since_epoch;
+use crate::clock::{TOLERANCE, since_epoch};
 use crate::etcd::MemberTerm;
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -38,9 +38,12 @@ impl Witness {
         self.time.lock().at(Instant::now()).map(|time| CommitTime(0).saturating_add(time))
     }
 
-    /// Has the witness go on with the `time` that it would be keeping now, had it not been restarted.
+    /// Has the witness go on with the `time` that it would be keeping now, had it not been restarted. A time that is
+    /// ahead of the wall clock is ignored, so that an old or a copied record can expire no row.
     pub fn resume_time(&self, time: CommitTime) {
-        self.time.lock().resume(since_epoch(time), Instant::now());
+        if let Some(wall) = self.clock.now().filter(|&wall| time.since(wall) <= TOLERANCE) {
+            self.time.lock().resume(since_epoch(time.min(wall)), Instant::now());
+        }
     }
 
     pub(super) async fn keep_making_rounds(&self) {
@@ -55,9 +58,13 @@ impl Witness {
             let answers = Vec::from_iter(join_all(self.peers().map(ask)).await.into_iter().flatten());
 
             let timely = answers.iter().filter(|&&(_, _, arrived)| arrived - asked <= MAX_ROUND_TRIP);
-            let readings = Vec::from_iter(timely.filter_map(|(_, status, arrived)| {
+            let readings = Vec::from_iter(timely.filter_map(|(peer, status, arrived)| {
                 let by_now = |time| since_epoch(time).saturating_add(arrived.elapsed());
-                Some(ClockReading { wall: by_now(status.wall_clock?), kept: status.kept_time.map(by_now) })
+                Some(ClockReading {
+                    witness: *peer,
+                    wall: by_now(status.wall_clock?),
+                    kept: status.kept_time.map(by_now),
+                })
             }));
             // The wall clock is read first, so that a pause in between can only make the kept time early.
             if let Some(wall) = self.clock.now() {
