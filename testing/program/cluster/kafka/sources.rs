@@ -7,6 +7,7 @@ use rdkafka::producer::Producer as _;
 use serde_json::{Value, json};
 
 use super::broker::Broker;
+use super::until;
 use crate::engine::Engine;
 use crate::rig::TIMEOUT;
 
@@ -147,8 +148,9 @@ async fn a_create_is_reported_if_its_key_is_taken_unless_it_is_a_repeat() {
 async fn a_source_that_was_away_for_longer_than_tombstones_are_kept_reports_the_gaps_of_a_compacted_topic() {
     let topics = ["brief", "lasting"];
     let broker = Broker::with(&topics).await;
-    broker.alter("brief", &[("cleanup.policy", "compact"), ("delete.retention.ms", "1")]).await;
-    broker.compact("lasting").await;
+    let eager = [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];
+    broker.alter("brief", &[&eager[..], &[("delete.retention.ms", "1")]].concat()).await;
+    broker.alter("lasting", &eager).await;
     let mut engine = broker.engine();
     let producer = broker.producer(&[]);
     for name in topics {
@@ -160,12 +162,15 @@ async fn a_source_that_was_away_for_longer_than_tombstones_are_kept_reports_the_
     }
     engine.crash_and_restart().await;
 
-    // To a consumer, the offsets of an aborted transaction look as if compaction had emptied them.
-    let aborting = broker.producer(&[("transactional.id", "upstream")]);
-    aborting.0.init_transactions(TIMEOUT).and_then(|()| aborting.0.begin_transaction()).unwrap();
-    topics.iter().for_each(|name| aborting.send(name, 0, "1", ""));
-    aborting.flush();
-    aborting.0.abort_transaction(TIMEOUT).unwrap();
+    // The broker compacts when it will, and only segments that later records have closed.
+    (0..2).for_each(|_| topics.iter().for_each(|name| producer.send(name, 0, "1", "")));
+    until("the first tombstone has left each topic", async || {
+        topics.iter().for_each(|name| producer.send(name, 0, "2", r#"{"id": 2}"#));
+        producer.flush();
+        let left = |name| broker.records(name).iter().filter(|(key, _)| key.as_deref() == Some("1")).count();
+        topics.into_iter().all(|name| left(name) < 2).then_some(())
+    })
+    .await;
     for (name, reports) in [("brief", json!([[1, "history_gone"]])), ("lasting", json!([]))] {
         producer.send(name, 0, "2", r#"{"id": 2}"#);
         engine.sql.run(&format!("ALTER SOURCE {name} RESUME")).await;
