@@ -179,10 +179,11 @@ async fn a_source_that_was_away_for_longer_than_tombstones_are_kept_reports_the_
             assert_eq!(engine.sql.rows("TABLE brief").await, json!([[1]]));
             engine.sql.run("ALTER SOURCE brief SET (on_divergence = 'continue')").await;
         }
-        engine.sql.comes_to(&format!("SELECT count(*) FROM {name}"), json!([[2]])).await;
+        engine.sql.comes_to(&format!("SELECT max(id) FROM {name}"), json!([[2]])).await;
         let first = format!("SELECT kafka_offset::int, code FROM {name}_refused ORDER BY 1 LIMIT 1");
         assert_eq!(engine.sql.rows(&first).await, reports, "{name}");
     }
+    assert_eq!(engine.sql.rows("TABLE lasting").await, json!([[2]]));
 }
 
 #[tokio::test]
