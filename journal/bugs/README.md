@@ -796,3 +796,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ops-04](bug-ops-04-files-of-two-machines.md): `load` took the files of two machines for one
 - [ops-07](bug-ops-07-upgrade-deletes-windows-from-a-topic.md): An upgrade deleted expired windows from a keyed topic
 - [K7](bug-K7-restored-broker-hides-records.md): A restored broker can hide records from a source
+- [ring-01](bug-ring-01-first-retention-loses-windows.md): A first retention took windows from a sink that was behind
+- [ring-02](bug-ring-02-deleted-own-row-comes-back.md): A longer retention brought back a transaction's own expired row
+- [ring-03](bug-ring-03-upgrade-suspends-views-of-pairs.md): The upgrade suspended views of `jsonb_each(j) AS e`

@@ -6,6 +6,6 @@
 
 **Cause.** A body that could not be read was treated as a proxy's page.
 
-**Fix.** It is a broken connection, so the request is repeated.
+**Fix.** It is a broken connection, so the request is repeated. Rust's subscription had the same fault.
 
 **Test.** `testing/program/drivers/producer.mjs`.

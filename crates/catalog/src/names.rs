@@ -85,6 +85,8 @@ pub struct NameResolution {
     pub types: BTreeMap<Vec<String>, &'static EnumType>,
     /// For `EMIT FINAL`, a time at which the tables had the lateness that the text was written for.
     pub lateness_as_of: Option<CommitTime>,
+    /// The names and types of the fields of each record that the view has from a set-returning function, by its column.
+    pub record_fields: BTreeMap<usize, Vec<(String, deltaflow_model::Type)>>,
 }
 
 /// The full name of the object `name` in `schema`. A schema's own name contains no dot.

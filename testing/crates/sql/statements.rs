@@ -247,3 +247,14 @@ fn the_stored_text_of_a_rule_says_what_was_written() {
         assert_eq!(stored(&stored(rule).sql).encoded, stored(rule).encoded, "{rule}");
     }
 }
+
+#[test]
+fn a_plain_view_that_had_two_columns_for_a_pair_gets_one() {
+    let stored = view_of("CREATE VIEW w AS SELECT 'a' AS \"e.key\", 'b' AS \"e.value\"");
+    let view = View { sql: "SELECT jsonb_each_text('{}') AS e".into(), ..View::clone(&stored) };
+    let mut catalog = catalog();
+    catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
+    let rebinding = rebind(&catalog);
+    assert_eq!(rebinding.warnings, [""; 0]);
+    assert_eq!(rebinding.draft.get("w").unwrap().fields()[0].name, "e");
+}

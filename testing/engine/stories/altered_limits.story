@@ -212,13 +212,13 @@ ok
 ALTER TABLE clicks SET (lateness = '90 minutes')
 ---
 ERROR:  cannot alter "clicks" because view "billed" relies on its limits [dependent_objects]
-DETAIL: With EMIT FINAL, a longer lateness or retention could change a window that is shown.
+DETAIL: With EMIT FINAL, a longer lateness, or a first or longer retention, could change a window that is shown.
 HINT:   Drop the view, alter the table, and create the view again.
 
 ALTER TABLE clicks SET (retention = '9 hours')
 ---
 ERROR:  cannot alter "clicks" because view "billed" relies on its limits [dependent_objects]
-DETAIL: With EMIT FINAL, a longer lateness or retention could change a window that is shown.
+DETAIL: With EMIT FINAL, a longer lateness, or a first or longer retention, could change a window that is shown.
 HINT:   Drop the view, alter the table, and create the view again.
 
 # An archive needs windows that stop changing, and time to copy them.

@@ -8,18 +8,13 @@ ok
 ALTER TABLE scans SET (lateness = '2 hours')
 ---
 ERROR:  cannot alter "scans" because view "plain" relies on its limits [dependent_objects]
-DETAIL: With EMIT FINAL, a longer lateness or retention could change a window that is shown.
+DETAIL: With EMIT FINAL, a longer lateness, or a first or longer retention, could change a window that is shown.
 HINT:   Drop the view, alter the table, and create the view again.
 
-# A shorter retention only takes whole windows away.
 ALTER TABLE scans SET (retention = '9 hours')
 ---
-ok
-
-ALTER TABLE scans SET (retention = '10 hours')
----
 ERROR:  cannot alter "scans" because view "plain" relies on its limits [dependent_objects]
-DETAIL: With EMIT FINAL, a longer lateness or retention could change a window that is shown.
+DETAIL: With EMIT FINAL, a longer lateness, or a first or longer retention, could change a window that is shown.
 HINT:   Drop the view, alter the table, and create the view again.
 
 # With a key, a new row could replace one in a window that is final or archived.

@@ -54,7 +54,7 @@ async fn an_overflow_suspends_its_views_and_no_others_and_a_restart_does_not_rep
         ("counted", format!("SELECT count(*) FROM {QUADRUPLES}")),
         ("hubs", format!("SELECT DISTINCT hub FROM {QUADRUPLES}")),
         ("listed", format!("SELECT hub FROM {QUADRUPLES}")),
-        ("summed", format!("SELECT sum(a.n) FROM {TRIPLES}")),
+        ("summed", format!("SELECT sum(a.n * interval '1 day') FROM {TRIPLES}")),
         ("numbered", format!("SELECT hub, row_number() OVER (ORDER BY a.n) FROM {TRIPLES}")),
     ];
     client.sql(TABLE).await.expect(200);
@@ -69,8 +69,10 @@ async fn an_overflow_suspends_its_views_and_no_others_and_a_restart_does_not_rep
         let message = suspension(&client, name).await;
         assert!(message.contains(expected), "{message}");
     }
-    let refusal = client.sql(&views[0].1).await;
-    assert!(refusal.status >= 400 && refusal.text.contains("out of range"), "{}", refusal.text);
+    for query in [&views[0].1, &format!("SELECT sum(a.n) FROM {TRIPLES}")] {
+        let refusal = client.sql(query).await;
+        assert!(refusal.status >= 400 && refusal.text.contains("out of range"), "{}", refusal.text);
+    }
 
     child.kill().await.unwrap();
     let (_child, client) = serve().await;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_cluster::Content;
 use deltaflow_ir::{JoinType, Operator, Relation, Window};
-use deltaflow_model::{Chunk, CommitTime, EventTime, Result, Table, TableId, Type, Value};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Result, Table, TableId, Type, Value};
 use deltaflow_scalar::{Comparison, Expr, Function, work};
 
 use super::state::{Block, SqlSession};
@@ -82,6 +82,21 @@ impl Transaction {
     /// The latest event time that has expired from `table`, as far as the statements are concerned.
     pub(super) fn cutoff(&self, table: &Table) -> Option<EventTime> {
         expired_at_stamp(table, self.read_set.rerun.stamp.unwrap_or(self.head().time))
+    }
+
+    /// Fails if the `revised` table would keep a row of the transaction's own that its reads have taken for expired.
+    pub(super) fn check_no_row_returns(&self, revised: &Table) -> Result<()> {
+        let old = self.catalog().table(revised.id).and_then(|old| old.retention);
+        let is_longer = old.is_some_and(|old| revised.retention.is_none_or(|new| new > old));
+        let additions = |rows: Option<Chunk>| rows.map(|rows| rows.diffs().iter().filter(|&&diff| diff > 0).count());
+        if is_longer
+            && self.has_read
+            && additions(self.unexpired_changes(&revised.name)) < additions(self.changes.net(&revised.name))
+        {
+            let message = "cannot lengthen a retention in a transaction that has written rows which are past it";
+            return Err(Error::new(Code::NotSupported, message).with_hint("Set the retention first."));
+        }
+        Ok(())
     }
 
     /// The net changes to the table with this `name`. A row that has expired only takes the place of its key's row.

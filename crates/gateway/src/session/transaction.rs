@@ -284,6 +284,7 @@ impl Transaction {
             match edit {
                 Edit::Drop(name) => self.changes.forget(name),
                 Edit::Recreate(table) => self.changes.forget(&table.name),
+                Edit::Revise(table) => self.check_no_row_returns(table)?,
                 Edit::Names(NameEdit::Rename { from, to }) => self.changes.rename(from, to),
                 _ => {}
             }

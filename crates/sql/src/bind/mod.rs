@@ -138,7 +138,7 @@ pub(crate) struct Binder<'a> {
 }
 
 /// The name and the type of each field of a record.
-type RecordFields = Vec<(&'static str, Type)>;
+pub(crate) type RecordFields = Vec<(String, Type)>;
 
 /// What `$1`, `$2` and so on stand for.
 pub(crate) enum QueryParameters<'a> {

@@ -71,7 +71,7 @@ impl Binder<'_> {
 
     fn record_output(&mut self, call: &ast::Function, name: String) -> Result<ScopeColumn> {
         let columns = self.each_row_of(call)?;
-        let fields = columns.iter().map(|(field, value)| (*field, value.ty())).collect();
+        let fields = columns.iter().map(|(field, value)| (field.to_string(), value.ty())).collect();
         let expr = Expr::record(columns.into_iter().map(|(_, value)| value).collect())?;
         self.record_fields.insert(expr.clone(), fields);
         Ok(ScopeColumn { name, expr })

@@ -89,13 +89,13 @@ impl Binder<'_> {
         }
     }
 
-    /// The fields of `value`, if it is a record that a set-returning function of this statement has made.
+    /// The fields of `value`, if it is a record that a set-returning function has made.
     pub(super) fn fields_of_value(&self, value: &Expr) -> Option<&RecordFields> {
         (value.ty() == Type::Record).then(|| self.record_fields.get(value))?
     }
 
     /// The same for a `column` of a query's `relation`.
-    pub(super) fn fields_of_column(&self, relation: &Relation, column: usize) -> Option<&RecordFields> {
+    pub(crate) fn fields_of_column(&self, relation: &Relation, column: usize) -> Option<&RecordFields> {
         if self.record_columns.is_empty() || relation.types().get(column) != Some(&Type::Record) {
             return None;
         }
@@ -105,6 +105,7 @@ impl Binder<'_> {
                 self.fields_of_column(input, column)
             }
             Operator::Top { input, .. } | Operator::Filter { input, .. } => self.fields_of_column(input, column),
+            Operator::Join { left, .. } if column < left.width() => self.fields_of_column(left, column),
             Operator::Union { inputs } => {
                 inputs.iter().map(|input| self.fields_of_column(input, column)).all_equal_value().ok()?
             }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{Item, KnownColumn};
-use deltaflow_ir::{JoinType, Operator};
+use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Field, Result, SortKey, Table, TableId, Type};
 use deltaflow_scalar::Expr;
 use sqlparser::ast;
@@ -39,6 +39,9 @@ impl Binder<'_> {
             budget::add_view(self.catalog, view, &mut self.inlined_views);
             view.relation.clone()
         };
+        for (&column, fields) in &view.resolution.record_fields {
+            self.record_columns.insert((Relation::clone(&relation), column), fields.clone());
+        }
         let (known, positions): (Vec<_>, Vec<_>) = resolution.known_columns(item).into_iter().unzip();
         let field = |(column, at): (&KnownColumn, &Option<usize>)| Field {
             name: column.written.clone(),

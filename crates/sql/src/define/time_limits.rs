@@ -154,11 +154,13 @@ pub(super) fn check_may_refuse_rows(catalog: &Catalog, table: &Table) -> Result<
 /// Fails if a view with `EMIT FINAL`, whose plan has the limits that it was created with, could show a window that changes.
 fn check_final_views(catalog: &Catalog, old: &Table, table: &Table) -> Result<()> {
     let takes_later_rows = table.lateness.is_none() || table.lateness > old.lateness;
-    match final_view_of(catalog, old).filter(|_| takes_later_rows || is_shorter(old.retention, table.retention)) {
+    // The log holds rows back for a sink only once their table has a retention.
+    let is_first_or_longer = old.retention.is_none() != table.retention.is_none() || table.retention > old.retention;
+    match final_view_of(catalog, old).filter(|_| takes_later_rows || is_first_or_longer) {
         Some(view) => {
             let message = format!("cannot alter \"{}\" because view \"{}\" relies on its limits", old.name, view.name);
             Err(Error::new(Code::DependentObjects, message)
-                .with_detail("With EMIT FINAL, a longer lateness or retention could change a window that is shown.")
+                .with_detail("With EMIT FINAL, a longer lateness, or a first or longer retention, could change a window that is shown.")
                 .with_hint("Drop the view, alter the table, and create the view again."))
         }
         None => Ok(()),

@@ -58,7 +58,9 @@ pub(super) fn bind_query(
     let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
     let query = if *is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
+    let fields_of = |column| Some((column, binder.fields_of_column(&query.relation, column)?.clone()));
     let resolution = NameResolution {
+        record_fields: (0..query.fields.len()).filter_map(fields_of).collect(),
         relations: binder.mentions,
         view_columns: binder.view_columns,
         types: binder.named_types,

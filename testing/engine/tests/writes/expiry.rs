@@ -268,6 +268,9 @@ fn a_transaction_does_not_rely_on_rows_of_its_own_that_have_expired() {
 
 #[test]
 fn a_transaction_cannot_bring_back_the_rows_that_its_retention_has_hidden() {
-    let script = "ALTER TABLE t SET (retention = '1 minute'); DELETE FROM t; ALTER TABLE t SET (retention = '1 hour')";
-    assert_eq!(ask(&mut Depot::with(SPARSE).client, script), Err("0A000".into()));
+    let mut depot = Depot::with(SPARSE);
+    for first in ["ALTER TABLE t SET (retention = '1 minute')", "INSERT INTO t VALUES (3, 0, '2030-01-01')"] {
+        let script = format!("{first}; DELETE FROM t; ALTER TABLE t SET (retention = '1 day')");
+        assert_eq!(ask(&mut depot.client, &script), Err("0A000".into()));
+    }
 }

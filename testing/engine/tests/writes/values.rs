@@ -245,6 +245,8 @@ fn a_pair_from_a_set_returning_function_is_one_column() {
          SELECT b, (a).value IS NULL FROM (SELECT DISTINCT jsonb_each_text(j) AS e, 5 FROM t) q (a, b)
          SELECT m, (e).key FROM (SELECT jsonb_each(j) AS e, -n AS m FROM t ORDER BY 2 LIMIT 1) q
          WITH w AS (SELECT jsonb_each(j) AS e FROM t) SELECT (e).value FROM (SELECT * FROM w UNION ALL TABLE w) q
+         CREATE VIEW v AS SELECT n, jsonb_each(j) AS e FROM t; CREATE MATERIALIZED VIEW m AS SELECT e FROM v WHERE n > 9
+         SELECT (e).key, (e).value FROM (SELECT e FROM v EXCEPT TABLE m) q UNION ALL SELECT (e).key, (e).value FROM m
          INSERT INTO t VALUES (3, jsonb_build_object('long', repeat('x', 100000)))
          SELECT length((e).value) FROM (SELECT jsonb_each_text(j) AS e FROM t) q"#,
     );

@@ -163,6 +163,12 @@ async fn a_row_that_has_expired_is_not_taken_for_a_refused_one() {
         database.run("DELETE FROM orders WHERE id > 0").await;
         until("it can be read", async || sql.0.sql("TABLE orders").await.ok()).await;
     }
+
+    println!("the retention can be shortened, and not lengthened");
+    assert!(sql.0.sql("ALTER TABLE orders SET (retention = '2 days')").await.is_err());
+    sql.run("ALTER TABLE orders SET (retention = '1 hour')").await;
+    database.run("INSERT INTO orders VALUES (1, now()), (2, now() - interval '2 hours')").await;
+    sql.comes_to("SELECT id FROM orders", json!([[1]])).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

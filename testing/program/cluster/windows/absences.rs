@@ -120,9 +120,11 @@ async fn a_restored_sink_replaces_no_window_that_counts_rows_which_the_backup_la
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_shorter_retention_stops_only_the_sinks_whose_windows_it_takes() {
-    let sales = SALES.replace(", retention = '16 seconds'", "");
+    let sales = SALES.replace("16 seconds", "1 day");
     let views = ["present", "absent"];
-    let sinks = Sinks::start(&[&sales, &views.map(|name| final_view(name, START, SECONDS)).join("; ")], &views).await;
+    let [present, absent] = views.map(|name| final_view(name, START, SECONDS));
+    // No rows are held for a view that is not final yet, just as if its sinks had stood still for over an hour.
+    let sinks = Sinks::start(&[&sales, &present, absent.trim_end_matches("EMIT FINAL")], &views).await;
     let sql = sinks.sql();
     sql.run(&KINDS.map(|kind| format!("ALTER SINK absent_{kind} PAUSE")).join("; ")).await;
     sinks.sell("sales", 1).await;
@@ -133,6 +135,7 @@ async fn a_shorter_retention_stops_only_the_sinks_whose_windows_it_takes() {
     }
     sql.run("ALTER TABLE sales SET (retention = '8 seconds')").await;
     assert_eq!(sql.rows("TABLE present").await, json!([]));
+    sql.run(&absent).await;
     sinks.for_each("ALTER SINK * RESUME").await;
     let now = sql.run("TABLE present").await;
     for kind in KINDS {

@@ -15,8 +15,9 @@ use std::sync::Arc;
 use deltaflow_catalog::{Catalog, Doubt, Edit, Item, NameResolution, SuspensionCause, View};
 use deltaflow_ir::Relation;
 use deltaflow_model::containment::contain;
-use deltaflow_model::{CommitTime, Error, ViewId};
+use deltaflow_model::{CommitTime, Error, Field, Type, ViewId};
 use deltaflow_scalar::postgres::have_same_columns;
+use itertools::Itertools;
 
 use self::prints::{LostQuotes, constants_of_query};
 use super::archive::check_replacement;
@@ -61,7 +62,10 @@ pub fn rebind(catalog: &Catalog) -> Rebinding {
     let mut suspensions = Vec::new();
     for old in views {
         let id = ViewId(rebinding.draft.next_id());
-        let view = contain_objection(|| rebind_view(&old, catalog, &rebinding.draft)).unwrap_or_else(|objection| {
+        let bind = |view: &View| contain_objection(|| rebind_view(view, catalog, &rebinding.draft));
+        let bound =
+            bind(&old).or_else(|objection| with_pairs_as_records(&old).and_then(|it| bind(&it).ok()).ok_or(objection));
+        let view = bound.unwrap_or_else(|objection| {
             rebinding.warnings.push(format!("view \"{}\" is suspended: {objection}", old.name));
             old.in_doubt(id, objection.doubt)
         });
@@ -135,6 +139,19 @@ fn with_lateness_recovered(old: &View, syntax: &ViewSyntax, before: &Catalog) ->
     };
     let candidates = [&None].into_iter().filter(|_| !times.is_empty()).chain(times.iter().rev());
     candidates.map(as_of).find(is_as_stored).unwrap_or_else(|| old.clone())
+}
+
+/// Releases before 0.4.0 made the columns `e.key` and `e.value` of `jsonb_each(j) AS e`. A plain view gets the one column `e`
+/// for them, so that its readers go on. A materialized one may have sinks and subscribers, which must not lose columns.
+fn with_pairs_as_records(old: &View) -> Option<View> {
+    let as_record = |key: Field, value: Field| match key.name.strip_suffix(".key") {
+        Some(name) if value.name.strip_suffix(".value") == Some(name) => {
+            Ok(Field { name: name.into(), ty: Type::Record, nullable: false })
+        }
+        _ => Err((key, value)),
+    };
+    let fields = Vec::from_iter(old.fields.iter().cloned().coalesce(as_record));
+    (!old.materialized && fields.len() < old.fields.len()).then(|| View { fields, ..old.clone() })
 }
 
 /// Runs `bind`, and treats a bug that it meets as a refusal of the text.
