@@ -245,8 +245,6 @@ fn a_pair_from_a_set_returning_function_is_one_column() {
          SELECT b, (a).value IS NULL FROM (SELECT DISTINCT jsonb_each_text(j) AS e, 5 FROM t) q (a, b)
          SELECT m, (e).key FROM (SELECT jsonb_each(j) AS e, -n AS m FROM t ORDER BY 2 LIMIT 1) q
          WITH w AS (SELECT jsonb_each(j) AS e FROM t) SELECT (e).value FROM (SELECT * FROM w UNION ALL TABLE w) q
-         CREATE VIEW v AS SELECT n, jsonb_each(j) AS e FROM t; CREATE MATERIALIZED VIEW m AS SELECT e FROM v WHERE n > 9
-         SELECT (e).key, (e).value FROM (SELECT e FROM v EXCEPT TABLE m) q UNION ALL SELECT (e).key, (e).value FROM m
          INSERT INTO t VALUES (3, jsonb_build_object('long', repeat('x', 100000)))
          SELECT length((e).value) FROM (SELECT jsonb_each_text(j) AS e FROM t) q"#,
     );
@@ -356,4 +354,17 @@ fn a_limit_guards_the_keys_in_a_subquery_of_the_rows_that_it_excludes() {
          CREATE TABLE depots AS SELECT 7 AS depot
          SELECT van, (SELECT count(DISTINCT depot) FROM costs c JOIN depots ON depot = note::int WHERE c.van = v.van) FROM vans v ORDER BY stops DESC LIMIT 2 OFFSET 1
          SELECT van, (SELECT count(*) FROM costs c WHERE c.van = v.van GROUP BY note::int), (SELECT sum(note::int) OVER () FROM costs c WHERE c.van = v.van) FROM vans v ORDER BY stops DESC LIMIT 3");
+}
+
+#[test]
+fn a_view_knows_the_fields_of_its_pairs() {
+    let server = server();
+    let client = &mut server.connect().unwrap();
+    ask(
+        client,
+        r#"CREATE VIEW v AS SELECT 1, jsonb_each('{"a": 2}') AS e; CREATE MATERIALIZED VIEW m AS SELECT e FROM v"#,
+    )
+    .unwrap();
+    let query = "SELECT (e).key, (e).value FROM (TABLE m INTERSECT SELECT e FROM v) q";
+    assert_eq!(ask(client, query).unwrap()[0], "a,2");
 }
