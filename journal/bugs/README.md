@@ -812,3 +812,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ring-04](bug-ring-04-frozen-machine-holds-time-back.md): A frozen machine handed its time to two witnesses that had rebooted
 - [ring-05](bug-ring-05-worker-deleted-from-the-middle.md): Nodes adopted a list from whose middle a worker had been deleted
 - [ring-06](bug-ring-06-witness-counts-its-own-absence.md): A witness took its own pause for a peer's absence
+- [ring-01](bug-ring-01-first-retention-loses-windows.md): A first retention took windows from a sink that was behind
+- [ring-02](bug-ring-02-deleted-own-row-comes-back.md): A longer retention brought back a transaction's own expired row
+- [ring-03](bug-ring-03-upgrade-suspends-views-of-pairs.md): The upgrade suspended views of `jsonb_each(j) AS e`

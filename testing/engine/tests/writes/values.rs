@@ -355,3 +355,16 @@ fn a_limit_guards_the_keys_in_a_subquery_of_the_rows_that_it_excludes() {
          SELECT van, (SELECT count(DISTINCT depot) FROM costs c JOIN depots ON depot = note::int WHERE c.van = v.van) FROM vans v ORDER BY stops DESC LIMIT 2 OFFSET 1
          SELECT van, (SELECT count(*) FROM costs c WHERE c.van = v.van GROUP BY note::int), (SELECT sum(note::int) OVER () FROM costs c WHERE c.van = v.van) FROM vans v ORDER BY stops DESC LIMIT 3");
 }
+
+#[test]
+fn a_view_knows_the_fields_of_its_pairs() {
+    let server = server();
+    let client = &mut server.connect().unwrap();
+    ask(
+        client,
+        r#"CREATE VIEW v AS SELECT 1, jsonb_each('{"a": 2}') AS e; CREATE MATERIALIZED VIEW m AS SELECT e FROM v"#,
+    )
+    .unwrap();
+    let query = "SELECT (e).key, (e).value FROM (TABLE m INTERSECT SELECT e FROM v) q";
+    assert_eq!(ask(client, query).unwrap()[0], "a,2");
+}
