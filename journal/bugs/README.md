@@ -815,3 +815,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ring-01](bug-ring-01-first-retention-loses-windows.md): A first retention took windows from a sink that was behind
 - [ring-02](bug-ring-02-deleted-own-row-comes-back.md): A longer retention brought back a transaction's own expired row
 - [ring-03](bug-ring-03-upgrade-suspends-views-of-pairs.md): The upgrade suspended views of `jsonb_each(j) AS e`
+- [ci-04](bug-ci-04-snapshot-takes-two-syncs-for-each-file.md): On a disk with slow syncs, a backup waits for minutes (open)
