@@ -150,6 +150,9 @@ async fn a_snapshot_needs_rights_on_only_the_published_columns() {
         CREATE TABLE part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (2, 100);
         REVOKE SELECT ON t, parted FROM erp; GRANT SELECT (id) ON t, parted TO erp";
     let published = "TABLE t (id), parted (id) WITH (publish_via_partition_root)";
-    let (_database, Engine { sql, .. }) = &replicating(schema, published).await;
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run(&format!("{schema}; CREATE PUBLICATION erp FOR {published}")).await;
+    sql.run(&database.source()).await;
     sql.comes_to("SELECT * FROM t, parted", json!([[1, 2]])).await;
 }
