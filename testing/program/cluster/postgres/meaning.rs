@@ -154,5 +154,6 @@ async fn a_snapshot_needs_rights_on_only_the_published_columns() {
     let Engine { sql, .. } = &database.engine(&[]);
     database.run(&format!("{schema}; CREATE PUBLICATION erp FOR {published}")).await;
     sql.run(&database.source()).await;
-    sql.comes_to("SELECT * FROM t, parted", json!([[1, 2]])).await;
+    database.is_replicated(sql, "t", "id").await;
+    database.is_replicated(sql, "parted", "id").await;
 }
