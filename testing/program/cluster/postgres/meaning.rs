@@ -150,6 +150,10 @@ async fn a_snapshot_needs_rights_on_only_the_published_columns() {
         CREATE TABLE part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (2, 100);
         REVOKE SELECT ON t, parted FROM erp; GRANT SELECT (id) ON t, parted TO erp";
     let published = "TABLE t (id), parted (id) WITH (publish_via_partition_root)";
-    let (_database, Engine { sql, .. }) = &replicating(schema, published).await;
-    sql.comes_to("SELECT * FROM t, parted", json!([[1, 2]])).await;
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run(&format!("{schema}; CREATE PUBLICATION erp FOR {published}")).await;
+    sql.run(&database.source()).await;
+    database.is_replicated(sql, "t", "id").await;
+    database.is_replicated(sql, "parted", "id").await;
 }
