@@ -221,3 +221,24 @@ A model that wrote none of the edits read them, and did not run these tests. Ano
 | `writes/expiry.rs` dropped `rows_that_expire_in_a_stream_can_be_changed`. | It is stricter on safety, but **that test had five cases that had to commit**. `api/steady_expiry.rs` now covers single statements and scripts. |
 
 After that reading, the test of 2 GiB in a column got back its second load and the number of its first refused row.
+
+## From a21cc7df to 40907907
+
+A reviewer (a model) that wrote none of the edits read them, and did not run these tests. The fault suite has no changed case, and no limit of a fault test has been raised.
+Two edits check less than before in some respect, and are marked below.
+
+| edit | is it as strict? |
+| --- | --- |
+| CI runs the programs `api` and `writes` with their data in `/dev/shm`, if that has 24 GiB free. | **Less in one respect.** The assertions stay, but this changes the timing of the tests that kill `serve`, such as those of `api/restart.rs`. A sync takes no time there, so a kill seldom falls between a write and its answer, and no test meets a slow sync. Moving only the tests that write gigabytes would keep that. |
+| The test of a source that outlasts its tombstones has the broker compact, where an aborted transaction stood in for that. | Yes for the report: the old test was wrong to expect one for an aborted transaction, and `kafka/history.rs` now requires none. It also checks the lasting tombstone's delete. **Slightly less** for the table `brief`: it waits for `max(id)` where it counted two rows, so nothing checks which rows remain. |
+| The simulation has a mode `--mishaps`, and its full disks count refused writes. | Yes. The old modes keep their seeds, faults and limits. The new case of two clocks ahead was edited to set them right before the final blackout, so it leaves out two witnesses that boot with wrong clocks. That is a known issue, with a script. |
+| The simulated etcd names its member and term, and begins a term whenever it forgets. | Yes. No check has changed. It never comes back from a rollback in the same term, so the simulation assumes that a term shows a rollback, and does not test it. |
+| The history checker excuses rebuilt views only after `PURGE REBUILD`, where any purge did. | It is stricter. |
+| The mutants `etcd-is-trusted` and `store-is-not-repaired` follow their lines. | They are the same bugs, and name the same tests. Both of the old sites of repair call the new one. Every mutant's patch applies. |
+| Empty `while` loops have become `wait_while!`. | Yes. The conditions are the same, and a wait now fails after five minutes. |
+| The test of an overflow and a restart sums intervals in the view that summed integers. | Yes. It suspends as many views, and the old query must still be refused as out of range. |
+| The test of a script's identity gained two scripts and a kill. A restored sink must stop in every kind, where two had to. The restart in `windows/crossing.rs` also binds every definition again. | They are stricter. |
+| The test of concurrent purges first purges until one has shadow views, and has two more views. | Yes. The assertions are the same but for the count of views. |
+| A table that lacks refused rows must go on failing after it leaves its publication. A transaction must not update its own expired row. | Yes, for the new promises. |
+| A new build must start 630 to 680 s back beside a much older pin, where it had to start at the latest base. The tests of slowed input follow the new throttle. | Yes, for the new rules. They inject no fault, and still bound each value on both sides. |
+| Tests of memory use the tree of reservations, those of key tables delete rows by their true values, that of admission has a remote shard, and that of slabs has two more seeds. | Yes. The old seeds and expected figures stay. |
