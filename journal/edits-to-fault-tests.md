@@ -229,7 +229,7 @@ Two edits check less than before in some respect, and are marked below.
 
 | edit | is it as strict? |
 | --- | --- |
-| CI runs the programs `api` and `writes` with their data in `/dev/shm`, if that has 24 GiB free. | **Less in one respect.** The assertions stay, but this changes the timing of the tests that kill `serve`, such as those of `api/restart.rs`. A sync takes no time there, so a kill seldom falls between a write and its answer, and no test meets a slow sync. Moving only the tests that write gigabytes would keep that. |
+| CI runs the programs `api` and `writes` with their data in `/dev/shm`, if that has 24 GiB free. | **Less in one respect.** The assertions stay, but this changes the timing of the tests that kill `serve`, such as those of `api/restart.rs`. A sync takes no time there, so a kill seldom falls between a write and its answer, and no test meets a slow sync. After this review, the test that kills `serve` amid batches was put back on disk. |
 | The test of a source that outlasts its tombstones has the broker compact, where an aborted transaction stood in for that. | Yes for the report: the old test was wrong to expect one for an aborted transaction, and `kafka/history.rs` now requires none. It also checks the lasting tombstone's delete. **Slightly less** for the table `brief`: it waits for `max(id)` where it counted two rows, so nothing checks which rows remain. |
 | The simulation has a mode `--mishaps`, and its full disks count refused writes. | Yes. The old modes keep their seeds, faults and limits. The new case of two clocks ahead was edited to set them right before the final blackout, so it leaves out two witnesses that boot with wrong clocks. That is a known issue, with a script. |
 | The simulated etcd names its member and term, and begins a term whenever it forgets. | Yes. No check has changed. It never comes back from a rollback in the same term, so the simulation assumes that a term shows a rollback, and does not test it. |

@@ -61,7 +61,8 @@ pub(crate) async fn launch_with_postgres(
 
 #[tokio::test]
 async fn a_killed_server_loses_nothing_repeats_nothing_and_never_goes_back() {
-    let data = TempDir::new().unwrap();
+    // On a disk, syncs take long enough for a kill to fall between a write and its answer.
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (mut child, mut client) = serve(data.path()).await;
     let schema = "CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT count(*), count(DISTINCT n) AS d FROM t";
     client.sql(schema).await.expect(200);
