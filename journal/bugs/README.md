@@ -785,3 +785,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [console-18](bug-console-18-long-script-is-lost.md): A very long script is lost without a word
 - [console-20](bug-console-20-names-are-not-quoted.md): Some names are not quoted
 - [console-22](bug-console-22-digit-leaves-a-list.md): A digit that is typed in a list switches the page
+- [tight-01](bug-tight-01-another-user-picks-a-source-address.md): Another user gets in by choosing a source address

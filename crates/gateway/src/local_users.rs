@@ -16,15 +16,13 @@ const REQUEST_BYTES: u32 = 72;
 /// Where the answer has its `idiag_uid`, which `idiag_inode` follows.
 const UID_AT: usize = 80;
 
-/// Whether the client at `peer` of the listener at `server` is on this machine, and is neither this process's user nor root.
+/// Whether the client at `peer` of the listener at `server` is not known to be this process's user or root. Its own
+/// address says nothing, since it may choose any of the machine's.
 pub(crate) fn is_another_user(peer: SocketAddr, server: SocketAddr) -> bool {
     let is_trusted = |user| user == 0 || user == rustix::process::geteuid().as_raw();
     // A client that has closed its socket has no owner any more. The listener has, if the system tells owners at all.
     let tells_owners = || owner(server, SocketAddr::new(server.ip(), 0)).is_some();
-    cfg!(target_os = "linux")
-        && peer.ip().is_loopback()
-        && !owner(peer, server).is_some_and(is_trusted)
-        && tells_owners()
+    cfg!(target_os = "linux") && !owner(peer, server).is_some_and(is_trusted) && tells_owners()
 }
 
 /// The user who has the TCP socket open whose own address is `from`, and which is connected `to` another or listens.
@@ -57,4 +55,14 @@ fn owner(from: SocketAddr, to: SocketAddr) -> Option<u32> {
     let word = |at: usize| Some(u32::from_ne_bytes(*answer.get(at..length)?.first_chunk()?));
     let is_open = answer[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes() && word(UID_AT + 4)? != 0;
     word(UID_AT).filter(|_| is_open)
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_client_is_not_trusted_for_having_an_address_beyond_loopback() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let server = listener.local_addr().unwrap();
+    let own = std::net::TcpStream::connect(server).unwrap();
+    assert!(!is_another_user(own.local_addr().unwrap(), server));
+    assert!(is_another_user("192.0.2.1:40000".parse().unwrap(), server));
 }
