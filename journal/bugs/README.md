@@ -787,3 +787,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ops-04](bug-ops-04-files-of-two-machines.md): `load` took the files of two machines for one
 - [ops-07](bug-ops-07-upgrade-deletes-windows-from-a-topic.md): An upgrade deleted expired windows from a keyed topic
 - [K7](bug-K7-restored-broker-hides-records.md): A restored broker can hide records from a source
+- [K16](bug-K16-replicated-text-sorts-by-bytes.md): Replicated text sorts by its bytes

@@ -1,0 +1,14 @@
+# Replicated text sorts by its bytes
+
+**Who found it.** The compiler of the list of known faults (a model).
+
+**How it showed.** `Zwolle` came before `den Haag`, and upstream after it.
+
+**Cause.** The engine has only the collation C, as its contract says.
+
+**Attempt.** A build treated every other collation as it does a nondeterministic one, and refused the column. It then refused `(id int, hub text)` in a database with the locale `en-US`, which replicates today.
+That would stop nearly every source, including those whose text is only compared for equality, where all deterministic collations agree. So it was undone. To sort as upstream needs collations in the engine, which is a new feature.
+
+The two other parts were not tried. A `regclass` is replicated only into a column that the user has declared as `text`. A renamed label stays in its type, and no row has it.
+
+**Test.** `testing/known_issues/limits/entry-16-replicated-text-sorts-by-bytes.py`, which is expected to fail.
