@@ -788,3 +788,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ops-07](bug-ops-07-upgrade-deletes-windows-from-a-topic.md): An upgrade deleted expired windows from a keyed topic
 - [K7](bug-K7-restored-broker-hides-records.md): A restored broker can hide records from a source
 - [K16](bug-K16-replicated-text-sorts-by-bytes.md): Replicated text sorts by its bytes
+- [flow-01](bug-flow-01-avro-takes-a-bytea-domain-for-text.md): Avro took a domain over `bytea` for text
+- [flow-02](bug-flow-02-resumed-stream-loads-twice.md): A stream that was sent again with `--null` repeated rows
+- [flow-03](bug-flow-03-resumed-keyed-load-undoes-later-rows.md): A resumed load of a table with a key undid later rows
+- [flow-04](bug-flow-04-load-takes-a-month-for-thirty-days.md): `load` took a month for 30 days

@@ -176,6 +176,8 @@ async fn a_load_that_once_stopped_makes_no_later_export_skip_rows_that_were_repl
     landing.refuses(&["prices.csv"], "the first 20,000 rows are loaded").await;
     landing.put("offer.csv", "item,price\n0,5\n");
     landing.load(&["offer.csv"]).await.unwrap();
+    landing.refuses(&["prices.csv"], "Mend the file").await;
+    assert_eq!(landing.engine.rows("SELECT min(price) FROM t").await, json!([[5]]), "the same file only resumes");
     export("20000,10\n");
     landing.load(&["prices.csv"]).await.unwrap();
     assert_eq!(landing.engine.rows("SELECT min(price) FROM t").await, json!([[10]]));

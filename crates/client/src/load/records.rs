@@ -57,6 +57,8 @@ pub(super) struct FileOrigin {
     pub sender: u64,
     /// The file's first [`HEAD_BYTES`], if it has so many.
     pub head: Option<u64>,
+    /// All the bytes of a stream, which has no place.
+    pub stream: Option<u64>,
     /// The columns that its folders fill.
     pub partition_names: u64,
     /// The values that they give to those.
@@ -137,7 +139,11 @@ pub(super) struct FileRecords {
 
 impl FileNote {
     fn traces(&self) -> impl Iterator<Item = u64> {
-        self.sent.traces().chain(self.places.iter().map(|place| place.version))
+        self.sent.traces().chain(self.versions())
+    }
+
+    fn versions(&self) -> impl Iterator<Item = u64> {
+        self.places.iter().map(|place| place.version).chain(self.origin.stream)
     }
 
     /// Notes that the file has been seen at `place`.
@@ -239,8 +245,13 @@ impl FileRecords {
             let note = note(at);
             let has_grown = file.rows > note.sent.rows;
             let is_untouched = file.place.is_some_and(|place| note.places.contains(&place));
-            // Another file may have replaced the rows that this one would pass over.
-            if self.replaces_rows && !note.is_finished && self.last_written != Some(at) {
+            // Another file may have replaced the rows that a new export would pass over.
+            if self.replaces_rows
+                && !note.is_finished
+                && self.last_written != Some(at)
+                && !self.skips_copies
+                && !file.has_bytes_of(note)
+            {
                 return Ok(None);
             }
             let is_certain = !note.is_finished || own.is_some() && (has_grown && !self.replaces_rows || is_untouched);
@@ -321,7 +332,7 @@ impl FileSurvey {
     fn has_bytes_of(&self, note: &FileNote) -> bool {
         let is_other_partition = self.origin.partition_names == note.origin.partition_names
             && self.origin.partition_values != note.origin.partition_values;
-        !is_other_partition && note.places.iter().any(|place| self.traces.contains(&place.version))
+        !is_other_partition && note.versions().any(|version| self.traces.contains(&version))
     }
 
     /// Whether this has more in common with the file of a `note` than chance explains. Rows that repeat within that file

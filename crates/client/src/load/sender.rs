@@ -79,6 +79,7 @@ impl FileSender {
         FileOrigin {
             sender: hash(json!(sender)),
             head,
+            stream: input.stream_digest(),
             partition_names: hash(self.query.defaults.keys().cloned().collect()),
             partition_values: hash(json!(self.query.defaults)),
         }

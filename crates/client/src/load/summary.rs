@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use deltaflow_codec::canonical::{canonical, has_several_forms};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES, Quota};
-use deltaflow_model::{Code, Error, Field, Op, Table, TableId, Value, ValueRef};
+use deltaflow_model::{Code, Error, Field, Op, Table, TableId, Type, Value, ValueRef};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -149,8 +149,10 @@ impl ValueHasher {
 fn hash_rows(Decoded { rows, malformed }: &Decoded, fields: &[Field], width: usize) -> impl Iterator<Item = u64> {
     let mut hashes = vec![width as u64; rows.len()];
     for (position, (column, field)) in (1_u64..).zip(rows.columns().iter().zip(fields).take(width)) {
+        // A month equals 30 days, and yet adds another time to a date.
+        let is_respelt = has_several_forms(field.ty) && field.ty.element().unwrap_or(field.ty) != Type::Interval;
         for (hash, value) in hashes.iter_mut().zip(column.iter()) {
-            let plain = has_several_forms(field.ty).then(|| canonical(value, field.ty).ok()).flatten();
+            let plain = is_respelt.then(|| canonical(value, field.ty).ok()).flatten();
             let value = match plain.as_ref().map_or(value, Value::as_ref) {
                 ValueRef::Word(word) => word as u64,
                 ValueRef::Bytes(bytes) => xxh3_64_with_seed(bytes, 0),

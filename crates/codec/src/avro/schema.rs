@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_model::{Code, Error, Field, Result, Table, Type};
 use serde_json::Value;
 
 use crate::decode::folded_name;
@@ -18,6 +18,8 @@ pub struct AvroSchema {
     names: HashMap<String, usize>,
     /// The positions of the records that have a field which may be null and has another default.
     with_nullable_default: HashSet<usize>,
+    /// The positions of the types that were declared with bytes, and are read with strings in their place.
+    text_as_bytes: HashSet<usize>,
     /// The fields of each record, by its position.
     fields: HashMap<usize, Vec<AvroField>>,
 }
@@ -107,18 +109,37 @@ impl AvroSchema {
             None => self.branches(&self.root).collect(),
         };
         let columns: HashSet<String> = table.fields.iter().map(|column| folded_name(&column.name)).collect();
+        let mut binary = Vec::new();
         for record in records {
             let (AvroType::Record(read), Some(fields)) = (&mut self.types[record], self.fields.get_mut(&record)) else {
                 continue;
             };
             let mut unfilled = &columns - &fields.iter().map(|field| folded_name(&field.name)).collect();
-            for (field, (name, _)) in fields.iter_mut().zip(read) {
+            for (field, (name, ty)) in fields.iter_mut().zip(read) {
                 if !columns.contains(&folded_name(&field.name))
                     && let Some(alias) = field.aliases.iter().find(|alias| unfilled.remove(&folded_name(alias)))
                 {
                     *name = Value::from(alias.as_str()).to_string();
                     field.name.clone_from(alias);
                 }
+                let is_binary = |column: &&Field| column.ty.element().unwrap_or(column.ty) == Type::Bytea;
+                let mut binary_columns = table.fields.iter().filter(is_binary);
+                if binary_columns.any(|it| folded_name(&it.name) == folded_name(&field.name)) {
+                    binary.push(*ty);
+                }
+            }
+        }
+        // Only the column here shows that bytes which were taken for text are those of a domain over `bytea`.
+        let mut seen = HashSet::new();
+        while let Some(position) = binary.pop() {
+            match &mut self.types[position] {
+                _ if !seen.insert(position) => {}
+                AvroType::Union(branches) => binary.extend(branches.iter()),
+                AvroType::Array(items) => binary.push(*items),
+                ty @ AvroType::String if self.text_as_bytes.contains(&position) => {
+                    *ty = AvroType::Bytes(None, BytesMeaning::Binary)
+                }
+                _ => {}
             }
         }
     }
@@ -163,12 +184,18 @@ impl AvroSchema {
             "float" => AvroType::Float,
             "double" => AvroType::Double,
             "string" => AvroType::String,
-            "bytes" if holds_text(json, json) => AvroType::String,
+            "bytes" if holds_text(json, json) => {
+                self.text_as_bytes.insert(self.types.len());
+                AvroType::String
+            }
             "array" if branches_of(&json["items"]).iter().any(|item| holds_text(json, item)) => {
                 let as_text = |item: &Value| if holds_text(json, item) { "string".into() } else { item.clone() };
                 let items =
                     json["items"].as_array().map_or("string".into(), |it| Value::from_iter(it.iter().map(as_text)));
-                AvroType::Array(self.add(&items, namespace)?)
+                let first = self.types.len();
+                let items = self.add(&items, namespace)?;
+                self.text_as_bytes.extend(first..=items);
+                AvroType::Array(items)
             }
             "bytes" => AvroType::Bytes(None, bytes_meaning(json)),
             "array" => AvroType::Array(self.add(&json["items"], namespace)?),

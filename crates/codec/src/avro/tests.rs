@@ -1,5 +1,7 @@
 //! Checks the cases that ordinary producers do not send. The cluster tests compare the rest with Confluent's client.
 
+use deltaflow_model::{Field, Table, TableId, Type};
+
 use super::*;
 
 fn read(schema: &str, data: &[u8]) -> String {
@@ -74,6 +76,12 @@ fn the_bytes_of_a_type_that_debezium_does_not_know_are_its_text() {
         format!(r#"{{"type": {avro}, "connect.parameters": {{"__debezium.source.column.type": "{source}"}}}}"#)
     };
     assert_eq!(read(&of(r#""bytes""#, "ADDRESS"), b"\x04()"), r#""()""#);
+    let field = format!(r#"{{"name": "b", "type": {}}}"#, of(r#""bytes""#, "DIGEST"));
+    let mut schema =
+        AvroSchema::parse(&[format!(r#"{{"type": "record", "name": "r", "fields": [{field}]}}"#)]).unwrap();
+    let column = Field { name: "b".into(), ty: Type::Bytea, nullable: true };
+    schema.adopt_aliases(None, &Table::new(TableId(1), "t", vec![column]));
+    assert_eq!(schema.to_json(b"\x04()", 1000).unwrap(), br#"{"b":"\\x2829"}"#);
     assert_eq!(read(&of(r#""bytes""#, "BYTEA"), b"\x04()"), r#""\\x2829""#);
     assert_eq!(
         read(&of(r#""array", "items": ["null", "bytes"]"#, "_ADDRESS"), b"\x04\x00\x02\x04()\x00"),

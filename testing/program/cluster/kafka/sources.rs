@@ -164,11 +164,11 @@ async fn a_source_that_was_away_for_longer_than_tombstones_are_kept_reports_the_
 
     // The broker compacts when it will, and only segments that later records have closed.
     (0..2).for_each(|_| topics.iter().for_each(|name| producer.send(name, 0, "1", "")));
-    until("the first tombstone has left each topic", async || {
+    until("compaction has removed tombstones", async || {
         topics.iter().for_each(|name| producer.send(name, 0, "2", r#"{"id": 2}"#));
         producer.flush();
         let left = |name| broker.records(name).iter().filter(|(key, _)| key.as_deref() == Some("1")).count();
-        topics.into_iter().all(|name| left(name) < 2).then_some(())
+        (left("brief") == 0 && left("lasting") < 2).then_some(())
     })
     .await;
     for (name, reports) in [("brief", json!([[1, "history_gone"]])), ("lasting", json!([]))] {
@@ -183,6 +183,7 @@ async fn a_source_that_was_away_for_longer_than_tombstones_are_kept_reports_the_
         let first = format!("SELECT kafka_offset::int, code FROM {name}_refused ORDER BY 1 LIMIT 1");
         assert_eq!(engine.sql.rows(&first).await, reports, "{name}");
     }
+    assert_eq!(engine.sql.rows("TABLE brief ORDER BY id").await, json!([[1], [2]]));
     assert_eq!(engine.sql.rows("TABLE lasting").await, json!([[2]]));
 }
 
