@@ -817,3 +817,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ring-03](bug-ring-03-upgrade-suspends-views-of-pairs.md): The upgrade suspended views of `jsonb_each(j) AS e`
 - [ci-04](bug-ci-04-snapshot-takes-two-syncs-for-each-file.md): On a disk with slow syncs, a backup waits for minutes (open)
 - [tight-01](bug-tight-01-another-user-picks-a-source-address.md): Another user gets in by choosing a source address
+- [K16](bug-K16-replicated-text-sorts-by-bytes.md): Replicated text sorts by its bytes
+- [flow-01](bug-flow-01-avro-takes-a-bytea-domain-for-text.md): Avro took a domain over `bytea` for text
+- [flow-02](bug-flow-02-resumed-stream-loads-twice.md): A stream that was sent again with `--null` repeated rows
+- [flow-03](bug-flow-03-resumed-keyed-load-undoes-later-rows.md): A resumed load of a table with a key undid later rows
+- [flow-04](bug-flow-04-load-takes-a-month-for-thirty-days.md): `load` took a month for 30 days
