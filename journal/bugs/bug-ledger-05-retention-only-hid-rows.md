@@ -6,6 +6,6 @@
 
 **Cause.** Statements see each retention that the transaction sets, but only the last is committed.
 
-**Fix.** A transaction cannot lengthen a retention that it has shortened.
+**Fix.** A transaction that has read cannot lengthen a retention that it has shortened.
 
 **Test.** `a_transaction_cannot_bring_back_the_rows_that_its_retention_has_hidden` in `testing/engine/tests/writes/expiry.rs`.

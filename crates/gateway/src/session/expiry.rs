@@ -84,17 +84,17 @@ impl Transaction {
         expired_at_stamp(table, self.read_set.rerun.stamp.unwrap_or(self.head().time))
     }
 
-    /// Fails if the `revised` table would keep a row of the transaction's own that its reads have taken for expired.
+    /// Fails if the `revised` table would keep a row that the transaction's reads have taken for expired.
     pub(super) fn check_no_row_returns(&self, revised: &Table) -> Result<()> {
-        let old = self.catalog().table(revised.id).and_then(|old| old.retention);
-        let is_longer = old.is_some_and(|old| revised.retention.is_none_or(|new| new > old));
+        let lifetime = |table: &Table| table.retention.unwrap_or(Duration::MAX);
+        let [seen, committed] =
+            [self.catalog(), &self.head().catalog].map(|it| it.table(revised.id).map(|it| lifetime(it)));
         let additions = |rows: Option<Chunk>| rows.map(|rows| rows.diffs().iter().filter(|&&diff| diff > 0).count());
-        if is_longer
-            && self.has_read
-            && additions(self.unexpired_changes(&revised.name)) < additions(self.changes.net(&revised.name))
-        {
-            let message = "cannot lengthen a retention in a transaction that has written rows which are past it";
-            return Err(Error::new(Code::NotSupported, message).with_hint("Set the retention first."));
+        let hides_own =
+            || additions(self.unexpired_changes(&revised.name)) < additions(self.changes.net(&revised.name));
+        if self.has_read && seen < Some(lifetime(revised)) && (seen < committed || hides_own()) {
+            let message = "cannot lengthen a retention that has hidden rows from this transaction";
+            return Err(Error::new(Code::NotSupported, message).with_hint("COMMIT first."));
         }
         Ok(())
     }

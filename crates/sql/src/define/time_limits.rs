@@ -30,7 +30,6 @@ pub(super) fn alter_limits(
     if table == *old {
         return Ok(Vec::new());
     }
-    check_not_undone(old, &table)?;
     check_writers(catalog, old, &table)?;
     check_final_views(catalog, old, &table)?;
     check_sealed_holds(catalog, old, &table, now)?;
@@ -112,19 +111,6 @@ fn altered(old: &Table, set: &[(String, String)], reset: &[String]) -> Result<Ta
         );
     }
     Ok(table)
-}
-
-/// Fails if a transaction would lengthen a retention that it has shortened. Its statements have not seen the rows that
-/// would then come back.
-fn check_not_undone(old: &Table, table: &Table) -> Result<()> {
-    let committed = old.former_limits.last().filter(|limits| limits.until == CommitTime::END);
-    if committed.is_some_and(|it| is_shorter(old.retention, it.retention)) && is_shorter(old.retention, table.retention)
-    {
-        return Err(
-            unsupported("a longer retention in the transaction that has shortened it").with_hint("COMMIT first.")
-        );
-    }
-    Ok(())
 }
 
 fn is_shorter(retention: Option<Duration>, than: Option<Duration>) -> bool {
