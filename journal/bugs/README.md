@@ -799,3 +799,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ring-01](bug-ring-01-first-retention-loses-windows.md): A first retention took windows from a sink that was behind
 - [ring-02](bug-ring-02-deleted-own-row-comes-back.md): A longer retention brought back a transaction's own expired row
 - [ring-03](bug-ring-03-upgrade-suspends-views-of-pairs.md): The upgrade suspended views of `jsonb_each(j) AS e`
+- [flow-05](bug-flow-05-departed-table-is-locked.md): A table that left its publication while it lacked a row could never be read again

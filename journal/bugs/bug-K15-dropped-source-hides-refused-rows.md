@@ -6,6 +6,6 @@
 
 **Cause.** Both removed the table's guard.
 
-**Fix.** A table that leaves while it lacks rows keeps its guard, until it is emptied or dropped. `DROP SOURCE` is refused unless the table goes too, or `on_refused = 'set_aside'` is set first, which needs no connection. Keeping the guard there too would have locked up the only copy of a database that is gone.
+**Fix.** The source stops if a table leaves while it lacks rows. `DROP SOURCE` is refused unless the table goes too, or `on_refused = 'set_aside'` is set first, which needs no connection. Keeping the guard instead would have locked up the only copy of a database that is gone.
 
 **Test.** `testing/program/cluster/postgres/refused.rs`.

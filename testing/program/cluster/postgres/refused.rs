@@ -132,13 +132,12 @@ async fn the_count_of_refused_rows_follows_snapshots_truncations_and_options() {
     database.run("INSERT INTO offers VALUES ('infinity'); INSERT INTO days VALUES ('infinity')").await;
     lacks(sql, "TABLE days", "days", 1).await;
     database.run("ALTER PUBLICATION erp DROP TABLE days").await;
-    sql.shows("erp", |line| !line["tables"].to_string().contains("days")).await;
+    sql.fails_with("erp", "has left the publication").await;
     lacks(sql, "TABLE days", "days", 1).await;
-    sql.run("TRUNCATE days").await;
-    assert_eq!(sql.rows("TABLE days").await, json!([]));
     lacks(sql, "TABLE counted", "offers", 1).await;
     assert!(sql.0.sql("DROP SOURCE erp").await.is_err_and(|error| error.to_string().contains("lacks rows")));
     sql.run("ALTER SOURCE erp SET (on_refused = 'set_aside'); DROP SOURCE erp").await;
+    sql.run("TABLE days").await;
     assert_eq!(sql.rows("TABLE counted").await, json!([[2]]));
 }
 

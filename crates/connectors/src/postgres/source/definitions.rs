@@ -67,12 +67,17 @@ impl PostgresSource<'_> {
                 tables.push(table);
             }
             for left in inflow.state.tables.iter().filter(|old| tables.iter().all(|new| new.name != old.name)) {
-                // A table that lacks rows goes on failing its readers, until it is emptied or dropped.
-                if inflow.sets_rows_aside
-                    || !MissingRows::at(&head, self.connector.id).any_in(&head.catalog, &left.name)
+                if !inflow.sets_rows_aside
+                    && MissingRows::at(&head, self.connector.id).any_in(&head.catalog, &left.name)
                 {
-                    draft.apply(Edit::LiftGuard(left.name.clone()))?;
+                    let message = format!(
+                        "table \"{}\" has left the publication while it lacks refused rows; publish it again, or set \
+                         on_refused = 'set_aside' to keep it without them",
+                        left.name
+                    );
+                    return Err(Error::new(Code::BadRow, message));
                 }
+                draft.apply(Edit::LiftGuard(left.name.clone()))?;
             }
             self.check_unfilled_are_empty(&head, &tables).await?;
 
