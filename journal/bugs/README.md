@@ -822,3 +822,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [flow-02](bug-flow-02-resumed-stream-loads-twice.md): A stream that was sent again with `--null` repeated rows
 - [flow-03](bug-flow-03-resumed-keyed-load-undoes-later-rows.md): A resumed load of a table with a key undid later rows
 - [flow-04](bug-flow-04-load-takes-a-month-for-thirty-days.md): `load` took a month for 30 days
+- [flow-05](bug-flow-05-departed-table-is-locked.md): A table that left its publication while it lacked a row could never be read again
