@@ -83,3 +83,27 @@ On that commit it also passed once on one process and once on two shards, with r
 - A definition may [wait for up to 5 s at a time](bugs/bug-found-671-unrelated-definitions-fail-an-alteration.md) while another transaction at its gateway commits definitions and rows.
 - [Tables and plain views are limited](bugs/bug-found-736-plain-views-are-not-limited.md) to 4,096 and 16,384 for each 256 MiB.
 - Regular expressions are [compiled repeatedly](bugs/bug-found-627-compiled-patterns-are-outside-the-budget.md) if those that one thread uses take over 16 MiB, or [if those of all threads](bugs/bug-found-629-patterns-of-many-workers.md) take over a 32nd of `--memory` and over 32 MiB. With 24 workers under 256 MiB, views whose large patterns differ for each row took up to 2.7 times as much CPU time. Under 1 GiB, a join with 3,000 small patterns took 2.5 times as much.
+
+## The tree of reservations, erasure and checks in releases
+
+The same two commands ran alternately on d3a58c7e and 95f6441e. Median cores rose by 8% in one process and by 5% in the cluster, and latency hardly changed.
+The ranges overlap, and we did not measure each change by itself. The cluster's second round on 95f6441e waited 82 s for the host's cores, where the other rounds waited 1 to 13 s.
+
+| commit | mode | round | p50 ms | p99 ms | worst ms | cores | peak MB | all answers right |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d3a58c7e | one process | 1 | 80 | 120 | 250 | 5.64 | 3,198 | yes |
+| d3a58c7e | one process | 2 | 83 | 122 | 152 | 5.75 | 3,211 | yes |
+| d3a58c7e | one process | 3 | 85 | 120 | 163 | 6.10 | 3,273 | yes |
+| 95f6441e | one process | 1 | 84 | 120 | 142 | 5.93 | 3,228 | yes |
+| 95f6441e | one process | 2 | 84 | 122 | 146 | 6.23 | 3,277 | yes |
+| 95f6441e | one process | 3 | 86 | 126 | 165 | 6.24 | 3,233 | yes |
+| d3a58c7e | cluster | 1 | 91 | 135 | 158 | 13.94 | 7,801 | yes |
+| d3a58c7e | cluster | 2 | 93 | 140 | 169 | 13.85 | 7,873 | yes |
+| d3a58c7e | cluster | 3 | 95 | 149 | 370 | 14.27 | 7,884 | yes |
+| 95f6441e | cluster | 1 | 92 | 135 | 153 | 13.74 | 7,938 | yes |
+| 95f6441e | cluster | 2 | 109 | 210 | 304 | 15.54 | 8,225 | yes |
+| 95f6441e | cluster | 3 | 96 | 145 | 178 | 14.63 | 7,888 | yes |
+| d3a58c7e | one process | median | 83 | 120 | 163 | 5.75 | 3,211 | |
+| 95f6441e | one process | median | 84 | 122 | 146 | 6.23 | 3,233 | |
+| d3a58c7e | cluster | median | 93 | 140 | 169 | 13.94 | 7,873 | |
+| 95f6441e | cluster | median | 96 | 145 | 178 | 14.63 | 7,938 | |

@@ -823,3 +823,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [flow-03](bug-flow-03-resumed-keyed-load-undoes-later-rows.md): A resumed load of a table with a key undid later rows
 - [flow-04](bug-flow-04-load-takes-a-month-for-thirty-days.md): `load` took a month for 30 days
 - [flow-05](bug-flow-05-departed-table-is-locked.md): A table that left its publication while it lacked a row could never be read again
+- [record-07](bug-record-07-renewed-view-is-called-dropped.md): A read says that a view has been dropped, when it was only built again (open)
