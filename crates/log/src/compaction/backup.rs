@@ -44,14 +44,15 @@ pub struct Inventory {
 }
 
 impl Log {
-    /// Waits for a snapshot that holds everything up to `time`.
+    /// Waits for a snapshot that holds everything up to `time`, and whose files hold no purged row.
     pub async fn snapshot_through(&self, time: CommitTime) -> Result<Inventory> {
         let mut seen = None;
         loop {
             let generation = self.compaction().await?.generation;
             if seen.replace(generation) != Some(generation) {
                 let manifest = self.last_manifest().await?;
-                if let Some(name) = manifest.name.clone().filter(|_| manifest.position.time >= time) {
+                let is_purging = manifest.tables.values().any(|files| files.is_purging());
+                if let Some(name) = manifest.name.clone().filter(|_| manifest.position.time >= time && !is_purging) {
                     let Position { time, next: tick, .. } = manifest.position;
                     return Ok(Inventory { time, tick, manifest: name, blobs: manifest.contents().cloned().collect() });
                 }

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::Catalog;
+use deltaflow_catalog::{Catalog, Purge};
 use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Op, Result, Table, TableId};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
 use super::file_store::FileStore;
 use super::manifest::{Manifest, SnapshotRef};
+use super::net::NetChanges;
 use crate::compaction_lease::CompactionLease;
 use crate::segment::Write;
+use crate::tasks::offload;
 use crate::{BlobName, Log, Position, TickIndex};
 
 const FILES_AT_ONCE: usize = 3;
@@ -54,7 +56,7 @@ impl Log {
     }
 
     /// The first snapshot from `wanted` on that already lacks the rows of each purge that this release cannot
-    /// [repeat](deltaflow_catalog::Purge::is_repeatable). No sequencer starts unless the `last` one does.
+    /// [repeat](Purge::is_repeatable). No sequencer starts unless the `last` one does.
     async fn past_foreign_purges(&self, last: &Manifest, wanted: SnapshotRef) -> Result<SnapshotRef> {
         let is_past = |earlier: &Catalog| last.position.catalog.purges_since(earlier).all(|it| it.is_repeatable());
         if is_past(&Catalog::default()) {
@@ -71,18 +73,23 @@ impl Log {
     async fn open_base(&self, snapshot_ref: SnapshotRef, is_wanted: impl Fn(TableId) -> bool) -> Result<Base> {
         let manifest = self.manifest(snapshot_ref.manifest, snapshot_ref.next).await?;
 
-        let mut blobs: Vec<(Arc<Table>, BlobName)> = Vec::new();
+        let mut blobs: Vec<(Arc<Table>, BlobName, Vec<Arc<Purge>>)> = Vec::new();
         for table in manifest.position.catalog.stored_tables().filter(|table| is_wanted(table.id)) {
-            let files = manifest.tables.get(&table.id).into_iter().flat_map(|files| files.blobs());
-            blobs.extend(files.map(|blob| (table.clone(), blob.clone())));
+            let Some(files) = manifest.tables.get(&table.id) else { continue };
+            blobs.extend(files.blobs().map(|blob| (table.clone(), blob.clone(), files.purges_of(blob))));
         }
         let file_store = FileStore::new(self.clone(), &manifest, CompactionLease::default().epoch);
-        let read = move |(table, blob): (Arc<Table>, BlobName)| {
+        let read = move |(table, blob, purges): (Arc<Table>, BlobName, Vec<Arc<Purge>>)| {
             let file_store = file_store.clone();
             async move {
                 let pieces =
                     table.fit_in_pieces(file_store.read(&table, &blob).await?, BATCH_WEIGHT * NARROW_ROW_BYTES);
-                Ok(stream::iter(pieces.flat_map(move |changes| as_writes(&table, &changes))).map(Ok)) as Result<_>
+                let writes = stream::iter(pieces).then(move |changes| {
+                    let table = table.clone();
+                    let purges = purges.clone();
+                    offload(move || Purge::leave_out(purges.iter(), as_writes(&table, &changes)))
+                });
+                Ok(writes.flat_map(stream::iter).map(Ok)) as Result<_>
             }
         };
         let writes = stream::iter(blobs).map(read).buffered(FILES_AT_ONCE).try_flatten().boxed();
@@ -98,14 +105,17 @@ impl Base {
     }
 }
 
-fn as_writes(table: &Table, changes: &Chunk) -> Vec<Write> {
+/// Batches that have the effect of `changes`. Mixed ones are netted, since each batch costs its reader a tick.
+pub(super) fn as_writes(table: &Table, changes: &Chunk) -> Vec<Write> {
+    let parts = if changes.diffs().iter().all(|&diff| diff > 0) {
+        vec![(Op::Upsert, changes.clone())]
+    } else {
+        let net = NetChanges::of(table, changes);
+        vec![(Op::Delete, net.unused_deletes()), (Op::Upsert, net.added)]
+    };
     let mut writes = Vec::new();
-    let mut start = 0;
-    for run in changes.diffs().chunk_by(|left, right| left == right) {
-        let op = if run[0] > 0 { Op::Upsert } else { Op::Delete };
-        let rows = changes.slice(start..start + run.len()).with_diffs(vec![1; run.len()]);
+    for (op, rows) in parts.into_iter().filter(|(_, rows)| !rows.is_empty()) {
         writes.extend(rows.pieces(BATCH_WEIGHT).map(|rows| (table.id, op, rows)));
-        start += run.len();
     }
     writes
 }

@@ -91,7 +91,7 @@ impl RewritePace {
     /// For example, 10 MB of changes are applied to 40 MB of files. For 70 MB they are deferred unless they fill their room,
     /// and for 240 MB the files are then divided into six ranges.
     pub(super) fn decide(&mut self, changes: ChangeSummary, hit_bytes: usize, writer: &TableWriter) -> RewriteDecision {
-        let paid_bytes = SMALL_FILE_BYTES + MAX_WRITE_AMPLIFICATION * changes.bytes;
+        let paid_bytes = changes.paid_bytes();
         let is_overdue = changes.generation + self.overdue_after_generations <= writer.file_store.generation();
         let max_bytes = match (is_overdue, changes.fills_room(writer)) {
             _ if self.allowed_bytes == 0 && hit_bytes > 0 => return RewriteDecision::Defer,
@@ -128,6 +128,11 @@ impl ChangeSummary {
             hits: sum.hits.union(file.hits),
             generation: sum.generation.min(file.generation),
         })
+    }
+
+    /// The size of the files that these changes are worth rewriting.
+    pub(super) fn paid_bytes(self) -> usize {
+        SMALL_FILE_BYTES + MAX_WRITE_AMPLIFICATION * self.bytes
     }
 
     /// Whether a divided table should pass these changes to its ranges, which must have them before they are overdue.

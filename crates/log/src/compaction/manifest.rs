@@ -61,7 +61,8 @@ pub(super) struct SnapshotRef {
 
 impl Manifest {
     /// The manifest of the next generation. The log then starts at the latest snapshot that is old enough, and whose
-    /// successor is not past the pin. That successor is what [`Self::base_before_pins`] may choose.
+    /// successor is not past the pin. That successor is what [`Self::base_before_pins`] may choose. Ages are counted
+    /// up to the running time `now`.
     ///
     /// For example, with a snapshot every 10 s, no pin, and the new one at 100 s, the log starts at the snapshot at 30
     /// s, which is [`KEPT_AGE`] old. If a replica has pinned a tick at 25 s, the log starts at 10 s.
@@ -72,10 +73,11 @@ impl Manifest {
         dedup: Vec<Layer>,
         script: BlobName,
         pinned_from: Option<TickIndex>,
+        now: Duration,
     ) -> Self {
         let mut earlier: Vec<SnapshotRef> = self.earlier.iter().cloned().chain([self.snapshot_ref()]).collect();
         let can_start_at = |&at: &usize| {
-            let age = position.running - earlier[at].running;
+            let age = now.saturating_sub(earlier[at].running);
             let successor = earlier.get(at + 1).map_or(position.next, |it| it.next);
             age >= KEPT_AGE && (pinned_from.is_none_or(|pin| successor <= pin) || age >= MAX_PINNED_AGE)
         };
@@ -102,8 +104,13 @@ impl Manifest {
 
     /// A manifest of the next generation with the same content.
     pub(super) fn repeated(&self) -> Self {
+        self.repeated_at(self.position.running, None)
+    }
+
+    /// Like [`Self::repeated`], without the earlier snapshots that are not needed at the running time `now`.
+    pub(super) fn repeated_at(&self, now: Duration, pinned_from: Option<TickIndex>) -> Self {
         let script = self.script.clone().expect("every snapshot has a script");
-        self.succeed(self.position.clone(), self.tables.clone(), self.dedup.clone(), script, None)
+        self.succeed(self.position.clone(), self.tables.clone(), self.dedup.clone(), script, pinned_from, now)
     }
 
     /// The state that a tick must carry to publish this manifest.

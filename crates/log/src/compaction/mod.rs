@@ -39,6 +39,7 @@ use bytes::Bytes;
 use deltaflow_model::{Code, Result};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 pub use self::backup::Inventory;
 pub(crate) use self::backup::RECORDS;
@@ -51,7 +52,7 @@ use self::tables::Tables;
 use crate::entry::CompactionState;
 use crate::ledger::Ledger;
 use crate::tasks::{Task, spawn_apart};
-use crate::{BlobName, Log, Position, TickIndex};
+use crate::{BlobName, Log, Position, TICK, TickIndex};
 
 pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const MANIFEST_EXTENSION: &str = "manifest";
@@ -60,6 +61,9 @@ pub(crate) const TABLES: &str = "tables";
 /// The running time between snapshots. It is also about as much of the log as a starting sequencer or gateway has to
 /// read.
 const SNAPSHOT_EVERY: Duration = Duration::from_secs(10);
+/// A compactor that trails the log by more than this publishes only by the time that it has worked, and not for each span of
+/// the log. It is well below the lag at which input is slowed.
+const FAR_BEHIND: Duration = Duration::from_secs(120);
 /// After this many sweeps in a row have failed, the lease is left to another sequencer. Fewer may be a passing outage.
 const MAX_FAILED_SWEEPS: u32 = 3;
 
@@ -140,13 +144,18 @@ struct CompactionTask {
 
 impl CompactionTask {
     async fn run(&self, lacked_room: bool) -> Result<()> {
+        if lacked_room {
+            self.release_old_snapshots().await?;
+        }
         let (published, ledger) = self.log.last_snapshot().await?;
         assert!(
             published.generation >= self.grant.generation,
             "the last snapshot is no older than a tick that was read"
         );
         sweep(&self.log, &published, self.grant.epoch).await;
-        let mut tables = Tables::new(self.log.clone(), &published, self.grant.epoch, self.status.borrow().head.clone());
+        let goes_in_stages = !lacked_room && self.is_far_behind(&published.position);
+        let horizon = if goes_in_stages { published.position.clone() } else { self.status.borrow().head.clone() };
+        let mut tables = Tables::new(self.log.clone(), &published, self.grant.epoch, horizon);
         if lacked_room {
             tables.postpone_rewrites();
         }
@@ -155,9 +164,34 @@ impl CompactionTask {
         outcome
     }
 
+    /// Publishes the last snapshot again, if earlier ones have become too old to keep. The next may need the room that they hold.
+    async fn release_old_snapshots(&self) -> Result<()> {
+        let last = self.log.last_manifest().await?;
+        if last.name.is_none() {
+            return Ok(());
+        }
+        let now = self.status.borrow().head.running;
+        let mut next = last.repeated_at(now, self.status.borrow().pinned_from);
+        if next.oldest().next == last.oldest().next {
+            return Ok(());
+        }
+        let epoch = self.grant.epoch;
+        next.name = Some(self.log.put_snapshot(next.generation, epoch, MANIFEST_EXTENSION, next.encode()).await?);
+        self.offer.send(SnapshotOffer { epoch, compaction: next.compaction() }).await.ok();
+        while self.log.compaction().await?.generation < next.generation {
+            tokio::time::sleep(TICK).await;
+        }
+        Ok(())
+    }
+
+    fn is_far_behind(&self, position: &Position) -> bool {
+        self.status.borrow().head.running > position.running + FAR_BEHIND
+    }
+
     /// Writes one snapshot after another, until a tick publishes one from another compactor, or sweeps keep failing.
     async fn build_on(&self, mut published: Manifest, mut ledger: Ledger, tables: &mut Tables) -> Result<()> {
         let mut offered: Option<Manifest> = None;
+        let mut offered_at = Instant::now();
         let mut failed_sweeps = 0;
         let budget_bytes = self.status.borrow().budget_bytes;
         let mut ticks = self.log.fetched(ledger.position.next, budget_bytes).boxed();
@@ -172,9 +206,14 @@ impl CompactionTask {
                     tables.purge(purge, &before).await?;
                 }
             }
-            // If the tick publishes this compactor's snapshot, delete what that replaces.
-            if tick.entry.compaction.generation > published.generation {
-                let Some(ours) = offered.take().filter(|ours| ours.name == tick.entry.compaction.manifest) else {
+            // A compactor that is far behind would not read the tick that publishes its snapshot for minutes, so it asks the latest.
+            let compaction = match offered.is_some() && offered_at.elapsed() >= SNAPSHOT_EVERY {
+                true => self.log.compaction().await?,
+                false => tick.entry.compaction.clone(),
+            };
+            // If this compactor's snapshot has been published, delete what that replaces.
+            if compaction.generation > published.generation {
+                let Some(ours) = offered.take().filter(|ours| ours.name == compaction.manifest) else {
                     break;
                 };
                 published = ours;
@@ -185,7 +224,10 @@ impl CompactionTask {
                 }
             }
             // Offer one snapshot at a time, and never between a transaction's catalog change and its rows.
-            let is_due = ledger.position.running >= published.position.running + SNAPSHOT_EVERY;
+            let has_span = ledger.position.running >= published.position.running + SNAPSHOT_EVERY;
+            let is_behind = self.status.borrow().head.running > ledger.position.running + SNAPSHOT_EVERY;
+            let is_due = has_span && !self.is_far_behind(&ledger.position)
+                || is_behind && offered_at.elapsed() >= SNAPSHOT_EVERY;
             if is_due && offered.is_none() && ledger.unfinished.is_none() && tables.can_finish(&ledger.position) {
                 let manifest;
                 (manifest, ledger) = self.write_snapshot(&published, tables, ledger).await?;
@@ -199,6 +241,7 @@ impl CompactionTask {
                     .await
                     .ok();
                 offered = Some(manifest);
+                offered_at = Instant::now();
             }
         }
         Ok(())
@@ -218,7 +261,9 @@ impl CompactionTask {
         let script = save("sql", duckdb::script(&files, &ledger.position).into()).await?;
 
         let pinned_from = self.status.borrow().pinned_from;
-        let mut manifest = parent.succeed(ledger.position.clone(), files, dedup, script, pinned_from);
+        // Far behind, a minute of the log may span many snapshots, and the disk may have no room for them all.
+        let now = ledger.position.running.max(self.status.borrow().head.running.saturating_sub(FAR_BEHIND));
+        let mut manifest = parent.succeed(ledger.position.clone(), files, dedup, script, pinned_from, now);
         self.log.check_storable(&manifest)?;
         manifest.name = Some(save(MANIFEST_EXTENSION, manifest.encode()).await?);
         Ok((manifest, ledger))

@@ -18,6 +18,7 @@ use super::key_filter::{KeyFilter, WantedKeys};
 pub(super) struct NetChanges {
     /// The columns that say which row a change is about.
     identity: Vec<usize>,
+    is_keyed: bool,
     changes: Chunk,
     /// The hashes of the rows to remove.
     pub wanted: WantedKeys,
@@ -33,7 +34,14 @@ impl NetChanges {
         let is_keyed = !table.key.is_empty();
         if !is_keyed && changes.diffs().iter().all(|&diff| diff > 0) {
             let wanted = WantedKeys::new(identity.clone(), Vec::new());
-            return Self { identity, changes: changes.clone(), wanted, removals: Vec::new(), added: changes.clone() };
+            return Self {
+                identity,
+                is_keyed,
+                changes: changes.clone(),
+                wanted,
+                removals: Vec::new(),
+                added: changes.clone(),
+            };
         }
         // For each distinct row or key, find its last change, and count the copies to remove and to add.
         let (mut latest, groups) = changes.group(identity.iter().copied());
@@ -63,7 +71,15 @@ impl NetChanges {
         });
         let removals = wanted.iter().map(|&(_, change, copies)| (change, copies.into())).collect();
         let wanted = WantedKeys::new(identity.clone(), wanted.into_iter().map(|(hash, ..)| hash).collect());
-        Self { identity, changes: changes.clone(), wanted, removals, added }
+        Self { identity, is_keyed, changes: changes.clone(), wanted, removals, added }
+    }
+
+    /// The deletes that have yet to remove a row. Followed by the added rows, they have the effect that the changes still have.
+    pub(super) fn unused_deletes(&self) -> Chunk {
+        let deletes = self.removals.iter().filter(|(row, _)| !self.is_keyed || self.changes.diffs()[*row as usize] < 0);
+        let copies = deletes.flat_map(|(row, left)| std::iter::repeat_n(*row, left.load(Relaxed).max(0) as usize));
+        let rows = self.changes.gather(&Vec::from_iter(copies));
+        rows.with_diffs(vec![1; rows.len()])
     }
 
     /// The filter of the keys of some earlier `rows`.

@@ -17,6 +17,8 @@
 //! Invariant: a range holds only rows and changes of its own keys, and they are all earlier than the changes that the
 //! table itself defers. See `journal/compacting-in-key-ranges.md`.
 
+mod piecemeal;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -25,6 +27,7 @@ use deltaflow_model::{Chunk, Result};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
+use self::piecemeal::UnfinishedPurge;
 use super::deferred::{self, ChangeFile, ChangeSummary, RewriteDecision, RewritePace};
 use super::key_bounds::KeyBounds;
 use super::net::{KeySpan, NetChanges, Prefix};
@@ -47,6 +50,8 @@ pub(super) struct TableFiles {
     deferred: Vec<ChangeFile>,
     /// The key ranges in rising order, if the table is divided. They have no ranges of their own.
     ranges: Vec<KeyRangeFiles>,
+    /// The purges that the disk has had no room to finish, oldest first. A range has none of its own.
+    purges: Vec<UnfinishedPurge>,
 }
 
 /// The files of the keys from one bound up to that of the next range. The first range also has all lower keys.
@@ -199,7 +204,7 @@ impl TableFiles {
         writer: &TableWriter,
     ) -> Result<()> {
         let all = latest.after(&self.deferred);
-        let hit_bytes = self.files.iter().filter(|file| file.keys.overlaps(all.hits)).map(|file| file.bytes).sum();
+        let hit_bytes = self.hit_bytes(all);
         let decision = match writer.may_rewrite {
             true => pace.decide(all, hit_bytes, writer),
             false if hit_bytes == 0 && self.deferred.is_empty() => RewriteDecision::Apply,
@@ -238,6 +243,11 @@ impl TableFiles {
             self.ranges[range].content.files.push(file);
         }
         Ok(())
+    }
+
+    /// The size of the files that these `changes` may hit.
+    fn hit_bytes(&self, changes: ChangeSummary) -> usize {
+        self.files.iter().filter(|file| file.keys.overlaps(changes.hits)).map(|file| file.bytes).sum()
     }
 
     fn bounds(&self) -> KeyBounds {

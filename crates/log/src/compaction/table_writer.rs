@@ -29,7 +29,7 @@ pub(super) struct TableWriter {
     pub concurrency: usize,
     /// The most memory that the rows which are worked on at once may take.
     pub step_bytes: usize,
-    /// Whether files may be rewritten for anything but a purge. Both versions of each must fit on the disk for a while.
+    /// Whether files may be rewritten many at a time. Both versions of each must fit on the disk for a while.
     pub may_rewrite: bool,
 }
 

@@ -1,6 +1,6 @@
 //! Every table's files, and the rows that have been read from the log since they were written.
 //!
-//! A compactor that starts behind compacts all the way to the head at once, and leaves out whatever has been dropped or
+//! A compactor that has lacked room compacts all the way to the head at once, and leaves out whatever has been dropped or
 //! has expired by then. So a disk too full to compact on is freed by dropping a table, or by waiting.
 //!
 //! Each table is written out by a task of its own while the next rows are read. A table that only grows may have several
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::Purge;
-use deltaflow_model::{Chunk, Op, Result, Table, TableId};
+use deltaflow_model::{Chunk, Code, Op, Result, Table, TableId};
 
 use super::file_store::FileStore;
 use super::periods::Periods;
@@ -36,7 +36,7 @@ const MIN_STEP_BYTES: usize = 16 << 20;
 const LAG_PER_CORE: Duration = Duration::from_millis(1500);
 /// A step of this size has room for all the changes that a table ever defers, so a larger one would save no rewriting.
 const AMPLE_STEP_BYTES: usize = 256 << 20;
-/// For how many snapshots no file is rewritten after the disk was full. That is long enough for the log to delete the
+/// For how many snapshots files are rewritten only piecemeal after the disk was full. That is long enough for the log to delete the
 /// files of a table that has been dropped, which the snapshots of the last 70 s keep.
 const POSTPONED_GENERATIONS: u64 = 10;
 /// How many full buffers of tables that only grow are written out at once. With three, one can be prepared while the
@@ -45,7 +45,7 @@ const MAX_APPENDS: usize = 3;
 
 pub(super) struct Tables {
     file_store: FileStore,
-    /// The head of the log when compaction started. No snapshot is taken before this position.
+    /// No snapshot is taken before this position, so what is gone by then need not be written.
     horizon: Position,
     /// The files of the tables that are not being written out.
     files: BTreeMap<TableId, TableFiles>,
@@ -102,9 +102,7 @@ impl Tables {
         self.held.retain(|&id, _| position.catalog.table(id).is_some());
         self.writing.retain(|&id, _| position.catalog.table(id).is_some());
         self.appending.retain(|&(id, _)| position.catalog.table(id).is_some());
-        let catalog = &self.horizon.catalog;
-        let is_dropped_later = |id: TableId| id.0 < catalog.next_id() && catalog.table(id).is_none();
-        for (id, op, rows) in batches.into_iter().filter(|&(id, ..)| !is_dropped_later(id)) {
+        for (id, op, rows) in batches.into_iter().filter(|&(id, ..)| !is_dropped_by(&self.horizon, id)) {
             let held = self.held.entry(id).or_default();
             held.bytes += rows.value_bytes();
             held.changes.push(if op == Op::Delete { rows.negate() } else { rows });
@@ -126,10 +124,18 @@ impl Tables {
     /// Applies a purge at the tick that follows `position`, after the batches of that tick.
     pub(super) async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
         let table = &purge.table;
+        if is_dropped_by(&self.horizon, table.id) {
+            return Ok(());
+        }
         self.write_out(table, position).await?;
         self.settle_all().await?;
-        let files = self.files.remove(&table.id).unwrap_or_default();
-        let files = files.purge(purge, &self.writer(table, position)).await?;
+        let mut files = self.files.remove(&table.id).unwrap_or_default();
+        let writer = self.writer(table, &files, position);
+        if writer.may_rewrite {
+            files = files.purge(purge, &writer).await?;
+        } else {
+            files.begin_purge(purge);
+        }
         self.files.insert(table.id, files);
         Ok(())
     }
@@ -145,6 +151,17 @@ impl Tables {
         }
         self.settle_all().await?;
         self.files.retain(|&id, _| position.catalog.table(id).is_some());
+        for table in position.catalog.stored_tables() {
+            let writer = self.writer(table, &self.files[&table.id], position);
+            if let Some(files) = self.files.get_mut(&table.id).filter(|_| !writer.may_rewrite) {
+                match files.rewrite_piecemeal(&writer).await {
+                    Err(error) if error.code == Code::DiskFull => {
+                        tracing::info!("the rest of \"{}\" will be rewritten when there is room", table.name);
+                    }
+                    outcome => outcome?,
+                }
+            }
+        }
         Ok(self.files.clone())
     }
 
@@ -187,10 +204,11 @@ impl Tables {
         position: &Position,
     ) -> Task<Result<TableFiles>> {
         let held = self.held.remove(&table.id).unwrap_or_default();
-        spawn(files.absorb(held.changes, self.writer(table, position)))
+        let writer = self.writer(table, &files, position);
+        spawn(files.absorb(held.changes, writer))
     }
 
-    fn writer(&self, table: &Arc<Table>, position: &Position) -> TableWriter {
+    fn writer(&self, table: &Arc<Table>, files: &TableFiles, position: &Position) -> TableWriter {
         // What may be discarded is decided by the latest time, limits and archives that are known.
         let periods = match self.horizon.catalog.table(table.id).filter(|_| position.next < self.horizon.next) {
             Some(later) => Periods::new(later, &self.horizon),
@@ -202,7 +220,7 @@ impl Tables {
             file_store: self.file_store.clone(),
             concurrency: self.concurrency,
             step_bytes: self.step_bytes,
-            may_rewrite: self.file_store.generation() >= self.rewrites_from,
+            may_rewrite: self.file_store.generation() >= self.rewrites_from && !files.is_purging(),
         }
     }
 
@@ -240,6 +258,10 @@ impl Tables {
         }
         Ok(())
     }
+}
+
+fn is_dropped_by(position: &Position, table: TableId) -> bool {
+    table.0 < position.catalog.next_id() && position.catalog.table(table).is_none()
 }
 
 /// How many files to work on at once, with `room_bytes` of memory for all their steps. That follows the number of `shards`,

@@ -17,6 +17,7 @@ mod purges;
 mod receipts;
 mod redefinitions;
 mod resends;
+mod room;
 mod shares;
 mod table_leases;
 mod wide_rows;

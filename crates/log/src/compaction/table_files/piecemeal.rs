@@ -1,0 +1,212 @@
+//! Rewrites a table one file at a time, on a disk that has no room for two versions of it.
+//!
+//! A file that has been replaced is deleted only when no kept snapshot needs it. So each snapshot does as many pieces as fit, and
+//! later ones go on in the room that this has freed.
+//!
+//! Invariant: the files hold the same table after every piece, and a piece that fails changes nothing. See
+//! `journal/room-to-finish.md`.
+
+use std::sync::Arc;
+
+use deltaflow_catalog::Purge;
+use deltaflow_model::{Chunk, Op, Result};
+use serde::{Deserialize, Serialize};
+
+use super::TableFiles;
+use crate::BlobName;
+use crate::compaction::base::as_writes;
+use crate::compaction::deferred::{self, ChangeFile, ChangeSummary};
+use crate::compaction::net::NetChanges;
+use crate::compaction::table_writer::TableWriter;
+use crate::tasks::offload;
+
+/// A purge whose rows are still in some files. Whoever reads those must leave the rows out.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct UnfinishedPurge {
+    purge: Arc<Purge>,
+    blobs: Vec<BlobName>,
+}
+
+impl TableFiles {
+    /// Notes that `purge` applies to all the present files, without rewriting any.
+    pub(in crate::compaction) fn begin_purge(&mut self, purge: &Arc<Purge>) {
+        self.purges.push(UnfinishedPurge { purge: purge.clone(), blobs: self.blobs().cloned().collect() });
+    }
+
+    /// Whether some files still hold purged rows. Until they do not, files are rewritten only piecemeal.
+    pub(in crate::compaction) fn is_purging(&self) -> bool {
+        !self.purges.is_empty()
+    }
+
+    /// The purges whose rows `blob` may still hold.
+    pub(in crate::compaction) fn purges_of(&self, blob: &BlobName) -> Vec<Arc<Purge>> {
+        self.purges.iter().filter(|it| it.blobs.contains(blob)).map(|it| it.purge.clone()).collect()
+    }
+
+    /// Finishes the purges, and applies the deferred changes that take much room. If it fails, the pieces so far stand.
+    pub(in crate::compaction) async fn rewrite_piecemeal(&mut self, writer: &TableWriter) -> Result<()> {
+        while let Some(unfinished) = self.purges.first() {
+            if let Some(blob) = unfinished.blobs.last().cloned() {
+                self.purge_blob(&blob, writer).await?;
+                self.purges.iter_mut().for_each(|it| it.blobs.retain(|other| *other != blob));
+            }
+            self.purges.retain(|it| !it.blobs.is_empty());
+        }
+        self.apply_piecemeal(writer).await?;
+        if !self.ranges.is_empty() && self.deferred_summary(writer).await.should_pass_down(writer) {
+            while !self.deferred.is_empty() {
+                self.pass_down_oldest(writer).await?;
+            }
+            self.apply_piecemeal(writer).await?;
+        }
+        Ok(())
+    }
+
+    /// Replaces `blob` by files that lack the purged rows, unless it has expired.
+    async fn purge_blob(&mut self, blob: &BlobName, writer: &TableWriter) -> Result<()> {
+        let purges = self.purges_of(blob);
+        let range = self.ranges.iter().position(|range| range.content.blobs().any(|it| it == blob));
+        let part = if let Some(range) = range { &mut self.ranges[range].content } else { self };
+        if let Some(at) = part.files.iter().position(|file| file.blob == *blob) {
+            let rows = writer.read(blob).await?;
+            let survivors = offload(move || purges.iter().fold(rows, |rows, purge| purge.remove_from(&rows))).await;
+            part.keep_only(at, survivors, writer).await?;
+        } else if let Some(at) = part.deferred.iter().position(|file| file.blob == *blob) {
+            let mut files = Vec::new();
+            for piece in writer.table.fit_in_pieces(writer.read(blob).await?, writer.step_bytes) {
+                let table = writer.table.clone();
+                let purges = purges.clone();
+                for (_, op, rows) in offload(move || Purge::leave_out(purges.iter(), as_writes(&table, &piece))).await {
+                    let changes = if op == Op::Delete { rows.negate() } else { rows };
+                    files.extend(change_files(changes, part.deferred[at].generation, writer).await?);
+                }
+            }
+            part.deferred.splice(at..=at, files);
+            writer.file_store.discard(blob).await;
+        }
+        Ok(())
+    }
+
+    /// Divides the oldest of the table's own files of changes among its ranges.
+    async fn pass_down_oldest(&mut self, writer: &TableWriter) -> Result<()> {
+        let oldest = &self.deferred[0];
+        let mut passed = Vec::new();
+        for piece in self.bounds().split(&writer.table, writer.read(&oldest.blob).await?).await {
+            passed.push(change_files(piece, oldest.generation, writer).await?);
+        }
+        self.ranges.iter_mut().zip(passed).for_each(|(range, files)| range.content.deferred.extend(files));
+        writer.file_store.discard(&self.deferred.remove(0).blob).await;
+        Ok(())
+    }
+
+    async fn apply_piecemeal(&mut self, writer: &TableWriter) -> Result<()> {
+        for leaf in self.leaves().filter(|leaf| !leaf.deferred.is_empty()).collect::<Vec<_>>() {
+            let changes = leaf.deferred_summary(writer).await;
+            // Room is short, so it is worth four times the usual rewriting.
+            if leaf.hit_bytes(changes) > 4 * changes.paid_bytes() {
+                continue;
+            }
+            match writer.table.key.is_empty() {
+                true => leaf.cancel_deleted_rows(writer).await?,
+                false => leaf.drop_replaced_rows(writer).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the changes of a table with a key. A row whose key is changed later can go at any time, since the change stays.
+    /// Once a file of changes hits no earlier row, what is left of its upserts becomes a file of rows.
+    async fn drop_replaced_rows(&mut self, writer: &TableWriter) -> Result<()> {
+        let hits = self.deferred_summary(writer).await.hits;
+        for at in (0..self.files.len()).rev() {
+            if self.files[at].keys.overlaps(hits) {
+                let rows = writer.read(&self.files[at].blob).await?;
+                self.keep_only(at, not_hit_by(&self.deferred, rows, writer).await?, writer).await?;
+            }
+        }
+        while let Some((oldest, later)) = self.deferred.split_first() {
+            let added = net_of(writer.read(&oldest.blob).await?, writer).await.added;
+            self.files.extend(writer.write(not_hit_by(later, added, writer).await?).await?);
+            writer.file_store.discard(&self.deferred.remove(0).blob).await;
+        }
+        Ok(())
+    }
+
+    /// Applies the changes of a table with no key. A delete removes one copy, so it must go together with that copy.
+    async fn cancel_deleted_rows(&mut self, writer: &TableWriter) -> Result<()> {
+        while let Some(oldest) = self.deferred.first().cloned() {
+            let changes = writer.read(&oldest.blob).await?;
+            let mut pieces = writer.table.fit_in_pieces(changes.clone(), writer.step_bytes);
+            let first = pieces.next().expect("no file is empty");
+            let rest = change_files(changes.slice(first.len()..changes.len()), oldest.generation, writer).await?;
+            let net = Arc::new(net_of(first, writer).await);
+            let later = [rest, self.deferred[1..].to_vec()].concat();
+            for at in (0..self.files.len()).rev() {
+                let rows = writer.read(&self.files[at].blob).await?;
+                let (survivors, left) = {
+                    let net = net.clone();
+                    let pieces = writer.table.fit_in_pieces(rows.clone(), writer.step_bytes);
+                    offload(move || {
+                        let kept = Vec::from_iter(pieces.map(|piece| net.remove_from(&piece).project(0..rows.width())));
+                        (Chunk::concat(&kept), Chunk::concat(&[net.unused_deletes().negate(), net.added.clone()]))
+                    })
+                    .await
+                };
+                if survivors.len() < self.files[at].rows {
+                    let left = change_files(left, oldest.generation, writer).await?;
+                    self.keep_only(at, survivors, writer).await?;
+                    self.set_deferred([left, later.clone()].concat(), writer).await;
+                }
+            }
+            self.files.extend(writer.write(net.added.clone()).await?);
+            self.set_deferred(later, writer).await;
+        }
+        Ok(())
+    }
+
+    async fn set_deferred(&mut self, deferred: Vec<ChangeFile>, writer: &TableWriter) {
+        for former in std::mem::replace(&mut self.deferred, deferred) {
+            if self.deferred.iter().all(|file| file.blob != former.blob) {
+                writer.file_store.discard(&former.blob).await;
+            }
+        }
+    }
+
+    /// Replaces the file of rows `at` this index by files of its `survivors`. The files before it keep their places.
+    async fn keep_only(&mut self, at: usize, survivors: Chunk, writer: &TableWriter) -> Result<()> {
+        if survivors.len() < self.files[at].rows {
+            self.files.extend(writer.write(survivors).await?);
+            writer.file_store.discard(&self.files.remove(at).blob).await;
+        }
+        Ok(())
+    }
+
+    async fn deferred_summary(&self, writer: &TableWriter) -> ChangeSummary {
+        let none = Chunk::empty(&writer.table.layouts());
+        ChangeSummary::of(none, writer.file_store.generation(), writer).await.0.after(&self.deferred)
+    }
+}
+
+/// Those of the `rows` whose keys none of the `later` changes has.
+async fn not_hit_by(later: &[ChangeFile], mut rows: Chunk, writer: &TableWriter) -> Result<Chunk> {
+    for file in later {
+        if !rows.is_empty() {
+            let net = net_of(writer.read(&file.blob).await?, writer).await;
+            rows = offload(move || net.remove_from(&rows)).await;
+        }
+    }
+    Ok(rows)
+}
+
+async fn net_of(changes: Chunk, writer: &TableWriter) -> NetChanges {
+    let table = writer.table.clone();
+    offload(move || NetChanges::of(&table, &changes)).await
+}
+
+/// Writes `changes` that date from this `generation`.
+async fn change_files(changes: Chunk, generation: u64, writer: &TableWriter) -> Result<Vec<ChangeFile>> {
+    let mut files = Vec::new();
+    let (summary, changes) = ChangeSummary::of(changes, generation, writer).await;
+    deferred::push(&mut files, changes, summary, writer).await?;
+    Ok(files)
+}
