@@ -119,10 +119,14 @@ impl TableFiles {
             let rewrites = rewrites.collect();
             leaf.files.extend(writer.together(rewrites).await?.into_iter().flatten());
         }
-        // A bound is the beginning of a key, which may be a purged one. So each range now begins at a key that it holds.
+        self.renew_bounds();
+        Ok(self)
+    }
+
+    /// Begins each range at a key that it holds, since its bound may be the beginning of a purged key. No change may be deferred.
+    fn renew_bounds(&mut self) {
         let first_key = |range: &KeyRangeFiles| range.content.files.iter().map(|file| file.keys.min).min();
         self.ranges.retain_mut(|range| first_key(range).map(|first| range.from = first).is_some());
-        Ok(self)
     }
 
     /// The ranges, and then the table itself.
@@ -228,6 +232,7 @@ impl TableFiles {
             return self.apply_steps(steps, writer).await;
         }
 
+        tracing::debug!("dividing files of table {} into key ranges", writer.table.id.0);
         self.ranges = bounds.starts().iter().map(|&from| KeyRangeFiles { from, content: Self::default() }).collect();
         let mut next = Some(first);
         while let Some(changes) = next {

@@ -1,7 +1,8 @@
 //! Slows input to the speed of compaction, as a last resort, so that the log cannot grow without bound.
 //!
 //! To stop input until compaction had caught up would stop it for minutes. So once compaction is too far behind, the rows that
-//! wait for it are kept at what they then were, and each snapshot makes room for as many as it has compacted.
+//! wait for it are kept at what they then were, and each snapshot makes room for as many as it has compacted. That room is
+//! given out evenly, over as long as the snapshot took.
 //!
 //! Invariant: this follows from the ticks since the last snapshot alone, so a sequencer that takes over knows it too.
 
@@ -15,6 +16,8 @@ use crate::entry::CompactionState;
 const MAX_COMPACTION_LAG: Duration = Duration::from_secs(300);
 /// Rows of this weight may wait however far behind compaction is. They take a few hundred megabytes of log.
 const MIN_WAITING_WEIGHT: usize = 10_000_000;
+/// The longest that a snapshot's room is spread over. One that took longer has met an outage, and says nothing of the pace.
+const MAX_GIVING_OUT: Duration = Duration::from_secs(30);
 /// How finely the past is recorded.
 const MARK_EVERY: Duration = Duration::from_secs(1);
 
@@ -26,6 +29,12 @@ pub(crate) struct CompactionLag {
     waiting_weight: usize,
     /// The weight that may wait, while compaction is too far behind.
     max_weight: Option<usize>,
+    /// The room that snapshots have made, and that is yet to be given out.
+    withheld_weight: usize,
+    /// The running times of the last tick, of the last that made room, and at which all that room has been given out.
+    running: Duration,
+    made_room_at: Duration,
+    given_out_at: Duration,
 }
 
 impl CompactionLag {
@@ -36,16 +45,28 @@ impl CompactionLag {
             None => self.spans.extend((weight > 0).then_some((running, weight))),
         }
         self.waiting_weight += weight;
+        let left = |at| self.given_out_at.saturating_sub(at).as_millis();
+        self.withheld_weight = (self.withheld_weight as u128 * left(running) / left(self.running).max(1)) as usize;
+        self.running = running;
+        let former_weight = self.waiting_weight;
         while let Some((_, compacted)) = self.spans.pop_front_if(|(began, _)| Some(*began) <= compaction.running) {
             self.waiting_weight -= compacted;
         }
         let is_behind = self.spans.front().is_some_and(|&(began, _)| running - began > MAX_COMPACTION_LAG);
         self.max_weight = is_behind.then(|| self.max_weight.unwrap_or(self.waiting_weight.max(MIN_WAITING_WEIGHT)));
+        if self.waiting_weight < former_weight {
+            self.withheld_weight += former_weight - self.waiting_weight;
+            self.given_out_at = running + (running - self.made_room_at).min(MAX_GIVING_OUT);
+            self.made_room_at = running;
+        }
+        if !is_behind {
+            self.withheld_weight = 0;
+        }
     }
 
-    /// Whether only light input may be admitted until another snapshot is published.
+    /// Whether only light input may be admitted for now.
     pub(crate) fn is_excessive(&self) -> bool {
-        self.max_weight.is_some_and(|max_weight| self.waiting_weight >= max_weight)
+        self.max_weight.is_some_and(|max_weight| self.waiting_weight + self.withheld_weight >= max_weight)
     }
 }
 
@@ -54,7 +75,7 @@ mod tests {
     use super::*;
 
     /// Offers rows of this weight each second for an hour, to a log whose compaction takes `speed` a second and publishes
-    /// every 10 s of the log. Returns the weight admitted, the most that waited, and the longest stop in seconds.
+    /// every 10 s of the log. Returns the weight admitted, the most that waited, and the longest stop in seconds once settled.
     fn run(offered: usize, speed: usize) -> (usize, usize, usize) {
         let mut lag = CompactionLag::default();
         let mut compaction = CompactionState::default();
@@ -75,7 +96,7 @@ mod tests {
             lag.record(Duration::from_secs(second), log[second as usize], &compaction);
             max_waiting = max_waiting.max(lag.waiting_weight);
         }
-        let stops = log.split(|&weight| weight > 0).map(<[usize]>::len);
+        let stops = log[1800..].split(|&weight| weight > 0).map(<[usize]>::len);
         (log.iter().sum(), max_waiting, stops.max().unwrap())
     }
 
@@ -84,7 +105,7 @@ mod tests {
         let (admitted, max_waiting, longest_stop) = run(400_000, 200_000);
         assert!((720_000_000..850_000_000).contains(&admitted), "{admitted}");
         assert!(max_waiting <= 302 * 400_000, "{max_waiting}");
-        assert!(longest_stop <= 20, "{longest_stop}");
+        assert!(longest_stop <= 3, "{longest_stop}");
     }
 
     #[test]

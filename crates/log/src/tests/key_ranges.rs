@@ -107,6 +107,29 @@ async fn a_purged_key_does_not_stay_as_the_bound_of_a_range() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_in_little_room_leaves_no_key_in_a_bound_or_among_the_changes() {
+    let (stores, server) = load(parcels(vec![0]), 64_000).await;
+    let manifest = async || stores.log().last_manifest().await.unwrap();
+    let bound = manifest().await.range_starts()[1];
+    let id = i64::from_be_bytes(*bound.first_chunk().unwrap()) ^ i64::MIN;
+    sleep(Duration::from_secs(90)).await;
+    stores.leave_room_for(0);
+    server.writer.submit(batch(parcel_rows(0..100, 1))).await.unwrap();
+    let condition = Expr::bigint(id).compare(Comparison::Eq, Expr::Column(0, Type::Int8));
+    let bound_by = deltaflow_model::BinderVersion::CURRENT;
+    let purge = Purge { table: Arc::new(parcels(vec![0])), condition, method: None, bound_by };
+    server.edit(Edit::Purge(Arc::new(purge))).await;
+    let purged_at = server.writer.head().await.unwrap().time;
+    sleep(Duration::from_secs(15)).await;
+    stores.leave_room_for(48 * MIB);
+    tokio::time::timeout(Duration::from_secs(900), server.log.snapshot_through(purged_at)).await.unwrap().unwrap();
+    assert!(!manifest().await.range_starts().contains(&bound));
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(count(&stores, "changes"), 0);
+    assert_eq!(crate::PlainTables::load(&mut stores.log().base().await.unwrap()).await.unwrap().rows(), 63_999);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_divided_table_keeps_the_order_of_its_changes_across_restarts_and_has_applied_all_after_ten_minutes() {
     for key in [vec![0], vec![]] {
         const PARCELS: u64 = 30_000;

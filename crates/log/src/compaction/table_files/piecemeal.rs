@@ -45,19 +45,22 @@ impl TableFiles {
 
     /// Finishes the purges, and applies the deferred changes that take much room. If it fails, the pieces so far stand.
     pub(in crate::compaction) async fn rewrite_piecemeal(&mut self, writer: &TableWriter) -> Result<()> {
-        while let Some(unfinished) = self.purges.first() {
-            if let Some(blob) = unfinished.blobs.last().cloned() {
-                self.purge_blob(&blob, writer).await?;
-                self.purges.iter_mut().for_each(|it| it.blobs.retain(|other| *other != blob));
-            }
-            self.purges.retain(|it| !it.blobs.is_empty());
+        while let Some(blob) = self.purges.iter().find_map(|it| it.blobs.last().cloned()) {
+            self.purge_blob(&blob, writer).await?;
+            self.purges.iter_mut().for_each(|it| it.blobs.retain(|other| *other != blob));
         }
-        self.apply_piecemeal(writer).await?;
-        if !self.ranges.is_empty() && self.deferred_summary(writer).await.should_pass_down(writer) {
+        // A purged upsert has become a delete, which holds its values until it is applied.
+        let applies_all = self.is_purging();
+        self.apply_piecemeal(applies_all, writer).await?;
+        if !self.ranges.is_empty() && (applies_all || self.deferred_summary(writer).await.should_pass_down(writer)) {
             while !self.deferred.is_empty() {
                 self.pass_down_oldest(writer).await?;
             }
-            self.apply_piecemeal(writer).await?;
+            self.apply_piecemeal(applies_all, writer).await?;
+        }
+        if applies_all {
+            self.renew_bounds();
+            self.purges.clear();
         }
         Ok(())
     }
@@ -99,11 +102,11 @@ impl TableFiles {
         Ok(())
     }
 
-    async fn apply_piecemeal(&mut self, writer: &TableWriter) -> Result<()> {
+    async fn apply_piecemeal(&mut self, applies_all: bool, writer: &TableWriter) -> Result<()> {
         for leaf in self.leaves().filter(|leaf| !leaf.deferred.is_empty()).collect::<Vec<_>>() {
             let changes = leaf.deferred_summary(writer).await;
             // Room is short, so it is worth four times the usual rewriting.
-            if leaf.hit_bytes(changes) > 4 * changes.paid_bytes() {
+            if !applies_all && leaf.hit_bytes(changes) > 4 * changes.paid_bytes() {
                 continue;
             }
             match writer.table.key.is_empty() {
@@ -118,11 +121,11 @@ impl TableFiles {
     /// Once a file of changes hits no earlier row, what is left of its upserts becomes a file of rows.
     async fn drop_replaced_rows(&mut self, writer: &TableWriter) -> Result<()> {
         let hits = self.deferred_summary(writer).await.hits;
-        for at in (0..self.files.len()).rev() {
-            if self.files[at].keys.overlaps(hits) {
-                let rows = writer.read(&self.files[at].blob).await?;
-                self.keep_only(at, not_hit_by(&self.deferred, rows, writer).await?, writer).await?;
-            }
+        // The oldest go first, or new changes could have each snapshot spend its room on the same few files.
+        for file in self.files.clone().into_iter().filter(|file| file.keys.overlaps(hits)).collect::<Vec<_>>() {
+            let at = self.files.iter().position(|it| it.blob == file.blob).expect("each file is replaced once");
+            let rows = writer.read(&file.blob).await?;
+            self.keep_only(at, not_hit_by(&self.deferred, rows, writer).await?, writer).await?;
         }
         while let Some((oldest, later)) = self.deferred.split_first() {
             let added = net_of(writer.read(&oldest.blob).await?, writer).await.added;
