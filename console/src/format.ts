@@ -3,14 +3,20 @@
 const grouped = new Intl.NumberFormat("en");
 const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
-export const count = (value: number) => grouped.format(Math.round(value));
-export const roughly = (value: number) => short.format(value);
+/** What is shown for a figure that is not known, which is held as `NaN`. */
+const UNKNOWN = "–";
+
+export const count = (value: number) => (Number.isNaN(value) ? UNKNOWN : grouped.format(Math.round(value)));
+export const roughly = (value: number) => (Number.isNaN(value) ? UNKNOWN : short.format(value));
+export const decimal = (value: number, digits: number): string =>
+  Number.isNaN(value) ? UNKNOWN : value.toFixed(digits);
 export const percent = (share: number) => `${Math.round(100 * share)}%`;
 export const plural = (value: number, noun: string) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 export const clock = (ms: number) => new Date(ms).toISOString().slice(11, 19);
 export const sum = (values: number[]) => values.reduce((total, value) => total + value, 0);
 
 export function bytes(value: number) {
+  if (Number.isNaN(value)) return UNKNOWN;
   const power = Math.min(Math.floor(Math.log10(Math.max(value, 1)) / 3), 4);
   return `${Number((value / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }

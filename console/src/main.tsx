@@ -39,7 +39,7 @@ function Visits() {
 function Console({ signIn }: { signIn(token: string | null): void }) {
   const { token } = client;
   const head = usePoll(() => client.head(), 1000);
-  const version = head.latest?.catalog_version;
+  const version = head.latest && `${head.latest.log} ${head.latest.catalog_version}`;
   const catalog = usePoll(() => client.get<Catalog>("/v1/catalog"), Infinity, version).latest;
   const hasBoard = BOARD_VIEWS.every((view) => catalog?.items.some(({ name }) => name === view));
   const titles = (Object.keys(PAGES) as (keyof typeof PAGES)[]).filter(

@@ -15,7 +15,10 @@ test("the board, through a backlog, the death of its gateway and a silence", asy
 
   await t.test("a truck's backlog shows as a correction to an hour long past", async () => {
     await page.locator("tr.marked .route").waitFor();
-    await page.getByRole("button", { name: "Reconnect the truck" }).click();
+    const questions = [];
+    page.on("dialog", (dialog) => (questions.push(dialog.message()), dialog.accept()));
+    await page.getByRole("button", { name: "Reconnect the truck" }).dblclick();
+    assert.deepEqual(questions, ["Run this statement?\n\nINSERT INTO demo_requests VALUES ('reconnect', NULL)"]);
     const [, parcels] = (await page.getByText(/had delivered all/).textContent()).match(/all ([\d,]+)\./);
     const corrected = page.getByRole("row").filter({ hasText: "corrected +" }).first();
     const gain = (await corrected.locator(".badge").textContent()).replace(/\D/g, "");

@@ -77,6 +77,8 @@ test("pages turn stale and stay so, whichever role is paused or dead", async (t)
         nodes.forEach(({ pid }) => process.kill(pid, signal));
         try {
           for (const cell of looksRight) await cell.waitFor({ state: "detached" });
+          const unknown = (label) => views.locator(".tiles > *", { hasText: label }).getByText("–").waitFor();
+          if (role === "worker") await Promise.all(["Memory", "Cores", "Changes a second"].map(unknown));
           // A busy machine makes a page stale too, so this waits until whatever was under way has arrived.
           await sleep(4000);
           for (let look = 0; look < 20; look += 1) {

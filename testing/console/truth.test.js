@@ -1,6 +1,7 @@
 // The pages show values, settings and failures as they are.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { connect } from "node:net";
 import { test } from "node:test";
 import { browse, engine, sql } from "./rig.js";
@@ -43,6 +44,70 @@ test("what the pages show", async (t) => {
     await see("2 rows");
     await page.getByRole("button", { name: "Chart" }).click();
     await see("leaves out 1 value");
+  });
+
+  await t.test("a chart's legend has exact values", async () => {
+    for (const value of ["0.0004", "9007199254740993"]) {
+      await run(`VALUES ('a', ${value})`);
+      await page.getByRole("cell", { name: value }).waitFor();
+      await page.getByRole("button", { name: "Chart" }).click();
+      const legend = page.locator(".u-legend", { hasText: value });
+      for (let tries = 0; tries < 100 && !(await legend.count()); tries++) await page.locator(".u-over").hover();
+      await legend.waitFor();
+    }
+  });
+
+  await t.test("JSON and arrays read as they do in psql, in an answer and in a view", async () => {
+    const query = `SELECT '"123"'::jsonb a, '123'::jsonb b, '[1.50]'::jsonb c, '{"x":1e400}'::json d, 'a"],' e,
+      '{"b":1,"10":2,"2":3,"b":4}'::json f, ARRAY[1,2]::bigint[] g, ARRAY['a b', NULL, 'null'] h FROM doors`;
+    const expected = ['"123"', "123", "[1.50]", '{"x":1e400}', 'a"],', '{"b":1,"10":2,"2":3,"b":4}', "{1,2}"];
+    await sql(origin, `CREATE MATERIALIZED VIEW documents AS ${query}`);
+    for (const [show, sign] of [
+      [() => run(query), "1 row"],
+      [() => open("sql/documents"), /as of \d/],
+    ]) {
+      await show();
+      await see(sign);
+      await page.getByRole("cell", { name: "1e400" }).waitFor();
+      assert.deepEqual(await page.locator("table.rows td").allTextContents(), [...expected, '{"a b",NULL,"null"}']);
+    }
+  });
+
+  await t.test("an answer waits on the SQL page for a user who has gone to another", async () => {
+    let goAway;
+    const isAway = new Promise((resolve) => (goAway = resolve));
+    await page.route("**/v1/sql?*once*", (route) => isAway.then(() => route.continue()), { times: 1 });
+    const answer = page.waitForResponse("**/v1/sql?*once*");
+    await run("SELECT 6 * 7");
+    await open("tables");
+    goAway();
+    await (await answer).finished();
+    await page.waitForResponse("**/v1/head");
+    assert.match(page.url(), /#tables$/);
+    await open("sql");
+    await page.getByRole("cell", { name: "42" }).waitFor();
+  });
+
+  await t.test("a script that is too long to keep says so", async () => {
+    const fillStorage = () => {
+      for (let size = 1 << 23; size; size >>= 1) {
+        try {
+          sessionStorage.setItem(size, "x".repeat(size));
+        } catch {
+          continue;
+        }
+      }
+    };
+    await page.evaluate(fillStorage);
+    await editor.fill(`-- ${"long ".repeat(100)}`);
+    await see("too long to keep");
+    await page.evaluate(() => sessionStorage.clear());
+  });
+
+  await t.test("a digit that is typed in a list does not switch the page", async () => {
+    await open("lineage");
+    await page.getByLabel("Show the lineage of").press("1");
+    assert.match(await page.evaluate("location.hash"), /^#lineage/);
   });
 
   await t.test("the board has no figures while a row breaks one of its views", async () => {
@@ -101,4 +166,29 @@ test("the editor's text outlasts a token that is replaced", async (t) => {
   await page.waitForFunction(() => sessionStorage.getItem("sql") === "-- a draft");
   await signInAnew();
   assert.equal(await page.getByLabel("SQL").textContent(), "-- a draft");
+});
+
+test("a role that may see no table is not told that there is none", async (t) => {
+  const flags = `serve --data data --http 127.0.0.1:${PORT + 3} --pg 127.0.0.1:0 --workers 1`;
+  const { origin } = await engine(t, PORT + 3, flags, { DELTAFLOW_TOKEN: "sesame" });
+  await sql(origin, "CREATE TABLE hidden (a int)", "sesame");
+  const { rows } = await sql(origin, "CREATE TOKEN wall FOR ROLE monitor", "sesame");
+  const { page } = await browse(t, `${origin}/#lineage`);
+  await page.getByLabel("Token").fill(rows[0][1]);
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await page.getByText("no tables that your role may see").waitFor();
+});
+
+test("another engine at the same address has its own catalog listed", async (t) => {
+  const flags = `serve --data data --http 127.0.0.1:${PORT + 4} --pg 127.0.0.1:0 --workers 1`;
+  const { origin, child } = await engine(t, PORT + 4, flags);
+  await sql(origin, "CREATE TABLE former (a int)");
+  const { page } = await browse(t, `${origin}/#sql`);
+  await page.locator("summary", { hasText: "former" }).waitFor();
+  await page.route("**/v1/**", (route) => route.abort());
+  await Promise.all([once(child, "exit"), child.kill("SIGKILL")]);
+  await engine(t, PORT + 4, flags);
+  await sql(origin, "CREATE TABLE latter (a int)");
+  await page.unrouteAll();
+  await page.locator("summary", { hasText: "latter" }).waitFor();
 });

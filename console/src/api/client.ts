@@ -1,7 +1,8 @@
 // The console's client. It learns the gateways from the engine, so the page outlives the gateway that served it.
 
 import { Client, type Failure } from "deltaflow-client";
-import type { Head, Status } from "./types";
+import { keepJsonText } from "./cells";
+import type { Answer, Head, Status } from "./types";
 
 export { asFailure, Failure } from "deltaflow-client";
 
@@ -58,6 +59,12 @@ class ConsoleClient extends Client {
 
   async get<T>(path: string, signal = AbortSignal.timeout(TIMEOUT_MS), origin = this.origin): Promise<T> {
     return this.parse(await (await this.request(path, { signal }, origin)).text());
+  }
+
+  override parse<T>(text: string): T {
+    const parsed = super.parse<T & Partial<Answer>>(text);
+    if (parsed.columns && parsed.rows) keepJsonText(parsed as Answer, text);
+    return parsed;
   }
 
   /** The age of an answer at the commit time `time`, which first arrived at `arrivedAt` by `performance.now()`. */

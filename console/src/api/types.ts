@@ -5,7 +5,7 @@ import type { Column } from "deltaflow-client";
 export type { Answer, Column, Committed, Problem, Row } from "deltaflow-client";
 export type SortKey = { column: number; descending: boolean; nulls_first: boolean };
 
-export type Head = { time: number; catalog_version: number; gateways: string[] };
+export type Head = { time: number; catalog_version: number; log: string; gateways: string[] };
 
 export type Item = {
   name: string;

@@ -5,8 +5,10 @@ import type { Changes } from "deltaflow-client";
 import { useState } from "preact/hooks";
 import { client } from "../api/client";
 import { useLive } from "../api/live";
+import { RunningScript } from "../api/script";
 import { clock, count, span, sum } from "../format";
 import { Bar, Freshness, Panel, STALE_MS } from "../parts/figures";
+import { isConfirmed } from "../parts/Problems";
 import { Empty, Trouble, Waiting } from "../parts/states";
 
 export const BOARD_VIEWS = ["board_routes", "board_hubs", "board_hours", "board_news"];
@@ -79,10 +81,11 @@ function note(corrections: Corrections, { view, changes }: Changes, time: number
 
 function Story({ news: [topic, words, , takesRequests] }: { news: News }) {
   const button = (label: string, action: string, node?: string) => {
-    const ask = () => client.sql(`INSERT INTO demo_requests VALUES ('${action}', ${node ? `'${node}'` : "NULL"})`);
+    const sql = `INSERT INTO demo_requests VALUES ('${action}', ${node ? `'${node}'` : "NULL"})`;
     // The request may get no response, since it may kill the gateway that handles it.
+    const ask = (click: MouseEvent) => isConfirmed(click, sql) && new RunningScript(sql).answer.catch(() => {});
     return (
-      <button class={node ? "" : "primary"} disabled={!takesRequests} onClick={() => ask().catch(() => {})}>
+      <button class={node ? "" : "primary"} disabled={!takesRequests} onClick={ask}>
         {label}
       </button>
     );

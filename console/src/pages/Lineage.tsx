@@ -7,7 +7,7 @@ import { useStatus } from "../api/poll";
 import type { Catalog, Status } from "../api/types";
 import { count, link } from "../format";
 import { Panel } from "../parts/figures";
-import { Empty, PolledPage, Waiting } from "../parts/states";
+import { Empty, NoTables, PolledPage, Waiting } from "../parts/states";
 import { connectorStanding, presentOf, type Standing, viewStanding } from "./standing";
 
 const WIDTH = 200;
@@ -119,7 +119,7 @@ export function LineageGraph({ catalog, status, focus, children }: GraphProps) {
       }
     >
       {!stages.length ? (
-        <Empty>{focus ? `There is no table or view called ${focus}.` : "There are no tables yet."}</Empty>
+        <Empty>{focus ? `There is no table or view called ${focus}.` : <NoTables />}</Empty>
       ) : (
         <svg
           class="lineage"

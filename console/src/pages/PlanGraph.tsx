@@ -4,7 +4,7 @@ import { Graph, layout } from "@dagrejs/dagre";
 import { useMemo, useState } from "preact/hooks";
 import type { Polled } from "../api/poll";
 import type { Status } from "../api/types";
-import { bytes, count, plural } from "../format";
+import { bytes, decimal, count, plural } from "../format";
 import { Panel } from "../parts/figures";
 import { costOf, type Sharing } from "./costs";
 
@@ -27,7 +27,7 @@ export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sh
     const label = sharing.plans.operators[id].label;
     const facts = [
       cost.bytes > 0 && bytes(cost.bytes),
-      `${cost.cores.toFixed(2)} cores`,
+      `${decimal(cost.cores, 2)} cores`,
       shared > 0 && `+${plural(shared, "view")}`,
     ];
     return (

@@ -8,7 +8,7 @@ import { clock, count, identifier, matches, plural, some, span } from "../format
 import { Editor, type Script } from "../parts/Editor";
 import { Find, Notices, Panel } from "../parts/figures";
 import { Result, Watch } from "../parts/Result";
-import { Empty, Loading, Trouble } from "../parts/states";
+import { Empty, Loading, NoTables, Trouble } from "../parts/states";
 
 const MAX_LISTED = 100;
 const FIRST_STEPS = `CREATE TABLE scans (hub int, parcel bigint);
@@ -154,7 +154,7 @@ function Schema({ items, chosen }: { items: Item[]; chosen?: string }) {
   );
   return (
     <Panel title="Catalog" aside={search}>
-      {!found.length && <Empty>{items.length ? "Nothing matches." : "There are no tables yet."}</Empty>}
+      {!found.length && <Empty>{items.length ? "Nothing matches." : <NoTables />}</Empty>}
       <nav class="schema">
         {others.slice(0, MAX_LISTED).map(({ name, kind, columns }) => (
           <details key={name}>

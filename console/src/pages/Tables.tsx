@@ -12,7 +12,7 @@ import { LineageGraph } from "./Lineage";
 import { connectorStanding } from "./standing";
 
 export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string }) {
-  const polled = usePoll(() => client.get<TableStatus[]>("/v1/tables"), 2000, catalog.version);
+  const polled = usePoll(() => client.get<TableStatus[]>("/v1/tables"), 2000, catalog);
   const status = useStatus();
   const refusals = useInputs().latest?.flatMap((input) => input.refusals);
   const tables = polled.latest;

@@ -4,7 +4,7 @@ import { useMemo, useState } from "preact/hooks";
 import { client } from "../api/client";
 import { type Polled, useInputs, usePoll, useStatus } from "../api/poll";
 import type { Catalog, Item, Plans, Status, ViewStatus } from "../api/types";
-import { byClause, bytes, count, link, matches, percent, roughly, span, sum } from "../format";
+import { byClause, bytes, count, decimal, link, matches, percent, roughly, span, sum } from "../format";
 import { Bar, Find, Panel, STALE_MS, Tile } from "../parts/figures";
 import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
@@ -18,6 +18,8 @@ import { presentOf, type Standing, viewStanding } from "./standing";
 
 const MAX_LISTED = 100;
 const MAX_BACKFILLS = 8;
+/** A view's rate is that of this span before its complete time, so it says nothing of a view that is further behind. */
+const RATE_SPAN_MS = 5000;
 /** A key is hot if it has this share of the rows, and this many times the share of an average key. */
 const HOT_SHARE = 0.05;
 const HOT_TIMES = 4;
@@ -32,7 +34,7 @@ const ORDERS: Record<string, (line: Line) => number> = {
 
 export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }) {
   const status = useStatus();
-  const plans = usePoll(() => client.get<Plans>("/v1/plans"), Infinity, catalog.version);
+  const plans = usePoll(() => client.get<Plans>("/v1/plans"), Infinity, catalog);
   const sharing = useMemo(() => plans.latest && new Sharing(plans.latest), [plans.latest]);
   if (!status.latest || !status.earlier || !sharing)
     return <Waiting what="Asking the workers" failure={status.failure ?? plans.failure} />;
@@ -43,6 +45,7 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
   const lines = views.map((view) => ({
     ...view,
     ...sharing.share(view.name, status),
+    changes_per_s: lagOf(view) > RATE_SPAN_MS ? NaN : view.changes_per_s,
     lagMs: lagOf(view),
     standing: viewStanding(view, time),
   }));
@@ -50,6 +53,7 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
   const item = catalog.items.find(({ name }) => name === chosen);
   if (line && item) return <Detail line={line} item={item} catalog={catalog} sharing={sharing} status={status} />;
 
+  const rates = lines.map((line) => line.changes_per_s).filter(Number.isFinite);
   const behind = lines.filter(({ lagMs, complete, trouble }) => complete && !trouble && lagMs > STALE_MS).length;
   return (
     <PolledPage class="views" polled={[status]}>
@@ -58,9 +62,9 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
         <Tile label="Over a second behind" tone={behind ? "bad" : "good"}>
           {behind || "None"}
         </Tile>
-        <Tile label="Changes a second">{roughly(sum(lines.map((line) => line.changes_per_s)))}</Tile>
+        <Tile label="Changes a second">{roughly(lines.length && !rates.length ? NaN : sum(rates))}</Tile>
         <Tile label="Memory">{bytes(sum(lines.map((line) => line.bytes)))}</Tile>
-        <Tile label="Cores">{sum(lines.map((line) => line.cores)).toFixed(2)}</Tile>
+        <Tile label="Cores">{decimal(sum(lines.map((line) => line.cores)), 2)}</Tile>
       </div>
       <Ranking lines={lines} />
       <div class="column scrolling">
@@ -126,7 +130,7 @@ function Ranking({ lines }: { lines: Line[] }) {
                 <td class={`number ${line.standing.tone}`}>{line.standing.text}</td>
                 <td class="number">{count(line.changes_per_s)}</td>
                 <td class="number">{bytes(line.bytes)}</td>
-                <td class="number">{line.cores.toFixed(3)}</td>
+                <td class="number">{decimal(line.cores, 3)}</td>
               </tr>
             ))}
           </tbody>
@@ -209,7 +213,7 @@ function Detail({ line, item, catalog, sharing, status }: DetailProps) {
         </Tile>
         <Tile label="Changes a second">{count(line.changes_per_s)}</Tile>
         <Tile label="Its share of memory">{bytes(line.bytes)}</Tile>
-        <Tile label="Its share of cores">{line.cores.toFixed(3)}</Tile>
+        <Tile label="Its share of cores">{decimal(line.cores, 3)}</Tile>
       </div>
       <LineageGraph catalog={catalog} status={status.latest!} focus={line.name} />
       <div class="column">

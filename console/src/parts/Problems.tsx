@@ -1,7 +1,8 @@
 // Shows problems with their remedies, and the buttons that run a statement.
 
 import { useState } from "preact/hooks";
-import { asFailure, client } from "../api/client";
+import { asFailure } from "../api/client";
+import { RunningScript } from "../api/script";
 import { count } from "../format";
 import type { Problem } from "../pages/problems";
 
@@ -31,10 +32,10 @@ export function Problems({ problems }: { problems: Problem[] }) {
 /** A button that runs `sql`, once the user has seen and confirmed it. */
 export function Act({ label, sql }: { label: string; sql: string }) {
   const [isRunning, setRunning] = useState(false);
-  async function run() {
-    if (!confirm(`Run this statement?\n\n${sql}`)) return;
+  async function run(click: MouseEvent) {
+    if (!isConfirmed(click, sql)) return;
     setRunning(true);
-    await client.sql(sql).catch((error) => alert(asFailure(error).message));
+    await new RunningScript(sql).answer.catch((error) => alert(asFailure(error).message));
     setRunning(false);
   }
   return (
@@ -42,4 +43,9 @@ export function Act({ label, sql }: { label: string; sql: string }) {
       {label}
     </button>
   );
+}
+
+/** Shows the statement, and asks whether to run it. A double click counts as one. */
+export function isConfirmed({ detail: clicks }: MouseEvent, sql: string): boolean {
+  return clicks <= 1 && confirm(`Run this statement?\n\n${sql}`);
 }

@@ -2,6 +2,7 @@
 
 import { type ComponentChildren, createContext } from "preact";
 import { useContext, useEffect, useMemo, useState } from "preact/hooks";
+import { isJson } from "../api/cells";
 import { client } from "../api/client";
 import { useLive, useRedraws } from "../api/live";
 import { usePoll } from "../api/poll";
@@ -67,7 +68,7 @@ function Pager({ page, hasNext, turnTo }: Paging) {
 
 /**
  * Shows a view as it changes: a small one by subscribing to it, and a large one by reading one page again and again. So
- * is one whose order only the engine knows, and one for which the browser has no connection to spare.
+ * is one whose order only the engine knows, one with JSON, and one for which the browser has no connection to spare.
  */
 export function Watch({ view }: { view: Item }) {
   const shape = useState("Table");
@@ -97,7 +98,8 @@ function MeasuredView({ view }: { view: Item }) {
   }
   // In a subscription's list of views, a comma parts two names and a star means all.
   const isListable = !view.name.includes(",") && view.name !== "*";
-  return latest.isLarge || !isListable ? <PagedView view={view} /> : <SmallView view={view} />;
+  const hasJson = view.columns.some(({ type }) => isJson(type));
+  return latest.isLarge || !isListable || hasJson ? <PagedView view={view} /> : <SmallView view={view} />;
 }
 
 function SmallView({ view }: { view: Item }) {

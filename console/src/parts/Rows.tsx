@@ -57,6 +57,7 @@ export function RowChart({ columns, rows }: Props) {
   const holder = useRef<HTMLDivElement>(null);
   const plot = useRef<uPlot>(null);
   const labels = useRef<string[]>([]);
+  const figures = useRef<string[][]>([]);
   const overTime = isTemporal(columns[0].type);
   const numeric = columns.flatMap(({ type }, at) => (isNumeric(type) && (at > 0 || columns.length === 1) ? [at] : []));
   const plotted = numeric.slice(0, overTime ? COLOURS.length : 1);
@@ -66,7 +67,7 @@ export function RowChart({ columns, rows }: Props) {
     const size = () => ({ width: holder.current!.clientWidth, height: 24 * rem() });
     const names = plotted.map((at) => columns[at].name);
     const chart = new uPlot(
-      { ...size(), ...options(columns[0].name, names, overTime ? null : labels) },
+      { ...size(), ...options(columns[0].name, names, overTime ? null : labels, figures) },
       [],
       holder.current,
     );
@@ -80,6 +81,7 @@ export function RowChart({ columns, rows }: Props) {
     const dated = () => sorted(rows, columns, []).filter(([time]) => time !== null);
     const shown = overTime ? dated() : rows;
     labels.current = shown.map(([label]) => text(label));
+    figures.current = shown.map((row) => plotted.map((at) => text(row[at])));
     const across = shown.map(([time], at) => (overTime ? Date.parse(time as string) / 1000 : at));
     plot.current?.setData([
       across,
@@ -126,6 +128,7 @@ function options(
   across: string,
   names: string[],
   labels: { current: string[] } | null,
+  figures: { current: string[][] },
 ): Omit<uPlot.Options, "width" | "height"> {
   const axis = {
     font: `${rem()}px system-ui`,
@@ -139,6 +142,7 @@ function options(
   const bars = { paths: uPlot.paths.bars!({ size: [0.7, 60] }), points: { show: false } };
   const series = names.map((name, at) => ({
     label: name,
+    value: (_: uPlot, __: number, ___: number, row: number | null) => figures.current[row ?? -1]?.[at] ?? "–",
     stroke: COLOURS[at],
     ...(labels ? { ...bars, fill: COLOURS[at] } : { width: 2 }),
   }));
@@ -166,7 +170,15 @@ function isDrawable(value: unknown): boolean {
   return value !== null && Number.isFinite(Number(value));
 }
 
-/** The API writes a timestamp without a zone as if it were in UTC. */
 function cellText(value: unknown, type: string): string {
+  if (Array.isArray(value)) return `{${value.map((it) => elementText(it, type.replace(/\[\]$/, ""))).join(",")}}`;
+  // The API writes a timestamp without a zone as if it were in UTC.
   return /^timestamp(\(\d\))?( without time zone)?$/.test(type) ? text(value).replace(/Z$/, "") : text(value);
+}
+
+/** Writes an element of an array as PostgreSQL does. */
+function elementText(value: unknown, type: string): string {
+  if (value === null) return "NULL";
+  const plain = cellText(value, type);
+  return /^$|^null$|[\s{},"\\]/i.test(plain) ? `"${plain.replace(/["\\]/g, "\\$&")}"` : plain;
 }

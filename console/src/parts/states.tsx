@@ -1,6 +1,7 @@
 // The components that stand in for a result while it is loading, empty or failed.
 
-import type { ComponentChildren } from "preact";
+import type { ComponentChildren, JSX } from "preact";
+import { client } from "../api/client";
 import { useRedraws } from "../api/live";
 import { isOverdue, type Polled } from "../api/poll";
 import type { Problem } from "../api/types";
@@ -49,4 +50,9 @@ export function Trouble({ problem }: { problem: Omit<Problem, "code"> }) {
 /** Says why there is no result yet, until the first response arrives. */
 export function Waiting({ what, failure }: { what: string; failure?: { problem: Problem } }) {
   return failure ? <Trouble problem={failure.problem} /> : <Loading what={what} />;
+}
+
+/** The catalog has only what a token's role may see, and does not say whether there is more. */
+export function NoTables(): JSX.Element {
+  return <>{client.token ? "There are no tables that your role may see." : "There are no tables yet."}</>;
 }

@@ -27,5 +27,6 @@ pub(super) fn routes() -> Router<Gateway> {
 async fn head(State(gateway): State<Gateway>) -> Result<Json<Value>, HttpFailure> {
     let head = gateway.writer.head().await?;
     let gateways = gateway.neighbours.gateways();
-    Ok(Json(json!({ "time": head.time, "catalog_version": head.catalog.version(), "gateways": gateways })))
+    let log = head.history_id().to_string();
+    Ok(Json(json!({ "time": head.time, "catalog_version": head.catalog.version(), "log": log, "gateways": gateways })))
 }
