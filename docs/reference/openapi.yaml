@@ -402,6 +402,8 @@ paths:
       operationId: getInventory
       summary: Lists the blobs that hold everything as of one time
       description: That time is no earlier than anything acknowledged before the request, so this waits some ten seconds.
+      parameters:
+        - { name: through, in: query, description: The earliest time that will do instead., schema: { $ref: "#/components/schemas/Time" } }
       responses:
         "200":
           description: Fetch them in this order, the manifest first.
@@ -692,6 +694,7 @@ components:
       properties:
         time: { $ref: "#/components/schemas/Time" }
         catalog_version: { type: integer }
+        log: { type: string, description: "Tells this log from any other, and from a restored one. Versions compare only within one log." }
         gateways: { type: array, items: { type: string } }
     Catalog:
       type: object

@@ -81,7 +81,10 @@ async fn attempt(
     let gone = |what: &str| Error::new(Code::HistoryGone, format!("the engine no longer has {what}"));
     let style = ProgressStyle::with_template("{wide_bar} {pos} of {len} files, {eta} left")?;
     let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
-    let inventory = client.fetch("/v1/backup").await?.ok_or_else(|| gone("the snapshot"))?;
+    let head: serde_json::Value =
+        serde_json::from_slice(&client.fetch("/v1/head").await?.ok_or_else(|| gone("a log"))?)?;
+    let inventory = client.fetch(&format!("/v1/backup?through={}", head["time"])).await?;
+    let inventory = inventory.ok_or_else(|| gone("the snapshot"))?;
     let inventory: Inventory = serde_json::from_slice(&inventory)?;
     if is_bucket(place)? {
         check_not_swept(place).await?;

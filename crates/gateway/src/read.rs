@@ -186,10 +186,13 @@ impl Gateway {
     }
 
     /// Whether a read may have failed only because a view was replaced or a table was replaced or revised after `head`, and so is
-    /// worth making again.
-    pub(crate) async fn was_overtaken(&self, head: &Position, error: &Error) -> bool {
+    /// worth making again. It fails if the log cannot say, since the `error` may then be untrue.
+    pub(crate) async fn was_overtaken(&self, head: &Position, error: &Error) -> Result<bool> {
         if *error == name_has_passed() {
-            return true;
+            return Ok(true);
+        }
+        if !matches!(error.code, Code::UndefinedTable | Code::ViewSuspended) {
+            return Ok(false);
         }
         let is_replaced = |later: &Catalog| {
             head.catalog.materialized_views().any(|view| {
@@ -199,8 +202,7 @@ impl Gateway {
         let is_revised = |later: &Catalog| {
             head.catalog.tables().any(|table| later.table(table.id).is_some_and(|next| next.revision > table.revision))
         };
-        matches!(error.code, Code::UndefinedTable | Code::ViewSuspended)
-            && self.writer.head().await.is_ok_and(|later| is_replaced(&later.catalog) || is_revised(&later.catalog))
+        self.writer.head().await.map(|later| is_replaced(&later.catalog) || is_revised(&later.catalog))
     }
 }
 

@@ -70,3 +70,18 @@ async fn no_backup_goes_where_an_engine_deletes_files() {
         assert!(String::from_utf8_lossy(&outcome.stderr).contains("no place for backups"), "{outcome:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_asks_again_waits_for_no_later_snapshot() {
+    let engine = Engine::with("CREATE TABLE t (a int)").await;
+    let time_of = async |path: &str| engine.get(path).await.expect(200)["time"].as_u64().unwrap();
+    let first = time_of("/v1/backup").await;
+    // A later snapshot may come by chance, but not before every request.
+    for _ in 0..3 {
+        engine.sql("INSERT INTO t VALUES (1)").await.expect(200);
+        if time_of("/v1/head").await > time_of(&format!("/v1/backup?through={first}")).await {
+            return;
+        }
+    }
+    panic!("each request waited for a snapshot of its own");
+}

@@ -10,7 +10,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use deltaflow_log::{BlobName, Inventory, TickIndex};
-use deltaflow_model::{Code, Error};
+use deltaflow_model::{Code, CommitTime, Error};
 use serde::Deserialize;
 
 use super::extract::Options;
@@ -22,6 +22,12 @@ use crate::operations::SessionActivity;
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Deserialize)]
+pub(super) struct InventoryOptions {
+    /// What the snapshot must hold, if not all that is in the log. A client that asks again then waits for no later one.
+    through: Option<CommitTime>,
+}
+
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct BlobOptions {
     name: BlobName,
@@ -31,12 +37,14 @@ pub(super) struct BlobOptions {
 pub(super) async fn inventory(
     State(gateway): State<Gateway>,
     session: Extension<Arc<SessionActivity>>,
+    options: Options<InventoryOptions>,
 ) -> Result<Json<Inventory>, HttpFailure> {
+    let Query(InventoryOptions { through }) = options?;
     gateway.audit.action(&session, "backup").await;
     let head = gateway.writer.head().await?;
-    let log = gateway.writer.log();
+    let snapshot = gateway.writer.log().snapshot_through(through.unwrap_or(head.time));
     let behind = |_| Error::new(Code::Unavailable, "the log has not been compacted lately").with_hint("Try again.");
-    Ok(Json(tokio::time::timeout(SNAPSHOT_TIMEOUT, log.snapshot_through(head.time)).await.map_err(behind)??))
+    Ok(Json(tokio::time::timeout(SNAPSHOT_TIMEOUT, snapshot).await.map_err(behind)??))
 }
 
 pub(super) async fn blob(State(gateway): State<Gateway>, options: Options<BlobOptions>) -> Result<Bytes, HttpFailure> {

@@ -86,7 +86,7 @@ pub(super) async fn view(
         };
         let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read);
         match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
-            Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            Err(error) if gateway.was_overtaken(&head, &error).await? => {}
             page => return options.respond(&gateway, &caller, &name, page.map_err(HttpFailure::of_view)?).await,
         }
     }
@@ -118,7 +118,7 @@ pub(super) async fn table(
         let read = gateway.read_page_of_table(&caller, &head, query, freshness);
         let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read);
         match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
-            Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            Err(error) if gateway.was_overtaken(&head, &error).await? => {}
             // A role that may not send SQL is refused if the index went with its table, as it does in a `TRUNCATE`.
             Err(error) if error.code == Code::Forbidden && is_gone(&gateway, table.id, freshness).await? => {}
             page => return options.respond(&gateway, &caller, &name, page?).await,

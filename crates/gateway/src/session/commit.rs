@@ -170,7 +170,7 @@ impl SqlSession {
                 match self.interruptible(self.gateway.catch_up_shadows(&awaited, &self.activity)).await {
                     Ok(true) => break,
                     Ok(false) => builds += 1,
-                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => builds += 1,
+                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await? => builds += 1,
                     // There may be no room for two of each view, which is no reason to keep the rows.
                     Err(error) if is_revision && error.code == Code::ViewSuspended => break,
                     Err(error) => return Err(error),
@@ -226,7 +226,10 @@ impl SqlSession {
         let settings = (self.settings.clone(), self.settings_on_commit.clone());
         let outcome = loop {
             match self.replay(&steps, tables.clone(), lead).await {
-                Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {}
+                Err(error) => match self.gateway.was_overtaken(self.transaction.head(), &error).await {
+                    Ok(true) => {}
+                    other => break other.and(Err(error)),
+                },
                 outcome => break outcome,
             }
         };

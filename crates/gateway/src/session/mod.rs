@@ -179,7 +179,7 @@ impl SqlSession {
                     }
                 };
                 match gateway.while_granted(&caller, &catalog, &mentions, Box::pin(run)).await {
-                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {
+                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await? => {
                         self.refresh().await?;
                         Box::pin(self.bind_and_perform(call, is_told)).await
                     }
