@@ -70,6 +70,12 @@ fn a_cluster_keeps_its_promises_when_nodes_share_a_disk_and_a_clock() {
 }
 
 #[test]
+fn a_cluster_keeps_its_promises_while_each_zone_is_lost() {
+    let faults = vec!["lose-zone".into()];
+    keeps_its_promises(Options { faults, isolate: can_isolate(), seconds: 0, ..options(Shape::Zones, 25) });
+}
+
+#[test]
 fn a_cluster_is_upgraded_and_rolled_back_amid_failures() {
     keeps_its_promises(Options { faults: vec!["upgrade".into()], seconds: 10, ..options(Shape::Shards, 20) });
 }

@@ -69,7 +69,6 @@ async fn the_slow_tools_work() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "./test --tools installs dbt, and runs this"]
 async fn dbt_builds_marrow_and_replaces_its_views_with_no_gap() {
     let ports = Ports::reserve();
     let _erp = block_in_place(|| Postgres::serve(ports.first, "erp"));

@@ -92,6 +92,7 @@ impl SlabCoder {
     }
 
     fn new(format: &StateFormat, slab: CommitTime, runs: &[Arc<Run>], now: CommitTime) -> Self {
+        tracing::debug!("coding the keys of a slab that expires at {slab}");
         let memory = runs[0].memory();
         let keys = runs.iter().filter(|run| run.ids().is_some()).sorted_by_key(|run| run.ids().map(|ids| ids.start));
         let next_id = keys.clone().next_back().and_then(|run| run.ids()).map_or(1, |ids| ids.end);

@@ -211,6 +211,7 @@ impl NearSchedule {
             if due_by(middle) <= changes { last = middle } else { too_late = middle }
         }
         self.horizon = CommitTime(too_late);
+        tracing::debug!("cutting the schedule of a temporal filter at {}", self.horizon);
         self.sweep.take_if(|sweep| self.horizon <= sweep.first);
         self.kept_changes = due_by(last);
         self.uncopied = Some(all.between(&RowMark::of_time(released.next()), &RowMark::of_time(CommitTime(last))));
