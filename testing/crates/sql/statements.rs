@@ -172,6 +172,13 @@ fn the_names_of_a_rule_from_an_earlier_release_are_inferred_however_many_have_ch
 }
 
 #[test]
+fn a_suspended_view_stays_so_when_it_is_bound_again() {
+    let catalog = catalog_of("CREATE MATERIALIZED VIEW m AS SELECT 1 AS n; ALTER MATERIALIZED VIEW m SUSPEND");
+    let draft = rebind(&catalog).draft;
+    assert!(draft.suspension(draft.materialized_views().next().unwrap().id).is_some());
+}
+
+#[test]
 fn a_view_with_an_apostrophe_outlasts_the_correction_of_another_constant() {
     let stored = view_of("CREATE VIEW w AS SELECT 'it''s' AS s, id + 1 AS n FROM v");
     for bound_by in [Default::default(), stored.bound_by] {
