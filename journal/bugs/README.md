@@ -824,3 +824,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [flow-04](bug-flow-04-load-takes-a-month-for-thirty-days.md): `load` took a month for 30 days
 - [flow-05](bug-flow-05-departed-table-is-locked.md): A table that left its publication while it lacked a row could never be read again
 - [record-07](bug-record-07-renewed-view-is-called-dropped.md): A read says that a view has been dropped, when it was only built again (open)
+- [console-11](bug-console-11-json-is-shown-inexactly.md): JSON and arrays were not shown as they are
+- [console-12](bug-console-12-answer-switches-the-page.md): The end of a query took the user to the SQL page
+- [console-17](bug-console-17-another-engines-catalog.md): Another engine's catalog passed for current
+- [console-19](bug-console-19-board-buttons-do-not-ask.md): The board's buttons did not show their statement
+- [console-21](bug-console-21-hidden-tables-called-absent.md): A role that may see no table was told that there is none
+- [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
+- [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
+- [keeper-01](bug-keeper-01-piecemeal-purge-leaves-rows.md): A purge on a tight disk left its rows in later backups
+- [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
+- [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)

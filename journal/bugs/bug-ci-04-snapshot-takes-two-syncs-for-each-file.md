@@ -1,4 +1,4 @@
-# On a disk with slow syncs, a backup waits for minutes (open)
+# On a disk with slow syncs, a backup waits for minutes
 
 **Found by** CI.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Compaction writes one table after another, and each file takes two syncs. The kept folder shows files of a kilobyte written 2 to 3 s apart, and snapshots of 20 and 44 files that took 45 and 52 s. A backup needs a snapshot that is later than its request, and asks anew after 40 s.
 
-**Fix.** None yet. Small tables could be written together, and a backup that asks again could keep its first time.
+**Fix.** A backup that asks again keeps its first time, so it waits for two snapshots at most, where it could wait for ever. Writing small tables together is speed work, and was left.
 
-**Test.** That run of the fault suite, on such a disk.
+**Test.** `a_backup_that_asks_again_waits_for_no_later_snapshot`.

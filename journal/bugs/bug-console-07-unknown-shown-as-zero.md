@@ -4,6 +4,6 @@
 
 **Cause.** The totals counted a missing figure as 0.
 
-**Fix.** The Tables page shows a dash. The Views page is not mended: its API has no way to say that a figure is unknown.
+**Fix.** Both pages show a dash: for costs while a shard has no worker that answers, and for the rate of a view that is over 5 s behind.
 
-**Test.** `testing/console/truth.test.js`.
+**Test.** `truth.test.js` and `staleness.test.js` in `testing/console`.

@@ -4,6 +4,6 @@
 
 **Cause.** It was drawn.
 
-**Fix.** It is left out, with a note. The legend still rounds.
+**Fix.** It is left out, with a note. The legend shows each value's own text.
 
 **Test.** `testing/console/truth.test.js`.

@@ -6,4 +6,4 @@
 
 **Fix.** The page warns, and drops the earlier text.
 
-**Test.** None.
+**Test.** `testing/console/truth.test.js`.

@@ -6,4 +6,4 @@
 
 **Fix.** They do.
 
-**Test.** None.
+**Test.** `testing/console/truth.test.js`.

@@ -28,7 +28,7 @@ test("the console, from signing in to a view that falls silent", async (t) => {
     await picture(page, "sign-in");
     await page.getByLabel("Token").fill("sesame");
     await page.keyboard.press("Enter");
-    await see("There are no tables yet.");
+    await see("There are no tables that your role may see.");
   });
 
   await t.test("the script that it suggests makes a view, which can be watched as it changes", async () => {

@@ -103,13 +103,13 @@ test("the SQL page", async (t) => {
 
   await t.test("a number in a jsonb keeps its digits, in an answer and in a view", async () => {
     const cells = () => page.locator("table.rows td").allTextContents();
-    const documents = ['{"id":1234567890123456789}', '{"id":1234567890123456790}', "[0.12345678901234567891]"];
+    const documents = ['{"id": 1234567890123456789}', '{"id": 1234567890123456790}', "[0.12345678901234567891]"];
     await run(`CREATE TABLE documents (body jsonb); INSERT INTO documents VALUES ('${documents.join("'), ('")}');
       CREATE MATERIALIZED VIEW bodies AS TABLE documents; TABLE documents`);
     await see("3 rows");
     assert.deepEqual((await cells()).sort(), documents.toSorted());
     await page.getByRole("link", { name: "bodies" }).click();
-    await page.locator(".freshness").waitFor();
+    await see(/as of \d/);
     assert.deepEqual((await cells()).sort(), documents.toSorted());
   });
 

@@ -73,7 +73,10 @@ async fn no_backup_goes_where_an_engine_deletes_files() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_that_asks_again_waits_for_no_later_snapshot() {
-    let engine = Engine::with("CREATE TABLE t (a int)").await;
+    let data = TempDir::new().unwrap();
+    let server = Server::start(&ServeOptions::local(data.path().into(), 1), Arc::new(SystemClock)).unwrap();
+    let engine = Client::new(server.http);
+    engine.sql("CREATE TABLE t (a int)").await.expect(200);
     let time_of = async |path: &str| engine.get(path).await.expect(200)["time"].as_u64().unwrap();
     let first = time_of("/v1/backup").await;
     // A later snapshot may come by chance, but not before every request.

@@ -13,7 +13,7 @@ const BARCODES: u64 = 30_011;
 const WORKERS: [&str; 2] = ["worker-0", "worker-1"];
 const SCHEMA: &str = "
     CREATE TABLE scans (barcode text NOT NULL, hub int NOT NULL, at timestamptz NOT NULL)
-        WITH (append_only = true, event_time = 'at', retention = '1 hour');
+        WITH (append_only = true, partition_by = 'barcode', event_time = 'at', retention = '1 hour');
     CREATE TABLE parcels (n bigint PRIMARY KEY, hub int NOT NULL, due timestamptz NOT NULL, at timestamptz NOT NULL)
         WITH (event_time = 'at', retention = '1 hour');
     CREATE TABLE flagged (barcode text PRIMARY KEY);
@@ -71,7 +71,7 @@ async fn coded_slabs_sweeps_derived_state_keyed_expiry_and_a_shadow_purge_outlas
     let at = after("6 * n - 2400000");
     for first in (0..ROWS).step_by(BATCH_ROWS as usize) {
         let rows = first..first + BATCH_ROWS;
-        depot.load("scans", &format!("md5((n % {BARCODES})::text), n % 7, {at}"), rows.clone()).await;
+        depot.load("scans", &format!("'P' || n % {BARCODES}, n % 7, {at}"), rows.clone()).await;
         depot.load("parcels", &format!("n, n % 7, {}, {at}", after("n")), rows).await;
     }
     depot.logs(&WORKERS, "coding the keys of a slab").await;
@@ -79,7 +79,7 @@ async fn coded_slabs_sweeps_derived_state_keyed_expiry_and_a_shadow_purge_outlas
     assert!(sql.rows("EXPLAIN MATERIALIZED VIEW stops").await.to_string().contains("derived from the rows of each"));
 
     let check = async |flagged: u64, hubs: Range<u64>| {
-        depot.load("flagged", "md5(n::text)", flagged - 1000..flagged).await;
+        depot.load("flagged", "'P' || n", flagged - 1000..flagged).await;
         let views = "SELECT (TABLE sightings)::int, (TABLE stops)::int, (TABLE held)::int, (TABLE overdue)::int";
         let answer = sql.0.sql(views).await.unwrap();
         let sightings = (0..ROWS).filter(|n| n % BARCODES < flagged && hubs.contains(&(n % 7))).count();
@@ -91,7 +91,7 @@ async fn coded_slabs_sweeps_derived_state_keyed_expiry_and_a_shadow_purge_outlas
     // These rows expire while the workers are away, or soon after. On a slow machine some may be too old when they commit.
     let brief = "now() - interval '1 hour' + (2000 + n / 5) * interval '1 ms' FROM generate_series(1, 20000) n";
     let script =
-        format!("INSERT INTO scans SELECT md5(n::text), 9, {brief}; INSERT INTO parcels SELECT -n, 9, now(), {brief}");
+        format!("INSERT INTO scans SELECT 'P' || n, 9, {brief}; INSERT INTO parcels SELECT -n, 9, now(), {brief}");
     let stamp = until("the brief rows are stored", async || sql.0.sql(&script).await.ok()).await.time;
     depot.restart_workers(&WORKERS[..1]).await;
     until("they have expired", async || (sql.run("TABLE held").await > stamp + 6000).then_some(())).await;

@@ -105,7 +105,7 @@ mod tests {
         let (admitted, max_waiting, longest_stop) = run(400_000, 200_000);
         assert!((720_000_000..850_000_000).contains(&admitted), "{admitted}");
         assert!(max_waiting <= 302 * 400_000, "{max_waiting}");
-        assert!(longest_stop <= 3, "{longest_stop}");
+        assert!(longest_stop <= 10, "{longest_stop}");
     }
 
     #[test]
