@@ -123,17 +123,21 @@ async fn after_an_outage_a_missing_witness_is_waited_for_until_it_is_declared_lo
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let load = Load::start(&cluster).await;
     load.carries_on().await;
-    cluster.kill(&["store-0", "store-2"]).await;
+    // A witness that kept running would vouch for the one that restarts.
+    cluster.kill(&["store-0", "store-1", "store-2", "etcd-2"]).await;
     let node = |name: &str, flags: &[&str]| {
         let mut command = rig::deltaflow();
         command.args(["node", name, "--config"]).arg(cluster.config_file()).args(flags);
         command
     };
-    let mut store = node("store-0", &["--data"]).arg(cluster.node("store-0").data).spawn().unwrap();
+    let start = |name| node(name, &["--data"]).arg(cluster.node(name).data).spawn().unwrap();
+    let stores = ["store-0", "store-1"].map(start);
     let explains = async {
-        let check = async || node("store-0", &["--check"]).output().await.unwrap().stderr;
-        while !String::from_utf8_lossy(&check().await).contains("--declare-lost") {
-            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        for name in ["store-0", "store-1"] {
+            let check = async || node(name, &["--check"]).output().await.unwrap().stderr;
+            while !String::from_utf8_lossy(&check().await).contains("--declare-lost") {
+                tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            }
         }
     };
     tokio::time::timeout(rig::TIMEOUT, explains).await.expect("the witness says what it waits for");
@@ -143,7 +147,9 @@ async fn after_an_outage_a_missing_witness_is_waited_for_until_it_is_declared_lo
     load.carries_on().await;
 
     // A store that is replaced as lost needs no declaration of its own.
-    store.kill().await.unwrap();
+    for mut store in stores {
+        store.kill().await.unwrap();
+    }
     cluster.run("replace-store", &["store-2", "store-3", "--lost"]).await;
     load.carries_on().await;
     load.finish().await;

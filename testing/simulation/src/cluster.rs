@@ -95,7 +95,7 @@ impl Cluster {
             layout.store_zones = layout.stores.iter().map(|store| zones[store].into()).enumerate().collect();
         }
         let members = machines.iter().filter(|machine| machine.role == Role::Etcd).cloned().collect();
-        let etcd = Arc::new(Etcd { members, keys: Mutex::default(), term: Mutex::default() });
+        let etcd = Arc::new(Etcd::new(members));
         Arc::new(Self {
             machines,
             etcd,

@@ -27,8 +27,10 @@ pub(crate) type Keys = BTreeMap<Vec<u8>, Value>;
 pub(crate) struct Etcd {
     pub(crate) members: Vec<Arc<Machine>>,
     pub(crate) keys: Mutex<Keys>,
-    /// The number of times that etcd has forgotten. No other election begins a term, which lets the witnesses trust it most.
-    pub(crate) term: Mutex<u64>,
+    /// Elections are held only to forget, or when a mishap asks for one, which lets the witnesses trust etcd most.
+    term: Mutex<u64>,
+    /// The number of the member that has yet to hear of the term.
+    uninformed: Mutex<Option<usize>>,
 }
 
 #[derive(Clone)]
@@ -39,6 +41,21 @@ struct Connection {
 }
 
 impl Etcd {
+    pub(crate) fn new(members: Vec<Arc<Machine>>) -> Self {
+        Self { members, keys: Mutex::default(), term: Mutex::default(), uninformed: Mutex::default() }
+    }
+
+    /// Begins a term of which the `absent` member knows nothing until it next answers.
+    pub(crate) fn elect_without(&self, absent: &Machine) {
+        *self.term.lock() += 1;
+        *self.uninformed.lock() = Some(absent.number);
+    }
+
+    /// Holds the election by which etcd forgets. If a member has missed the term, the same term begins again.
+    pub(crate) fn elect_after_forgetting(&self) {
+        *self.term.lock() += u64::from(self.uninformed.lock().take().is_none());
+    }
+
     pub(crate) fn endpoints(self: &Arc<Self>, client: &Arc<Process>) -> Arc<[Box<dyn Endpoint>]> {
         let connect = |member: &Arc<Machine>| -> Box<dyn Endpoint> {
             Box::new(Connection { etcd: self.clone(), client: client.clone(), member: member.clone() })
@@ -77,6 +94,7 @@ impl Connection {
         for _ in 0..TIMEOUT {
             self.member.is_up().then_some(())?;
             if self.etcd.has_quorum(&self.member) {
+                self.etcd.uninformed.lock().take_if(|member| *member == self.member.number);
                 let mut answer = apply(&mut self.etcd.keys.lock(), &method, &request);
                 answer["header"] =
                     json!({"member_id": self.member.name, "raft_term": self.etcd.term.lock().to_string()});

@@ -195,8 +195,12 @@ impl Striker {
 
     /// Does that to the hosts of these three `stores`: the first forgets, the second lags, and the third is away.
     pub(crate) async fn outvote_host_of(self: &Arc<Self>, stores: &[Arc<Machine>]) {
+        self.outvote_beside(stores, &self.cluster.on_host_of(&stores[1])).await;
+    }
+
+    /// Does the same, but of the second host's nodes only these are `lagging`.
+    pub(crate) async fn outvote_beside(self: &Arc<Self>, stores: &[Arc<Machine>], lagging: &[Arc<Machine>]) {
         let forgetful = &stores[0];
-        let lagging = self.cluster.on_host_of(&stores[1]);
         let knowing = self.cluster.on_host_of(&stores[2]);
         let lag = millis(100..1_500);
         self.split(|machine| lagging.iter().any(|node| node.name == machine.name), lag + millis(1..50));
@@ -302,7 +306,9 @@ impl Striker {
         }
         tracing::info!("FAULT: the disk of {} is bad", victim.name);
         let has_etcd_forgotten = victim.role == Role::Etcd || fault == Fault::OldHostDisk;
-        *self.cluster.etcd.term.lock() += u64::from(has_etcd_forgotten);
+        if has_etcd_forgotten {
+            self.cluster.etcd.elect_after_forgetting();
+        }
         tokio::spawn(self.clone().await_mending(victim.clone(), has_etcd_forgotten));
     }
 

@@ -29,7 +29,9 @@ mod zones;
 use std::ops::Range;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
+
+use crate::mishaps::Mishap;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -57,6 +59,9 @@ struct Options {
     /// Plays one of a few sequences of faults, such as two wrong clocks or a flipped bit in etcd.
     #[arg(long, conflicts_with_all = ["reshape", "hosts", "zones"])]
     mishaps: bool,
+    /// Plays this sequence of faults.
+    #[arg(long, conflicts_with_all = ["reshape", "hosts", "zones", "mishaps"])]
+    mishap: Option<Mishap>,
     /// Gives up on the range after this many failures.
     #[arg(long, default_value_t = 8)]
     failures: usize,
@@ -72,14 +77,18 @@ fn main() -> ExitCode {
     let options = Options::parse();
     match options.seeds {
         Seeds::One(seed) => {
+            let mishaps = if options.mishaps { &Mishap::DRAWN } else { options.mishap.as_slice() }.to_vec();
             let summary = system::run_alone(seed, !options.quiet, async |scratch| {
-                schedule::run(scratch, options.reshape, options.hosts, options.zones, options.mishaps).await
+                schedule::run(scratch, options.reshape, options.hosts, options.zones, &mishaps).await
             });
             println!("{}", serde_json::json!(summary));
             ExitCode::SUCCESS
         }
         Seeds::Many(seeds) => {
+            let mishap = options.mishap.and_then(|mishap| mishap.to_possible_value());
+            let mishap = mishap.map(|value| format!("--mishap={}", value.get_name()));
             let flags = [
+                mishap.as_deref(),
                 options.reshape.then_some("--reshape"),
                 options.hosts.then_some("--hosts"),
                 options.zones.then_some("--zones"),

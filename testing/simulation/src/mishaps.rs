@@ -18,6 +18,31 @@ const SETTLE: Duration = Duration::from_secs(4);
 /// How far the contract lets commit time be from the true time.
 const CLOCK_LIMIT: Duration = Duration::from_secs(5);
 
+/// A sequence of faults.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(crate) enum Mishap {
+    GarbledEtcd,
+    TwoClocksAhead,
+    StoppedClock,
+    SecondWitnessRestarts,
+    VouchedHostForgets,
+    FullStoreRestarts,
+    RepeatedTerm,
+    HostDiesAsWitnessRestarts,
+}
+
+impl Mishap {
+    /// Those that `--mishaps` draws from. Another would change what each seed plays.
+    pub(crate) const DRAWN: [Self; 6] = [
+        Self::GarbledEtcd,
+        Self::TwoClocksAhead,
+        Self::StoppedClock,
+        Self::SecondWitnessRestarts,
+        Self::VouchedHostForgets,
+        Self::FullStoreRestarts,
+    ];
+}
+
 struct Mishaps<'a> {
     striker: &'a Arc<Striker>,
     clients: &'a Clients,
@@ -25,8 +50,8 @@ struct Mishaps<'a> {
     witnesses: Vec<Arc<Machine>>,
 }
 
-/// Lets one mishap befall a cluster that has caught up.
-pub(crate) async fn befall(striker: &Arc<Striker>, clients: &Clients) {
+/// Lets one of the `choices` befall a cluster that has caught up.
+pub(crate) async fn befall(striker: &Arc<Striker>, clients: &Clients, choices: &[Mishap]) {
     let cluster = &clients.cluster;
     let mut witnesses = cluster.those(Role::Store)[..3].to_vec();
     fastrand::shuffle(&mut witnesses);
@@ -34,13 +59,15 @@ pub(crate) async fn befall(striker: &Arc<Striker>, clients: &Clients) {
     timeout(RECOVERY_LIMIT, all_caught_up).await.expect("a new cluster catches up");
     sleep(SETTLE / 4).await;
     let mishaps = Mishaps { striker, clients, witnesses };
-    match fastrand::u8(..6) {
-        0 => mishaps.garble_etcd().await,
-        1 => mishaps.set_two_clocks_ahead().await,
-        2 => mishaps.stop_a_clock_beside_a_dead_witness().await,
-        3 => mishaps.restart_beside_a_dead_witness().await,
-        4 => mishaps.roll_back_a_host_that_is_vouched_for().await,
-        _ => mishaps.restart_a_full_store().await,
+    match choices[usize::from(fastrand::u8(..choices.len() as u8))] {
+        Mishap::GarbledEtcd => mishaps.garble_etcd().await,
+        Mishap::TwoClocksAhead => mishaps.set_two_clocks_ahead().await,
+        Mishap::StoppedClock => mishaps.stop_a_clock_beside_a_dead_witness().await,
+        Mishap::SecondWitnessRestarts => mishaps.restart_beside_a_dead_witness().await,
+        Mishap::VouchedHostForgets => mishaps.roll_back_a_host_that_is_vouched_for().await,
+        Mishap::FullStoreRestarts => mishaps.restart_a_full_store().await,
+        Mishap::RepeatedTerm => mishaps.roll_back_into_the_same_term().await,
+        Mishap::HostDiesAsWitnessRestarts => mishaps.restart_as_a_host_dies().await,
     }
     cluster.machines.iter().for_each(|machine| cluster.start(machine));
 }
@@ -92,6 +119,39 @@ impl Mishaps<'_> {
         voucher.ailments.lock().deaf_to.entry(knowing.name.clone()).or_default().extend(3 * SETTLE);
         sleep(2 * SETTLE).await;
         self.striker.outvote_host_of(&[forgetful.clone(), voucher.clone(), knowing.clone()]).await;
+    }
+
+    /// As above, but the third host's member of etcd has missed the last election. So it begins that term again, together
+    /// with the member that is rolled back, and no witness sees the term change.
+    async fn roll_back_into_the_same_term(&self) {
+        let [voucher, forgetful, knowing] = &self.witnesses[..] else { unreachable!("there are three witnesses") };
+        let etcd = &self.clients.cluster.etcd;
+        let absent = &etcd.members[knowing.number];
+        self.striker.strike(Fault::CutOff, absent, 3 * SETTLE);
+        etcd.elect_without(absent);
+        voucher.ailments.lock().deaf_to.entry(knowing.name.clone()).or_default().extend(3 * SETTLE);
+        sleep(2 * SETTLE).await;
+        // Otherwise the offers that it has missed would reach it as soon as it is back.
+        for sequencer in self.clients.cluster.those(Role::Sequencer) {
+            voucher.ailments.lock().deaf_to.entry(sequencer.name.clone()).or_default().extend(SETTLE);
+        }
+        let stores = [forgetful.clone(), voucher.clone(), knowing.clone()];
+        self.striker.outvote_beside(&stores, std::slice::from_ref(voucher)).await;
+        // The record checks any head that is given.
+        for _ in 0..3 {
+            self.clients.head_time().await.ok();
+        }
+    }
+
+    /// The host's member of etcd dies too, but it was not the leader.
+    async fn restart_as_a_host_dies(&self) {
+        sleep(SETTLE).await;
+        self.clients.cluster.on_host_of(&self.witnesses[0]).iter().for_each(|node| node.kill());
+        for witness in &self.witnesses[1..] {
+            self.striker.strike(Fault::Kill, witness, millis(..1_000));
+            self.striker.relent().await;
+            self.input_resumes("a witness restarted as another's host died").await;
+        }
     }
 
     async fn restart_a_full_store(&self) {

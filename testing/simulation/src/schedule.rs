@@ -15,6 +15,7 @@ use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::faults::{Fault, Striker};
 use crate::machine::{Role, any, millis, one_in};
+use crate::mishaps::Mishap;
 use crate::operator::Operator;
 use crate::system::elapsed;
 use crate::{check, mishaps, zones};
@@ -37,13 +38,13 @@ pub(crate) struct Summary {
 
 /// Runs one schedule. If the cluster `is_reshaped`, an operator changes its layout while the faults overlap. If
 /// nodes `share_hosts`, the faults strike all the nodes of a host at once. If it `has_zones`, those are what is lost
-/// or changed. If it `has_mishap`, that is its only fault.
+/// or changed. If there are `mishaps`, one of them is its only fault.
 pub(crate) async fn run(
     scratch: PathBuf,
     is_reshaped: bool,
     share_hosts: bool,
     has_zones: bool,
-    has_mishap: bool,
+    mishaps: &[Mishap],
 ) -> Summary {
     // The log is compacted every 10 s, but nothing is deleted for 80 s. Few runs can afford to see that.
     let is_long = one_in(40);
@@ -56,8 +57,8 @@ pub(crate) async fn run(
     let operator = Operator { cluster: cluster.clone(), striker: striker.clone() };
     let changes = is_reshaped.then(|| tokio::spawn(operator.work(clients.until)));
 
-    if has_mishap {
-        mishaps::befall(&striker, &clients).await
+    if !mishaps.is_empty() {
+        mishaps::befall(&striker, &clients, mishaps).await
     } else if has_zones && !is_reshaped {
         zones::lose_in_turn(&striker, &clients).await
     } else if !is_reshaped && !share_hosts && one_in(5) {

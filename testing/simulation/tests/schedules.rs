@@ -38,6 +38,16 @@ fn the_cluster_goes_on_after_each_mishap() {
 }
 
 #[test]
+fn no_tick_is_lost_when_etcd_is_rolled_back_into_the_same_term() {
+    simulate(&["0..16", "--mishap=repeated-term"]);
+}
+
+#[test]
+fn a_witness_can_restart_at_the_moment_when_another_host_dies() {
+    simulate(&["0..8", "--mishap=host-dies-as-witness-restarts"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     simulate(&["0..40", "--twice"]);
 }

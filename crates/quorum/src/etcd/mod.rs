@@ -139,20 +139,19 @@ impl Etcd {
         before <= after && !parse_head(own).is_ok_and(|own| (before..=after).contains(&own))
     }
 
-    /// The term of each member that has a quorum.
-    pub(crate) async fn terms(&self) -> Vec<MemberTerm> {
-        self.read_heads().await.into_iter().map(|(term, _)| term).collect()
+    /// Every member with its term, if all have a quorum and are in the same term.
+    pub(crate) async fn common_term(&self) -> Option<Vec<MemberTerm>> {
+        let count = self.endpoints.lock().len();
+        let terms = Vec::from_iter(self.read_heads().await.into_iter().map(|(term, _)| term));
+        (terms.len() == count && terms.iter().map(|term| &term.raft_term).all_equal()).then_some(terms)
     }
 
-    /// The index of the next tick, if most members show that no leader has been elected since they had these `terms`.
+    /// The index of the next tick, if most members are still in what was once their [common term](Self::common_term).
     pub(crate) async fn head_within(&self, terms: &[MemberTerm]) -> Option<TickIndex> {
-        let count = self.endpoints.lock().len();
         let answers = self.read_heads().await;
         let unchanged = answers.iter().filter(|(term, _)| terms.contains(term)).count();
-        // A member that has missed a term could begin it a second time, together with one that has forgotten it.
-        let has_no_stranger = unchanged == answers.len() || terms.len() == count;
-        let is_one_term = answers.iter().map(|(term, _)| term).chain(terms).map(|term| &term.raft_term).all_equal();
-        let is_shown = unchanged > 1.max(count / 2) && has_no_stranger && is_one_term;
+        let is_one_term = answers.iter().map(|(term, _)| &term.raft_term).all_equal();
+        let is_shown = unchanged > 1.max(terms.len() / 2) && is_one_term;
         answers.into_iter().map(|(_, head)| head).max().filter(|_| is_shown)
     }
 

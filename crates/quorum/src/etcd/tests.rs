@@ -29,15 +29,16 @@ async fn only_a_member_that_both_others_contradict_is_at_odds() {
 }
 
 #[tokio::test]
-async fn a_head_is_vouched_for_only_while_the_same_majority_is_in_the_same_term() {
+async fn a_head_is_vouched_for_only_while_most_members_are_in_a_term_that_all_have_reached() {
     let member = |id, term| Some((id, term, "120"));
-    let two = etcd([member(0, 5), member(1, 5), None]).terms().await;
-    assert_eq!(etcd([member(0, 5), member(1, 5), None]).head_within(&two).await, Some(120));
-    for later in
-        [[member(0, 6), member(1, 6), None], [member(0, 5), None, member(2, 5)], [member(0, 5), member(0, 5), None]]
-    {
-        assert_eq!(etcd(later).head_within(&two).await, None);
+    for third in [None, member(2, 4), member(1, 5)] {
+        assert!(etcd([member(0, 5), member(1, 5), third]).common_term().await.is_none());
     }
-    let three = etcd([member(0, 5), member(1, 5), member(2, 5)]).terms().await;
-    assert_eq!(etcd([member(9, 5), member(1, 5), member(2, 5)]).head_within(&three).await, Some(120));
+    let terms = etcd([member(0, 5), member(1, 5), member(2, 5)]).common_term().await.unwrap();
+    for later in [[member(0, 5), member(1, 5), None], [member(9, 5), member(1, 5), member(2, 5)]] {
+        assert_eq!(etcd(later).head_within(&terms).await, Some(120));
+    }
+    for later in [[member(0, 6), member(1, 6), None], [member(0, 5), member(0, 5), None]] {
+        assert_eq!(etcd(later).head_within(&terms).await, None);
+    }
 }

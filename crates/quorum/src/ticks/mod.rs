@@ -14,6 +14,7 @@ mod ledger;
 pub(crate) mod ledger_file;
 pub(crate) mod protocol;
 mod rounds;
+mod voucher;
 mod witness;
 mod witnesses;
 

@@ -6,7 +6,7 @@ use deltaflow_model::CommitTime;
 use deltaflow_wire::{Format, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::rounds::WitnessVoucher;
+use super::voucher::WitnessVoucher;
 use crate::ClusterLayout;
 
 pub(crate) struct WitnessProtocol;
@@ -53,7 +53,8 @@ pub(crate) struct WitnessStatus {
     pub(crate) wall_clock: Option<CommitTime>,
     /// The time that it [keeps](super::kept_time), if it has one yet.
     pub(super) kept_time: Option<CommitTime>,
-    pub(super) voucher: Option<WitnessVoucher>,
+    /// Release 0.4.0 sent a weaker voucher under another name, which must not be heeded.
+    pub(super) term_voucher: Option<WitnessVoucher>,
     /// The latest layout that the witness knows of, which is no earlier than that of any tick that it holds.
     pub(super) layout: ClusterLayout,
     /// The ticks that a read asked for. It is empty for other requests.

@@ -3,7 +3,7 @@
 //! Invariant: after a start, a witness's head does not count, and it accepts no offer, until it has everything that both
 //! its peers have. Any tick that it once helped to commit is with one of them, so it recovers that tick. etcd cannot
 //! stand in for a peer, since a member on the witness's own machine may have forgotten the same ticks. It does so only
-//! for a peer that an operator has declared lost, or if the other peer [vouches](super::rounds) that it has forgotten nothing.
+//! for a peer that an operator has declared lost, or if the other peer [vouches](super::voucher) that it has forgotten nothing.
 //!
 //! A witness whose peers both hold another history stops, and leaves its ledger as it is.
 //!
@@ -31,7 +31,7 @@ use super::kept_time::KeptTime;
 use super::ledger::{LedgerEntry, TickLedger};
 use super::ledger_file::{self, LedgerFile};
 use super::protocol::{WitnessProtocol, WitnessRequest, WitnessStatus};
-use super::rounds::WitnessVoucher;
+use super::voucher::WitnessVoucher;
 use crate::clock::since_epoch;
 use crate::etcd::Etcd;
 use crate::{ClusterLayout, unavailable};
@@ -53,7 +53,7 @@ pub struct Witness {
     pub(super) etcd: Etcd,
     pub(super) clock: Arc<dyn Clock>,
     pub(super) time: parking_lot::Mutex<KeptTime>,
-    /// This witness's word for the peer that it has heard while the other was silent.
+    /// The latest term of etcd's that this witness can vouch for.
     pub(super) voucher: parking_lot::Mutex<Option<WitnessVoucher>>,
     /// The ledger in memory. It changes only after the file has, and only under the file's lock.
     ledger: watch::Sender<TickLedger>,
@@ -179,7 +179,7 @@ impl Witness {
 
     async fn keep_up(&self) {
         let copying = join_all(self.peers().map(|peer| self.keep_copying(peer)));
-        tokio::join!(copying, self.keep_auditing(), self.keep_making_rounds(), async {
+        tokio::join!(copying, self.keep_auditing(), self.keep_making_rounds(), self.keep_vouching(), async {
             let mut explained = Instant::now();
             while let Err(reason) = self.recover().await {
                 if explained.elapsed() >= EXPLAIN_EVERY {
@@ -225,9 +225,11 @@ impl Witness {
         let vouched_head = match &answers[..] {
             [Some(PeerHistory::Same { head, voucher: Some(voucher) }), None]
             | [None, Some(PeerHistory::Same { head, voucher: Some(voucher) })]
-                if voucher.witness == self.address && !*self.has_caught_up.borrow() =>
+                if !*self.has_caught_up.borrow() =>
             {
-                self.etcd.head_within(&voucher.terms).await.filter(|vouched| vouched >= head)
+                // The peer may be the next to restart.
+                self.voucher.lock().get_or_insert_with(|| voucher.clone());
+                voucher.head_beyond(*head, &self.etcd).await
             }
             _ => None,
         };
@@ -328,7 +330,7 @@ impl Witness {
                 return Some(PeerHistory::Other);
             }
         }
-        Some(PeerHistory::Same { head: status.head, voucher: status.voucher })
+        Some(PeerHistory::Same { head: status.head, voucher: status.term_voucher })
     }
 
     fn is_of_another_log(&self, status: &WitnessStatus) -> bool {
@@ -377,7 +379,7 @@ impl Witness {
             clock: wall_clock.and_then(|wall| time.vote(since_epoch(wall), Instant::now())).map(stamp),
             wall_clock,
             kept_time: time.at(Instant::now()).map(stamp),
-            voucher: self.voucher.lock().clone(),
+            term_voucher: self.voucher.lock().clone(),
             layout,
             ticks,
         }
