@@ -22,7 +22,7 @@ use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, PIECE, Stor
 use super::transfer::Download;
 use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
 use crate::exchange::{ChunkMessages, OutboxChunk, OutboxSnapshot};
-use crate::feed::{History, Update};
+use crate::feed::{History, Update, are_too_many_to_stay_loose};
 use crate::threads::{blocking, spawn_critical};
 
 /// The number of decoder threads, which take the pieces in turn. With a task for each piece the runtime started
@@ -53,6 +53,8 @@ struct Assembly {
     memory: Arc<MemoryBudget>,
     folder: Arc<CheckpointFolder>,
     ledger: CheckpointLedger,
+    /// How many updates of views have been loaded.
+    update_count: usize,
 }
 
 impl PartLoader {
@@ -107,7 +109,7 @@ impl PartLoader {
                 }
             }
         };
-        let assembly = Assembly { lanes, memory, folder, ledger: CheckpointLedger::default() };
+        let assembly = Assembly { lanes, memory, folder, ledger: CheckpointLedger::default(), update_count: 0 };
         tokio::join!(dealing, blocking(move || assembly.part(manifest))).1
     }
 }
@@ -147,10 +149,16 @@ impl Assembly {
         let base = self.updates(&view.base)?.pop().ok_or_else(cut_short)?;
         let stretches = view.stretches.iter().map(|stretch| self.updates(stretch)).collect::<io::Result<Vec<_>>>()?;
         let updates = stretches.into_iter().flatten().filter(|update| update.time() > view.outline.since).collect();
-        let history = History { outline: view.outline, base, updates };
+        let mut history = History { outline: view.outline, base, bundles: VecDeque::new(), updates };
         let mut runs = view.runs.iter().map(|run| self.sorted_run(run)).collect::<io::Result<Vec<_>>>()?.into_iter();
         let is_whole = history.base_and_updates().all(|update| update.attach_runs(&mut runs));
-        is_whole.then_some((view.id, history)).ok_or_else(cut_short)
+        is_whole.then_some(()).ok_or_else(cut_short)?;
+        // The feed would bundle the histories only once all of them have been loaded.
+        self.update_count += history.updates.len();
+        if are_too_many_to_stay_loose(self.update_count, &self.memory) {
+            history.bundle();
+        }
+        Ok((view.id, history))
     }
 
     fn sorted_run(&mut self, stored: &Stored) -> io::Result<Arc<SortedRun>> {

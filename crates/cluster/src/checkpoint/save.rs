@@ -164,10 +164,15 @@ impl Saving<'_> {
     }
 
     fn view(&mut self, id: ViewId, history: History) -> io::Result<StoredView> {
-        let runs = history.base_and_updates().flat_map(|update| update.runs()).map(|run| self.sorted_run(run));
-        let runs = runs.collect::<io::Result<_>>()?;
-        let History { outline, base, updates } = history;
+        let runs = history.runs().map(|run| self.sorted_run(run)).collect::<io::Result<_>>()?;
+        let History { outline, base, bundles, updates } = history;
         let base = self.updates(std::slice::from_ref(&base), false, FileClass::for_size(base.bytes_without_runs()))?;
+        let mut stored = Vec::new();
+        for bundle in &bundles {
+            stored.push(self.pieces.store(bundle, |files| {
+                Ok(vec![files.write(FileClass::Updates, &CheckpointPiece::Updates(bundle.updates()), &[])?])
+            })?);
+        }
         let old = self.old;
         let updates = Vec::from(updates);
         // Splitting after each update that ended a saved group reproduces the old groups, which are then reused
@@ -177,8 +182,10 @@ impl Saving<'_> {
             let pieces = ranges_within(PIECE_BYTES, stretch.iter().map(|update| update.bytes_without_runs()));
             pieces.into_iter().map(|piece| &stretch[piece])
         });
-        let stretches = stretches.enumerate().map(|(at, stretch)| self.updates(stretch, at == 0, FileClass::Updates));
-        Ok(StoredView { id, outline, base, stretches: stretches.collect::<io::Result<_>>()?, runs })
+        for stretch in stretches {
+            stored.push(self.updates(stretch, stored.is_empty(), FileClass::Updates)?);
+        }
+        Ok(StoredView { id, outline, base, stretches: stored, runs })
     }
 
     /// Saves one of a view's runs a piece at a time, unless the last part stored it.

@@ -196,6 +196,33 @@ async fn a_history_is_loaded_as_it_was_whatever_happens_to_it_between_saves_and_
     }
 }
 
+#[tokio::test]
+async fn a_history_is_loaded_as_it_was_although_updates_are_bundled_between_saves_and_restarts() {
+    for seed in 0..2 {
+        let mut bench = Bench::new();
+        let memory = MemoryBudget::new([1 << 20, 1 << 30][seed as usize], bench.directory.path().into());
+        let mut random = RandomView::new(seed, &RowStore::new(&memory));
+        let mut bundled_rounds = 0;
+        for round in 0..12 {
+            (0..=random.below(60)).for_each(|_| random.step());
+            bundled_rounds += usize::from(random.bundle());
+            let case = format!("seed {seed}, round {round}");
+            random.assert_matches(&random.view.history().unwrap(), &case);
+            bench.view = random.view.clone();
+            let id = bench.save().unwrap();
+            let loading = PartLoader::begin(&bench.folder, id, None).await.unwrap();
+            let (part, ledger) = loading.finish(memory.clone()).await.unwrap();
+            let history = part.head.unwrap().views.remove(0).1;
+            random.assert_matches(&history, &case);
+            if random.below(4) == 0 {
+                random.restore(history);
+                bench.ledger = ledger;
+            }
+        }
+        assert!(bundled_rounds > 3, "seed {seed} had bundles in {bundled_rounds} rounds");
+    }
+}
+
 /// Builds the pages of a table of many serial numbers, each beside a random number.
 fn pages() -> (TraceId, Vec<Arc<Page>>) {
     pages_keyed_by(0)

@@ -63,8 +63,7 @@ async fn keep_looking_for_lost_rows(directory: Weak<ViewDirectory>) {
         {
             let check = |view: &ViewFeed| {
                 let Some(history) = view.history() else { return };
-                let runs = history.base_and_updates().flat_map(|update| update.runs());
-                view.stop_if_it_fails(|| runs.for_each(|run| run.reread_failed_blocks()));
+                view.stop_if_it_fails(|| history.runs().for_each(|run| run.reread_failed_blocks()));
             };
             blocking(move || views.iter().for_each(|view| check(view))).await;
         }

@@ -219,6 +219,42 @@ async fn a_history_of_many_small_changes_goes_to_disk_and_is_right_at_every_time
 }
 
 #[tokio::test]
+async fn changes_that_are_too_small_to_spill_are_bundled_and_are_right_at_every_time() {
+    const STEPS: i64 = 2_000;
+    let replica = SpillingFeed::empty();
+    replica.feed.list(CommitTime(START), Some([(ViewId(0), None), (ViewId(1), None)].into()));
+    let small = |rows: Chunk| ChangeSet { rows: rows.into(), errors: Vec::new() };
+    let time = |step: i64| CommitTime(START + 50 * step as u64);
+    let view = replica.view(0);
+    view.begin(time(0), small(rows(0..1, 1)));
+    for step in 1..=STEPS {
+        view.advance(time(step), &small(Chunk::concat(&[rows(step - 1..step, -1), rows(step..step + 1, 1)])));
+        if step % 500 == 0 {
+            compact(vec![view.clone()], 0);
+        }
+    }
+    let history = view.history().unwrap();
+    assert!(4 * history.unspillable_bytes() < history.unbundled().unspillable_bytes());
+
+    let mirror = SpillingFeed::empty();
+    FeedConnection::open(&replica, &mirror).pass_until(&mirror, time(STEPS).0).await;
+    let first = (history.outline.since.0 - START) as i64 / 50;
+    for feed in [&replica, &mirror] {
+        for step in (first..=STEPS).step_by(97) {
+            let content = feed.view(0).read_as_of(time(step)).await.unwrap();
+            assert!(content.rows.to_chunk().sort(&[]) == rows(step..step + 1, 1).sort(&[]));
+        }
+        let mut subscription = FeedSubscription::resume(vec![feed.view(0)], time(first)).await.unwrap();
+        let mut times = Vec::new();
+        while subscription.position() < time(STEPS) {
+            times.extend(subscription.next().await.unwrap().updates.iter().map(|(_, update)| update.time()));
+        }
+        assert!(times.into_iter().eq((first + 1..=STEPS).map(time)));
+    }
+    assert_eq!(view.compare_with(&mirror.view(0)), Some((time(first)..=time(STEPS), true)));
+}
+
+#[tokio::test]
 async fn changes_that_are_too_small_to_spill_stop_the_views_with_the_most() {
     let replica = SpillingFeed::empty();
     replica.feed.list(CommitTime(START), Some([(ViewId(0), None), (ViewId(1), None)].into()));

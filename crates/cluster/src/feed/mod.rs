@@ -5,6 +5,7 @@
 //! independently, and no reader can hold up a writer. See `journal/feeds.md`. Large contents and changes are kept in
 //! runs, which spill to disk. See `journal/large-views.md`.
 
+mod bundle;
 mod content;
 mod directory;
 mod history;
@@ -20,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use deltaflow_dataflow::RowStore;
+use deltaflow_dataflow::{MemoryBudget, RowStore};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -44,6 +45,9 @@ const HEAVY_WEIGHT: usize = 1 << 20;
 const PIN_BUDGET_FRACTION: usize = 16;
 /// The small updates of all views may take this fraction of the memory budget. Beyond that, the oldest go to disk.
 const UPDATE_BUDGET_FRACTION: usize = 16;
+/// What an update that is too small to spill takes, on average under Marrow's views. These have the same share again,
+/// and beyond it the older ones are bundled.
+const LOOSE_UPDATE_BYTES: usize = 400;
 /// The updates that cannot go to disk may take this fraction, even if the process is over its budget.
 const UNSPILLABLE_BUDGET_FRACTION: usize = 2;
 /// No view is stopped under a smaller budget, which the program itself may pass.
@@ -207,10 +211,7 @@ fn spill_oldest_updates(views: &[Arc<ViewFeed>]) {
     let Some(any) = views.first() else { return };
     let mut updates = Vec::from_iter(views.iter().flat_map(|view| view.spillable_updates()));
     updates.sort_unstable_by_key(|&(time, _)| Reverse(time));
-    let memory = any.store.memory();
-    let share_bytes = any.store.budget_bytes() / UPDATE_BUDGET_FRACTION;
-    // A full process keeps only what subscribers who keep up have yet to read.
-    let share_bytes = if memory.fits(2 * share_bytes) { share_bytes } else { share_bytes / 8 };
+    let share_bytes = update_share_bytes(any.store.memory());
     let mut kept_bytes = 0;
     let first_too_many = updates.into_iter().find(|&(_, bytes)| {
         kept_bytes += bytes;
@@ -219,6 +220,20 @@ fn spill_oldest_updates(views: &[Arc<ViewFeed>]) {
     if let Some((time, _)) = first_too_many {
         views.iter().for_each(|view| view.spill_through(time));
     }
+    if are_too_many_to_stay_loose(views.iter().map(|view| view.loose_updates()).sum(), any.store.memory()) {
+        views.iter().for_each(|view| view.bundle());
+    }
+}
+
+/// The memory that the latest updates may take. A full process keeps only what subscribers who keep up have yet to read.
+fn update_share_bytes(memory: &MemoryBudget) -> usize {
+    let share_bytes = memory.budget_bytes() / UPDATE_BUDGET_FRACTION;
+    if memory.fits(2 * share_bytes) { share_bytes } else { share_bytes / 8 }
+}
+
+/// Whether the histories of a process that have this many loose `updates` in all should be bundled.
+pub(crate) fn are_too_many_to_stay_loose(updates: usize, memory: &MemoryBudget) -> bool {
+    updates > update_share_bytes(memory) / LOOSE_UPDATE_BYTES
 }
 
 /// Stops as few of `views` as leaves at most `limit_bytes` of updates that cannot go to disk.

@@ -94,7 +94,7 @@ impl FeedSubscription {
         let mut updates = Vec::new();
         for (position, view) in self.views.iter().enumerate() {
             view.with_history(self.after, |history| {
-                updates.extend(history.between(self.after, complete).map(|update| (position, update.clone())));
+                updates.extend(history.between(self.after, complete).map(|update| (position, update)));
             })?;
         }
         updates.sort_by_key(|(_, update)| update.time());
@@ -123,7 +123,7 @@ impl FeedSubscription {
         for (position, ((old, new), held)) in self.views.iter().zip(&next.views).zip(contents).enumerate() {
             if old.id() == new.id() {
                 let kept = old.with_history(self.after, |history| {
-                    updates.extend(history.between(self.after, complete).map(|update| (position, update.clone())));
+                    updates.extend(history.between(self.after, complete).map(|update| (position, update)));
                 });
                 match kept {
                     Ok(()) => continue,

@@ -93,6 +93,13 @@ impl RandomView {
         }
     }
 
+    /// Bundles what is due, and says whether the history has any bundles.
+    pub(crate) fn bundle(&self) -> bool {
+        self.view.spillable_updates();
+        self.view.bundle();
+        !self.view.history().unwrap().bundles.is_empty()
+    }
+
     /// Goes on from `history`, as a restarted replica would.
     pub(crate) fn restore(&mut self, history: History) {
         self.view = Arc::new(ViewFeed::new(ViewId(0), self.view.store.clone()));
@@ -103,7 +110,7 @@ impl RandomView {
     pub(crate) fn assert_matches(&self, history: &History, case: &str) {
         let Outline { since, complete, .. } = history.outline;
         assert_eq!((since, Some(complete)), (self.view.readable_from().unwrap(), self.view.complete()), "{case}");
-        let found = history.updates.iter().map(|update| (update.time(), update.changes()));
+        let found = history.unbundled().updates.into_iter().map(|update| (update.time(), update.changes()));
         let found = found.map(|(time, changes)| (time, (changes.rows.checksum(), changes.errors)));
         assert!(found.eq(self.changes.range(since.next()..).map(|(&time, it)| (time, it.clone()))), "{case}");
         let add =

@@ -44,6 +44,15 @@ pub struct Update {
     encodings: Mutex<Encodings>,
 }
 
+/// What an update holds besides its time, its checksums and its runs.
+#[derive(Serialize, Deserialize)]
+pub(super) struct UpdateBody {
+    rows: usize,
+    errors: Diff,
+    packed: Bytes,
+    run_count: u8,
+}
+
 /// A cache of an update as encoded for subscribers, by format.
 #[derive(Debug)]
 enum Encodings {
@@ -82,6 +91,18 @@ impl Update {
             is_spilled: false,
             encodings: Mutex::default(),
         }
+    }
+
+    pub(super) fn body(&self) -> UpdateBody {
+        UpdateBody { rows: self.rows, errors: self.errors, packed: self.packed.clone(), run_count: self.run_count }
+    }
+
+    /// Makes an update again from its [`body`](Self::body). Its runs have yet to be [attached](Self::attach_runs).
+    pub(super) fn with_body(time: CommitTime, checksum_before: u64, checksum: u64, body: UpdateBody) -> Self {
+        let UpdateBody { rows, errors, packed, run_count } = body;
+        let encodings = Mutex::new(Encodings::Released);
+        let runs = OnceLock::new();
+        Self { time, checksum_before, checksum, rows, errors, packed, run_count, runs, is_spilled: false, encodings }
     }
 
     /// The memory that [`Self::in_runs`] would free. It is zero if that is not worth a block of the disk.

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use super::bundle::UpdateBundle;
 use super::content::{Content, DeferredContent};
 use super::history::{History, Outline};
 use super::pin::HistoryPins;
@@ -153,9 +154,8 @@ impl ViewFeed {
     /// About the most memory that one reader of the view's content holds at a time.
     pub fn reading_bytes(&self) -> usize {
         let estimate = |history: &History| {
-            let since_base = history.between(history.base.time(), history.outline.complete);
             // Beyond this size, a reader sorts the latest changes into runs, which the store counts.
-            let latest_bytes = since_base.map(|update| update.reading_bytes()).sum::<usize>();
+            let latest_bytes = history.since_base().map(|update| update.reading_bytes()).sum::<usize>();
             history.base.reading_bytes() + latest_bytes.min(self.store.small_bytes())
         };
         self.with_history(CommitTime(u64::MAX), estimate).unwrap_or(0)
@@ -188,8 +188,7 @@ impl ViewFeed {
     /// Whether the view holds any errors at its latest complete time, so that reads of it fail.
     pub fn is_broken(&self) -> bool {
         let errors = |history: &History| {
-            let since_base = history.between(history.base.time(), history.outline.complete);
-            since_base.map(|update| update.errors()).fold(history.base.errors(), Diff::saturating_add)
+            history.since_base().map(|update| update.errors()).fold(history.base.errors(), Diff::saturating_add)
         };
         self.with_history(CommitTime(u64::MAX), errors).is_ok_and(|errors| errors > 0)
     }
@@ -265,10 +264,10 @@ impl ViewFeed {
     pub(crate) fn delta(&self, known: Option<CommitTime>) -> Option<ViewDelta> {
         self.complete().filter(|&complete| Some(complete) > known)?;
         let tell = |history: &History| match known.filter(|&after| after >= history.outline.since) {
-            None => ViewDelta::Whole(history.clone()),
+            None => ViewDelta::Whole(history.unbundled()),
             Some(after) => {
                 let through = history.stride(after);
-                let updates = history.between(after, through).cloned().collect();
+                let updates = history.between(after, through).collect();
                 ViewDelta::Changes { after, through, updates, checksum: history.checksum_at(through) }
             }
         };
@@ -372,7 +371,7 @@ impl ViewFeed {
         let list = |history: &History| {
             let SpillableUpdates { seen_through, sizes } = &mut *self.spillable.lock();
             let Outline { since, complete, .. } = history.outline;
-            let unseen = history.between(std::mem::replace(seen_through, complete), complete);
+            let unseen = history.loose_between(std::mem::replace(seen_through, complete), complete);
             sizes.retain(|&(time, _)| time > since);
             sizes.extend(unseen.map(|it| (it.time(), it.spillable_bytes())).filter(|&(_, bytes)| bytes > 0));
             sizes.clone()
@@ -395,12 +394,29 @@ impl ViewFeed {
         }
     }
 
+    /// How many updates are not bundled.
+    pub(super) fn loose_updates(&self) -> usize {
+        self.with_history(CommitTime(u64::MAX), |history| history.updates.len()).unwrap_or(0)
+    }
+
+    /// Bundles the older updates, after spilling the rows of those that are large enough.
+    pub(super) fn bundle(&self) {
+        let Ok(Some(end)) = self.with_history(CommitTime(u64::MAX), History::bundling_end) else { return };
+        self.spill_through(end);
+        for updates in self.with_history(CommitTime(u64::MAX), History::due_bundles).unwrap_or_default() {
+            let bundle = UpdateBundle::of(&updates);
+            if let ViewFeedState::Live { history, .. } = &mut *self.state.lock() {
+                history.take_bundle(bundle);
+            }
+        }
+    }
+
     /// Drops old history and frees cached encodings. What is kept for pins is deducted from `pin_allowance_bytes`.
     pub(super) fn trim(&self, pin_allowance_bytes: &mut usize) {
         let ViewFeedState::Live { history, released_through } = &mut *self.state.lock() else { return };
         history.trim(&self.pins.lock().times(), pin_allowance_bytes);
         let stale = history.outline.complete.saturating_sub(ENCODINGS_KEPT);
-        history.between(*released_through, stale).for_each(|update| update.release_encodings());
+        history.loose_between(*released_through, stale).for_each(|update| update.release_encodings());
         *released_through = stale;
     }
 
@@ -426,7 +442,7 @@ impl ViewFeedState {
             {
                 let through = other.outline.complete;
                 let checksum = other.checksum_at(through);
-                join(history, other.updates.into(), through, checksum)
+                join(history, other.between(history.outline.complete, through).collect(), through, checksum)
             }
             (_, ViewDelta::Whole(history)) => {
                 *self = Self::Live { history, released_through: CommitTime(0) };
