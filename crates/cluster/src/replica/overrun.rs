@@ -1,4 +1,4 @@
-//! Slows input as a process nears the tenth by which it may pass its memory budget, whatever has taken it there.
+//! Slows input as a process comes to pass its memory budget, whatever has taken it there.
 //!
 //! Much of what input costs is not state, such as the views' last minute of changes and the allocator's slack. No view
 //! can be blamed for that. Heavy input is held back for a part of each second, which is the longer the fuller the process is.
@@ -13,6 +13,8 @@ use deltaflow_memory::LEAST_BUDGET_BYTES;
 
 use crate::stats::MemoryUse;
 
+/// The *limit* is this fraction over the budget. The rest of the tenth that is allowed is for the input that is under way.
+const LIMIT_FRACTION: u64 = 20;
 /// Input is slowed within this distance of the limit, which is the size of a compaction's burst under Marrow's views.
 const SLOWING_BYTES: u64 = 64 << 20;
 /// A gateway refuses input once a batch has waited for longer than this.
@@ -52,15 +54,14 @@ impl OverrunThrottle {
     }
 }
 
-/// How near a process is to its limit, without the `program_bytes` of its own file, which the system can drop.
-/// It is zero until input should be slowed, and one at the limit.
-pub(super) fn pressure(MemoryUse { budget_bytes, resident_bytes, .. }: MemoryUse, program_bytes: u64) -> f64 {
+/// How near a process is to its limit. It is zero until input should be slowed, and one at the limit.
+pub(super) fn pressure(MemoryUse { budget_bytes, resident_bytes, .. }: MemoryUse) -> f64 {
     if budget_bytes < LEAST_BUDGET_BYTES as u64 {
         return 0.0;
     }
-    let slowing_bytes = SLOWING_BYTES.clamp(budget_bytes / 20, budget_bytes / 8);
-    let slowed_from_bytes = budget_bytes.saturating_add(budget_bytes / 10) - slowing_bytes;
-    resident_bytes.saturating_sub(program_bytes).saturating_sub(slowed_from_bytes) as f64 / slowing_bytes as f64
+    let slowing_bytes = SLOWING_BYTES.clamp(budget_bytes / 20, budget_bytes / 12);
+    let slowed_from_bytes = budget_bytes.saturating_add(budget_bytes / LIMIT_FRACTION) - slowing_bytes;
+    resident_bytes.saturating_sub(slowed_from_bytes) as f64 / slowing_bytes as f64
 }
 
 #[cfg(test)]
@@ -89,13 +90,14 @@ mod tests {
     }
 
     #[test]
-    fn input_is_not_slowed_while_the_process_has_room_for_a_burst() {
+    fn input_is_stopped_while_the_process_still_has_room_for_what_is_under_way() {
         let at = |budget_mib: u64, resident_mib: u64| {
-            pressure(
-                MemoryUse { budget_bytes: budget_mib << 20, resident_bytes: resident_mib << 20, unspillable_bytes: 0 },
-                0,
-            )
+            pressure(MemoryUse {
+                budget_bytes: budget_mib << 20,
+                resident_bytes: resident_mib << 20,
+                unspillable_bytes: 0,
+            })
         };
-        assert_eq!([at(640, 640), at(640, 672), at(640, 704), at(4_000, 4_200)], [0.0, 0.5, 1.0, 0.0]);
+        assert_eq!([at(960, 944), at(960, 976), at(960, 1_008), at(4_000, 4_000)], [0.0, 0.5, 1.0, 0.0]);
     }
 }

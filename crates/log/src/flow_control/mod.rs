@@ -48,11 +48,13 @@ pub(crate) mod admission;
 pub(crate) mod batcher;
 pub(crate) mod compaction_lag;
 mod linger;
+mod operator_costs;
 mod overload;
 mod views;
 
 use deltaflow_model::NARROW_ROW_BYTES;
 
+pub use self::operator_costs::OperatorReading;
 pub use self::overload::{OverloadWatch, ViewReading};
 pub use self::views::{BackpressureDecision, OtherShards, STRAGGLING_AFTER, ViewBackpressure};
 

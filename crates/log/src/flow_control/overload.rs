@@ -21,7 +21,7 @@ use super::views::{LONE_IN, STRAGGLING_AFTER, TIME_PER_WEIGHT};
 
 /// A view that needs more of a thread than this for a narrow row does under 20,000 rows a second, which is hardly more
 /// than the light input that never waits for views. Windows, sessions and top-k need a tenth of this or less.
-const MAX_WORK_PER_WEIGHT: Duration = Duration::from_micros(50);
+pub(super) const MAX_WORK_PER_WEIGHT: Duration = Duration::from_micros(50);
 /// The work that an affordable view may do beyond what its rows allow.
 const SPARE_WORK: Duration = Duration::from_millis(500);
 /// During an overload, a view may save up this much of the work that its rows allow. They cost it work again when they
@@ -97,6 +97,14 @@ impl OverloadWatch {
     /// Forgets the tables that no longer exist.
     pub fn retain_tables(&mut self, exists: impl Fn(TableId) -> bool) {
         self.inputs.retain(|&table, _| exists(table));
+    }
+
+    /// Takes away the standing of a `view` that has a [costly](super::OperatorReading::is_costly_since) operator, unless it has
+    /// got through some rows of an overload.
+    pub fn note_costly(&mut self, view: ViewId) {
+        if self.accounts.get(&view).is_some_and(|account| !account.has_proved) {
+            self.accounts.remove(&view);
+        }
     }
 
     /// The views that input waits for, as of the last review.

@@ -5,7 +5,7 @@
 //! make the others lag. What tells the two cases apart is therefore how many views lag, and how they came to:
 //!
 //! - A view is **left behind** from its creation, or from when it is stuck on one tick or is a straggler, until it next
-//!   catches up. Input does not wait for it.
+//!   catches up. Input does not wait for it. A view with a costly operator gets no more time for a heavy tick than for a light one.
 //! - Input does not wait for the slowest view in a hundred either.
 //! - But input waits for the median view, since a replica on which most views lag is overloaded.
 //! - Input also waits for the views that the [overload watch](super::OverloadWatch) names, however late they are.
@@ -21,7 +21,7 @@
 //!
 //! See `journal/which-views-input-waits-for.md`.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use deltaflow_model::{CommitTime, ViewId};
@@ -73,6 +73,8 @@ pub struct ViewBackpressure {
     head: CommitTime,
     /// The complete time of the slowest view that input waits for because of an overload, or the end of time.
     overloaded: CommitTime,
+    /// The views that have a [costly](super::OperatorReading::is_costly_since) operator.
+    costly: HashSet<ViewId>,
     tables_window: LagWindow,
 }
 
@@ -136,7 +138,14 @@ impl ViewBackpressure {
     /// Starts at a position in the log, given by the `time` of its last tick and the index of the `next`.
     pub fn new(time: CommitTime, next: TickIndex) -> Self {
         let sent = [SentTick { time, next, weight_so_far: 0, at: Duration::ZERO }].into();
-        Self { sent, views: Vec::new(), head: time, overloaded: CommitTime::END, tables_window: TABLES_WINDOW }
+        Self {
+            sent,
+            views: Vec::new(),
+            head: time,
+            overloaded: CommitTime::END,
+            costly: HashSet::new(),
+            tables_window: TABLES_WINDOW,
+        }
     }
 
     /// Limits the rows that wait for the tables to what fits a process with this memory budget.
@@ -154,6 +163,11 @@ impl ViewBackpressure {
     /// not make the replica count as behind.
     pub fn note_overloaded(&mut self, complete_times: impl Iterator<Item = CommitTime>) {
         self.overloaded = complete_times.min().unwrap_or(CommitTime::END);
+    }
+
+    /// Records which `views` have a [costly](super::OperatorReading::is_costly_since) operator.
+    pub fn note_costly(&mut self, views: HashSet<ViewId>) {
+        self.costly = views;
     }
 
     /// Records that the tick at `time`, which precedes tick `next`, was sent to the dataflow with rows of this
@@ -245,7 +259,7 @@ impl ViewBackpressure {
         let unmoved = before.filter(|before| before.complete == complete && complete < applied);
         let advanced_at = unmoved.map_or(now, |before| before.advanced_at);
         let is_stuck = || {
-            let weight = self.after(complete).map_or(0, |(_, weight)| weight);
+            let weight = self.after(complete).filter(|_| !self.costly.contains(&view)).map_or(0, |(_, weight)| weight);
             now - advanced_at > STUCK_AFTER + TIME_PER_WEIGHT * weight as u32
         };
         let is_late = before.is_none_or(|before| before.is_left_behind) || complete < overdue;

@@ -147,6 +147,24 @@ fn stuck_views_hold_back_no_tick_however_little_time_the_ticks_in_the_window_spa
 }
 
 #[test]
+fn views_that_are_known_to_be_costly_hold_back_neither_input_nor_a_replay_for_a_heavy_tick() {
+    for head in [at(20), at(5000)] {
+        let review = |costly_views: u64| {
+            let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
+            backpressure.note_head(head);
+            let views = |applied| (0..50).map(move |view| (ViewId(view), if view < 20 { at(0) } else { applied }));
+            backpressure.review(Duration::ZERO, at(0), views(at(0)), |_| at(0), OtherShards::NONE);
+            (1..=20).for_each(|tick| backpressure.note_sent(Duration::ZERO, at(tick), tick, 500_000));
+            backpressure.note_costly((0..costly_views).map(ViewId).collect());
+            let decision =
+                backpressure.review(Duration::from_secs(1), at(20), views(at(20)), |_| at(20), OtherShards::NONE);
+            (decision.has_room, decision.done)
+        };
+        assert_eq!([0, 20].map(review), [(false, at(0)), (true, at(20))]);
+    }
+}
+
+#[test]
 fn a_flood_is_held_back_for_a_moment_after_several_views_are_left_behind() {
     // Each tick takes 100 ms. The first is light, so that two of five views are soon stuck on it.
     let ticks_held = |weight| {

@@ -3,12 +3,14 @@
 //! The decisions are made in [`deltaflow_log::flow_control`], and this module supplies their measurements.
 
 use std::cell::LazyCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_ir::Tier;
-use deltaflow_log::flow_control::{BackpressureDecision, OverloadWatch, ViewBackpressure, ViewReading};
+use deltaflow_ir::{NodeId, Tier};
+use deltaflow_log::flow_control::{
+    BackpressureDecision, OperatorReading, OverloadWatch, ViewBackpressure, ViewReading,
+};
 use deltaflow_log::{AppliedTicks, Position, Progress, TickIndex};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, ViewId};
 use itertools::Itertools;
@@ -29,6 +31,10 @@ pub(super) struct InputControl {
     overload: OverloadWatch,
     /// The last tick that loaded each table.
     loaded_at: HashMap<TableId, CommitTime>,
+    /// The greatest mean weight of a row in the ticks that have loaded each table, since all its views last had no load left.
+    row_weights: HashMap<TableId, f64>,
+    /// What each operator had done when it last had no load to work through.
+    before_load: HashMap<NodeId, OperatorReading>,
     /// Whether another process of the replica was short of memory at the last periodic check.
     is_member_short: bool,
     /// What each of the other processes used then.
@@ -42,6 +48,8 @@ impl InputControl {
             backpressure: ViewBackpressure::new(position.time, position.next).within(budget_bytes),
             overload: OverloadWatch::default(),
             loaded_at: HashMap::new(),
+            row_weights: HashMap::new(),
+            before_load: HashMap::new(),
             is_member_short: false,
             members: Vec::new(),
             overrun_throttle: OverrunThrottle::default(),
@@ -57,8 +65,12 @@ impl InputControl {
         batches: &[(TableId, Op, Chunk)],
     ) {
         let weights = batches.iter().map(|(table, _, rows)| (*table, rows.weight())).into_grouping_map().sum();
-        let loaded = weights.iter().filter(|&(_, &weight)| weight >= LOADING_WEIGHT);
-        self.loaded_at.extend(loaded.map(|(&table, _)| (table, time)));
+        for (&table, &weight) in weights.iter().filter(|&(_, &weight)| weight >= LOADING_WEIGHT) {
+            self.loaded_at.insert(table, time);
+            let rows: usize = batches.iter().filter(|batch| batch.0 == table).map(|(_, _, rows)| rows.len()).sum();
+            let row_weight = self.row_weights.entry(table).or_default();
+            *row_weight = row_weight.max(weight as f64 / rows as f64);
+        }
         weights.iter().for_each(|(&table, &weight)| self.overload.note_sent(time, table, weight));
         self.backpressure.note_sent(now, time, next, weights.values().sum());
     }
@@ -66,6 +78,7 @@ impl InputControl {
     /// Forgets the tables that are no longer in the `catalog`.
     pub(super) fn forget_dropped_tables(&mut self, catalog: &Catalog) {
         self.loaded_at.retain(|&table, _| catalog.table(table).is_some());
+        self.row_weights.retain(|&table, _| catalog.table(table).is_some());
         self.overload.retain_tables(|table| catalog.table(table).is_some());
     }
 
@@ -106,6 +119,9 @@ impl InputControl {
         survey: &ProgressSurvey,
         running: &RunningViews,
     ) {
+        let costly = self.costly_views(usages, survey, running);
+        costly.iter().for_each(|&view| self.overload.note_costly(view));
+        self.backpressure.note_costly(costly);
         let busy_micros = by_node(usages.iter().flat_map(|usage| &usage.nodes), |node| node.busy.as_micros() as usize);
         let reading = |(&view, &(complete, _)): (&ViewId, &(Option<CommitTime>, Duration))| {
             let footprint = running.footprints.get(&view)?;
@@ -118,11 +134,37 @@ impl InputControl {
         self.overload.review(now, *running.publisher.applied.borrow(), &readings);
     }
 
+    /// The views that are working through a load, and have an operator that has shown itself to be costly in it.
+    fn costly_views(&mut self, usages: &[Usage], survey: &ProgressSurvey, running: &RunningViews) -> HashSet<ViewId> {
+        let mut readings = HashMap::<NodeId, OperatorReading>::new();
+        for share in usages.iter().flat_map(|usage| &usage.nodes) {
+            let reading = readings.entry(share.node).or_default();
+            reading.work += share.busy;
+            reading.rows += share.updates;
+            reading.has_backlog |= share.waiting_bytes > 0;
+        }
+        let before_load = std::mem::replace(&mut self.before_load, readings.clone());
+        let row_weights = std::mem::take(&mut self.row_weights);
+        let mut costly = HashSet::new();
+        for (&view, &(complete, _)) in &survey.positions {
+            let Some((complete, footprint)) = complete.zip(running.footprints.get(&view)) else { continue };
+            let loading = footprint.tables.iter().filter(|it| self.loaded_at.get(it).is_some_and(|&at| complete < at));
+            let weights = loading.filter_map(|table| Some((*table, *row_weights.get(table)?)));
+            let Some(row_weight) = weights.clone().map(|(_, weight)| weight).reduce(f64::max) else { continue };
+            self.row_weights.extend(weights);
+            for &node in &footprint.nodes {
+                let before = before_load.get(&node).copied().unwrap_or_default();
+                self.before_load.insert(node, before);
+                costly.extend(readings.get(&node).filter(|it| it.is_costly_since(before, row_weight)).map(|_| view));
+            }
+        }
+        costly
+    }
+
     /// Reports the `applied` ticks to the sequencers, or fewer if memory is short.
     pub(super) fn report(&mut self, now: Duration, applied: AppliedTicks, host: &Host, progress: &Progress) {
         let processes = self.members.iter().copied().chain([host.memory_use()]);
-        let pressure =
-            processes.map(|process| pressure(process, host.memory.program_bytes() as u64)).fold(0.0, f64::max);
+        let pressure = processes.map(pressure).fold(0.0, f64::max);
         let is_overrun = self.overrun_throttle.review(now, pressure);
         if !host.is_serving() {
             progress.stand_by();

@@ -137,3 +137,18 @@ fn input_does_not_wait_for_views_that_are_new_or_that_it_cannot_help() {
     assert_eq!(seconds_awaited(|_| 100, 1000, 0), [0; 0], "they are busy with a single change");
     assert_eq!(seconds_awaited(|_| 100, 1, 20_000), [0; 0], "they wait for another shard");
 }
+
+#[test]
+fn input_ceases_to_wait_for_views_as_soon_as_their_operators_show_their_cost() {
+    let at = |second: u64| START.saturating_add(Duration::from_secs(second));
+    let mut watch = OverloadWatch::default();
+    let is_awaited = |&second: &u64| {
+        watch.note_sent(at(second), SCANS, if second == 1 { 1_000_000 } else { 20_000 });
+        (0..2).filter(|_| second >= 3).for_each(|view| watch.note_costly(ViewId(view)));
+        let work = Duration::from_secs(second);
+        let reading = |view| ViewReading { view: ViewId(view), complete: at(0), work, tables: &[SCANS] };
+        watch.review(work, at(second), &[reading(0), reading(1)]);
+        watch.awaited().count() > 0
+    };
+    assert_eq!(Vec::from_iter((0..30).filter(is_awaited)), [2]);
+}
