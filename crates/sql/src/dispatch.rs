@@ -5,7 +5,7 @@ use std::mem::take;
 
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_ir::Relation;
-use deltaflow_model::{CommitTime, Field, Result, Type, Value, ViewId};
+use deltaflow_model::{CommitTime, EnumType, Field, Result, Type, Value, ViewId};
 use deltaflow_plan::check_cost;
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
@@ -19,6 +19,16 @@ use crate::{
     Control, CopyIn, Description, Invocation, Issue, Parsed, SelectSource, Settings, Spelling, Statement, Subscribed,
     WriteStatement, budget, define, live_query, names, show,
 };
+
+/// What binding a statement's queries has looked up in the catalog.
+pub struct CatalogUse {
+    /// The full names of the tables and views that they mention.
+    pub mentions: BTreeSet<String>,
+    /// The enum types that they name.
+    pub types: Vec<&'static EnumType>,
+    /// Whether they read the system catalog.
+    pub reads_catalog: bool,
+}
 
 impl Parsed {
     /// Infers the types of the result's columns, and of the parameters that `declared` leaves open.
@@ -45,20 +55,19 @@ impl Parsed {
         Ok(self.bind_invoked(settings, catalog, parameters, Invocation::at(now))?.0)
     }
 
-    /// Like [`Self::bind_in`], for a statement of a transaction. It also returns the full names of the tables and views
-    /// that the statement's queries mention, and whether they read the system catalog.
+    /// Like [`Self::bind_in`], for a statement of a transaction. It also returns what was looked up.
     pub fn bind_invoked(
         &self,
         settings: &Settings,
         catalog: &Catalog,
         parameters: &[(Value, Type)],
         invocation: Invocation,
-    ) -> Result<(Statement, BTreeSet<String>, bool)> {
+    ) -> Result<(Statement, CatalogUse)> {
         let catalog = &catalog.searching(settings.search_path());
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
-            let (mut statement, mentions, reads_catalog) = syntax.bind(settings, catalog, parameters, invocation)?;
-            if reads_catalog {
+            let (mut statement, used) = syntax.bind(settings, catalog, parameters, invocation)?;
+            if used.reads_catalog {
                 budget::add_system_catalog();
             }
             let fixes_now = invocation.fixes_now || matches!(statement, Statement::Write(_));
@@ -67,7 +76,7 @@ impl Parsed {
                 | Statement::CopyOut { source: SelectSource::Query { relation, .. }, .. }
                 | Statement::Write(WriteStatement { source: SelectSource::Query { relation, .. }, .. }) => {
                     if fixes_now {
-                        *relation = with_now(catalog, &mentions, relation, &timestamp(invocation.now));
+                        *relation = with_now(catalog, &used.mentions, relation, &timestamp(invocation.now));
                     }
                     check_cost(catalog, relation, Some(invocation.time))?;
                 }
@@ -76,7 +85,7 @@ impl Parsed {
                 }
                 _ => {}
             }
-            Ok((statement, mentions, reads_catalog))
+            Ok((statement, used))
         })
     }
 
@@ -149,7 +158,7 @@ impl Syntax {
         catalog: &Catalog,
         parameters: &[(Value, Type)],
         invocation: Invocation,
-    ) -> Result<(Statement, BTreeSet<String>, bool)> {
+    ) -> Result<(Statement, CatalogUse)> {
         let mut binder = Binder::new(catalog, QueryParameters::Given(parameters));
         binder.settings = Some(settings);
         binder.seed.set(invocation.seed);
@@ -157,7 +166,9 @@ impl Syntax {
         if !binder.assignments.is_empty() {
             return Err(unsupported("set_config anywhere but as a whole column of a query"));
         }
-        Ok((statement, binder.mentions.into_values().collect(), binder.reads_catalog))
+        let mentions = binder.mentions.into_values().collect();
+        let types = binder.named_types.into_values().collect();
+        Ok((statement, CatalogUse { mentions, types, reads_catalog: binder.reads_catalog }))
     }
 
     fn bind_with(

@@ -27,6 +27,7 @@ mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
 pub use define::{Rebinding, bind_stored_text, rebind, review_limits};
+pub use dispatch::CatalogUse;
 pub use live_query::{bind_live_query, widths_read};
 pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
 pub use parse::{Parsed, parse, parse_within};

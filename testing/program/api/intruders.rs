@@ -732,13 +732,14 @@ async fn a_role_cannot_replace_a_stopped_live_query_until_an_overdue_checkpoint_
     assert_eq!(subscribe(&wall, "SELECT 1").await.status(), 200, "this query is running already");
     assert_eq!(subscribe(&owner, &refused).await.status(), 200, "other roles are not refused");
 
-    // Once two roles have stopped queries, a third is refused too.
+    // Once two roles have stopped queries, both are refused, but a third is not.
     owner.sql("CREATE ROLE desk; GRANT SELECT ON t TO desk").await.expect(200);
     let desk = server.bearing(owner.rows("CREATE TOKEN desk FOR ROLE desk").await[0][1].as_str().unwrap());
     let queries = owner.rows("SHOW LIVE QUERIES").await;
     let owners = queries.as_array().unwrap().iter().find(|query| query[1] != "wall").unwrap();
     owner.sql(&format!("CANCEL QUERY {}", owners[0].as_str().unwrap())).await.expect(200);
-    assert_eq!(subscribe(&desk, "SELECT 1").await.status(), 429);
+    assert_eq!(subscribe(&owner, "SELECT 99").await.status(), 429);
+    assert_eq!(subscribe(&desk, "SELECT 1").await.status(), 200);
 
     std::fs::remove_file(obstacle).unwrap();
     let admitted = async { while subscribe(&wall, &refused).await.status() != 200 {} };

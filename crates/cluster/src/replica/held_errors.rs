@@ -4,6 +4,8 @@
 //! keeps no state for them. Whether a view passes its own limit depends on the log alone, so its replicas agree.
 //!
 //! Invariant: a view is given all the errors of a time, or neither that time nor any later one.
+//!
+//! Invariant: others' errors never stop a view that holds no more than an equal share of the room.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
@@ -20,10 +22,7 @@ const FIXED_ERROR_BYTES: usize = 32;
 /// The errors of all views may take this fraction of the budget, and no less than those of one view may. They take about
 /// three times what is counted.
 const BUDGET_FRACTION: usize = 16;
-/// While there is no room for more errors, the views that have some may still gain this fraction of the limit, in equal
-/// shares. A flood in a few views then does not cost another that gains a little meanwhile.
-const SPARE_FRACTION: usize = 16;
-/// The least that such a share may be, which is about two hundred errors.
+/// However many errors a view holds, it may gain this much while there is no room. It is about two hundred errors.
 const FEW_ERROR_BYTES: usize = 16 << 10;
 /// How long an error that has been retracted stays in its view's history.
 const RETRACTED_FOR: Duration = Duration::from_secs(70);
@@ -125,6 +124,7 @@ impl HeldErrors {
     ///
     /// Failing the view with the most errors frees nothing at once. So there is no room if the views that have failed bring
     /// the sum to a quarter over the limit, or if the process is over its budget and errors are a good part of that.
+    /// The views that have failed count among those that share, so all that a flood adds meanwhile fits in the room once more.
     fn has_room_for(&mut self, view: ViewId, bytes: usize) -> bool {
         let all_bytes = self.feed_bytes.min(self.limit_bytes) + self.failed_bytes.values().sum::<usize>();
         let max_bytes = if self.memory.is_overrun() { self.limit_bytes / 4 } else { self.limit_bytes / 4 * 5 };
@@ -136,7 +136,7 @@ impl HeldErrors {
         *gained_bytes += bytes;
         *gained_bytes <= FEW_ERROR_BYTES || {
             let holders = self.views.values().filter(|it| it.feed_bytes() > 0).count() + self.failed_bytes.len();
-            *gained_bytes * holders <= self.limit_bytes / SPARE_FRACTION
+            self.views[&view].feed_bytes() * holders <= self.limit_bytes.min(max_bytes)
         }
     }
 }
@@ -223,7 +223,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_flood_in_two_views_does_not_cost_a_third_that_gains_a_thousand_errors_meanwhile() {
+    async fn a_flood_in_two_views_does_not_cost_a_third_that_stays_within_an_equal_share() {
         let folder = tempfile::tempdir().unwrap();
         let mut held = HeldErrors::within(&MemoryBudget::new(64 << 20, folder.path().into()));
         let (_feed, views) = counters(3);
@@ -235,6 +235,7 @@ mod tests {
         assert_eq!(fails(0, 1, 240_000), []);
         assert_eq!(fails(1, 1, 220_000), [views[0].id()]);
         assert_eq!(fails(2, 1, 1000), []);
-        assert_eq!(fails(2, 2, 10_000), [views[2].id()], "there is no room for another flood");
+        assert_eq!(fails(2, 2, 100_000), []);
+        assert_eq!(fails(2, 3, 12_000), [views[2].id()], "there is no room for another flood");
     }
 }

@@ -36,6 +36,8 @@ use crate::offload::offload_untrusted;
 
 /// How often a gateway looks for live queries to route and to drop.
 const UPKEEP_EVERY: Duration = Duration::from_millis(500);
+/// How often it looks for roles with stopped queries. Those stay in the catalog for a minute.
+const SUSPECTS_EVERY: Duration = Duration::from_secs(5);
 /// The most bound queries that are remembered. Each has at most 32 kB of text.
 const MAX_BOUND_QUERIES: usize = 256;
 /// A query that is larger than this once it is bound is not remembered.
@@ -57,6 +59,8 @@ pub(crate) struct LiveQueries {
     bound: Mutex<BoundQueries>,
     /// Held while a live query is created, so that subscribers who arrive together plan it once.
     creating: tokio::sync::Mutex<()>,
+    /// The roles that have had a stopped query since no checkpoint was last found to be overdue.
+    suspects: Mutex<BTreeSet<String>>,
     /// When the workers last said whether a checkpoint is overdue, and whether one was.
     checkpoint_overdue: tokio::sync::Mutex<Option<(Instant, bool)>>,
 }
@@ -139,30 +143,48 @@ impl Gateway {
     ///
     /// A checkpoint waits for every live query, and is abandoned if one is stopped first. So a role that replaced its slow
     /// queries as they were stopped would prevent them all. A stopped query stays in the catalog for a minute, which
-    /// outlasts the role's other slow ones. Several roles might take turns, so if two have stopped queries, all are refused.
+    /// outlasts the role's other slow ones. Several roles might take turns, so each stays refused until a checkpoint is saved.
     async fn check_room_for_checkpoint(&self, role: &str, catalog: &Catalog) -> Result<()> {
-        let stopped = catalog.live_queries().iter().filter(|&(&id, _)| catalog.suspension(id).is_some());
-        let suspects = BTreeSet::from_iter(stopped.map(|(_, query)| query.role.as_str()));
-        if suspects.len() < 2 && !suspects.contains(role) {
-            return Ok(());
-        }
-        // The answer is reused, or a client that tries again at once would have every worker asked each time.
-        let mut known = self.live_queries.checkpoint_overdue.lock().await;
-        let is_overdue = match *known {
-            Some((at, is_overdue)) if at.elapsed() < UPKEEP_EVERY => is_overdue,
-            _ => {
-                let is_overdue = self.replicas.is_checkpoint_overdue().await;
-                *known = Some((Instant::now(), is_overdue));
-                is_overdue
-            }
-        };
-        if is_overdue {
+        if self.note_suspects(catalog).contains(role) && self.is_checkpoint_overdue().await {
             let message = "the role may start no live query now, since others were stopped and a checkpoint is overdue";
             return Err(Error::new(Code::Overloaded, message).with_hint(
                 "Try again in a minute. An administrator can find the stopped ones with SHOW LIVE QUERIES.",
             ));
         }
         Ok(())
+    }
+
+    /// Adds the roles that have stopped queries in `catalog` to the suspects, and returns them all.
+    fn note_suspects(&self, catalog: &Catalog) -> BTreeSet<String> {
+        let stopped = catalog.live_queries().iter().filter(|&(&id, _)| catalog.suspension(id).is_some());
+        let mut suspects = self.live_queries.suspects.lock();
+        suspects.extend(stopped.map(|(_, query)| query.role.clone()));
+        suspects.clone()
+    }
+
+    /// Whether a worker's checkpoint is overdue. If none is, the suspects are forgotten.
+    async fn is_checkpoint_overdue(&self) -> bool {
+        // The answer is reused, or a client that tries again at once would have every worker asked each time.
+        let mut known = self.live_queries.checkpoint_overdue.lock().await;
+        if let Some((_, is_overdue)) = known.filter(|(at, _)| at.elapsed() < UPKEEP_EVERY) {
+            return is_overdue;
+        }
+        let is_overdue = self.replicas.is_checkpoint_overdue().await;
+        *known = Some((Instant::now(), is_overdue));
+        if !is_overdue {
+            self.live_queries.suspects.lock().clear();
+        }
+        is_overdue
+    }
+
+    /// Keeps the suspects up to date, also while no role asks for a new query.
+    async fn tend_suspects(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(SUSPECTS_EVERY).await;
+            if !self.note_suspects(&self.writer.latest().catalog).is_empty() {
+                self.is_checkpoint_overdue().await;
+            }
+        }
     }
 
     /// Adds `query`, which was bound at `head`, to the catalog. It does nothing if the catalog has changed since.
@@ -226,9 +248,17 @@ impl Gateway {
         self.live_queries.routers.lock().entry(query.view.id).or_insert_with(start).clone()
     }
 
-    /// Keeps a router for each live query, and drops those that are unused, were stopped or have lost their role, until the
-    /// future is dropped.
+    /// Does the upkeep of live queries, until the future is dropped.
     pub(crate) async fn tend_live_queries(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.tend_routers() => never,
+            never = self.tend_suspects() => never,
+        }
+    }
+
+    /// Keeps a router for each live query, and drops those that are unused, were stopped or have lost their role.
+    async fn tend_routers(&self) -> Infallible {
         let _shutdown = RouterShutdown(&self.live_queries);
         loop {
             tokio::time::sleep(UPKEEP_EVERY).await;

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_memory::Reservation;
-use deltaflow_model::{Field, Type, Value};
+use deltaflow_model::{EnumType, Field, Type, Value};
 use deltaflow_sql::{Invocation, Parsed, Settings, Statement};
 
 use super::prepared::PlanCache;
@@ -46,6 +46,8 @@ pub(super) struct BoundCall {
 pub(super) struct CatalogLookups {
     /// The schemas in which its names were looked for, unless that is only the default one.
     pub search_path: Vec<String>,
+    /// The enum types of its casts and parameters.
+    pub types: Vec<&'static EnumType>,
     /// Whether it reads the system catalog.
     pub reads_catalog: bool,
 }

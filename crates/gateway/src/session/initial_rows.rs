@@ -30,7 +30,7 @@ impl SqlSession {
             Some(Edit::Recreate(table)) => (table.clone(), true),
             // `IF [NOT] EXISTS` has found nothing to do, which a change to the catalog may make untrue.
             _ => {
-                let lookups = CatalogLookups { search_path: Vec::new(), reads_catalog: true };
+                let lookups = CatalogLookups { search_path: Vec::new(), types: Vec::new(), reads_catalog: true };
                 self.transaction.note_basis(BTreeSet::new(), &lookups);
                 return Ok(StatementOutcome::Done(tag.into()));
             }

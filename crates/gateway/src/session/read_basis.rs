@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::mem::discriminant;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Connector, Edit, Item};
+use deltaflow_catalog::{Catalog, Connector, Edit, Item, split_name};
 use deltaflow_log::Premises;
 use deltaflow_model::Table;
 
@@ -22,6 +22,8 @@ pub(super) struct ReadBasis {
     catalog: Option<Arc<Catalog>>,
     /// The names of all that was read, directly or through views, and the names that could take their place.
     names: BTreeSet<String>,
+    /// The names of the enum types that were used, without their schemas, since a namesake could take a type's place.
+    types: BTreeSet<String>,
     /// Whether any change to the catalog outdates the reads.
     needs_same_version: bool,
 }
@@ -32,6 +34,12 @@ impl ReadBasis {
         let first = self.catalog.get_or_insert_with(|| committed.clone());
         self.needs_same_version |= !agree_on(&names, role, first, committed);
         self.names.extend(names);
+    }
+
+    /// Notes a statement that depends on what the names of these `types` mean in the `committed` catalog.
+    pub(super) fn note_types(&mut self, committed: &Catalog, types: BTreeSet<String>) {
+        self.needs_same_version |= self.catalog.as_ref().is_some_and(|first| !agree_on_types(&types, first, committed));
+        self.types.extend(types);
     }
 
     /// Notes that the reads so far, if there are any, may depend on anything in the catalog.
@@ -51,7 +59,9 @@ impl ReadBasis {
     /// Whether the reads of `role` hold in the `committed` catalog, although its version is a later one.
     pub(super) fn holds_in(&self, committed: &Catalog, role: Option<&str>) -> bool {
         !self.needs_same_version
-            && self.catalog.as_ref().is_some_and(|first| agree_on(&self.names, role, first, committed))
+            && self.catalog.as_ref().is_some_and(|first| {
+                agree_on(&self.names, role, first, committed) && agree_on_types(&self.types, first, committed)
+            })
     }
 }
 
@@ -69,16 +79,21 @@ fn agree_on(names: &BTreeSet<String>, role: Option<&str>, earlier: &Catalog, lat
             && earlier.access().is_owned(name) == later.access().is_owned(name)
             && role_before.map(|role| role.grants.get(name)) == role_after.map(|role| role.grants.get(name))
     };
-    // A cast may name any enum type.
-    let [types_before, types_after] =
-        [earlier, later].map(|catalog| catalog.namespace().types.values().map(|&ty| std::ptr::from_ref(ty)));
     // A table may have had another name while it was purged.
     let was_read = |id| earlier.table(id).is_some_and(|table| names.contains(&table.name));
     names.iter().all(is_unchanged)
         && role_before.map(|role| role.limits) == role_after.map(|role| role.limits)
-        && types_before.eq(types_after)
         && !later.purges_since(earlier).any(|purge| was_read(purge.table.id))
         && archives_of(names, earlier).eq(archives_of(names, later))
+}
+
+/// Whether both catalogs have the same enum types of these `names`, in whichever schemas.
+fn agree_on_types(names: &BTreeSet<String>, earlier: &Catalog, later: &Catalog) -> bool {
+    let [before, after] = [earlier, later].map(|catalog| {
+        let named = catalog.namespace().types.values().filter(|ty| names.contains(split_name(ty.name()).1));
+        named.map(|&ty| std::ptr::from_ref(ty))
+    });
+    before.eq(after)
 }
 
 /// The sinks that archive any of these tables. They decide whether a table's rows may be copied.

@@ -11,9 +11,9 @@ use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege,
 use deltaflow_ir::Statistics;
 use deltaflow_log::{NotApplied, Position, Premises, TableLease, Write};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Result, Table, TableId, ViewId};
+use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, EnumType, Error, Result, Table, TableId, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
-use deltaflow_sql::{Invocation, Settings, Statement};
+use deltaflow_sql::{CatalogUse, Invocation, Settings, Statement};
 use tokio::time::Instant;
 
 use super::call::{BoundCall, CatalogLookups, StatementCall};
@@ -206,14 +206,15 @@ impl Transaction {
         let call = StatementCall { settings: self.with_role(call.settings.clone(), &rights), ..call.clone() };
         self.gateway
             .interpret(&self.caller, move || {
-                let (statement, mentions, reads_catalog) =
+                let (statement, CatalogUse { mentions, mut types, reads_catalog }) =
                     call.parsed.bind_invoked(&call.settings, &catalog, &call.parameters, invocation)?;
                 let statement = rights.authorize(statement, call.settings.role.as_deref(), &catalog, &whole)?;
+                types.extend(call.parameters.iter().filter_map(|(_, ty)| ty.enum_type()));
                 let search_path = call.settings.search_path().unwrap_or_default();
                 Ok(BoundCall {
                     statement,
                     mentions,
-                    lookups: CatalogLookups { search_path, reads_catalog },
+                    lookups: CatalogLookups { search_path, types, reads_catalog },
                     invocation,
                 })
             })
@@ -341,8 +342,18 @@ impl Transaction {
         names.extend(rivals);
         names.extend(items.iter().map(|item| item.name().to_owned()));
         names.extend(items.iter().filter_map(|item| committed_name(item, committed)).cloned());
+        let of_columns = items.iter().flat_map(|item| item.fields()).filter_map(|field| field.ty.enum_type());
+        let of_views = items.iter().filter_map(|item| item.as_view()).flat_map(|view| view.resolution.types.values());
+        let types = of_columns
+            .chain(of_views.copied())
+            .chain(lookups.types.iter().copied())
+            .map(|ty| split_name(ty.name()).1.to_owned());
+        self.read_basis.note_types(committed, types.collect());
         self.read_basis.note(committed, names, role_of(&self.caller));
-        if lookups.reads_catalog {
+        // A type that the transaction has renamed has another name for everyone else.
+        let keeps_names =
+            |ty: &&'static EnumType| self.catalog.namespace().types.get(ty.name()).is_some_and(|it| it.id() == ty.id());
+        if lookups.reads_catalog || !committed.namespace().types.values().all(keeps_names) {
             self.read_basis.require_same_version();
         }
     }

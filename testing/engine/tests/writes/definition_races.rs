@@ -229,6 +229,24 @@ fn a_transaction_with_definitions_reads_again_when_others_redefine_what_it_read(
 }
 
 #[test]
+fn a_transaction_with_definitions_reads_again_only_for_the_enum_types_that_it_used() {
+    for (rival, is_related) in [
+        ("CREATE TYPE other AS ENUM ('a'); DROP TYPE spare", false),
+        ("ALTER TYPE spare ADD VALUE 'b'", false),
+        ("CREATE TYPE dev.mood AS ENUM ('b', 'a')", true),
+        ("DROP TYPE mood; CREATE TYPE mood AS ENUM ('b', 'a')", true),
+    ] {
+        let mut race = Race::new();
+        let schema = "CREATE SCHEMA dev; CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TYPE spare AS ENUM ('a')";
+        ask(&mut race.second, schema).unwrap();
+        ask(&mut race.first, "SET search_path = dev, public").unwrap();
+        let open = "BEGIN; CREATE TABLE own (n int); UPDATE stock SET n = n + ('a'::mood < 'b')::int RETURNING n";
+        assert_eq!(race.commit(open, rival), if is_related { Err(CONFLICT.into()) } else { Ok(()) }, "{rival}");
+        race.holds("stock", &[if is_related { "1,10" } else { "1,11" }]);
+    }
+}
+
+#[test]
 fn a_transaction_with_definitions_notices_a_purge_under_another_name() {
     let mut race = Race::new();
     ask(&mut race.second, "INSERT INTO orders VALUES (1)").unwrap();
