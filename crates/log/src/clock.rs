@@ -8,7 +8,7 @@ use deltaflow_model::CommitTime;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The longest forward step that is followed at once. It is how far one clock may move a cluster's commit time.
-const MAX_STEP: Duration = Duration::from_secs(5);
+pub(crate) const MAX_STEP: Duration = Duration::from_secs(5);
 /// Commit time gains on a clock that is ahead by one second in this many. So a true correction of a minute is made up
 /// in twenty, while a clock that is wrong for an hour expires rows only three minutes early.
 const SLEW_DIVISOR: u32 = 20;
@@ -89,9 +89,10 @@ impl SteadyClock {
         Self(Mutex::new(StepFilter { reckoned, ..StepFilter::default() }))
     }
 
-    /// When the machine was booted, by this clock's own estimate of the time.
+    /// When the machine was booted, by this clock's own estimate of the time, unless that is known to be early.
     pub(crate) fn booted(&self) -> Option<CommitTime> {
-        let (time, uptime) = self.0.lock().expect("nothing panics while holding this lock").reckoned?;
+        let filter = self.0.lock().expect("nothing panics while holding this lock");
+        let (time, uptime) = filter.reckoned.filter(|_| !filter.awaits_correction)?;
         Some(CommitTime(0).saturating_add(time.checked_sub(uptime)?))
     }
 }

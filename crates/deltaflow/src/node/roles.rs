@@ -11,7 +11,7 @@ use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress, NodeReports};
 use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER, check_reach};
-use deltaflow_log::local::{Folder, keep_recording_time, recorded_time};
+use deltaflow_log::local::{Folder, await_clock_after_boot, keep_recording_time, recorded_time};
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, ClusterLayout, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
@@ -277,6 +277,9 @@ impl NodeProcess {
     async fn start_witness(&self, role: NodeRole) -> Result<Option<Arc<Witness>>> {
         if role != self.cluster_config.witness_role() {
             return Ok(None);
+        }
+        if let Some(last_write) = Witness::last_write_in(&self.data.join(WITNESS_FOLDER)) {
+            await_clock_after_boot(&self.data, last_write).await;
         }
         let witness = Witness::open(
             &self.data.join(WITNESS_FOLDER),

@@ -11,34 +11,64 @@ use std::time::Duration;
 use deltaflow_model::{CommitTime, Result};
 
 use super::outage_copies::may_expire_rows;
-use crate::clock::{LONG_OUTAGE, uptime};
+use crate::clock::{LONG_OUTAGE, MAX_STEP, uptime};
 use crate::tasks::offload;
-use crate::{Log, SteadyClock};
+use crate::{Clock, Log, SteadyClock, SystemClock};
 
 const FILE: &str = "clock";
-/// The estimate gains at most three seconds on the uptime in this time.
-const RECORD_EVERY: Duration = Duration::from_mins(1);
+/// A machine that has been up for less than this may have yet to set its clock.
+const NEW_BOOT: Duration = Duration::from_mins(5);
+/// A time service steps the clock within about ten seconds of the network coming up.
+const CLOCK_SET_WITHIN: Duration = Duration::from_secs(20);
 
 impl SteadyClock {
     /// The clock for the log in `folder`. If rows could expire, it does not follow a leap that the machine's uptime denies.
     /// No sequencer may be running.
     pub async fn resume(folder: &Path) -> Result<Self> {
+        let log = Log::open(folder)?;
+        if let Some(last) = log.last_tick().await?
+            && has_just_booted(folder)
+            && may_expire_rows(&log).await?
+        {
+            await_correction(&SystemClock, last.time).await;
+        }
         let trusting = Self::default();
-        let has_leapt = |&booted: &CommitTime| trusting.booted().is_some_and(|now| now.since(booted) > LONG_OUTAGE);
+        let has_leapt = |&booted: &CommitTime| trusting.booted().is_some_and(|now| now.since(booted) > MAX_STEP);
         match recorded_boot(folder).filter(has_leapt) {
-            Some(booted) if may_expire_rows(&Log::open(folder)?).await? => Ok(Self::since_boot(booted)),
+            Some(booted) if may_expire_rows(&log).await? => Ok(Self::since_boot(booted)),
             _ => Ok(trusting),
         }
     }
 
     /// Keeps the record in `folder` up to date. It is not synced, since it is of no use after a loss of power.
     pub async fn keep_recording(&self, folder: &Path) -> Infallible {
-        loop {
-            if let Some(booted) = self.booted() {
-                record_boot(folder, booted).await;
-            }
-            tokio::time::sleep(RECORD_EVERY).await;
-        }
+        keep_recording_time(folder, || Some(self.booted()?.saturating_add(uptime()?))).await
+    }
+}
+
+/// Gives a machine that has just booted time to set its clock, if that is far beyond the `last_write` of the node in `folder`.
+pub async fn await_clock_after_boot(folder: &Path, last_write: CommitTime) {
+    if has_just_booted(folder) {
+        await_correction(&SystemClock, last_write).await;
+    }
+}
+
+fn has_just_booted(folder: &Path) -> bool {
+    recorded_boot(folder).is_none() && uptime().is_some_and(|uptime| uptime < NEW_BOOT)
+}
+
+/// Waits while `clock` implies a long outage since `last_write`, but no longer than setting a clock takes.
+async fn await_correction(clock: &dyn Clock, last_write: CommitTime) {
+    const LOOK_EVERY: Duration = Duration::from_millis(250);
+    let has_leapt = || clock.now().is_some_and(|now| now.since(last_write) > LONG_OUTAGE);
+    if has_leapt() {
+        tracing::warn!(
+            "the clock implies a long outage. Waiting up to {CLOCK_SET_WITHIN:?}, in case it has yet to be set"
+        );
+    }
+    let began = tokio::time::Instant::now();
+    while has_leapt() && began.elapsed() < CLOCK_SET_WITHIN {
+        tokio::time::sleep(LOOK_EVERY).await;
     }
 }
 
@@ -80,4 +110,23 @@ fn recorded_boot(folder: &Path) -> Option<CommitTime> {
 
 fn boot_id() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::ScriptedClock;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leap_after_a_boot_is_believed_only_once_the_clock_has_had_time_to_be_set() {
+        let last_write = CommitTime(1_800_000_000_000);
+        let clock = ScriptedClock::new(last_write.saturating_add(Duration::from_hours(24)));
+        let mut wait = Box::pin(await_correction(&clock, last_write));
+        timeout(CLOCK_SET_WITHIN / 2, &mut wait).await.expect_err("the clock may yet be set");
+        timeout(CLOCK_SET_WITHIN, wait).await.expect("a long outage needs nobody");
+        clock.set(last_write.saturating_add(Duration::from_mins(2)));
+        timeout(Duration::ZERO, await_correction(&clock, last_write)).await.expect("a short outage costs nothing");
+    }
 }

@@ -29,7 +29,8 @@ fn refusal(folder: &Path) -> Error {
         .with_detail("Disks have been lost or rolled back, and acknowledged rows may be gone.")
         .with_hint(format!(
             "Bring back the newer disks, or restore a backup. To go on without those rows, stop every node, delete the \
-             workers' checkpoints and any later manifests in `snapshots`, and remove {} and the same file of any other witness.",
+             workers' checkpoints and any later manifests in `snapshots`, and remove {} and the same file of any other witness. \
+             If a cluster then stops again, do the same, empty etcd's folders too, and start its members with --refound.",
             folder.join(MARK).display()
         ))
 }

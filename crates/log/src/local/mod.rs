@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use deltaflow_model::{Code, DiskSpace, Error, Result};
 
-pub use self::boot_record::{keep_recording_time, recorded_time};
+pub use self::boot_record::{await_clock_after_boot, keep_recording_time, recorded_time};
 pub use self::folder::Folder;
 pub use self::lost_history::{check_history_not_lost, mark_history_lost};
 pub use self::outage_copies::CopyingClock;

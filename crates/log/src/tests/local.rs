@@ -268,6 +268,10 @@ async fn a_restart_follows_no_leap_that_the_uptime_denies_unless_the_operator_ac
         async || SystemClock.now().unwrap().since(SteadyClock::resume(folder.path()).await.unwrap().now().unwrap());
     assert!(lag().await > DAY / 2);
     let text = fs::read_to_string(&record).unwrap();
+    let (booted_ms, boot) = text.split_once(' ').unwrap();
+    let all_but_minutes = CommitTime(booted_ms.parse().unwrap()).saturating_add(DAY - Duration::from_mins(9));
+    fs::write(&record, format!("{} {boot}", all_but_minutes.0)).unwrap();
+    assert!(lag().await > Duration::from_mins(1), "a short leap would expire rows too");
     fs::write(&record, text.replace(' ', " an-earlier-boot")).unwrap();
     assert!(lag().await < DAY / 2, "after a reboot the outage is believed");
     fs::remove_file(&record).unwrap();

@@ -23,7 +23,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_log::{Appended, TickIndex, TickStore};
-use deltaflow_model::Result;
+use deltaflow_model::{Code, Error, Result};
 use deltaflow_wire::verify;
 use tokio::time::timeout;
 
@@ -73,6 +73,7 @@ impl Ticks {
             if is_taken || index > 0 && self.witnesses.read(index - 1).await.is_err() {
                 break;
             }
+            self.check_none_lost(index, &head).await?;
             match head.index().filter(|&shortened| shortened < index) {
                 Some(shortened) => {
                     tracing::error!("etcd has forgotten ticks {shortened} to {}; the witnesses have not", index - 1);
@@ -82,6 +83,20 @@ impl Ticks {
             expected = head;
         }
         Ok(self.witnesses.read(index).await.ok().and_then(|ticks| ticks.into_iter().next()))
+    }
+
+    /// Stops the log and fails, if etcd's last ticks prove that the witnesses have lost the one at `index`. A tick's link
+    /// shows that the one before it has stood, which a damaged `head` alone would not.
+    async fn check_none_lost(&self, index: TickIndex, head: &EtcdHead) -> Result<()> {
+        if let Some(stood) = head.index().and_then(|head| head.checked_sub(2)).filter(|&stood| stood >= index)
+            && let [tick, next, ..] = &self.etcd.ticks_from(stood).await?[..]
+            && let Some(link) = chain::ChainLink::of(next).filter(|_| chain::may_follow(tick, next))
+            && self.witnesses.head().await? <= stood
+        {
+            self.witnesses.report_loss(Some(link.log)).await;
+            return Err(Error::new(Code::Damaged, format!("the witnesses have lost ticks {index} to {stood}")));
+        }
+        Ok(())
     }
 }
 

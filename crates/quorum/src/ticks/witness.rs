@@ -119,6 +119,11 @@ impl Witness {
         ClusterLayout::of_tick(ledger_file::peek(folder)?.last()?)
     }
 
+    /// When the ledger in a witness's `folder` was last written, by its machine's clock.
+    pub fn last_write_in(folder: &Path) -> Option<CommitTime> {
+        ledger_file::last_write(folder)
+    }
+
     /// Lets this witness catch up without the one at `address`. That is safe only if the other two have their own disks,
     /// as they were when they stopped.
     pub fn declare_lost(&self, address: &str) {

@@ -381,6 +381,28 @@ async fn a_reader_does_not_count_a_late_answer_of_a_witness_that_has_forgotten_t
 }
 
 #[tokio::test]
+async fn the_witnesses_stop_if_only_etcd_shows_that_they_have_lost_ticks() {
+    let mut rig = Rig::chained().await;
+    rig.append_all(0..3).await;
+    let old_ledger = rig.ledger(0).await;
+    rig.append_all(3..9).await;
+    eventually(|| rig.ticks.trim(6)).await;
+    rig.restart_with(&[&old_ledger, &old_ledger, &old_ledger]);
+
+    // This sequencer has read none of the lost ticks.
+    let layout = ClusterLayout { witnesses: rig.witness_addresses.clone(), ..ClusterLayout::default() };
+    let layout = CurrentLayout::new(layout, ClusterId::named("test"));
+    let ticks = TicksWithLayout::new(Ticks::new(rig.etcd.clone(), Witnesses::connect(&layout)), &layout);
+    eventually(async || {
+        let append = tokio::time::timeout(std::time::Duration::from_secs(5), ticks.append(3, "other".into()));
+        assert!(!matches!(append.await, Ok(Ok(Appended::Won))), "the log went on without the ticks");
+        let is_marked = |number| rig.path("witness", number).join("lost-history").exists();
+        (0..3).any(is_marked).then_some(()).ok_or("no witness has stopped")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn two_empty_witnesses_do_not_begin_a_new_log() {
     let mut rig = Rig::chained().await;
     rig.append_all(0..10).await;
