@@ -15,6 +15,7 @@ use crate::access::accounts::Authenticator;
 use crate::arriving_bodies::ArrivingBodies;
 use crate::decoding::DecodingRoom;
 use crate::definition_memory::DefinitionWeights;
+use crate::follow::ReplacedViews;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
 use crate::monitoring::ClusterMonitor;
@@ -44,6 +45,7 @@ pub struct Parts {
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) recent_runs: RecentRuns,
+    pub(crate) replaced_views: parking_lot::Mutex<ReplacedViews>,
     pub(crate) latest_trial: LatestTrial,
     pub(crate) intake: IntakeStats,
     pub(crate) live_queries: LiveQueries,
@@ -157,6 +159,7 @@ impl Gateway {
             counters: Counters::default(),
             recent_runs: RecentRuns::default(),
             recent_heads: RecentHeads::default(),
+            replaced_views: Default::default(),
             latest_trial: LatestTrial::default(),
             intake: IntakeStats::default(),
             live_queries: LiveQueries::default(),

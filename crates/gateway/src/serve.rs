@@ -40,6 +40,7 @@ impl Gateway {
             self.keep_declared_indexes(),
             self.tend_live_queries(),
             self.keep_retrying_views(),
+            self.keep_replaced_views(),
             self.keep_dropping_shadow_views(),
             self.keep_plans_current()
         )

@@ -5,12 +5,9 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::num::NonZeroU64;
-use std::time::Duration;
 
 use deltaflow_log::{BatchFingerprint, Origin};
 use deltaflow_model::{Code, Error, Result};
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -19,11 +16,6 @@ use crate::access::Principal;
 
 /// The identities that a gateway remembers. A browser repeats a request at once, so a few would do.
 const MAX_REMEMBERED: usize = 4096;
-/// How long definitions wait for the log to take an identity. Dropping a view may be what ends an overload.
-const DEFINITIONS_WAIT: Duration = Duration::from_secs(2);
-
-/// The log's answer to a run that has asked for its identity.
-pub(crate) type RunClaim = Shared<BoxFuture<'static, Result<()>>>;
 
 /// The hashes of the identities that this gateway has seen last, as a set and in order.
 #[derive(Default)]
@@ -50,24 +42,14 @@ impl Gateway {
     }
 
     /// Records in the log that the run with this `origin` has begun, and fails if another has done so. Unless the run
-    /// `writes` rows, it may begin while the log takes no input. It then gets the claim, to await before it commits any.
-    pub(crate) async fn claim_run(&self, origin: Origin, writes: bool) -> Result<Option<RunClaim>> {
-        let writer = self.writer.clone();
-        let claim = async move {
-            match writer.mark(None, origin, BatchFingerprint { content: [0; 16], table_name: NonZeroU64::MIN }).await {
-                Ok(receipt) if receipt.duplicate => Err(repeated()),
-                Err(error) if matches!(error.code, Code::AlreadyApplied | Code::SequenceConflict) => Err(repeated()),
-                outcome => outcome.map(drop),
-            }
-        };
-        if writes {
-            return claim.await.map(|()| None);
-        }
-        let claim = claim.boxed().shared();
-        match tokio::time::timeout(DEFINITIONS_WAIT, claim.clone()).await {
-            Ok(Ok(())) => Ok(None),
-            Ok(Err(error)) if error.code == Code::AlreadyApplied => Err(error),
-            _ => Ok(Some(claim)),
+    /// `writes` rows, it may begin although the log has no room for that record, since it may be what makes room. It then
+    /// gets the refusal, with which to fail if it has rows to commit after all.
+    pub(crate) async fn claim_run(&self, origin: Origin, writes: bool) -> Result<Option<Error>> {
+        match self.writer.mark(None, origin, BatchFingerprint { content: [0; 16], table_name: NonZeroU64::MIN }).await {
+            Ok(receipt) if receipt.duplicate => Err(repeated()),
+            Err(error) if matches!(error.code, Code::AlreadyApplied | Code::SequenceConflict) => Err(repeated()),
+            Err(error) if !writes && matches!(error.code, Code::DiskFull | Code::Overloaded) => Ok(Some(error)),
+            outcome => outcome.map(|_| None),
         }
     }
 }

@@ -235,6 +235,11 @@ impl Header {
         Some(self.guard()?.not_before?.saturating_sub(Duration::from_millis(self.is_mixed().into())))
     }
 
+    /// Whether the segment only uses up one sequence of a producer's, and so gives the workers nothing to do.
+    pub(crate) fn is_one_empty_batch(&self) -> bool {
+        self.guard().is_none() && matches!(self.batches(), [batch] if batch.weight == 0 && batch.origin.is_some())
+    }
+
     pub(crate) fn is_backlog(&self) -> bool {
         matches!(self.payload, SegmentPayload::Batches { backlog: true, .. })
     }

@@ -26,6 +26,7 @@ mod purges;
 mod readiness;
 mod releases;
 mod reloads;
+mod replaced_views;
 mod restart;
 mod roles;
 mod routes;

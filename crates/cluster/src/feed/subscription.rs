@@ -51,8 +51,12 @@ impl FeedSubscription {
     /// Waits until all the views are complete at `at_least` or later, and starts from the latest such time. Read each
     /// view [as of](ViewFeed::read_as_of) [`Self::position`] for the content that the changes will apply to.
     pub async fn open(views: Vec<Arc<ViewFeed>>, at_least: CommitTime) -> Result<Self> {
-        let mut after = common_time(&views, at_least).await?;
-        // A view has no content from before it began, so start no earlier than the latest beginning.
+        let latest = common_time(&views, at_least).await?;
+        Self::begin_from(views, latest).await
+    }
+
+    /// Starts from `after`, or from the latest of the views' beginnings, since a view has no earlier content.
+    async fn begin_from(views: Vec<Arc<ViewFeed>>, mut after: CommitTime) -> Result<Self> {
         for view in &views {
             after = after.max(view.readable_from()?);
         }
@@ -74,6 +78,35 @@ impl FeedSubscription {
         common_time(&views, after).await?;
         views.iter().try_for_each(|view| view.with_history(after, |_| ()))?;
         Ok(Self { views, after, pin: None })
+    }
+
+    /// Resumes `views` from before some of them replaced their `former` selves, all at one time and with the same columns.
+    /// Returns the step to the end of the former views' history and the step across the replacement, or `None` if
+    /// `after` is not in that history.
+    pub async fn resume_across(
+        former: Vec<Arc<ViewFeed>>,
+        views: Vec<(Arc<ViewFeed>, usize)>,
+        after: CommitTime,
+    ) -> Result<Option<(Self, [Advance; 2])>> {
+        let ends = former.iter().map(|view| view.with_any_history(|history| history.outline.complete));
+        let Some(complete) = ends.min().flatten().filter(|&end| end >= after) else { return Ok(None) };
+        let mut updates = Vec::new();
+        for (position, view) in former.iter().enumerate() {
+            let reaches_back = view.with_any_history(|history| {
+                updates.extend(history.between(after, complete).map(|update| (position, update.clone())));
+                history.outline.since <= after
+            });
+            if reaches_back != Some(true) {
+                return Ok(None);
+            }
+        }
+        updates.sort_by_key(|(_, update)| update.time());
+
+        let (views, widths): (Vec<_>, _) = views.into_iter().unzip();
+        let earliest = Self::begin_from(views, complete.next());
+        let mut subscription = Self { views: former, after: complete, pin: None };
+        let crossing = subscription.switch_to(earliest, widths).await?;
+        Ok(Some((subscription, [Advance { complete, updates }, crossing])))
     }
 
     /// The time up to which all changes have been returned.
@@ -110,13 +143,18 @@ impl FeedSubscription {
     /// one update: the difference between the old view's last content and the new view's content. So it does for any
     /// other view whose changes could not be kept for as long as the replacements took.
     pub async fn hand_over(&mut self, views: Vec<(Arc<ViewFeed>, usize)>, at_least: CommitTime) -> Result<Advance> {
-        let (views, widths): (_, Vec<usize>) = views.into_iter().unzip();
+        let (views, widths) = views.into_iter().unzip();
+        self.switch_to(Self::open(views, at_least.max(self.after.next())), widths).await
+    }
+
+    /// Becomes the `next` subscription, and returns the step to its position.
+    async fn switch_to(&mut self, next: impl Future<Output = Result<Self>>, widths: Vec<usize>) -> Result<Advance> {
         self.keep_history();
         // A pin has limits, so each view's content is held as well. That copies no rows.
         let hold =
             |view: &Arc<ViewFeed>| view.with_history(self.after, |history| history.deferred_read(self.after)).ok();
         let contents: Vec<Option<DeferredContent>> = self.views.iter().map(hold).collect();
-        let mut next = Self::open(views, at_least.max(self.after.next())).await?;
+        let mut next = next.await?;
         next.keep_history();
         let complete = next.after;
         let mut updates = Vec::new();

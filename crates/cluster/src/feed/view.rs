@@ -233,6 +233,20 @@ impl ViewFeed {
         }
     }
 
+    /// Calls `look` on the view's history, whether the view is live or has been dropped.
+    pub(super) fn with_any_history<T>(&self, look: impl FnOnce(&History) -> T) -> Option<T> {
+        match &*self.state.lock() {
+            ViewFeedState::Live { history, .. } | ViewFeedState::Ended(_, Some(history)) => Some(look(history)),
+            _ => None,
+        }
+    }
+
+    /// About the room that the view's content and changes take, in memory and on disk.
+    pub fn history_bytes(&self) -> usize {
+        let bytes = |history: &History| history.base_and_updates().map(|it| it.bytes() + size_of::<Update>()).sum();
+        self.with_any_history(bytes).unwrap_or(0)
+    }
+
     pub(crate) fn history(&self) -> Option<History> {
         self.with_history(CommitTime(u64::MAX), History::clone).ok()
     }

@@ -12,6 +12,7 @@ mod lag_tracker;
 mod long_line;
 mod memory;
 mod new_views;
+mod replaced_views;
 mod resuming;
 mod rights_watch;
 mod succession;
@@ -23,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deltaflow_catalog::View;
-use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, RowStore, Update, ViewFeed, unreadable};
+use deltaflow_cluster::{Advance, ChangeSet, Content, FeedSubscription, RowStore, Update, ViewFeed, unreadable};
 use deltaflow_log::{Position, Watermark};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, ResumePoint, ViewId};
@@ -36,6 +37,7 @@ use self::long_line::LongLine;
 pub(crate) use self::memory::{ReaderAccount, ReaderRoom};
 use self::new_views::NewViews;
 pub(crate) use self::new_views::suspended_views;
+pub(crate) use self::replaced_views::ReplacedViews;
 pub(crate) use self::resuming::answer_id;
 use self::resuming::time_in;
 use self::rights_watch::{FollowedViews, RightsWatch};
@@ -138,18 +140,30 @@ impl ViewFollower {
         let mut head = head.clone();
         let mut views = views;
         // A view may be replaced while we subscribe. In that case, try again with its replacement.
-        let (feeds, subscription) = loop {
+        let (feeds, subscription, missed) = loop {
             if let Some(after) = after {
                 views.iter().try_for_each(|view| head.check_view_had_name(&view.name, after))?;
             }
             let subscription = gateway.replicas.while_live(async {
                 let feeds = feeds_of(gateway, &views, &head).await?;
+                let mut missed = VecDeque::new();
                 let subscription = match after {
                     _ if feeds.is_empty() => None,
-                    Some(after) => Some(FeedSubscription::resume(feeds.clone(), after).await?),
+                    Some(after) => match FeedSubscription::resume(feeds.clone(), after).await {
+                        Err(gone) if gone.code == Code::HistoryGone => {
+                            let across = gateway.resume_across_replacement(caller, &head, &views, &feeds, after);
+                            let (subscription, [former, crossing]) = Box::pin(across).await?.ok_or(gone)?;
+                            if former.complete > after {
+                                queue_step(&mut missed, former);
+                            }
+                            queue_as_one_time(&mut missed, crossing);
+                            Some(subscription)
+                        }
+                        resumed => Some(resumed?),
+                    },
                     None => Some(FeedSubscription::open(feeds.clone(), head.time).await?),
                 };
-                Ok((feeds, subscription))
+                Ok((feeds, subscription, missed))
             });
             let watch =
                 RightsWatch::new(gateway, caller, access_changes.clone(), FollowedViews::views(&views, &origins));
@@ -168,7 +182,7 @@ impl ViewFollower {
             access_changes,
             encoding,
             watermark,
-            due: if after.is_none() { opening.collect() } else { VecDeque::new() },
+            due: if after.is_none() { opening.collect() } else { missed },
             unfinished: None,
             ending: None,
             position,
@@ -412,22 +426,13 @@ impl ViewFollower {
                 Ok(advance) => advance,
                 Err(ending) => return Box::pin(self.hand_over(ending)).await,
             };
-            for (view, update) in advance.updates {
-                // Declare each time complete as soon as it is, so that a subscriber that is behind need not wait for
-                // the whole step.
-                if let Some(Line::Update(_, last)) = self.due.back()
-                    && last.time() < update.time()
-                {
-                    self.due.push_back(Line::Complete(last.time()));
-                }
-                self.due.push_back(Line::Update(view, update));
-            }
             self.position = advance.complete;
+            queue_step(&mut self.due, advance);
         } else {
             tokio::time::sleep(IDLE_COMPLETE_INTERVAL).await;
             self.position = self.position.max(self.gateway.writer.latest().time);
+            self.due.push_back(Line::Complete(self.position));
         }
-        self.due.push_back(Line::Complete(self.position));
         Ok(())
     }
 
@@ -449,8 +454,7 @@ impl ViewFollower {
             match step.await {
                 Ok(advance) => {
                     self.position = advance.complete;
-                    self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));
-                    self.due.push_back(Line::Complete(self.position));
+                    queue_as_one_time(&mut self.due, advance);
                     return Ok(());
                 }
                 Err(error) => ending = error,
@@ -550,6 +554,25 @@ impl ViewFollower {
         );
         Ok(out.into())
     }
+}
+
+/// Queues a step, and declares each time complete as soon as it is, so that a subscriber that is behind need not wait for
+/// the whole step.
+fn queue_step(due: &mut VecDeque<Line>, Advance { complete, updates }: Advance) {
+    for (view, update) in updates {
+        if let Some(Line::Update(_, last)) = due.back()
+            && last.time() < update.time()
+        {
+            due.push_back(Line::Complete(last.time()));
+        }
+        due.push_back(Line::Update(view, update));
+    }
+    due.push_back(Line::Complete(complete));
+}
+
+/// Queues a step across a replacement, within which no time is complete.
+fn queue_as_one_time(due: &mut VecDeque<Line>, Advance { complete, updates }: Advance) {
+    due.extend(updates.into_iter().map(|(view, update)| Line::Update(view, update)).chain([Line::Complete(complete)]));
 }
 
 /// The watermark of `views`, which goes on from what a subscriber that resumes `after` a time was told then.

@@ -47,7 +47,7 @@ impl SqlSession {
     pub(crate) async fn claim_run(&mut self, origin: Origin, calls: &[StatementCall]) -> Result<()> {
         if !calls.iter().all(|call| call.parsed.changes_nothing()) {
             let writes = calls.iter().any(|call| call.parsed.writes() || call.parsed.fills_table());
-            self.pending_claim = self.interruptible(self.gateway.claim_run(origin, writes)).await?;
+            self.refused_claim = self.interruptible(self.gateway.claim_run(origin, writes)).await?;
         }
         Ok(())
     }
@@ -85,8 +85,8 @@ impl SqlSession {
             let rows = self.transaction.changes.writes().iter().map(|(_, _, rows)| rows.len()).sum();
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
-        if let Some(claim) = self.pending_claim.clone().filter(|_| !self.transaction.changes.is_empty()) {
-            self.interruptible(claim).await?;
+        if let Some(refusal) = self.refused_claim.clone().filter(|_| !self.transaction.changes.is_empty()) {
+            return Err(refusal);
         }
         let mut last = self.backfill_shadow_views().await?;
         self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;

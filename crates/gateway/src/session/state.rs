@@ -18,7 +18,6 @@ use crate::follow::ReaderRoom;
 use crate::live::QueryText;
 use crate::operations::SessionActivity;
 use crate::read::{Answer, Freshness};
-use crate::single_runs::RunClaim;
 
 /// One client's SQL session: its open transaction, its settings and its savepoints.
 pub(crate) struct SqlSession {
@@ -46,8 +45,8 @@ pub(crate) struct SqlSession {
     pub(super) room_for_answer: Option<ReaderRoom>,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
-    /// The claim to the script's [identity](crate::single_runs), if the log has yet to grant it.
-    pub(super) pending_claim: Option<RunClaim>,
+    /// Why the log has not recorded the script's [identity](crate::single_runs).
+    pub(super) refused_claim: Option<Error>,
     /// The session's entry in the gateway's list, through which its statements are shown and cancelled.
     pub activity: Arc<SessionActivity>,
 }
@@ -139,7 +138,7 @@ impl SqlSession {
             has_ever_committed: false,
             committed: CommittedWork::default(),
             notices: Vec::new(),
-            pending_claim: None,
+            refused_claim: None,
             activity,
         }
     }

@@ -102,7 +102,7 @@ enum Lane {
     /// Late rows and bulk loads. They get segments of their own, so that the sequencer can delay them and still admit
     /// live rows.
     Backlog,
-    /// Catalog changes, claims and guarded rows. Each gets its own segment, so that the sequencer can decide on it
+    /// Catalog changes, claims, marks and guarded rows. Each gets its own segment, so that the sequencer can decide on it
     /// separately.
     Solo,
 }
@@ -216,7 +216,7 @@ impl Batcher {
         // whether they are late.
         let is_late = if request.goes_solo() { None } else { request.is_late(&self.position, LATE_AFTER) };
         let (lane, late_weight) = match is_late {
-            _ if request.goes_solo() => (Lane::Solo, 0),
+            _ if request.goes_solo() || matches!(*request, Request::Rows { is_mark: true, .. }) => (Lane::Solo, 0),
             Some(true) if self.late_weight_in_live + 2 * weight < LATE_WEIGHT_IN_LIVE => (Lane::Live, weight),
             Some(true) => (Lane::Backlog, 0),
             None if weight >= BULK_WEIGHT => (Lane::Backlog, 0),

@@ -326,7 +326,8 @@ impl Proposer {
         let admit = |&Notice { segment, header }: &&Notice| {
             let left = budget.left_for(header);
             let admitted_weight = weights_by_precedence.entry(precedence(header)).or_insert(0);
-            let is_full = *left == 0 || *admitted_weight >= max_weight;
+            // A script that would end an overload may be waiting for its mark.
+            let is_full = (*left == 0 || *admitted_weight >= max_weight) && !header.is_one_empty_batch();
             if conflicts.holds_back(header, time) || is_full && !conflicts.is_awaited(header, time) {
                 return None;
             }

@@ -120,6 +120,23 @@ async fn input_is_refused_only_while_even_the_fastest_living_replica_lags() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_mark_is_taken_and_its_repeat_is_noticed_while_input_is_held_back() {
+    let server = Server::with(scans()).await;
+    let _stuck = server.replica(Duration::from_hours(1));
+    sleep(Duration::from_secs(1)).await;
+    server.stamp(1000, Duration::ZERO).await.unwrap();
+    sleep(Duration::from_secs(7)).await;
+    let mark = async || {
+        sleep(Duration::from_millis(1500)).await;
+        let origin = crate::Origin { producer: "tab".into(), sequence: 1, digest: 0, note: None };
+        let fingerprint = crate::BatchFingerprint { content: [0; 16], table_name: std::num::NonZeroU64::MIN };
+        server.writer.mark(None, origin, fingerprint).await.unwrap().duplicate
+    };
+    let (held, repeats) = tokio::join!(server.stamp(1, Duration::ZERO), async { [mark().await, mark().await] });
+    assert_eq!((held.unwrap_err().code, repeats), (Code::Overloaded, [false, true]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stuck_replica_holds_back_input_only_if_no_other_does_its_shards_work() {
     for (shard, is_held_back) in [(0, false), (1, true)] {
         let server = Server::with(scans()).await;
