@@ -834,3 +834,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-01](bug-keeper-01-piecemeal-purge-leaves-rows.md): A purge on a tight disk left its rows in later backups
 - [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
 - [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
+- [keeper-02](bug-keeper-02-late-drop-does-not-free-compaction.md): Compaction stayed stopped on a table that had been dropped
+- [keeper-03](bug-keeper-03-full-stores-with-one-down.md): With one store down, a full disk was not known as one
+- [keeper-04](bug-keeper-04-piecemeal-purge-keeps-a-key.md): A purged key stayed in every later manifest
+- [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
+- [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)

@@ -31,8 +31,6 @@ mod table_writer;
 mod tables;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -102,18 +100,24 @@ pub(crate) struct SequencerStatus {
 
 impl Compactor {
     /// Starts compacting, until something fails. The next attempt takes a new lease, and so can delete whatever this
-    /// one left behind. `lacked_room` tells each attempt whether the last one failed on a full disk.
-    pub(crate) fn start(log: Log, grant: LeaseGrant, status: SequencerStatus, lacked_room: Arc<AtomicBool>) -> Self {
+    /// one left behind. `last_failure` tells each attempt how the one before it failed.
+    pub(crate) fn start(
+        log: Log,
+        grant: LeaseGrant,
+        status: SequencerStatus,
+        last_failure: watch::Sender<Option<Code>>,
+    ) -> Self {
         let log = Log { blobs: Arc::new(TimedReads(log.blobs)), ..log };
         let (status, latest) = watch::channel(status);
         let (offer, offers) = mpsc::channel(1);
         let compaction = CompactionTask { log, status: latest, grant, offer };
         let task = spawn_apart(async move {
-            if let Err(error) = compaction.run(lacked_room.swap(false, Relaxed)).await {
-                lacked_room.store(error.code == Code::DiskFull, Relaxed);
-                match error.code {
-                    Code::Unavailable | Code::HistoryGone => tracing::info!("compaction will be tried again: {error}"),
-                    _ => tracing::error!("cannot compact the log, so it will grow: {error}"),
+            if let Err(error) = compaction.run(last_failure.send_replace(None)).await {
+                if matches!(error.code, Code::Unavailable | Code::HistoryGone) {
+                    tracing::info!("compaction will be tried again: {error}");
+                } else {
+                    last_failure.send_replace(Some(error.code));
+                    tracing::error!("cannot compact the log, so it will grow: {error}");
                 }
             }
         });
@@ -143,7 +147,8 @@ struct CompactionTask {
 }
 
 impl CompactionTask {
-    async fn run(&self, lacked_room: bool) -> Result<()> {
+    async fn run(&self, last_failure: Option<Code>) -> Result<()> {
+        let lacked_room = last_failure == Some(Code::DiskFull);
         if lacked_room {
             self.release_old_snapshots().await?;
         }
@@ -153,7 +158,8 @@ impl CompactionTask {
             "the last snapshot is no older than a tick that was read"
         );
         sweep(&self.log, &published, self.grant.epoch).await;
-        let goes_in_stages = !lacked_room && self.is_far_behind(&published.position);
+        // What the last attempt failed on may have been dropped since, which only the head shows.
+        let goes_in_stages = last_failure.is_none() && self.is_far_behind(&published.position);
         let horizon = if goes_in_stages { published.position.clone() } else { self.status.borrow().head.clone() };
         let mut tables = Tables::new(self.log.clone(), &published, self.grant.epoch, horizon);
         if lacked_room {

@@ -1,6 +1,6 @@
 //! Every table's files, and the rows that have been read from the log since they were written.
 //!
-//! A compactor that has lacked room compacts all the way to the head at once, and leaves out whatever has been dropped or
+//! A compactor that has failed compacts all the way to the head at once, and leaves out whatever has been dropped or
 //! has expired by then. So a disk too full to compact on is freed by dropping a table, or by waiting.
 //!
 //! Each table is written out by a task of its own while the next rows are read. A table that only grows may have several

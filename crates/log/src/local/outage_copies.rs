@@ -169,6 +169,7 @@ fn copy_log(folder: &Path, copy: &Path) -> io::Result<()> {
             // The files of ticks are the only ones that change.
             copy_tree(&folder.join(name), &draft.join(name), name != TICKS)?;
         }
+        fs::write(draft.join(super::purged_copies::UNFINISHED), "")?;
         fs::rename(&draft, copy)?;
         sync_folder(&folder.join(FOLDER))
     };

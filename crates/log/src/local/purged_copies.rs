@@ -5,15 +5,16 @@
 //!
 //! Invariant: a copy's commit time advances only by the time that it runs, so it expires no row that the true time has not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Purge, PurgeMethod};
-use deltaflow_model::{CommitTime, Result};
+use deltaflow_catalog::{Catalog, CatalogChange, Purge, PurgeMethod};
+use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId};
+use deltaflow_scalar::Expr;
 use tokio::time::{Instant, sleep};
 
 use super::outage_copies::list_copies;
@@ -23,10 +24,13 @@ use crate::{Clock, Log, Sequencer, TICK, Writer};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_secs(10);
-/// A file that is in a copy until its purges have been compacted, so that a restart carries on with that.
-const UNFINISHED: &str = "purging";
+/// A file that is in a copy until its purges have been compacted, so that a restart carries on with that. A new copy has
+/// it, since its last minutes may hold a purge.
+pub(super) const UNFINISHED: &str = "purging";
 /// A copy takes no rows, so its sequencer needs only enough to compact.
 const BUDGET_BYTES: usize = 64 << 20;
+/// The weight of the rows that are deleted from a copy at once.
+const DELETED_WEIGHT: usize = 10_000;
 
 /// A clock that goes on from a copy's last tick.
 struct CopysClock(CommitTime, Instant);
@@ -55,7 +59,7 @@ pub async fn keep_purging_copies(folder: &Path, original: &Writer) -> Infallible
 /// Repeats in one `copy` the purges after the time `done`.
 async fn follow(copy: PathBuf, mut done: CommitTime, original: Writer) {
     // A copy that somebody has served has checkpoints, and rows of its own.
-    while copy.join(TICKS).exists() && !copy.join("checkpoints").exists() {
+    while done < CommitTime::END && copy.join(TICKS).exists() && !copy.join("checkpoints").exists() {
         if (next_purge(&original, done).is_some() || copy.join(UNFINISHED).exists())
             && let Err(error) = run(&copy, &mut done, &original).await
         {
@@ -87,7 +91,12 @@ async fn run(copy: &Path, done: &mut CommitTime, original: &Writer) -> Result<()
     while marker.exists() {
         if let Some(purge) = next_purge(original, *done) {
             let catalog = writer.head().await?.catalog;
-            if let Some(edits) = edits_for(&purge, &original.latest().catalog, &catalog) {
+            if let Some(table) = counterpart(purge.table.id, &original.latest().catalog, &catalog) {
+                let condition = match delete_lost_keys(&purge, original, table, &writer).await? {
+                    true => Expr::boolean(false),
+                    false => purge.condition_within(table.fields.len()),
+                };
+                let edits = catalog.purge_edits(table.id, condition, PurgeMethod::Rebuild);
                 let change = CatalogChange { version: catalog.version(), edits };
                 let Some(after) = writer.change_catalog(change).await? else { continue };
                 purged_before = after.next;
@@ -112,9 +121,44 @@ fn next_purge(original: &Writer, after: CommitTime) -> Option<Arc<Purge>> {
     catalog.purges_since(&Catalog::default()).find(|purge| !purge.is_erased() && purge.table.purged_at > after).cloned()
 }
 
-/// The edits that repeat a `purge` of the `original` catalog in that of a `copy`, if it has the table.
-fn edits_for(purge: &Purge, original: &Catalog, copy: &Catalog) -> Option<Vec<Edit>> {
-    let origin = original.table_origin(purge.table.id);
-    let table = copy.tables().find(|table| copy.table_origin(table.id) == origin)?;
-    Some(copy.purge_edits(table.id, purge.condition_within(table.fields.len()), PurgeMethod::Rebuild))
+/// The table of the catalog `there` that has the same origin as the table `id` of the catalog `here`.
+fn counterpart<'a>(id: TableId, here: &Catalog, there: &'a Catalog) -> Option<&'a Arc<Table>> {
+    there.tables().find(|table| there.table_origin(table.id) == here.table_origin(id))
+}
+
+/// A row may have changed since the copy was made, so that the condition of a `purge` would misjudge it. If keys can tell, this
+/// deletes from the copy's `table` those that the `original` no longer has, and returns true. The condition still judges the rows
+/// that have expired there, which are what the copy is for.
+async fn delete_lost_keys(purge: &Purge, original: &Writer, table: &Table, copy: &Writer) -> Result<bool> {
+    let reads_only_keys = purge.condition.columns().iter().all(|column| table.key.contains(column));
+    if table.key.is_empty() || reads_only_keys {
+        return Ok(false);
+    }
+    let keys_of = |rows: &Chunk| rows.hashes(table.key.iter().copied());
+    original.log().snapshot_through(purge.table.purged_at).await?;
+    let mut present = original.log().latest_base(&[purge.table.id]).await?;
+    let Some(later) = present.position.catalog.table(purge.table.id) else { return Ok(false) };
+    let expiry = table.event_time.zip(later.expired_through(present.position.time));
+    let mut kept_keys = HashSet::new();
+    while let Some((_, op, rows)) = present.next().await? {
+        original.keep_from(present.position.next);
+        match op {
+            Op::Delete => keys_of(&rows).iter().for_each(|key| _ = kept_keys.remove(key)),
+            _ => kept_keys.extend(keys_of(&rows)),
+        }
+    }
+
+    copy.log().snapshot_through(copy.head().await?.time).await?;
+    let mut copied = copy.log().latest_base(&[table.id]).await?;
+    while let Some((_, op, rows)) = copied.next().await? {
+        copy.keep_from(copied.position.next);
+        let keys = keys_of(&rows);
+        let lost = rows.filter(|row| op != Op::Delete && !kept_keys.contains(&keys[row]));
+        let has_expired = |row: usize| expiry.is_some_and(|(at, through)| lost.column(at).words()[row] <= through.0);
+        let doomed = Chunk::concat(&[lost.filter(|row| !has_expired(row)), purge.find_in(&lost.filter(has_expired))]);
+        for rows in doomed.pieces(DELETED_WEIGHT).filter(|rows| !rows.is_empty()) {
+            copy.transact(vec![(table.id, Op::Delete, rows)]).await?;
+        }
+    }
+    Ok(true)
 }

@@ -11,7 +11,6 @@ pub(crate) mod proposer;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Error, Result};
@@ -67,7 +66,7 @@ impl Sequencer {
             messages,
             questions,
             progress,
-            lacked_room: Arc::default(),
+            compaction_failure: watch::Sender::new(None),
         };
         let report = failure.clone();
         let shell = spawn(async move {
@@ -114,8 +113,8 @@ struct SequencerShell {
     questions: mpsc::Receiver<OpenQuestion>,
     /// The last tick followed.
     progress: watch::Sender<Option<TickIndex>>,
-    /// Whether this sequencer's last compaction failed on a full disk.
-    lacked_room: Arc<AtomicBool>,
+    /// How this sequencer's last compaction failed, unless that was a passing fault.
+    compaction_failure: watch::Sender<Option<deltaflow_model::Code>>,
 }
 
 impl SequencerShell {
@@ -211,7 +210,7 @@ impl SequencerShell {
         let status = proposer.status(Instant::now());
         match compactor {
             Some(compactor) if compactor.epoch() == grant.epoch => compactor.update(status),
-            _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status, self.lacked_room.clone())),
+            _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status, self.compaction_failure.clone())),
         }
     }
 }

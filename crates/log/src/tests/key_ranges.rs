@@ -160,7 +160,7 @@ async fn a_divided_table_keeps_the_order_of_its_changes_across_restarts_and_has_
 
 #[tokio::test(start_paused = true)]
 async fn a_range_that_is_divided_again_keeps_its_keys_below_those_that_divided_it() {
-    const PARCELS: u64 = 48_000;
+    const PARCELS: u64 = 64_000;
     let (stores, server) = load(parcels(vec![0]), PARCELS).await;
     let starts = async || stores.log().last_manifest().await.unwrap().range_starts();
     let before = starts().await.len();
@@ -169,7 +169,7 @@ async fn a_range_that_is_divided_again_keeps_its_keys_below_those_that_divided_i
         server.writer.submit(batch(parcel_rows(highest.by_ref().take(2000), 0))).await.unwrap();
     }
     sleep(Duration::from_secs(20)).await;
-    assert!(1 < before && before < starts().await.len());
+    assert!(1 < before && before < starts().await.len(), "{before}");
     server.writer.transact(vec![(SCANS, Op::Delete, parcel_rows(0..2000, 0))]).await.unwrap();
     sleep(Duration::from_secs(720)).await;
     assert_eq!(base(&stores).await.rows(), 2 * PARCELS as usize - 2000);

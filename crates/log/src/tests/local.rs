@@ -14,7 +14,7 @@ use crate::local::{CopyingClock, copy_after_outage, expire_outage_copies};
 use crate::{Appended, PlainTables, Receipt, ScriptedClock};
 
 /// Stopped tasks let go of the folder when the runtime next gets to them.
-async fn reopen(folder: &Path) -> Result<Log> {
+pub(super) async fn reopen(folder: &Path) -> Result<Log> {
     sleep(Duration::from_millis(1)).await;
     Log::open(folder)
 }
@@ -179,38 +179,6 @@ async fn rows_that_a_start_with_the_clock_ahead_expires_are_kept_in_a_copy_for_a
     let next_week = ScriptedClock::new(tomorrow.saturating_add(Duration::from_hours(7 * 24 + 1)));
     expire_outage_copies(folder.path(), &next_week).await;
     assert!(!copy.exists());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_purge_reaches_the_copy_from_before_an_outage_which_keeps_its_other_rows() {
-    let folder = tempdir().unwrap();
-    let table = Table { retention: Some(Duration::from_hours(12)), ..scans() };
-    let server = Server::start(Log::open(folder.path()).unwrap(), RuntimeClock::from(START));
-    server.create(table.clone()).await;
-    server.writer.submit(batch(rows([(1, START), (2, START)]))).await.unwrap();
-    drop(server);
-    drop(reopen(folder.path()).await.unwrap());
-    let tomorrow = START.saturating_add(Duration::from_hours(24));
-    copy_after_outage(folder.path(), tomorrow).await.unwrap();
-
-    let server = Server::start(reopen(folder.path()).await.unwrap(), RuntimeClock::from(tomorrow));
-    server.edit(super::purges::purge_ids(table, 2)).await;
-    drop(server.sequencer);
-    let copy = folder.path().join("before-outage").join(tomorrow.0.to_string());
-    let finished = async {
-        for is_under_way in [true, false] {
-            while copy.join("purging").exists() != is_under_way {
-                sleep(Duration::from_secs(1)).await;
-            }
-        }
-    };
-    tokio::select! {
-        never = crate::local::keep_purging_copies(folder.path(), &server.writer) => match never {},
-        outcome = tokio::time::timeout(Duration::from_mins(30), finished) => outcome.unwrap(),
-    }
-    let copied = reopen(&copy).await.unwrap();
-    assert_eq!(PlainTables::load(&mut copied.base().await.unwrap()).await.unwrap().rows(), 1);
-    assert_eq!(copied.blobs.list("segments").await.unwrap(), []);
 }
 
 #[tokio::test(start_paused = true)]

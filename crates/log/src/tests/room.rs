@@ -121,6 +121,30 @@ async fn dropping_a_table_frees_a_disk_that_has_no_room_for_its_purge() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_frees_whole_files_although_the_newest_has_no_room_to_be_rewritten() {
+    let mut notes = Notes::filled(vec![]).await;
+    notes.write(vec![(Op::Upsert, (-250..=0).collect())]).await;
+    sleep(Duration::from_secs(100)).await;
+    notes.stores.leave_room_for(0);
+    notes.server.edit(purges::purge_ids(notes.table.clone(), 0)).await;
+    notes.expected.retain(|&id, _| id < 0);
+    sleep(Duration::from_secs(300)).await;
+    notes.check_snapshot().await;
+    assert!(notes.stores.blob_bytes() < TABLE_BYTES / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_goes_on_once_a_table_that_it_cannot_read_is_dropped_however_late() {
+    let mut notes = Notes::filled(vec![]).await;
+    notes.server.log.blobs.delete(&notes.stores.names("tables")[..1]).await.unwrap();
+    notes.purge(3).await;
+    sleep(Duration::from_secs(200)).await;
+    notes.server.edit(Edit::Drop("notes".into())).await;
+    let snapshot = notes.server.log.snapshot_through(notes.server.writer.head().await.unwrap().time);
+    timeout(Duration::from_secs(300), snapshot).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn changes_that_fill_the_disk_are_applied_a_file_at_a_time() {
     for (key, op) in [(vec![], Op::Delete), (vec![0], Op::Delete), (vec![0], Op::Upsert)] {
         let mut notes = Notes::filled(key).await;

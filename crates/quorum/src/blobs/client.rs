@@ -237,7 +237,10 @@ impl StoreSet {
                 else => break,
             }
         }
-        Err(combine_errors(format!("cannot write {name} to {QUORUM} stores"), &failures))
+        // A store that is away may stay away, and then only room on the others helps.
+        let error = combine_errors(format!("cannot write {name} to {QUORUM} stores"), &failures);
+        let lacks_room = failures.iter().any(|failure| failure.code == Code::DiskFull);
+        Err(if lacks_room { Error { code: Code::DiskFull, ..error } } else { error })
     }
 }
 
@@ -288,8 +291,7 @@ impl BlobStore for Stores {
     }
 }
 
-/// Combines the stores' errors. The code says damage or a full disk only if they all do, since otherwise a retry may
-/// help.
+/// Combines the stores' errors. The code says damage only if they all do, since otherwise a retry may help.
 fn combine_errors(message: String, failures: &[Error]) -> Error {
     let code = failures.iter().map(|failure| failure.code).all_equal_value().unwrap_or(Code::Unavailable);
     Error::new(code, message).with_detail(failures.iter().join("; "))

@@ -37,6 +37,7 @@ pub(crate) enum Fate {
     Waits,
     Fails,
     FailsOnce,
+    LacksRoom,
 }
 
 pub(crate) struct Disk {
@@ -52,8 +53,9 @@ impl BlobStore for Disk {
         if fate == Fate::FailsOnce {
             self.fate.send_replace(Fate::Succeeds);
         }
+        let code = if fate == Fate::LacksRoom { Code::DiskFull } else { Code::Unavailable };
         let fails = fate != Fate::Succeeds;
-        if fails { Err(Error::new(Code::Unavailable, "the disk is full")) } else { self.folder.put(name, bytes).await }
+        if fails { Err(Error::new(code, "the disk is full")) } else { self.folder.put(name, bytes).await }
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
@@ -264,6 +266,16 @@ async fn a_copy_that_was_lost_before_the_next_was_made_does_not_count() {
     rig.repair(0).await;
     rig.fates[1].send_replace(Fate::Succeeds);
     assert!(writing.await.unwrap().is_err() || copy.exists());
+}
+
+#[tokio::test]
+async fn a_full_store_is_reported_as_full_although_another_is_down() {
+    let mut rig = Rig::new().await;
+    rig.stop(0);
+    rig.fates[1].send_replace(Fate::LacksRoom);
+    let bytes = Bytes::from("rows");
+    let error = rig.client.put(&BlobName::new("tables/1", "parquet", &bytes), bytes).await.unwrap_err();
+    assert_eq!(error.code, Code::DiskFull);
 }
 
 /// Found by the simulation, where it was the link to the store's former life that failed.

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::Purge;
-use deltaflow_model::{Chunk, Op, Result};
+use deltaflow_model::{Chunk, Code, Op, Result};
 use serde::{Deserialize, Serialize};
 
 use super::TableFiles;
@@ -19,6 +19,9 @@ use crate::compaction::deferred::{self, ChangeFile, ChangeSummary};
 use crate::compaction::net::NetChanges;
 use crate::compaction::table_writer::TableWriter;
 use crate::tasks::offload;
+
+/// How many files one snapshot tries in vain to purge, before it leaves the others to the next.
+const MAX_MISFITS: usize = 8;
 
 /// A purge whose rows are still in some files. Whoever reads those must leave the rows out.
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,9 +48,19 @@ impl TableFiles {
 
     /// Finishes the purges, and applies the deferred changes that take much room. If it fails, the pieces so far stand.
     pub(in crate::compaction) async fn rewrite_piecemeal(&mut self, writer: &TableWriter) -> Result<()> {
+        let mut misfits = Vec::new();
         while let Some(blob) = self.purges.iter().find_map(|it| it.blobs.last().cloned()) {
-            self.purge_blob(&blob, writer).await?;
-            self.purges.iter_mut().for_each(|it| it.blobs.retain(|other| *other != blob));
+            match self.purge_blob(&blob, writer).await {
+                Ok(()) => self.purges.iter_mut().for_each(|it| it.blobs.retain(|other| *other != blob)),
+                Err(error) if error.code != Code::DiskFull || misfits.contains(&blob) => return Err(error),
+                Err(error) if misfits.len() == MAX_MISFITS => return Err(error),
+                // Another file may need less room, so this one goes to the back.
+                Err(_) => {
+                    let purges = self.purges.iter_mut().filter(|it| it.blobs.last() == Some(&blob));
+                    purges.for_each(|it| it.blobs.rotate_right(1));
+                    misfits.push(blob);
+                }
+            }
         }
         // A purged upsert has become a delete, which holds its values until it is applied.
         let applies_all = self.is_purging();

@@ -1,0 +1,11 @@
+# A purge removed other rows from `before-outage` than from the table (open without a key)
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** A row that was marked and then purged stayed in the copy. A purge of one row by a new column emptied the copy's table.
+
+**Cause.** The condition was repeated on the rows as they were before the outage.
+
+**Fix.** In a table with a key, the copy loses the keys that the table no longer has, and the condition judges only the rows that have expired. That holds a hash of each key meanwhile. In a table that has no key and is updated, nothing ties a row to its earlier form, so the condition is still repeated.
+
+**Test.** `the_copy_loses_the_keys_that_were_purged_although_their_rows_have_changed_since`.
