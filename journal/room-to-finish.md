@@ -13,7 +13,7 @@ A compactor learned that its snapshot was published by reading that tick in orde
 - An unfinished purge is kept in the manifest with the files that it has yet to clean, and readers leave its rows out. Its condition is thus stored for as long as its rows are. A backup waits for it.
 - A compactor that lacked room first publishes the last snapshot again, without the earlier ones that have become too old.
 - A compactor that trails asks the latest tick about its snapshot, and publishes after each 10 s of work.
-- The room that a snapshot makes for input is given out evenly. In the unit test's model, the longest stop fell from 19 s to 7.
+- The room that a snapshot makes for input is given out evenly. In the unit test's model, the longest stop fell from 14 s to 7.
 
 The eighth of a day that showed K42 took 28 machines, which we did not have. stress-04 stands in for it: the lag was 8 to 9 s after 450 s and 68 million rows.
 
