@@ -217,9 +217,7 @@ impl Catalog {
     /// ids, and the ad-hoc queries that read it end.
     pub(crate) fn purge(&mut self, purge: &Arc<Purge>) {
         if purge.method() == PurgeMethod::Rebuild {
-            self.renew_views_keeping_suspensions(&purge.table.name);
-            self.restarts += 1;
-            Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|it| it != purge.table.id));
+            self.reload(purge.table.id);
         } else {
             self.online_purges += 1;
         }

@@ -39,7 +39,7 @@ pub struct Catalog {
     pub(crate) live_queries: Arc<BTreeMap<ViewId, Arc<LiveQuery>>>,
     /// The tables that have a [guard](crate::TableGuard). The guards are among `items`, but have no entry in `ids`.
     pub(crate) guarded: Arc<BTreeSet<TableId>>,
-    /// How many times every pool of workers has had to start again, for a purge or a restore.
+    /// How many times every pool of workers has had to start again, for a purge, a reload or a restore.
     pub(crate) restarts: u64,
     /// The base of the pools that have not started again on their own account.
     pub(crate) restart_base: u64,
@@ -70,7 +70,9 @@ pub struct Catalog {
     pub(crate) resolution: Arc<NameResolution>,
     /// The views that are being backfilled in slices, and have yet to declare their first time.
     pub(crate) backfilling: Arc<BTreeSet<ViewId>>,
-    /// The tables that are yet to be purged. This is set only by [`Self::surviving_in`].
+    /// For each table that has been reloaded, the value that its last reload gave to `restarts`, and its definition then.
+    pub(crate) reloads: Arc<BTreeMap<TableId, (u64, Arc<Table>)>>,
+    /// The tables that are yet to be purged or reloaded. This is set only by [`Self::surviving_in`].
     #[serde(skip)]
     pub(crate) awaiting_purge: Arc<BTreeSet<TableId>>,
     /// The views that the role owns. This is set only by [`Self::seen_by`].
@@ -219,8 +221,9 @@ impl Catalog {
         (self.owned_views.contains(&view.id) || view.dependencies.iter().all(is_visible)).then_some(&view.sql)
     }
 
-    /// A copy without the tables, views and ad-hoc queries that the `later` catalog lacks, and with the views suspended
-    /// that are suspended there. It also knows which tables [await a purge](Self::awaits_purge). Returns `None` if the
+    /// A copy without the tables, views, indexes and ad-hoc queries that the `later` catalog lacks, with the views suspended
+    /// that are suspended there, and with each table as it is [reloaded](Self::reloaded_since) by then.
+    /// It also knows which tables [await a purge](Self::awaits_purge). Returns `None` if the
     /// copy would equal this catalog. Use it to plan, and never edit it.
     pub fn surviving_in(&self, later: &Self) -> Option<Self> {
         let mut surviving = self.clone();
@@ -229,8 +232,13 @@ impl Catalog {
         Arc::make_mut(&mut surviving.ad_hoc_queries).retain(|id, _| later.ad_hoc_queries.contains_key(id));
         let suspended = later.suspensions.iter().filter(|&(&id, _)| self.view(id).is_some());
         Arc::make_mut(&mut surviving.suspensions).extend(suspended.map(|(&id, reason)| (id, reason.clone())));
-        let counts = |catalog: &Self| [catalog.items.len(), catalog.ad_hoc_queries.len(), catalog.suspensions.len()];
-        surviving.awaiting_purge = Arc::new(later.rebuilding_purges_since(self).map(|purge| purge.table.id).collect());
+        Arc::make_mut(&mut surviving.indexes)
+            .retain(|_, index| later.indexes_on(index.on).any(|kept| kept.columns == index.columns));
+        let reloaded = later.reloaded_since(self).filter(|table| self.table(table.id).is_some());
+        Arc::make_mut(&mut surviving.items).extend(reloaded.map(|table| (table.id.0, Item::Table(table.clone()))));
+        let counts = |it: &Self| [it.items.len(), it.ad_hoc_queries.len(), it.suspensions.len(), it.indexes.len()];
+        let purged = later.rebuilding_purges_since(self).map(|purge| &purge.table);
+        surviving.awaiting_purge = Arc::new(purged.chain(later.reloaded_since(self)).map(|table| table.id).collect());
         (counts(&surviving) != counts(self) || !surviving.awaiting_purge.is_empty()).then_some(surviving)
     }
 
@@ -310,6 +318,7 @@ impl Catalog {
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
         Arc::make_mut(&mut self.origins).remove(&ViewId(id));
         Arc::make_mut(&mut self.table_origins).remove(&TableId(id));
+        Arc::make_mut(&mut self.reloads).remove(&TableId(id));
         Arc::make_mut(&mut self.purges).retain(|_, purge| purge.table.id.0 != id);
         Arc::make_mut(&mut self.prepared_purges).retain(|purge| purge.table.id.0 != id);
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));

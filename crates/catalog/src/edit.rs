@@ -167,8 +167,11 @@ pub enum Edit {
     },
     /// Drops whatever shadow views this statement has, and the purge that it has prepared.
     EndShadows(u64),
-    /// Gives this [`Build::base`] to the builds that the change's purge begins.
+    /// Gives this [`Build::base`] to the builds that the change's purge or reload begins.
     RestartFrom(u64),
+    /// Has the workers start again and load this table as it is now defined, instead of copying it. The views that depend on
+    /// it get new ids, as if each had been replaced by itself.
+    Reload(TableId),
 }
 
 impl CatalogChange {
@@ -245,6 +248,7 @@ impl Catalog {
             Arc::make_mut(&mut table).purged_at = time;
             Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table));
         }
+        self.date_reloads();
         if self.purges.values().next_back().is_some_and(|purge| purge.table.purged_at == CommitTime::END)
             && let Some(purge) = Arc::make_mut(&mut self.purges).values_mut().next_back()
         {
@@ -301,6 +305,7 @@ impl Catalog {
             Edit::Names(edit) => self.edit_names(edit)?,
             Edit::SetRules(table) => self.set_rules(table),
             Edit::Revise(table) => self.revise(table),
+            &Edit::Reload(table) => self.reload(table),
             Edit::Recreate(table) => self.recreate(table)?,
             &Edit::KeepOrigin { table, origin } => _ = Arc::make_mut(&mut self.table_origins).insert(table, origin),
             Edit::CreateIndex(index) => _ = Arc::make_mut(&mut self.indexes).insert(index.name.clone(), index.clone()),

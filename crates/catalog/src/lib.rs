@@ -22,6 +22,7 @@ mod live_query;
 mod names;
 mod purge;
 mod rebinding;
+mod reload;
 mod replan;
 mod replication;
 mod shadows;

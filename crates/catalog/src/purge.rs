@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{BinderVersion, Chunk, Column, CommitTime, Op, Table, TableId, Type, ValueRef};
+use deltaflow_model::{BinderVersion, Chunk, Column, CommitTime, EventTime, Op, Table, TableId, Type, ValueRef};
 use deltaflow_scalar::{Comparison, Expr, Function, Map, PreparedMap, TextFunction, meter, with_fresh_patterns, work};
 use serde::{Deserialize, Serialize};
 
@@ -76,16 +76,7 @@ impl Catalog {
     pub fn clearings_since(&self, earlier: &Self) -> Vec<Arc<Purge>> {
         let clearing = |old: &Arc<Table>| {
             let table = self.table(old.id)?;
-            let through = table.cleared_since(old)?;
-            let column = table.event_time?;
-            let ty = table.fields[column].ty;
-            let condition = Expr::Column(column, ty).compare(Comparison::Le, Expr::Literal(through.0.into(), ty));
-            Some(Arc::new(Purge {
-                table: table.clone(),
-                condition,
-                method: Some(PurgeMethod::Revise),
-                bound_by: BinderVersion::CURRENT,
-            }))
+            Purge::of_rows_through(table, table.cleared_since(old)?)
         };
         if self.version() == earlier.version() { Vec::new() } else { earlier.tables().filter_map(clearing).collect() }
     }
@@ -105,6 +96,19 @@ impl Catalog {
 }
 
 impl Purge {
+    /// A purge of the rows of `table` up to and including the event time `through`.
+    pub(crate) fn of_rows_through(table: &Arc<Table>, through: EventTime) -> Option<Arc<Self>> {
+        let column = table.event_time?;
+        let ty = table.fields[column].ty;
+        let condition = Expr::Column(column, ty).compare(Comparison::Le, Expr::Literal(through.0.into(), ty));
+        Some(Arc::new(Self {
+            table: table.clone(),
+            condition,
+            method: Some(PurgeMethod::Revise),
+            bound_by: BinderVersion::CURRENT,
+        }))
+    }
+
     /// How the workers follow the purge.
     pub fn method(&self) -> PurgeMethod {
         self.method.unwrap_or(PurgeMethod::Rebuild)

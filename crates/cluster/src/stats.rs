@@ -39,6 +39,8 @@ pub struct ProcessStats {
     pub backfilling: Vec<(ViewId, u64)>,
     /// Where the time of the replica's ticks has gone. Only a leader reports it.
     pub tick_stages: TickStages,
+    /// What the process's disk has left besides its reserve, where the system says.
+    pub spare_disk_bytes: Option<u64>,
 }
 
 /// The time that some ticks have spent in each stage. A tick goes through the stages in turn, but ticks may overlap.
@@ -148,6 +150,8 @@ pub(crate) type SharedHealth = Arc<Mutex<HealthReadings>>;
 #[derive(Default)]
 pub(crate) struct HealthReadings {
     pub(crate) workers: Vec<WorkerStats>,
+    /// The budget of the process's latest engine, if it has had one.
+    pub(crate) memory: Option<Arc<deltaflow_dataflow::MemoryBudget>>,
     /// The measurements of the tables by the process's latest engine, if it has had one.
     pub(crate) sketches: Option<TableSketches>,
     /// The snapshots of the tables' indexes in the process's latest engine, if it has had one.
@@ -198,6 +202,7 @@ pub(crate) struct HealthReadings {
 
 impl HealthReadings {
     pub(crate) fn stats(&self, node: &str, members: Vec<usize>) -> ProcessStats {
+        let disk = self.memory.as_ref().and_then(|memory| memory.disk_space());
         ProcessStats {
             node: node.to_owned(),
             is_spare: false,
@@ -209,6 +214,7 @@ impl HealthReadings {
             lag: self.lag,
             backfilling: self.backfilling.clone(),
             tick_stages: self.tick_stages,
+            spare_disk_bytes: disk.map(|disk| disk.free_bytes.saturating_sub(disk.reserve_bytes())),
         }
     }
 

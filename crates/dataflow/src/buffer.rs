@@ -180,6 +180,11 @@ impl<T: Spillable> BufferPool<T> {
         buffer
     }
 
+    /// The budget that the pool is a part of.
+    pub(crate) fn memory(&self) -> &MemoryBudget {
+        &self.memory
+    }
+
     /// See [`MemoryBudget::is_disk_behind`].
     pub(crate) fn is_disk_behind(&self) -> bool {
         self.memory.is_disk_behind()

@@ -434,4 +434,8 @@ pub struct NodeStats {
     /// The updates that the node has processed since it last completed a time. For a new node, this is its backfill
     /// progress.
     pub absorbed: u64,
+    /// Whether the node has yet to take in all the rows that it begins with.
+    pub is_backfilling: bool,
+    /// Whether the node's input waits, since it would fit neither in memory nor on disk.
+    pub lacks_room: bool,
 }

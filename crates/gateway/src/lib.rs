@@ -17,6 +17,7 @@ mod budget;
 mod connection_memory;
 mod decoding;
 mod definition_memory;
+mod disk_room;
 mod explain;
 mod follow;
 mod gateway;

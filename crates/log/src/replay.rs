@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Purge, PurgeMethod};
+use deltaflow_catalog::{Catalog, Edit, Purge, PurgeMethod};
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table, TableId};
 use futures::{StreamExt, TryStreamExt};
 
@@ -18,22 +18,32 @@ impl Log {
         Ok(self.compaction().await?.has_purged)
     }
 
-    /// The purges that rebuild the workers between the positions `from` and `to`, each with its tick. Only those ticks still
-    /// have their conditions.
+    /// The purges between the positions `from` and `to` whose rows a replay leaves out, each with its tick. They are those that
+    /// rebuild the workers, and those that come before a rebuild for their table. Only the ticks still have their conditions.
     pub async fn rebuilding_purges(&self, from: &Position, to: &Position) -> Result<Vec<(TickIndex, Arc<Purge>)>> {
         let mut purges = Vec::new();
-        if to.catalog.rebuilding_purges_since(&from.catalog).next().is_none() {
+        if to.catalog.build(0).restarts == from.catalog.build(0).restarts
+            || to.catalog.purges_since(&from.catalog).next().is_none()
+        {
             return Ok(purges);
         }
+        let mut earlier = Vec::new();
         let entries = self.entries(from.next).take(to.next.saturating_sub(from.next) as usize);
         let changes = entries.try_filter_map(|entry| std::future::ready(Ok(entry.change.map(|it| (entry.index, it)))));
         let fetch = |(tick, segment)| async move { Ok((tick, self.header(&segment, tick).await?)) };
         let mut headers = changes.map_ok(fetch).try_buffered(HEADERS_AT_ONCE).boxed();
         while let Some((tick, header)) = headers.try_next().await? {
-            let all = header.change().into_iter().flat_map(|change| change.purges());
-            let counts =
-                |it: &&Arc<Purge>| it.method() == PurgeMethod::Rebuild && to.catalog.table(it.table.id).is_some();
-            purges.extend(all.filter(counts).map(|purge| (tick, purge.clone())));
+            for edit in header.change().into_iter().flat_map(|change| &change.edits) {
+                let rebuilt = match edit {
+                    Edit::Purge(purge) if to.catalog.table(purge.table.id).is_some() => {
+                        earlier.push((tick, purge.clone()));
+                        (purge.method() == PurgeMethod::Rebuild).then_some(purge.table.id)
+                    }
+                    Edit::Reload(table) => Some(*table),
+                    _ => None,
+                };
+                purges.extend(earlier.extract_if(.., |(_, purge)| Some(purge.table.id) == rebuilt));
+            }
         }
         Ok(purges)
     }

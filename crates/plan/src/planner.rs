@@ -317,6 +317,22 @@ impl Planner {
         (graph, plans)
     }
 
+    /// A planner that has only the tables of `catalog` and their indexes.
+    pub fn of_tables(catalog: &Catalog) -> Self {
+        let mut planner = Self::default();
+        for table in catalog.stored_tables() {
+            planner.tables.insert(table.id, planner.graph.add(Node::Table((**table).clone())));
+        }
+        planner.indexes = planner.add_indexes(catalog);
+        planner
+    }
+
+    /// The nodes of the tables' latest versions and of their indexes, each with its table. One node may come twice.
+    pub fn stored_nodes(&self) -> impl Iterator<Item = (TableId, NodeId)> {
+        let indexes = self.indexes.iter().map(|(index, &node)| (index.table, node));
+        self.tables.iter().map(|(&table, &node)| (table, node)).chain(indexes)
+    }
+
     /// Adds a node for each index of the tables in `catalog`, which have their nodes already. A table that awaits a
     /// purge has none, so that no lookup sees it.
     fn add_indexes(&mut self, catalog: &Catalog) -> BTreeMap<TableIndex, NodeId> {

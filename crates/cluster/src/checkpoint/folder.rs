@@ -151,7 +151,7 @@ impl CheckpointFolder {
     }
 
     /// The disk space that each data file takes, not counting the holes that have been punched in it.
-    pub(super) fn data_file_bytes(&self) -> HashMap<FileId, u64> {
+    pub(crate) fn data_file_bytes(&self) -> HashMap<FileId, u64> {
         let bytes = |name| fs::metadata(self.path.join(name)).ok().map(|file| file.len().min(512 * file.blocks()));
         let measure = |name: String| Some((FileId::from_name(&name)?, bytes(name)?));
         self.names().filter_map(measure).collect()

@@ -23,6 +23,9 @@ use super::{CheckpointHead, CheckpointPart, PartId};
 use crate::exchange::OutboxChunk;
 use crate::feed::{History, Update};
 
+/// The last checkpoint is not given up to free less than this, which is a sixteenth of a disk's reserve.
+const MIN_FREED_BYTES: u64 = 16 << 20;
+
 /// Records where the contents of the last saved or loaded part are stored, so that the next save can reuse them.
 #[derive(Default)]
 pub(crate) struct CheckpointLedger {
@@ -66,7 +69,7 @@ struct OpenFiles<'a> {
 
 impl CheckpointLedger {
     /// Blocks until the part is on disk. Whether or not that succeeds, the folder keeps the last part that was
-    /// saved, and the latest before it that is neither partial nor known to be an orphan.
+    /// saved, and the latest before it that is neither partial nor known to be an orphan, unless they are what keeps the disk full.
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
@@ -82,12 +85,30 @@ impl CheckpointLedger {
             };
             *self = Self { is_partial: id.is_partial(), older_file_names, older_leases, ..new };
         });
+        if !id.is_partial() && saved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+            self.give_up_dead_state();
+        }
         let kept = self.file_names.iter().chain(&self.older_file_names).collect();
         folder.sweep(&kept);
         if saved.is_ok() {
             folder.erase_if_due(&kept);
         }
         saved
+    }
+
+    /// Gives up the saved parts, if they hold much that has since been dropped or has expired. Otherwise only a later part
+    /// would free that, and the disk has no room for one. What is still live stays where it is, for the next part to reuse.
+    fn give_up_dead_state(&mut self) {
+        let has_dead_state = self.pieces.dead_bytes() > MIN_FREED_BYTES;
+        if has_dead_state || !(self.is_partial || self.is_orphan) {
+            self.older_file_names.clear();
+            self.older_leases.clear();
+        }
+        if has_dead_state {
+            tracing::warn!("the disk is full, so the last checkpoint is given up to free what has been dropped since");
+            self.pieces.forget_dead();
+            self.file_names = self.pieces.live_bytes().into_keys().map(|file| file.name()).collect();
+        }
     }
 
     /// Whether no part has been saved or loaded with this ledger.

@@ -191,7 +191,7 @@ pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usiz
 
 async fn assist(node: &WorkerNode, config: ReplicaConfig, process: usize, replies: &Replies<WorkerProtocol>) {
     let tell = async |reports| replies.send(&WorkerResponse::MemberReport(reports)).await.is_ok();
-    let (shape, Restored { part, ledger, .. }) = match take_place(node, &config, process).await {
+    let (shape, restored) = match take_place(node, &config, process).await {
         Ok(place) => place,
         Err(Ending::CannotRestore(failure)) => {
             tell(MemberReport::CannotRestore(failure)).await;
@@ -203,6 +203,8 @@ async fn assist(node: &WorkerNode, config: ReplicaConfig, process: usize, replie
         }
         Err(Ending::Failed(error)) => return tracing::warn!("cannot join the replica: {error}"),
     };
+    restored.clear_the_way(&node.host).await;
+    let Restored { part, ledger, .. } = restored;
     let (process, saver) =
         Process::start(&node.host, config.incarnation, shape, part.workers, ledger, &node.health, drop);
     let (note_part, mut parts) = mpsc::channel(1);

@@ -9,11 +9,12 @@
 //!
 //! Invariant: replicas of different builds exchange nothing, and no checkpoint is used outside its build and its pool.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deltaflow_catalog::{Build, Edit};
 use deltaflow_log::{Base, Position, Progress, Writer};
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Result, TableId};
 
 use super::amend::amend;
 use crate::Host;
@@ -85,6 +86,14 @@ pub(crate) async fn rebuild(host: &Host, writer: &Writer, old: Build) -> Result<
     let pool = host.pool();
     amend(writer, |catalog| (catalog.build(pool) == old).then_some(Edit::Rebuild { pool, base })).await;
     Ok(())
+}
+
+/// Has all replicas start again and reload these `tables`, unless the `pool` has left the build `old` already.
+pub(super) async fn reload(writer: &Writer, pool: usize, old: Build, tables: &BTreeSet<TableId>) {
+    tracing::warn!("there is no room to copy or to purge a table, so the workers start again from the log's tables");
+    let base = writer.base_tick().await.ok().map(Edit::RestartFrom);
+    let edits = Vec::from_iter(tables.iter().copied().map(Edit::Reload).chain(base));
+    amend(writer, |catalog| if catalog.build(pool) == old { edits.clone() } else { Vec::new() }).await;
 }
 
 /// The error for whoever asks something of a replica that has ended.

@@ -15,8 +15,8 @@ use deltaflow_catalog::{Catalog, Edit, Purge, SuspensionCause};
 use deltaflow_dataflow::HeldNodes;
 use deltaflow_ir::{Graph, NodeId, Sharding, ViewPlan};
 use deltaflow_log::{Position, TickIndex, Write};
-use deltaflow_model::ViewId;
 use deltaflow_model::containment::contain;
+use deltaflow_model::{TableId, ViewId};
 use deltaflow_plan::{Migration, Planner};
 
 use crate::threads::blocking_if;
@@ -70,10 +70,29 @@ impl Lookahead {
         (migration, self.held(held, planner, &position.catalog))
     }
 
-    /// Leaves out of `batches` the rows that a purge with a rebuild removes after this `position`.
+    /// Leaves out of `batches` the rows that are gone by a rebuild for their table after this `position`, and gives the others
+    /// the columns that the table has by then.
     pub(super) async fn without_purged_rows(&self, position: &Position, batches: Vec<Write>) -> Vec<Write> {
         let later = self.purges.iter().filter(|(tick, _)| *tick >= position.next);
-        leave_out(later.map(|(_, purge)| purge.clone()).collect(), batches).await
+        let expiries = self.head.catalog.expiries_by_reload(&position.catalog, position.time);
+        let mut batches = leave_out(later.map(|(_, purge)| purge.clone()).chain(expiries).collect(), batches).await;
+        for table in self.head.catalog.reloaded_since(&position.catalog) {
+            batches
+                .iter_mut()
+                .filter(|(id, ..)| *id == table.id)
+                .for_each(|(.., rows)| *rows = table.fit(rows.clone()));
+        }
+        batches
+    }
+
+    /// The table that `edit`, which follows this `position`, alters or purges, unless a reload has seen to that.
+    pub(super) fn table_altered_by(&self, edit: &Edit, position: &Position) -> Option<TableId> {
+        let id = match edit {
+            Edit::Widen(table) | Edit::Revise(table) => table.id,
+            Edit::Purge(purge) => purge.table.id,
+            _ => return None,
+        };
+        self.head.catalog.reloaded_since(&position.catalog).all(|table| table.id != id).then_some(id)
     }
 
     /// Has `planner` follow `catalog`. If that panics, it follows the catalog without the views that cause it to.

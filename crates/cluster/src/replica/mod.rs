@@ -89,6 +89,7 @@ impl ReplicaRunner {
         others: Option<OtherReplicas<'_>>,
     ) -> Error {
         let Self { replica, requests, other_parts, .. } = self;
+        restored.clear_the_way(host).await;
         let Restored { part, ledger, progress, ends_an_outage } = restored;
         let is_from_tables = part.head.is_none();
         let has_kept_state = !is_from_tables && part.workers.iter().all(|worker| worker.rescaling.is_none());
@@ -114,6 +115,7 @@ impl ReplicaRunner {
         let saving_partly = partial_checkpoints::keep_saving(host, replica, incarnation, opened.build, partial_saver);
         let saving = checkpoints::keep_saving(replica, saver, other_parts, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
+        let reviewing = suspension::keep_reviewing(host, &replica.health, &writer, opened.build, others);
         let driver = Driver::new(
             process,
             publisher,
@@ -127,7 +129,7 @@ impl ReplicaRunner {
             error = driver.run(reader, requests, reached_before, &progress, done) => error,
             error = saving => error,
             error = saving_partly => error,
-            error = suspension::keep_reviewing(host, &replica.health, &writer, others) => error,
+            error = reviewing => error,
             error = caught_up::keep_checking(replica, &writer, done_watch, is_from_tables) => error,
             error = superseded => error,
         }

@@ -39,6 +39,20 @@ pub(crate) struct Restored {
     pub(crate) ends_an_outage: bool,
 }
 
+impl Restored {
+    /// If the process starts from no checkpoint, deletes those that it has, unless the disk has room for as much state again.
+    /// Otherwise they stay until its own first checkpoint, which might never fit beside them.
+    pub(crate) async fn clear_the_way(&self, host: &Host) {
+        if self.part.workers.is_empty() {
+            let is_in_the_way = |host: &Host| {
+                let held_bytes: u64 = host.folder.data_file_bytes().into_values().sum();
+                host.memory.disk_space().is_some_and(|disk| disk.free_bytes < 2 * held_bytes + disk.reserve_bytes())
+            };
+            host.on_disk(move |host| host.folder.clear(|| is_in_the_way(host))).await;
+        }
+    }
+}
+
 /// What a replica's views begin from.
 pub(super) enum ReplicaOrigin {
     Checkpoint(Box<CheckpointHead>),

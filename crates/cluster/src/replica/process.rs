@@ -111,6 +111,7 @@ impl Process {
             }
             report => publish(report),
         });
+        health.lock().memory = Some(host.memory.clone());
         health.lock().sketches = Some(engine.table_sketches());
         health.lock().snapshots = Some(engine.table_snapshots());
         let ledger = Arc::new(Mutex::new(ledger));

@@ -23,6 +23,8 @@ fn usage(free_disk_mib: u64, nodes: &[(u64, u64)]) -> Usage {
         spilled_bytes: (state_mib * MIB / 4 * 3) as usize,
         waiting_bytes: (waiting_mib * MIB) as usize,
         compaction_lag: Duration::ZERO,
+        is_backfilling: false,
+        lacks_room: false,
         absorbed: 0,
     };
     let nodes = nodes.iter().enumerate().map(stats).collect();

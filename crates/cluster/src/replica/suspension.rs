@@ -5,14 +5,14 @@
 
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Catalog, Doubt, Edit, SuspensionCause, View};
+use deltaflow_catalog::{Build, Catalog, Doubt, Edit, SuspensionCause, View};
 use deltaflow_log::{Position, Writer};
 use deltaflow_model::containment::retry_pause;
 use deltaflow_model::{Code, Error, ViewId};
 use futures::future::BoxFuture;
 
 use super::amend::amend;
-use super::build::head;
+use super::build::{head, reload};
 use super::takeover::{TakeoverCheck, TakeoverGoal};
 use super::trouble::{Condition, SuspensionPolicy, Trouble};
 use crate::Host;
@@ -30,6 +30,7 @@ pub(super) async fn keep_reviewing(
     host: &Host,
     health: &SharedHealth,
     writer: &Writer,
+    build: Build,
     others: Option<OtherReplicas<'_>>,
 ) -> Error {
     let goal_at = |it: &Position| TakeoverGoal { time: it.time, next_view: ViewId(it.catalog.next_id()) };
@@ -58,6 +59,12 @@ pub(super) async fn keep_reviewing(
             let is_named = |view| !catalog.live_queries().contains_key(&view);
             let counts = |view| catalog.is_running(view) && (is_named(view) || view < first_goal.next_view);
             health.lock().views_lacked = takeover.review(started.elapsed(), goal_at(&latest), &own, others, counts);
+        }
+
+        // A reload stops every replica, so this one rather waits while another may have room.
+        let has_no_room = |replica: &Condition| !replica.tables_to_reload.is_empty();
+        if has_no_room(&own) && others.iter().flatten().all(has_no_room) && host.is_serving() {
+            reload(writer, host.pool(), build, &own.tables_to_reload).await;
         }
 
         let mut own = if own.troubles.is_empty() { Condition::default() } else { own };

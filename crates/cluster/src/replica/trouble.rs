@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_model::{CommitTime, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 /// How long another replica must be free of the trouble before this one resigns. Each replica notices a view that is
@@ -42,6 +42,8 @@ pub(crate) struct Condition {
     /// The complete time of each view and query that has one. For a view of another shard, it is how far this replica has
     /// sent its messages.
     pub(crate) complete: BTreeMap<ViewId, CommitTime>,
+    /// The tables that the replica has no room to copy or to purge.
+    pub(crate) tables_to_reload: BTreeSet<TableId>,
 }
 
 /// What is wrong with one view on one replica.

@@ -13,6 +13,7 @@ fn healthy() -> Condition {
         fresh: [VIEW, ViewId(2)].into(),
         troubles: BTreeMap::new(),
         shards_at_work: BTreeSet::new(),
+        tables_to_reload: Default::default(),
         complete: BTreeMap::new(),
     }
 }

@@ -1,7 +1,7 @@
 //! Feeds a new operator the rows that its input already has, as fast as it takes them and no faster.
 //!
 //! The rows are read by a background operator, so they are subject to the same backpressure, scheduling and containment
-//! of failures as any others.
+//! of failures as any others. They also wait while the process has room for them neither in memory nor on disk.
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
@@ -25,7 +25,15 @@ pub(crate) struct Backfill {
 /// The rows that have been supplied and not yet sent, each with their time.
 type SuppliedRows = RefCell<Vec<(CommitTime, Pieces)>>;
 
-struct Scan(Rc<SuppliedRows>);
+/// A backfill needs no room until its operator holds this much on one worker. So a count or a small view never waits.
+const NEGLIGIBLE_BYTES: usize = 1 << 20;
+
+struct Scan {
+    rows: Rc<SuppliedRows>,
+    /// The meter of the operator that the rows are for.
+    meter: Rc<Meter>,
+    pool: Arc<BufferPool>,
+}
 
 impl Backfill {
     /// Opens a backfill whose rows are at `time` or later, and returns the subscription that gets them. Their cost, and
@@ -35,7 +43,8 @@ impl Backfill {
         let trigger = Outlet::default();
         let inlet = Inlet::new(0, trigger.subscribe(time), None);
         let backfill = Self { time, rows: Rc::downgrade(&rows), trigger, pool: Arc::clone(scheduler.pool()) };
-        let harness = Harness::on_behalf(Box::new(Scan(rows)), vec![inlet], Rc::clone(meter));
+        let scan = Scan { rows, meter: Rc::clone(meter), pool: Arc::clone(scheduler.pool()) };
+        let harness = Harness::on_behalf(Box::new(scan), vec![inlet], Rc::clone(meter));
         let running = scheduler.launch_in_background(harness);
         (backfill, running.outlet.subscribe(time).owning(running))
     }
@@ -65,11 +74,21 @@ impl Backfill {
 
 impl PhysicalOperator for Scan {
     fn step(&mut self, time: CommitTime, _: Vec<Vec<Chunk>>) -> Pieces {
-        let due = Vec::from_iter(self.0.borrow_mut().extract_if(.., |(due, _)| *due == time));
+        let due = Vec::from_iter(self.rows.borrow_mut().extract_if(.., |(due, _)| *due == time));
         Box::new(due.into_iter().flat_map(|(_, rows)| rows))
     }
 
     fn intake(&self) -> Intake {
         Intake::AsItComes
+    }
+
+    fn full_from(&self) -> CommitTime {
+        let is_large = self.meter.state_bytes.get() > NEGLIGIBLE_BYTES
+            || self.meter.queued_bytes.get() > self.pool.overdraft_bytes();
+        if is_large && self.pool.memory().is_out_of_room() {
+            self.meter.lacks_room.set(true);
+            return CommitTime::default();
+        }
+        CommitTime::END
     }
 }

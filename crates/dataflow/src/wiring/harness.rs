@@ -246,6 +246,11 @@ impl Harness {
         time < self.outlet.full_from().min(self.operator.full_from()) || self.discards(time)
     }
 
+    /// Whether the operator is a table, feeds one or is an index of one. To fail it would be to fail the engine.
+    fn is_of_table(&self) -> bool {
+        self.operator.intake() == Intake::InOrder || self.outlet.never_waits.get()
+    }
+
     fn work_and_advance(&mut self, turn: TimeSlice<'_>) -> Duration {
         let queued_before = self.queue.bytes();
         let scrambler = turn.scrambler.filter(|_| self.operator.intake() != Intake::InOrder);
@@ -263,7 +268,13 @@ impl Harness {
         self.meter.queued_bytes.update(|bytes| bytes + self.queue.bytes() - queued_before);
 
         if self.queue.bytes() > turn.pool.overdraft_bytes() && turn.pool.is_overdrawn() {
-            containment::fail("the changes that it has yet to work through fit neither in memory nor on disk");
+            if !self.is_of_table() {
+                containment::fail("the changes that it has yet to work through fit neither in memory nor on disk");
+            }
+            self.meter.lacks_room.set(true);
+        }
+        if !self.state.is_empty() && turn.pool.memory().is_disk_refusing() {
+            self.meter.state_bytes.set(self.state.iter().map(|it| it.size().bytes).sum());
         }
         self.publish_demand(turn);
         self.advance();
@@ -335,8 +346,7 @@ impl Harness {
     /// An operator that only carries rows holds none between its turns. Nor is the input of tables and their indexes cut.
     /// They are few, and every view and lookup waits for them.
     fn must_take_little(&self, pool: &BufferPool) -> bool {
-        let is_of_table = || self.operator.intake() == Intake::InOrder || self.outlet.never_waits.get();
-        pool.is_crowded() && self.counts_updates && !is_of_table()
+        pool.is_crowded() && self.counts_updates && !self.is_of_table()
     }
 
     /// Hands the operator the next part of the changes at `time`, which has about this `weight`.

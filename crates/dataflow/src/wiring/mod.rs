@@ -82,6 +82,10 @@ pub(crate) struct Meter {
     pub(crate) backfill_rows: RefCell<BTreeMap<NodeId, u64>>,
     /// The size of the changes that the operator has yet to process, whether they are in memory or on disk.
     pub(crate) queued_bytes: Cell<usize>,
+    /// The size of the operator's state after its last turn. It is measured only while the disk refuses writes.
+    pub(crate) state_bytes: Cell<usize>,
+    /// Whether its input has waited for room since this was last reported.
+    pub(crate) lacks_room: Cell<bool>,
     /// Why the operator has stopped for good. It accepts no more input, and its frontier stays where it was.
     pub(crate) failure: OnceCell<String>,
 }

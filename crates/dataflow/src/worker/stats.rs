@@ -79,5 +79,7 @@ fn node_stats(
         waiting_bytes: meter.queued_bytes.get(),
         compaction_lag: running.now.since(frontier.max(installed.opening)),
         absorbed: (meter.updates.get() - updates_before).max(made.unwrap_or(0)),
+        is_backfilling,
+        lacks_room: meter.lacks_room.take(),
     }
 }

@@ -63,8 +63,11 @@ impl Gateway {
     /// If `edits` rebuild the workers, the edit that has them start from recent tables. While no replica is ready they keep
     /// their former base, since subscribers will resume from when the views stopped.
     pub(super) async fn base_of_rebuild(&self, edits: &[Edit]) -> Option<Edit> {
-        if !matches!(edits, [Edit::Purge(purge)] if purge.method() == PurgeMethod::Rebuild && self.replicas.is_ready())
-        {
+        let rebuilds = |edit: &Edit| match edit {
+            Edit::Purge(purge) => purge.method() == PurgeMethod::Rebuild,
+            _ => matches!(edit, Edit::Reload(_)),
+        };
+        if !(edits.iter().any(rebuilds) && self.replicas.is_ready()) {
             return None;
         }
         timeout(BASE_TIMEOUT, Box::pin(self.writer.base_tick())).await.ok()?.ok().map(Edit::RestartFrom)

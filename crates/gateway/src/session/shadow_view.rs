@@ -96,7 +96,8 @@ impl Gateway {
     }
 
     /// The shadow views of the views that `edits` renew by revising a table. There are none if all that is copied or
-    /// read is small, or if the revision keeps rows for longer, since it would bring back those that expire meanwhile.
+    /// read is small, if the copy has no room, or if the revision keeps rows for longer,
+    /// since it would bring back those that expire meanwhile.
     ///
     /// If this `is_retry`, others keep dropping the shadow views, so one is added that keeps the table's copy all the same.
     pub(super) async fn shadows_of_revision(
@@ -108,7 +109,9 @@ impl Gateway {
     ) -> Option<ShadowPlan> {
         let ([Edit::Revise(table)] | [Edit::Revise(table), Edit::Purge(_)]) = edits else { return None };
         let lifetime = |table: &Table| table.retention.unwrap_or(Duration::MAX);
-        if lifetime(table) > lifetime(head.catalog.table(table.id)?) {
+        if lifetime(table) > lifetime(head.catalog.table(table.id)?)
+            || !self.make_room_for(edits, &head.catalog, draft).await.ok()?.is_empty()
+        {
             return None;
         }
         let renewed = running_since(&head.catalog, draft);

@@ -559,7 +559,8 @@ impl Transaction {
     async fn planned_change(&mut self) -> Result<CatalogChange> {
         deltaflow_connectors::check_dropped_sources(&self.head, &self.edits, &self.catalog)?;
         let mut draft = self.catalog.clone();
-        let drop_edits = Vec::from_iter(self.shadow_views.as_ref().map(ShadowViews::end));
+        let reloads = self.gateway.make_room_for(&self.edits, &self.head.catalog, &draft).await?;
+        let drop_edits = Vec::from_iter(self.shadow_views.iter().map(ShadowViews::end).chain(reloads));
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
         self.gateway.check_room_for_views(&self.head.catalog, &draft)?;
         // A view that replaces a running one must begin at the very tick at which the other ends.
@@ -570,9 +571,9 @@ impl Transaction {
         let origins = BTreeSet::from_iter(running.map(|view| head.origin(view.id)));
         let sliceable =
             draft.unplanned_views().map(|view| view.id).filter(|&id| !origins.contains(&draft.origin(id))).collect();
-        let mut plans = self.choose_plans(draft, sliceable).await?;
-        plans.extend(self.gateway.base_of_rebuild(&self.edits).await);
-        let edits = [self.edits.clone(), drop_edits, plans].concat();
+        let plans = self.choose_plans(draft, sliceable).await?;
+        let mut edits = [self.edits.clone(), drop_edits, plans].concat();
+        edits.extend(self.gateway.base_of_rebuild(&edits).await);
         self.gateway.check_memory_for(&self.head.catalog, &edits).await?;
         Ok(CatalogChange { version: self.catalog.version(), edits })
     }

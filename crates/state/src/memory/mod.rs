@@ -70,7 +70,9 @@ pub struct MemoryBudget {
     pub(crate) key_tables: TableAccounts,
     /// The resident size of the process when the eviction thread last looked.
     resident_bytes: AtomicUsize,
-    /// The part of that which is the program's own file.
+    /// What `used_bytes` was at that moment.
+    measured_used_bytes: AtomicUsize,
+    /// The part of the resident size which is the program's own file.
     program_bytes: AtomicUsize,
     /// When large input was last expected, and the most of it that has been under way at once since it began to come.
     large_input: Mutex<Option<(Instant, usize)>>,
@@ -121,6 +123,7 @@ impl MemoryBudget {
             open_reads: AtomicUsize::new(0),
             key_tables: TableAccounts::default(),
             resident_bytes: AtomicUsize::new(0),
+            measured_used_bytes: AtomicUsize::new(0),
             program_bytes: AtomicUsize::new(0),
             large_input: Mutex::default(),
             clock: AtomicU64::new(0),
@@ -228,6 +231,20 @@ impl MemoryBudget {
     /// Whether the process was over its budget a moment ago, and that budget is large enough to be kept.
     pub fn is_overrun(&self) -> bool {
         self.budget_bytes >= LEAST_KEPT_BUDGET_BYTES && self.resident_bytes() > self.budget_bytes
+    }
+
+    /// Whether the latest attempt to spill failed.
+    pub fn is_disk_refusing(&self) -> bool {
+        self.disk.is_refusing.load(Relaxed)
+    }
+
+    /// Whether more state would fit neither on disk nor in a budget that is large enough to be kept. It counts what state has
+    /// grown by since the process was last measured.
+    pub fn is_out_of_room(&self) -> bool {
+        let grown_bytes = || self.used_bytes().saturating_sub(self.measured_used_bytes.load(Relaxed));
+        self.is_disk_refusing()
+            && self.budget_bytes >= LEAST_KEPT_BUDGET_BYTES
+            && self.resident_bytes() + grown_bytes() > self.budget_bytes - self.budget_bytes / BUFFERS_FRACTION
     }
 
     /// Makes the process seem to have this resident size from now on. It is for tests.
@@ -357,6 +374,7 @@ impl MemoryBudget {
         let sample = MemorySample { budget, resident, earlier_overrun: *overrun, used, pinned };
         *overrun = sample.remembered_overrun();
         self.resident_bytes.store(sample.resident, Relaxed);
+        self.measured_used_bytes.store(used, Relaxed);
         self.program_bytes.store(program, Relaxed);
         self.tree
             .note_measurement(resident.saturating_sub(program + self.reclaimable_bytes()), self.unspillable_bytes());

@@ -49,6 +49,21 @@ impl PieceLedger {
         live_bytes
     }
 
+    /// The size of the pieces whose pages or objects are gone from the process.
+    pub fn dead_bytes(&self) -> u64 {
+        let objects =
+            self.stored.values().filter(|(anchor, _)| anchor.strong_count() == 0).flat_map(|(_, stored)| stored);
+        let pages = self.stretches.values().filter(|stretch| stretch.is_dead()).map(|stretch| &stretch.extent);
+        objects.chain(pages).map(|extent| extent.bytes as u64).sum()
+    }
+
+    /// Forgets those pieces and ends the leases on them. The part can no longer be loaded afterwards.
+    pub fn forget_dead(&mut self) {
+        self.stored.retain(|_, (anchor, _)| anchor.strong_count() > 0);
+        self.stretches.retain(|_, stretch| !stretch.is_dead());
+        self.leases = self.stretches.values().map(|stretch| Arc::clone(&stretch.lease)).collect();
+    }
+
     /// The leases that keep the part's pages from being punched out of their files.
     pub fn into_leases(self) -> Vec<Arc<Lease>> {
         self.leases
@@ -58,6 +73,12 @@ impl PieceLedger {
         self.leases.push(Arc::clone(&lease));
         let stretch = SavedPages { pages: pages.iter().map(Arc::downgrade).collect(), extent, lease };
         self.stretches.extend(pages.first().map(|first| (address(first), Arc::new(stretch))));
+    }
+}
+
+impl SavedPages {
+    fn is_dead(&self) -> bool {
+        self.pages.iter().all(|page| page.strong_count() == 0)
     }
 }
 

@@ -6,6 +6,7 @@ mod input_control;
 mod lag_watch;
 mod periodic_checks;
 mod progress_survey;
+mod room_watch;
 mod running_views;
 mod start_record;
 mod tick_timer;
@@ -26,6 +27,7 @@ use tokio::time::MissedTickBehavior;
 use self::input_control::InputControl;
 use self::lag_watch::LagWatch;
 use self::progress_survey::ProgressSurvey;
+use self::room_watch::RoomWatch;
 use self::running_views::RunningViews;
 use self::start_record::StartRecord;
 use self::tick_timer::TickTimer;
@@ -56,6 +58,7 @@ pub(super) struct Driver {
     start: StartRecord,
     timer: TickTimer,
     last_resort: LastResort,
+    room: RoomWatch,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
     running: Duration,
     woke: Instant,
@@ -87,6 +90,7 @@ impl Driver {
             start: StartRecord::default(),
             timer: TickTimer::default(),
             last_resort: LastResort::default(),
+            room: RoomWatch::default(),
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::new(views.host.place, writer.clone()),

@@ -153,6 +153,9 @@ impl Driver {
         let is_replaying = self.last_resort.is_replaying(self.views.position.time, self.writer.latest().time);
         let queries = self.views.footprints.keys().copied().filter(|&id| !self.views.is_named_view(id)).collect();
         troubles.extend(self.last_resort.review(self.running, usages, &footprints, &queries, is_replaying));
+        let room = self.room.review(usages, &self.views);
+        troubles.extend(room.troubles);
+        self.health.lock().condition.tables_to_reload = room.tables_to_reload;
         // Collecting into a map keeps the last entry for each view, which after sorting is the most severe.
         troubles.sort_by_key(|(_, trouble)| trouble.cause);
         troubles.into_iter().collect()

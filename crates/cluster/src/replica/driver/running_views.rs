@@ -2,7 +2,7 @@
 //!
 //! Invariant: the planner, the footprints and the engine all stand at `position`, except while a tick is being applied.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use deltaflow_catalog::{Build, Edit};
@@ -37,6 +37,8 @@ pub(super) struct RunningViews {
     /// The dataflow nodes of each view and query that the engine runs.
     pub(super) footprints: HashMap<ViewId, Footprint>,
     pub(super) slice_proposer: SliceProposer,
+    /// The tables that this engine has had to copy, or to search for purged rows.
+    pub(super) altered_tables: BTreeSet<TableId>,
     /// The time of the last checkpoint that was begun or restored.
     checkpointed_at: CommitTime,
     pub(super) host: Host,
@@ -56,6 +58,7 @@ impl RunningViews {
         let mut running = Self {
             process,
             slice_proposer: SliceProposer::new(writer, publisher.backfills.clone()),
+            altered_tables: BTreeSet::new(),
             checkpointed_at: position.time,
             publisher,
             position,
@@ -93,6 +96,7 @@ impl RunningViews {
             if let Edit::Purge(purge) | Edit::PreparePurge(purge) = edit {
                 self.process.send(Command::Purge(purge.clone()));
             }
+            self.altered_tables.extend(self.lookahead.table_altered_by(edit, &self.position));
         }
         note(position.time, position.next, &batches);
         let bytes = batches.iter().map(|(.., rows)| rows.value_bytes()).sum();
