@@ -24,6 +24,7 @@ mod positions;
 mod postgres;
 mod purges;
 mod readiness;
+mod rebuilds;
 mod releases;
 mod reloads;
 mod restart;

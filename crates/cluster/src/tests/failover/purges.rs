@@ -77,3 +77,22 @@ async fn the_shards_of_a_purge_with_a_rebuild_start_from_the_base_that_comes_wit
     check(&mut world, &gateway).await;
     assert_eq!(world.head().await.catalog.build(0).base, base);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shards_that_reload_a_table_end_rightly_whatever_had_altered_it() {
+    let mut world = TestWorld::new().await;
+    let cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
+    let gateway = cluster.gateway();
+    for (hub, method) in [(3, PurgeMethod::Retract), (4, PurgeMethod::Revise)] {
+        check(&mut world, &gateway).await;
+        let purged = commit(&world, purge_edits(&world, hub, method).await).await;
+        let mut hubs = world.truth.values().next_back().unwrap().clone();
+        hubs.retain(|_, at| *at != hub);
+        world.truth.insert(purged, hubs);
+    }
+    world.define("ALTER TABLE parcels ADD COLUMN note text").await;
+    let table = world.head().await.catalog.get("parcels").unwrap().as_table().unwrap().id;
+    let stamp = commit(&world, vec![Edit::Reload(table)]).await;
+    let content = with_timeout(insist(async || world.view(&gateway, "loads").await).await.read(stamp)).await.unwrap();
+    assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(stamp));
+}
