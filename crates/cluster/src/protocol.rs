@@ -12,7 +12,7 @@ use deltaflow_state::Extent;
 use deltaflow_wire::{Client, ClusterId, Format, Protocol};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
+use crate::checkpoint::{CheckpointChoice, CheckpointId, Incarnation, PartId};
 use crate::exchange::OutboxMessage;
 use crate::feed::Positions;
 use crate::large_answers::LargeAnswer;
@@ -153,6 +153,8 @@ pub(crate) struct ReplicaConfig {
     pub(crate) members: Vec<usize>,
     /// The checkpoint to restore. Without one, the replica starts from the log's tables.
     pub(crate) start_from: Option<CheckpointChoice>,
+    /// The partial checkpoint of which the members are to load their parts.
+    pub(crate) partial: Option<CheckpointId>,
 }
 
 /// What a member of a replica reports to its leader.
@@ -171,6 +173,8 @@ pub(crate) enum MemberReport {
     PartFailed,
     /// The member has abandoned the latest checkpoint.
     PartAbandoned,
+    /// Whether the member has loaded its part of the partial checkpoint that it was asked for.
+    PartialLoaded(bool),
 }
 
 impl WorkerAddress {

@@ -9,6 +9,7 @@ use deltaflow_model::{CommitTime, DiskSpace, TableId, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::CheckpointId;
 use crate::replica::trouble::Condition;
 
 /// A replica is caught up while it has completed all that the log held this long ago. That is more than the lag at
@@ -198,6 +199,8 @@ pub(crate) struct HealthReadings {
     pub(crate) awaits_checkpoint: bool,
     /// In a leader, the other processes of the replica whose disks hang.
     pub(crate) hung_members: HashSet<usize>,
+    /// In a leader, the partial checkpoint that each other process has loaded, once that is known.
+    pub(crate) members_partial: Vec<Option<CheckpointId>>,
 }
 
 impl HealthReadings {

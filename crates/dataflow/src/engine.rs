@@ -23,7 +23,7 @@ use crate::peer::PeerStream;
 use crate::table_input::TableInput;
 use crate::wiring::LocalWorkers;
 use crate::worker::{self, ProcessEvents, WorkerLinks};
-use crate::worker_commands::{CommandPart, Installation, WorkerCommand, WorkerCommands};
+use crate::worker_commands::{CommandPart, Installation, PARTIAL_INSTALL, WorkerCommand, WorkerCommands};
 use crate::{
     Command, CrashRecord, EngineReport, HeldNodes, Inbox, Install, MemoryBudget, RescalingState, SavedBackfills,
     TableSizes, TableSketches, TableSnapshots, WorkerState, WorkerStats, collector,
@@ -33,6 +33,8 @@ use crate::{
 ///
 /// The caller bounds the ticks that the tables have yet to apply. All that follows from those is bounded in here.
 pub struct Engine {
+    /// The index of the first worker of this process.
+    first_worker: usize,
     shared: Arc<EngineContext>,
     /// The channels to the workers, if the first of them is in this process.
     commands: Option<WorkerCommands>,
@@ -129,6 +131,7 @@ impl Engine {
         let mut engine = Self {
             shared,
             commands: None,
+            first_worker,
             workers,
             events: None,
             tables: BTreeMap::new(),
@@ -207,6 +210,13 @@ impl Engine {
         self.shared.snapshots.clone()
     }
 
+    /// Leaves this process's states from a partial checkpoint for the install that [restores](Install::restored) it. Every
+    /// process but the first must do so beforehand. They are dropped at the next checkpoint, if no such install has come.
+    pub fn stage(&self, states: Vec<WorkerState>) {
+        assert_eq!(states.len(), self.shared.threads, "each worker has a state in a partial checkpoint");
+        lock(&self.shared.restored).extend((self.first_worker..).map(|worker| (PARTIAL_INSTALL, worker)).zip(states));
+    }
+
     /// Shards the graph of an install, and leaves the state that it restores for the workers to take.
     fn prepare(&mut self, install: Install) -> Installation {
         let Install { graph, tables, mut views, indexes, held, opening, restored } = install;
@@ -216,9 +226,10 @@ impl Engine {
             let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
             self.tables.insert(table.id, Arc::new(table.clone()));
         }
-        let is_all_here = restored.len() == self.workers && self.workers == self.shared.threads;
-        assert!(restored.is_empty() || is_all_here, "only a replica of one process restores a partial checkpoint");
-        lock(&self.shared.restored).extend((0..).map(|worker| (number, worker)).zip(restored));
+        let is_partial = !restored.is_empty();
+        if is_partial {
+            self.stage(restored);
+        }
 
         if let Some(held) = held {
             self.held = held;
@@ -231,6 +242,7 @@ impl Engine {
         };
         Installation {
             number,
+            is_partial,
             tables,
             indexes,
             opening: views.first().map_or(opening, |&(.., opening)| opening),

@@ -14,6 +14,9 @@ use crate::table_input::TableInput;
 use crate::wiring::LocalWorkers;
 use crate::{Command, Opening, SavedBackfills};
 
+/// Stands for the number of the install that restores a partial checkpoint, of which an engine has at most one.
+pub(crate) const PARTIAL_INSTALL: u64 = u64::MAX;
+
 /// One worker's part of a [`Command`].
 pub(crate) type CommandPart = Command<Vec<(TableId, TableInput)>, Installation>;
 
@@ -32,6 +35,8 @@ pub(crate) enum WorkerCommand {
 pub(crate) struct Installation {
     /// How many installs came before. The state to restore waits under this number in the engine's context.
     pub(crate) number: u64,
+    /// Whether that state is from a partial checkpoint, and so waits under [`PARTIAL_INSTALL`] instead.
+    pub(crate) is_partial: bool,
     pub(crate) graph: Arc<Graph>,
     pub(crate) tables: Vec<NodeId>,
     /// All the indexes of tables, if they change.

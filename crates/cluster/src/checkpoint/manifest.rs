@@ -98,14 +98,14 @@ pub(super) fn is_intact(extent: Extent, piece: &[u8]) -> bool {
 }
 
 impl PartId {
-    /// The id of a partial checkpoint, which a replica of one process takes. It is that of a part beyond the last, so no
-    /// replica takes it for a whole checkpoint.
-    pub(crate) fn partial(checkpoint: CheckpointId) -> Self {
-        Self { checkpoint, process: checkpoint.by.processes }
+    /// The id of one `process`'s part of a partial checkpoint. It is that of a part beyond the last, so no replica takes it
+    /// for part of a whole checkpoint.
+    pub(crate) fn partial(checkpoint: CheckpointId, process: usize) -> Self {
+        Self { checkpoint, process: checkpoint.by.processes + process }
     }
 
     pub(crate) fn is_partial(self) -> bool {
-        self == Self::partial(self.checkpoint)
+        self.process >= self.checkpoint.by.processes
     }
 
     /// The file name of the part's manifest. It holds enough to choose among checkpoints without reading any.

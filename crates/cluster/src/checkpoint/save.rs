@@ -38,11 +38,18 @@ pub(crate) struct CheckpointLedger {
     is_partial: bool,
     /// The time of the last part's checkpoint.
     time: CommitTime,
-    /// Whether the last part is of no use, because some other process lacks its own part of that checkpoint.
-    is_orphan: bool,
-    /// The files of an earlier part, which is kept in case the last turns out to be damaged or of no use.
-    older_file_names: Vec<String>,
-    older_leases: Vec<Arc<Lease>>,
+    /// The time of the last checkpoint of which every process has its part, if that was noted since the last save. Any later
+    /// part is an *orphan*, and of no use.
+    complete: Option<CommitTime>,
+    /// Earlier parts of whole checkpoints, oldest first, which are kept in case the last is damaged or of no use.
+    older: Vec<OlderPart>,
+}
+
+/// What keeps an earlier part readable.
+struct OlderPart {
+    time: CommitTime,
+    file_names: Vec<String>,
+    _leases: Vec<Arc<Lease>>,
 }
 
 /// Consecutive updates of a view that were written as one piece.
@@ -78,17 +85,21 @@ impl CheckpointLedger {
             Saving { old: self, pieces: PieceSaver::new(files, &self.pieces, reusable), groups: HashMap::new() };
         let saved = saving.write(id, part).map(|new| {
             let old = std::mem::take(self);
-            let (older_file_names, older_leases) = if old.is_partial || old.is_orphan {
-                (old.older_file_names, old.older_leases)
-            } else {
-                (old.file_names, old.pieces.into_leases())
-            };
-            *self = Self { is_partial: id.is_partial(), older_file_names, older_leases, ..new };
+            let mut older = old.older;
+            if !old.is_partial {
+                older.push(OlderPart { time: old.time, file_names: old.file_names, _leases: old.pieces.into_leases() });
+            }
+            // Between whole checkpoints, one of several processes cannot know whether its last part will be completed.
+            if !id.is_partial() || id.checkpoint.by.processes == 1 {
+                older =
+                    Vec::from_iter(older.into_iter().rfind(|part| old.complete.is_none_or(|time| part.time <= time)));
+            }
+            *self = Self { is_partial: id.is_partial(), older, ..new };
         });
         if !id.is_partial() && saved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
             self.give_up_dead_state();
         }
-        let kept = self.file_names.iter().chain(&self.older_file_names).collect();
+        let kept = self.file_names.iter().chain(self.older.iter().flat_map(|part| &part.file_names)).collect();
         folder.sweep(&kept);
         if saved.is_ok() {
             folder.erase_if_due(&kept);
@@ -100,9 +111,8 @@ impl CheckpointLedger {
     /// would free that, and the disk has no room for one. What is still live stays where it is, for the next part to reuse.
     fn give_up_dead_state(&mut self) {
         let has_dead_state = self.pieces.dead_bytes() > MIN_FREED_BYTES;
-        if has_dead_state || !(self.is_partial || self.is_orphan) {
-            self.older_file_names.clear();
-            self.older_leases.clear();
+        if has_dead_state || !(self.is_partial || self.complete.is_some_and(|time| self.time > time)) {
+            self.older.clear();
         }
         if has_dead_state {
             tracing::warn!("the disk is full, so the last checkpoint is given up to free what has been dropped since");
@@ -118,7 +128,7 @@ impl CheckpointLedger {
 
     /// Notes the time of the last checkpoint of which every process has saved its part. Any later part is an orphan.
     pub(crate) fn note_complete(&mut self, time: CommitTime) {
-        self.is_orphan = self.time > time;
+        self.complete = Some(time);
     }
 
     /// Notes a group of `updates`, of which there must be some.

@@ -20,7 +20,9 @@ use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId, nonce};
 use crate::exchange_client::{self, MessagesLost};
 use crate::protocol::{MemberReport, ReplicaConfig, RestoreFailure, WorkerProtocol, WorkerRequest, WorkerResponse};
-use crate::replica::{Condition, PartOutcome, Process, Replica, Restored, STATS_EVERY, head, restore};
+use crate::replica::{
+    Condition, PartOutcome, Process, Replica, Restored, STATS_EVERY, head, partial_checkpoints, restore,
+};
 use crate::stats::Usage;
 
 /// How long a worker that has resigned waits before it forms a replica again. A spare, if there is one, takes its place
@@ -84,7 +86,9 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
         Err(error) => return error,
     };
     node.health.lock().awaits_checkpoint = false;
-    let config = ReplicaConfig { incarnation, shard, members, start_from };
+    let from = start_from.as_ref().map(|choice| choice.checkpoint.time).unwrap_or_default();
+    let partial = partial_checkpoints::choose(&node.host, incarnation, from).await;
+    let config = ReplicaConfig { incarnation, shard, members, start_from, partial };
     match &config.start_from {
         Some(CheckpointChoice { checkpoint, sources }) => {
             tracing::info!(members = ?config.members, ?sources, "forming a replica from {checkpoint}");
@@ -189,9 +193,9 @@ pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usiz
     }
 }
 
-async fn assist(node: &WorkerNode, config: ReplicaConfig, process: usize, replies: &Replies<WorkerProtocol>) {
+async fn assist(node: &WorkerNode, config: ReplicaConfig, index: usize, replies: &Replies<WorkerProtocol>) {
     let tell = async |reports| replies.send(&WorkerResponse::MemberReport(reports)).await.is_ok();
-    let (shape, restored) = match take_place(node, &config, process).await {
+    let (shape, restored) = match take_place(node, &config, index).await {
         Ok(place) => place,
         Err(Ending::CannotRestore(failure)) => {
             tell(MemberReport::CannotRestore(failure)).await;
@@ -207,6 +211,11 @@ async fn assist(node: &WorkerNode, config: ReplicaConfig, process: usize, replie
     let Restored { part, ledger, .. } = restored;
     let (process, saver) =
         Process::start(&node.host, config.incarnation, shape, part.workers, ledger, &node.health, drop);
+    let partial_saver = saver.for_partial_checkpoints(config.start_from.is_some());
+    if let Some(checkpoint) = config.partial {
+        let states = partial_checkpoints::load_states(&node.host, PartId::partial(checkpoint, index)).await;
+        tell(MemberReport::PartialLoaded(states.map(|states| process.stage(states)).is_some())).await;
+    }
     let (note_part, mut parts) = mpsc::channel(1);
     let report = |outcome| match outcome {
         PartOutcome::Saved => MemberReport::PartSaved,
@@ -215,6 +224,7 @@ async fn assist(node: &WorkerNode, config: ReplicaConfig, process: usize, replie
     };
     tokio::select! {
         error = process.assist(saver, note_part) => tracing::warn!("the replica has ended: {error}"),
+        never = partial_saver.assist() => match never {},
         () = async { while let Some(outcome) = parts.recv().await && tell(report(outcome)).await {} } => {}
         () = async { while tell(MemberReport::Usage(usage(node))).await { sleep(STATS_EVERY).await } } => {}
     }
@@ -239,8 +249,14 @@ async fn invite(
         Ok(reports) => reports,
         Err(error) => return lost(error.to_string()),
     };
+    if config.partial.is_none() {
+        node.health.lock().members_partial.push(None);
+    }
     loop {
         match reports.next().await {
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::PartialLoaded(is_loaded)))) => {
+                node.health.lock().members_partial.push(config.partial.filter(|_| is_loaded))
+            }
             Ok(Some(WorkerResponse::MemberReport(MemberReport::PartSaved))) => _ = note_part.send(PartOutcome::Saved),
             Ok(Some(WorkerResponse::MemberReport(MemberReport::PartFailed))) => _ = note_part.send(PartOutcome::Failed),
             Ok(Some(WorkerResponse::MemberReport(MemberReport::PartAbandoned))) => {

@@ -22,7 +22,7 @@ mod live_lags;
 mod lookahead;
 mod opening;
 mod overrun;
-mod partial_checkpoints;
+pub(crate) mod partial_checkpoints;
 mod process;
 mod publisher;
 mod queries;
@@ -112,7 +112,7 @@ impl ReplicaRunner {
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_within(opened.position.clone(), host.place, host.memory.budget_bytes());
         let partial_saver = saver.for_partial_checkpoints(!is_from_tables);
-        let saving_partly = partial_checkpoints::keep_saving(host, replica, incarnation, opened.build, partial_saver);
+        let saving_partly = partial_checkpoints::keep_saving(host, replica, opened.build, partial_saver);
         let saving = checkpoints::keep_saving(replica, saver, other_parts, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
         let reviewing = suspension::keep_reviewing(host, &replica.health, &writer, opened.build, others);

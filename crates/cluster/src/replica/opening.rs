@@ -163,7 +163,7 @@ pub(super) async fn open(
         }
     };
     let mut migration = opened.planner.everything();
-    opened.deferred = partial_checkpoints::load(host, incarnation, opened.build, opened.position.time).await;
+    opened.deferred = partial_checkpoints::load(host, process, incarnation, opened.build, opened.position.time).await;
     if let Some(deferred) = opened.deferred.as_mut().filter(|_| opening == Opening::Changes) {
         let (later, _) = plan(deferred.position.clone(), opened.build, host, writer).await?;
         deferred.keep_shared_state(&opened.planner, &later.planner);

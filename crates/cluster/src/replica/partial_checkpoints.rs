@@ -12,7 +12,8 @@
 //! Invariant: saved state is given only to a node that is not running, at the very tick at which it was saved, in the same
 //! log and build. What a node holds at a tick depends on those alone, so it does not matter which views were left out before.
 //!
-//! Only a replica of one process and one shard does this. See `journal/bugs/bug-memory-15-slow-view-delays-every-restart.md`.
+//! Each process saves its own part, and a partial checkpoint is used only if every process has its part on its own disk.
+//! A cluster of several shards takes none. See `journal/bugs/bug-memory-15-slow-view-delays-every-restart.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -29,10 +30,10 @@ use tokio::sync::oneshot;
 
 use super::checkpoints::histories;
 use super::handle::Replica;
-use super::process::PartialSaver;
+use super::process::{PARTIAL_TIMEOUT, PartialSaver, Process};
 use super::request::DriverRequest;
 use crate::Host;
-use crate::checkpoint::{CheckpointHead, CheckpointPart, Incarnation, PartId, PartLoader};
+use crate::checkpoint::{CheckpointHead, CheckpointId, CheckpointPart, Incarnation, PartId, PartLoader};
 use crate::exchange::OutboxSnapshot;
 use crate::feed::{History, ViewFeed, ViewListing};
 
@@ -40,8 +41,6 @@ use crate::feed::{History, ViewFeed, ViewListing};
 const KEEPS_UP_WITHIN: Duration = Duration::from_secs(1);
 /// Partial checkpoints are taken once the last whole one is this many intervals old. It is one or two if no view lags.
 const OVERDUE_AFTER_INTERVALS: u32 = 2;
-/// A partial checkpoint is given up after this long, since one of its views must have begun to lag too.
-const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The views that a replay leaves out until `position`, and what they are restored from then.
 pub(super) struct DeferredViews {
@@ -76,43 +75,54 @@ impl DeferredViews {
 }
 
 /// Takes partial checkpoints whenever they are needed. It never returns.
-pub(super) async fn keep_saving(
-    host: &Host,
-    replica: &Replica,
-    incarnation: Incarnation,
-    build: Build,
-    mut saver: PartialSaver,
-) -> Error {
+pub(super) async fn keep_saving(host: &Host, replica: &Replica, build: Build, mut saver: PartialSaver) -> Error {
     let began = Instant::now();
     let overdue = OVERDUE_AFTER_INTERVALS * host.checkpoint_every;
-    while applies_to(host, incarnation) {
+    while host.place.is_whole() {
         tokio::time::sleep(host.checkpoint_every).await;
         let age = replica.health.lock().checkpoint_taken.unwrap_or(began).elapsed();
         if age > overdue
             && let Ok(Some((position, workers, views))) =
-                tokio::time::timeout(TIMEOUT, collect(replica, &mut saver, overdue)).await
+                tokio::time::timeout(PARTIAL_TIMEOUT, collect(replica, &mut saver, overdue)).await
         {
             let position = Position { catalog: position.catalog.without_tokens().into(), ..position };
             let messages = OutboxSnapshot::default();
             let head = CheckpointHead { place: host.place, pool: replica.pool, build, position, views, messages };
-            saver.save(workers, head).await;
+            saver.save(head.position.time, workers, Some(head)).await;
         }
     }
     std::future::pending().await
 }
 
-/// Loads the latest partial checkpoint, if it can serve a replica of this `build` that begins at the time `from`.
-pub(super) async fn load(host: &Host, replica: Incarnation, build: Build, from: CommitTime) -> Option<DeferredViews> {
-    let id = host.folder.latest_partial().await.filter(|_| applies_to(host, replica))?;
-    if id.checkpoint.time <= from || !id.checkpoint.by.is_shaped_like(replica) {
-        return None;
-    }
-    let loaded = load_part(host, id, build).await;
-    loaded.inspect_err(|error| tracing::warn!("skipping {}, of the views that kept up: {error}", id.checkpoint)).ok()
+/// The latest partial checkpoint of which this process has the first part, if it suits a `replica` that begins at the time `from`.
+pub(crate) async fn choose(host: &Host, replica: Incarnation, from: CommitTime) -> Option<CheckpointId> {
+    let id = host.folder.latest_partial().await.filter(|&id| id == PartId::partial(id.checkpoint, 0))?;
+    Some(id.checkpoint).filter(|it| host.place.is_whole() && it.time > from && it.by.is_shaped_like(replica))
 }
 
-fn applies_to(host: &Host, replica: Incarnation) -> bool {
-    host.place.is_whole() && replica.processes == 1
+/// Loads the latest partial checkpoint, if it can serve a replica of this `build` that begins at the time `from`.
+pub(super) async fn load(
+    host: &Host,
+    process: &mut Process,
+    replica: Incarnation,
+    build: Build,
+    from: CommitTime,
+) -> Option<DeferredViews> {
+    let checkpoint = choose(host, replica, from).await?;
+    if !process.members_have(checkpoint).await {
+        return unless_skipped(checkpoint, Err(io::Error::other("another process lacks its part")));
+    }
+    unless_skipped(checkpoint, load_part(host, PartId::partial(checkpoint, 0), build).await)
+}
+
+/// Loads the part of a process other than the first.
+pub(crate) async fn load_states(host: &Host, id: PartId) -> Option<Vec<WorkerState>> {
+    let loaded = async { PartLoader::begin(&host.folder, id, None).await?.finish(host.memory.clone()).await };
+    unless_skipped(id.checkpoint, loaded.await).map(|(part, _)| part.workers)
+}
+
+fn unless_skipped<T>(checkpoint: CheckpointId, loaded: io::Result<T>) -> Option<T> {
+    loaded.inspect_err(|error| tracing::warn!("skipping {checkpoint}, of the views that kept up: {error}")).ok()
 }
 
 /// The position, the state and the histories of the views that keep up, if another lags by more than `overdue`.

@@ -1,6 +1,7 @@
 //! What every process of a replica does: it runs its share of the engine, and saves its part of each checkpoint.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,6 +20,10 @@ use crate::stats::SharedHealth;
 use crate::threads::blocking;
 
 pub(crate) const STATS_EVERY: Duration = Duration::from_secs(1);
+/// A partial checkpoint is given up after this long, since one of its views must have begun to lag too.
+pub(super) const PARTIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a leader that is starting looks whether its members have loaded a partial checkpoint.
+const MEMBERS_POLLED_EVERY: Duration = Duration::from_millis(20);
 
 /// One process's share of a replica's engine.
 pub(crate) struct Process {
@@ -64,11 +69,12 @@ pub(crate) struct Saver {
 }
 
 /// Collects and saves partial checkpoints, while the [`Saver`] waits for a whole one.
-pub(super) struct PartialSaver {
+pub(crate) struct PartialSaver {
     states: PartialStates,
     ledger: Arc<Mutex<CheckpointLedger>>,
     folder: Arc<CheckpointFolder>,
     incarnation: Incarnation,
+    process: usize,
     is_from_checkpoint: bool,
     /// The tick at which the last partial checkpoint was begun, or `None` if that was cancelled before its tick was known.
     begun_at: Option<CommitTime>,
@@ -153,6 +159,19 @@ impl Process {
         }
     }
 
+    /// Gives a process other than the first its `states` from a partial checkpoint, which the first may come to install.
+    pub(crate) fn stage(&self, states: Vec<WorkerState>) {
+        self.engine.as_ref().expect("the engine runs until dropped").stage(states);
+    }
+
+    /// Waits to hear whether all the other processes have loaded their parts of this partial `checkpoint`.
+    pub(super) async fn members_have(&mut self, checkpoint: CheckpointId) -> bool {
+        while self.health.lock().members_partial.len() + 1 < checkpoint.by.processes {
+            tokio::time::sleep(MEMBERS_POLLED_EVERY).await;
+        }
+        self.health.lock().members_partial.iter().all(|&loaded| loaded == Some(checkpoint))
+    }
+
     pub(super) fn send(&mut self, command: Command) {
         self.engine.as_mut().expect("the engine runs until dropped").send(command);
     }
@@ -187,13 +206,14 @@ impl Drop for Process {
 }
 
 impl Saver {
-    pub(super) fn for_partial_checkpoints(&self, is_from_checkpoint: bool) -> PartialSaver {
+    pub(crate) fn for_partial_checkpoints(&self, is_from_checkpoint: bool) -> PartialSaver {
         let Self { partial_states, ledger, folder, incarnation, .. } = self;
         PartialSaver {
             states: partial_states.clone(),
             ledger: ledger.clone(),
             folder: folder.clone(),
             incarnation: *incarnation,
+            process: self.process,
             is_from_checkpoint,
             begun_at: Some(CommitTime::default()),
         }
@@ -278,12 +298,41 @@ impl PartialSaver {
         Some((position, states.into_values().collect()))
     }
 
-    /// Saves a partial checkpoint. If that fails, a restart only takes longer.
-    pub(super) async fn save(&self, workers: Vec<WorkerState>, head: CheckpointHead) {
-        let id = PartId::partial(CheckpointId { time: head.position.time, by: self.incarnation });
+    /// Saves the parts of a process other than the first. No two partial checkpoints are begun at one tick, so its parts go with
+    /// those that the others have for the same time.
+    pub(crate) async fn assist(self) -> Infallible {
+        loop {
+            let (time, workers) = self.overhear().await;
+            self.save(time, workers, None).await;
+        }
+    }
+
+    /// Waits until all the workers have handed in their states for one time.
+    async fn overhear(&self) -> (CommitTime, Vec<WorkerState>) {
+        let (hand_in, mut answers) = mpsc::unbounded_channel();
+        *self.states.lock() = Some(hand_in);
+        let mut latest = CommitTime::default();
+        let mut states = BTreeMap::new();
+        while states.len() < self.incarnation.threads {
+            let Ok(Some((time, worker, state))) = tokio::time::timeout(PARTIAL_TIMEOUT, answers.recv()).await else {
+                states.clear();
+                continue;
+            };
+            if time > latest {
+                latest = time;
+                states.clear();
+            }
+            states.extend((time == latest).then_some((worker, state)));
+        }
+        (latest, states.into_values().collect())
+    }
+
+    /// Saves this process's part of a partial checkpoint. If that fails, a restart only takes longer.
+    pub(super) async fn save(&self, time: CommitTime, workers: Vec<WorkerState>, head: Option<CheckpointHead>) {
+        let id = PartId::partial(CheckpointId { time, by: self.incarnation }, self.process);
         let ledger = self.ledger.clone();
         let folder = self.folder.clone();
-        let part = CheckpointPart { workers, head: Some(head) };
+        let part = CheckpointPart { workers, head };
         let is_from_checkpoint = self.is_from_checkpoint;
         let save = move || {
             let mut ledger = ledger.lock();
@@ -310,6 +359,7 @@ mod tests {
             ledger: Arc::default(),
             folder: CheckpointFolder::new("unused".into()),
             incarnation: Incarnation { nonce: 0, processes: 1, threads: 2 },
+            process: 0,
             is_from_checkpoint: false,
             begun_at: Some(CommitTime::default()),
         };

@@ -2,6 +2,7 @@
 
 mod erasure;
 mod illness;
+mod lagging_views;
 mod purges;
 mod shortcut;
 mod slow_reads;

@@ -10,7 +10,7 @@ use deltaflow_model::Code;
 use super::*;
 
 /// A view that never has its first content.
-const STUCK: &str = "CREATE MATERIALIZED VIEW stuck AS
+pub(super) const STUCK: &str = "CREATE MATERIALIZED VIEW stuck AS
     SELECT count(*) FROM generate_series(1, 500) a, generate_series(1, 2000) b WHERE md5(repeat((a * b)::text, 30000)) < '8'";
 
 fn start(world: &TestWorld, folder: &str, threads: usize) -> Replicas {

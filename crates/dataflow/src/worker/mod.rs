@@ -53,7 +53,7 @@ use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::context::{EngineContext, lock};
 use crate::table_input::TableInput;
 use crate::wiring::Network;
-use crate::worker_commands::{CommandPart, Installation, WorkerCommand};
+use crate::worker_commands::{CommandPart, Installation, PARTIAL_INSTALL, WorkerCommand};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
 const MAINTENANCE_EVERY: Duration = Duration::from_millis(800);
@@ -183,6 +183,7 @@ impl<'a> Worker<'a> {
     fn install(&mut self, installation: Installation) {
         let Installation {
             number,
+            is_partial,
             graph,
             tables,
             indexes,
@@ -194,7 +195,9 @@ impl<'a> Worker<'a> {
             opening,
             rescaling_routes,
         } = installation;
-        let state = lock(&self.context.restored).remove(&(number, self.running.index));
+        let state = lock(&self.context.restored)
+            .remove(&(if is_partial { PARTIAL_INSTALL } else { number }, self.running.index));
+        assert!(state.is_some() || !is_partial, "every process has its part of a partial checkpoint");
         let mut restored = RestoredState::new(state.unwrap_or_default(), rescaling_routes);
         self.held = held;
         self.backfills.want(&self.running, &graph, backfilling, sliced);
@@ -237,6 +240,7 @@ impl<'a> Worker<'a> {
     }
 
     fn checkpoint(&mut self, views: &[ViewId], fallback: CommitTime) {
+        lock(&self.context.restored).remove(&(PARTIAL_INSTALL, self.running.index));
         self.backfills.advance_to(self.running.now.next());
         let (backfills, pinned) = self.backfills.to_save(&self.running);
         let nodes = self.running.graph.reachable(self.roots(views));

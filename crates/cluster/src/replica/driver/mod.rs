@@ -15,7 +15,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::AdHocQuery;
-use deltaflow_dataflow::{Command, statistics_of};
+use deltaflow_dataflow::statistics_of;
 use deltaflow_log::{Clock, LogReader, Progress, SystemClock, Tick, Writer};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, TableId, ViewId};
@@ -145,8 +145,7 @@ impl Driver {
                     }
                     DriverRequest::PartialCheckpoint(_, answer) if answer.is_closed() => {}
                     DriverRequest::PartialCheckpoint(views, answer) => {
-                        self.views.process.send(Command::PartialCheckpoint { views });
-                        answer.send(self.views.position.clone()).ok();
+                        self.views.begin_partial_checkpoint(views).map(|position| answer.send(position));
                     }
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),

@@ -41,6 +41,8 @@ pub(super) struct RunningViews {
     pub(super) altered_tables: BTreeSet<TableId>,
     /// The time of the last checkpoint that was begun or restored.
     checkpointed_at: CommitTime,
+    /// The time of the last partial checkpoint that was begun.
+    partly_checkpointed_at: CommitTime,
     pub(super) host: Host,
 }
 
@@ -60,6 +62,7 @@ impl RunningViews {
             slice_proposer: SliceProposer::new(writer, publisher.backfills.clone()),
             altered_tables: BTreeSet::new(),
             checkpointed_at: position.time,
+            partly_checkpointed_at: position.time,
             publisher,
             position,
             planner,
@@ -198,6 +201,14 @@ impl RunningViews {
         self.process.send(Command::Checkpoint { views: self.planner.views().collect(), fallback });
         self.checkpointed_at = self.position.time;
         self.position.clone()
+    }
+
+    /// Begins no second one at the same tick, since two processes might then save different views under one name.
+    pub(super) fn begin_partial_checkpoint(&mut self, views: Vec<ViewId>) -> Option<Position> {
+        (std::mem::replace(&mut self.partly_checkpointed_at, self.position.time) < self.position.time).then(|| {
+            self.process.send(Command::PartialCheckpoint { views });
+            self.position.clone()
+        })
     }
 
     /// Whether a query with this `plan` would have to wait for a node that is being backfilled in slices. To install it
