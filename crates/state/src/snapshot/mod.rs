@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_model::work::{self, Work};
-use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker, diffs, prefetch, ranges_within};
+use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker, diffs, prefetch};
 use itertools::{Either, Itertools};
 
 use self::coded::CodedRows;
@@ -36,8 +36,6 @@ use crate::table::TableSnapshot;
 
 /// How many pages a lookup pins in memory at once.
 const PAGES_AT_ONCE: usize = 32;
-/// The most that those may take. No account covers a pinned page, and 32 pages of wide rows took 19 MiB on each worker.
-const PINNED_BYTES: usize = 2 << 20;
 /// How many reads a lookup keeps in flight. This fills a disk's queue, and takes about 10 MB of the system's cache.
 const READS_IN_FLIGHT: usize = 256;
 /// A rank whose rows weigh more than this is searched by key. Reading this much takes far longer than that search.
@@ -548,7 +546,7 @@ impl Snapshot {
         pages.iter().for_each(|(page, _)| page.start_reading());
         let layouts = columns.iter().map(|&column| (column, self.format.layouts[column]));
         let mut unpacker = Unpacker::new(layouts, rows.len());
-        for pages in pinned_together(&pages, |(page, _)| page.body_bytes()) {
+        for pages in pages.chunks(PAGES_AT_ONCE) {
             pages.iter().for_each(|(page, _)| page.prefetch_body());
             let bodies = Vec::from_iter(pages.iter().map(|(page, _)| page.body()));
             let parts = bodies.iter().zip(pages).map(|(body, (_, range))| (&body.rows, &rows[range.clone()]));
@@ -567,12 +565,6 @@ impl Snapshot {
             self.format.sort_by_group(&found.rows, &found.groups.iter().map(|&g| KeyRank::from(g)).collect_vec());
         Found { rows: sorted.rows, groups: sorted.ranks.iter().map(|&group| group as u32).collect() }
     }
-}
-
-/// Cuts `pages` into the groups that a lookup pins in memory at once.
-fn pinned_together<T>(pages: &[T], body_bytes: impl Fn(&T) -> usize) -> impl Iterator<Item = &[T]> {
-    let sizes = pages.iter().map(|page| body_bytes(page).max(PINNED_BYTES / PAGES_AT_ONCE));
-    ranges_within(PINNED_BYTES, sizes).into_iter().map(|group| &pages[group])
 }
 
 /// The groups that have the rank of any of `hits`, in ascending order.
