@@ -27,6 +27,7 @@ mod readiness;
 mod rebuilds;
 mod releases;
 mod reloads;
+mod replaced_views;
 mod restart;
 mod roles;
 mod routes;
