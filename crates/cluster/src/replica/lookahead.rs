@@ -50,6 +50,11 @@ impl Lookahead {
         self.is_leaving_out
     }
 
+    /// Whether the log had gone beyond `position` when the replica started.
+    pub(super) fn is_replaying(&self, position: &Position) -> bool {
+        position.next < self.head.next
+    }
+
     /// The views that could not be planned, and why.
     pub(super) fn unplannable(&self) -> &BTreeMap<ViewId, String> {
         &self.unplannable
@@ -58,7 +63,7 @@ impl Lookahead {
     /// Updates `planner` to the part of the catalog at `position` that still exists at the head. Returns the change to
     /// the dataflow, and the operators to keep running although no view that is left reads them.
     pub(super) fn follow(&mut self, planner: &mut Planner, position: &Position) -> (Migration, HeldNodes) {
-        let is_replaying = position.next < self.head.next;
+        let is_replaying = self.is_replaying(position);
         let surviving = is_replaying.then(|| position.catalog.surviving_in(&self.head.catalog)).flatten();
         let migration = self.plan(planner, surviving.as_ref().unwrap_or(&position.catalog));
         self.is_leaving_out = surviving.is_some() || !self.unplannable.is_empty();

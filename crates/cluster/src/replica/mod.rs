@@ -26,6 +26,7 @@ pub(crate) mod partial_checkpoints;
 mod process;
 mod publisher;
 mod queries;
+mod replay_room;
 mod request;
 mod resources;
 mod slice_proposer;

@@ -16,6 +16,7 @@ use super::lookahead::Lookahead;
 use super::partial_checkpoints::{self, DeferredViews};
 use super::process::Process;
 use super::publisher::Publisher;
+use super::replay_room::{LOOK_EVERY, ReplayRoom};
 use crate::Host;
 use crate::checkpoint::{
     CheckpointHead, CheckpointId, CheckpointLedger, CheckpointPart, Download, Incarnation, PartId, PartLoader,
@@ -65,6 +66,7 @@ pub(super) struct Opened {
     pub(super) planner: Arc<Planner>,
     pub(super) build: Build,
     pub(super) lookahead: Lookahead,
+    pub(super) replay_room: ReplayRoom,
     pub(super) deferred: Option<DeferredViews>,
 }
 
@@ -157,8 +159,8 @@ pub(super) async fn open(
             };
             progress.keep_from(base.position.next);
             publisher.exchange.open(build, process.inbox(), OutboxSnapshot::default(), base.position.time);
-            let (opened, held) = plan(base.position.clone(), build, host, writer).await?;
-            load_tables(base, &opened, process, publisher).await?;
+            let (mut opened, held) = plan(base.position.clone(), build, host, writer).await?;
+            load_tables(base, &mut opened, writer, process, publisher).await?;
             (opened, held, Vec::new())
         }
     };
@@ -197,18 +199,25 @@ async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) ->
         return Err(build::superseded());
     }
     let purges = host.log.rebuilding_purges(&position, &head).await?;
+    let replay_room = ReplayRoom::new(&host.memory, head.catalog.clone());
     let mut lookahead = Lookahead::new(head, host.place.sharding);
     lookahead.purges = purges;
     let plan = move || {
         let mut planner = Planner::default();
         let (_, held) = lookahead.follow(&mut planner, &position);
-        (Opened { position, planner: Arc::new(planner), build, lookahead, deferred: None }, held)
+        (Opened { position, planner: Arc::new(planner), build, lookahead, replay_room, deferred: None }, held)
     };
     Ok(blocking(plan).await)
 }
 
 /// Loads the tables at artificial times near zero. No view is installed yet, so none sees those times.
-async fn load_tables(mut base: Base, opened: &Opened, process: &mut Process, publisher: &Publisher) -> Result<()> {
+async fn load_tables(
+    mut base: Base,
+    opened: &mut Opened,
+    writer: &Writer,
+    process: &mut Process,
+    publisher: &Publisher,
+) -> Result<()> {
     let plans = opened.planner.everything();
     if plans.tables.is_empty() {
         return Ok(());
@@ -219,6 +228,11 @@ async fn load_tables(mut base: Base, opened: &Opened, process: &mut Process, pub
     process.send(Command::Tick { time, batches: Vec::new() });
     process.send(Install { graph: plans.graph, tables: plans.tables, ..Install::default() }.into());
     while let Some(batch) = base.next().await? {
+        while !opened.replay_room.has_room(writer)? {
+            // Gateways go by these figures when they decide whether a shorter retention must reload its table.
+            process.note_stats();
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
         time = time.next();
         let batches = opened.lookahead.without_purged_rows(&opened.position, vec![batch]).await;
         process.send(Command::Tick { time, batches });

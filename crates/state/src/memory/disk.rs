@@ -42,6 +42,8 @@ pub(crate) struct SpillDisk {
     pub(crate) damaged_reads: AtomicU64,
     /// Whether the latest write failed.
     pub(crate) is_refusing: AtomicBool,
+    /// While anyone holds a clone, writes leave only an eighth of the disk's reserve, and not half.
+    pub(crate) reserve_borrowers: Arc<()>,
 }
 
 /// What takes too long for a worker to do.
@@ -139,6 +141,7 @@ impl SpillDisk {
             unsynced_bytes: AtomicUsize::new(0),
             damaged_reads: AtomicU64::new(0),
             is_refusing: AtomicBool::new(false),
+            reserve_borrowers: Arc::default(),
         }
     }
 
@@ -234,7 +237,8 @@ impl SpillDisk {
             return Some((file.upgrade().expect("a file's unused blocks are forgotten before it is closed"), offset));
         }
         // The log may share the disk, and must still be able to write the tick that drops or suspends a view.
-        if space.is_some_and(|space| space.free_bytes < bytes + space.reserve_bytes() / 2) {
+        let fraction = if Arc::strong_count(&self.reserve_borrowers) > 1 { 8 } else { 2 };
+        if space.is_some_and(|space| space.free_bytes < bytes + space.reserve_bytes() / fraction) {
             return None;
         }
         let mut open = self.open.lock();

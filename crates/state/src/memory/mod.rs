@@ -233,6 +233,11 @@ impl MemoryBudget {
         self.budget_bytes >= LEAST_KEPT_BUDGET_BYTES && self.resident_bytes() > self.budget_bytes
     }
 
+    /// Lets state spill into most of the disk's reserve, until the result is dropped.
+    pub fn borrow_disk_reserve(&self) -> Arc<()> {
+        Arc::clone(&self.disk.reserve_borrowers)
+    }
+
     /// Whether the latest attempt to spill failed.
     pub fn is_disk_refusing(&self) -> bool {
         self.disk.is_refusing.load(Relaxed)

@@ -127,9 +127,13 @@ impl Driver {
             if let Some((_, query)) = self.postponed.pop_front_if(|(due, _)| takes_requests && *due <= self.running) {
                 self.begin_query(query).await;
             }
+            let has_room = match self.views.has_room_to_replay(&self.writer) {
+                Ok(has_room) => has_room && decision.has_room,
+                Err(error) => return error,
+            };
             tokio::select! {
                 error = self.views.process.failed() => return error,
-                tick = reader.next(), if decision.has_room => match tick {
+                tick = reader.next(), if has_room => match tick {
                     Ok(tick) if tick.position.catalog.build(self.views.host.pool()) > self.views.build => {
                         return superseded();
                     }

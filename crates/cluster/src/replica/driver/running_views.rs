@@ -9,7 +9,7 @@ use deltaflow_catalog::{Build, Edit};
 use deltaflow_dataflow::{Command, HeldNodes, Install, Opening};
 use deltaflow_ir::{Graph, ViewPlan};
 use deltaflow_log::{Position, Tick, TickIndex, Writer};
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, TableId, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, TableId, ViewId};
 use deltaflow_plan::{Migration, Planner};
 
 use crate::Host;
@@ -20,6 +20,7 @@ use crate::replica::opening::Opened;
 use crate::replica::partial_checkpoints::DeferredViews;
 use crate::replica::process::Process;
 use crate::replica::publisher::Publisher;
+use crate::replica::replay_room::ReplayRoom;
 use crate::replica::slice_proposer::SliceProposer;
 use crate::threads::blocking;
 
@@ -32,6 +33,7 @@ pub(super) struct RunningViews {
     pub(super) planner: Arc<Planner>,
     pub(super) build: Build,
     pub(super) lookahead: Lookahead,
+    replay_room: Option<ReplayRoom>,
     /// The views that have plans, but are not installed until the replay reaches a partial checkpoint.
     deferred: Option<DeferredViews>,
     /// The dataflow nodes of each view and query that the engine runs.
@@ -51,7 +53,7 @@ impl RunningViews {
     pub(super) fn new(
         process: Process,
         publisher: Publisher,
-        Opened { position, planner, build, lookahead, deferred }: Opened,
+        Opened { position, planner, build, lookahead, replay_room, deferred }: Opened,
         host: Host,
         writer: Writer,
     ) -> (Self, Vec<ViewId>) {
@@ -68,6 +70,7 @@ impl RunningViews {
             planner,
             build,
             lookahead,
+            replay_room: Some(replay_room),
             deferred,
             footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
             host,
@@ -82,6 +85,12 @@ impl RunningViews {
         let is_closed = self.checkpointed_at == self.position.time && self.planner.has_backfills();
         let is_leaving_out = self.lookahead.is_leaving_out() || self.deferred.is_some();
         !is_leaving_out && !is_closed
+    }
+
+    /// See [`ReplayRoom::has_room`]. Once the replay has ended, flow control holds rows back instead.
+    pub(super) fn has_room_to_replay(&mut self, writer: &Writer) -> Result<bool> {
+        self.replay_room.take_if(|_| !self.lookahead.is_replaying(&self.position));
+        self.replay_room.as_mut().map_or(Ok(true), |room| room.has_room(writer))
     }
 
     /// Sends one tick to the engine, followed by the changes to the dataflow that its catalog change calls for. It first
