@@ -2,6 +2,8 @@
 //!
 //! A reproduction is a script that ends by printing `BUG`, or `OK` if the engine behaved. Once a bug is fixed, its script
 //! is deleted, and a test in the suite for its subject takes its place.
+//!
+//! The seeded test of a filling disk runs here too, since it needs the same rig and isolation. It must print `OK`.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -18,6 +20,8 @@ const ON_REQUEST: &str = include_str!("on-request.txt");
 /// A reproduction may start a whole cluster, or take up to 6 GB.
 const CORES_PER_SCRIPT: usize = 3;
 const MEMORY_BYTES_PER_SCRIPT: u64 = 8 << 30;
+/// The test of a filling disk is divided into this many parts, which run side by side.
+const FILLING_DISK_PARTS: usize = 4;
 const TIMEOUT_SECONDS: &str = "420";
 /// Gives a script a network with no route out, in which every port is free, and ends its processes when it ends.
 const ISOLATE: &str = r#"ip link set lo up && mount -t sysfs sysfs /sys && mkdir -p /run/netns &&
@@ -33,13 +37,20 @@ fn main() {
         let is_on_request = listed.any(|(id, _)| name.starts_with(&format!("{id}-")));
         Trial::test(name, move || expect_bug(&script)).with_ignored_flag(is_skipped || is_on_request)
     });
-    libtest_mimic::run(&arguments, trials.collect()).exit();
+    let filling_disk = (0..FILLING_DISK_PARTS)
+        .map(|part| Trial::test(format!("filling-disk-{part}"), move || fill_disk(part)).with_ignored_flag(is_skipped));
+    libtest_mimic::run(&arguments, filling_disk.chain(trials).collect()).exit();
+}
+
+fn fill_disk(part: usize) -> Result<(), Failed> {
+    let output = run(&Path::new(FOLDER).join("filling_disk.py"), &[format!("{part}/{FILLING_DISK_PARTS}")]);
+    if output.lines().any(|line| line.starts_with("OK:")) { Ok(()) } else { Err(output.into()) }
 }
 
 /// Fails unless the script shows its bug. One that errs or runs out of time has shown nothing.
 fn expect_bug(script: &Path) -> Result<(), Failed> {
     let began = Instant::now();
-    let output = run(script);
+    let output = run(script, &[]);
     let is_verdict = |line: &&str| ["BUG:", "OK:", "ERROR:"].iter().any(|verdict| line.starts_with(verdict));
     let verdict = output.lines().rfind(is_verdict).unwrap_or("ERROR: the script was stopped before its verdict");
     println!("{}, after {:.0?}: {verdict}", script.file_stem().unwrap().display(), began.elapsed());
@@ -51,13 +62,13 @@ fn expect_bug(script: &Path) -> Result<(), Failed> {
 }
 
 /// Runs a script, and returns all that it printed.
-fn run(script: &Path) -> String {
+fn run(script: &Path, arguments: &[String]) -> String {
     let scratch = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o755)).tempdir().unwrap();
     let mut command = Command::new("timeout");
     command.args(["--signal=KILL", TIMEOUT_SECONDS]);
     command.args(["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]);
     command.args(["bash", "-c", ISOLATE, "isolated"]).arg(tools::folder().join("known-issues/bin/python")).arg(script);
-    command.env("DELTAFLOW", env!("CARGO_BIN_EXE_deltaflow")).env("TMPDIR", scratch.path());
+    command.args(arguments).env("DELTAFLOW", env!("CARGO_BIN_EXE_deltaflow")).env("TMPDIR", scratch.path());
     command
         .env("PYTHONPATH", format!("{FOLDER}/lib:{FOLDER}/../../clients/python"))
         .env("PYTHONDONTWRITEBYTECODE", "1");

@@ -25,7 +25,10 @@ async fn no_row_returns_when_a_rebuild_passes_over_purges_new_columns_and_retent
         ] {
             engine.sql(statement).await.expect(200);
         }
-        assert_eq!(engine.rows("SELECT n, note FROM t ORDER BY n").await, json!([[1, "again"], [5, null], [15, "old"]]));
+        assert_eq!(
+            engine.rows("SELECT n, note FROM t ORDER BY n").await,
+            json!([[1, "again"], [5, null], [15, "old"]])
+        );
         assert_eq!(engine.rows("TABLE v").await, json!([[21]]));
     }
 }

@@ -109,7 +109,7 @@ impl CheckpointLedger {
 
     /// Gives up the saved parts, if they hold much that has since been dropped or has expired. Otherwise only a later part
     /// would free that, and the disk has no room for one. What is still live stays where it is, for the next part to reuse.
-    fn give_up_dead_state(&mut self) {
+    pub(super) fn give_up_dead_state(&mut self) {
         let has_dead_state = self.pieces.dead_bytes() > MIN_FREED_BYTES;
         if has_dead_state || !(self.is_partial || self.complete.is_some_and(|time| self.time > time)) {
             self.older.clear();

@@ -378,6 +378,20 @@ async fn pages_that_nobody_needs_are_punched_out_but_not_from_under_a_reader() {
 }
 
 #[tokio::test]
+async fn a_part_that_follows_one_that_was_given_up_is_whole_and_frees_what_had_died() {
+    let mut bench = Bench::new();
+    let (trace, mut pages) = pages();
+    bench.save_pages(1, trace, &pages);
+    let whole_bytes = bench.data_bytes();
+    pages.truncate(pages.len() / 5);
+    bench.ledger.give_up_dead_state();
+    let next = bench.save_pages(2, trace, &pages);
+    assert!(bench.data_bytes() < whole_bytes / 2);
+    let loaded = bench.load_run(next, None, &MemoryBudget::unbounded()).await.unwrap();
+    assert!(encoded(loaded.pages()) == encoded(&pages));
+}
+
+#[tokio::test]
 async fn loading_a_part_leaves_its_pages_and_their_indexes_on_disk() {
     let mut bench = Bench::new();
     let (trace, pages) = pages();
