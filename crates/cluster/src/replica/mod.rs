@@ -22,10 +22,11 @@ mod live_lags;
 mod lookahead;
 mod opening;
 mod overrun;
-mod partial_checkpoints;
+pub(crate) mod partial_checkpoints;
 mod process;
 mod publisher;
 mod queries;
+mod replay_room;
 mod request;
 mod resources;
 mod slice_proposer;
@@ -89,6 +90,7 @@ impl ReplicaRunner {
         others: Option<OtherReplicas<'_>>,
     ) -> Error {
         let Self { replica, requests, other_parts, .. } = self;
+        restored.clear_the_way(host).await;
         let Restored { part, ledger, progress, ends_an_outage } = restored;
         let is_from_tables = part.head.is_none();
         let has_kept_state = !is_from_tables && part.workers.iter().all(|worker| worker.rescaling.is_none());
@@ -111,9 +113,10 @@ impl ReplicaRunner {
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_within(opened.position.clone(), host.place, host.memory.budget_bytes());
         let partial_saver = saver.for_partial_checkpoints(!is_from_tables);
-        let saving_partly = partial_checkpoints::keep_saving(host, replica, incarnation, opened.build, partial_saver);
+        let saving_partly = partial_checkpoints::keep_saving(host, replica, opened.build, partial_saver);
         let saving = checkpoints::keep_saving(replica, saver, other_parts, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
+        let reviewing = suspension::keep_reviewing(host, &replica.health, &writer, opened.build, others);
         let driver = Driver::new(
             process,
             publisher,
@@ -127,7 +130,7 @@ impl ReplicaRunner {
             error = driver.run(reader, requests, reached_before, &progress, done) => error,
             error = saving => error,
             error = saving_partly => error,
-            error = suspension::keep_reviewing(host, &replica.health, &writer, others) => error,
+            error = reviewing => error,
             error = caught_up::keep_checking(replica, &writer, done_watch, is_from_tables) => error,
             error = superseded => error,
         }
