@@ -19,9 +19,10 @@ use crate::feed::ViewFeed;
 
 /// The size of an error besides its message, as a row.
 const FIXED_ERROR_BYTES: usize = 32;
-/// The errors of all views may take this fraction of the budget, and no less than those of one view may. They take about
-/// three times what is counted.
+/// The errors of all views may take this fraction of the budget, and no less than those of one view may.
 const BUDGET_FRACTION: usize = 16;
+/// Errors take about this many times what is counted.
+const COPIES: usize = 3;
 /// However many errors a view holds, it may gain this much while there is no room. It is about two hundred errors.
 const FEW_ERROR_BYTES: usize = 16 << 10;
 /// How long an error that has been retracted stays in its view's history.
@@ -120,14 +121,22 @@ impl HeldErrors {
         self.failed_bytes.insert(view, bytes);
     }
 
+    /// The room for the errors of all views, with those that have failed, since failing a view frees nothing at once. In a
+    /// process that is over its budget, it shrinks as that nears the tenth by which the budget may be passed.
+    fn room_bytes(&self) -> usize {
+        if !self.memory.is_overrun() {
+            return self.limit_bytes / 4 * 5;
+        }
+        let left_bytes = (self.memory.budget_bytes() / 10 * 11).saturating_sub(self.memory.resident_bytes());
+        (left_bytes / COPIES).clamp(self.limit_bytes / 16, self.limit_bytes / 4)
+    }
+
     /// Whether `view` may gain these `bytes`, which have been counted already.
     ///
-    /// Failing the view with the most errors frees nothing at once. So there is no room if the views that have failed bring
-    /// the sum to a quarter over the limit, or if the process is over its budget and errors are a good part of that.
-    /// The views that have failed count among those that share, so all that a flood adds meanwhile fits in the room once more.
+    /// The views that have failed count among those that share the room.
     fn has_room_for(&mut self, view: ViewId, bytes: usize) -> bool {
         let all_bytes = self.feed_bytes.min(self.limit_bytes) + self.failed_bytes.values().sum::<usize>();
-        let max_bytes = if self.memory.is_overrun() { self.limit_bytes / 4 } else { self.limit_bytes / 4 * 5 };
+        let max_bytes = self.room_bytes();
         if all_bytes <= max_bytes {
             self.gained_bytes.clear();
             return true;
@@ -220,6 +229,18 @@ mod tests {
         failed.iter().for_each(|&view| held.forget(view));
         let later = CommitTime(start.0 + 6);
         assert_eq!(held.admit(&views[2], later, &errors(later, 5000)), []);
+    }
+
+    #[tokio::test]
+    async fn the_room_for_errors_shrinks_as_the_process_nears_its_limit() {
+        let (_feed, views) = counters(1);
+        let time = views[0].complete().unwrap().next();
+        let fails_at = |resident_mib: usize| {
+            let memory = MemoryBudget::new(256 << 20, "unused".into());
+            memory.pretend_resident(resident_mib << 20);
+            !HeldErrors::within(&memory).admit(&views[0], time, &errors(time, 40_000)).is_empty()
+        };
+        assert_eq!([200, 260, 280].map(fails_at), [false, false, true]);
     }
 
     #[tokio::test]

@@ -99,8 +99,9 @@ pub(crate) fn is_large_input(budget: usize, input: usize) -> bool {
 }
 
 /// The most that arrangements may take beside the copies of so much large `input`, if `pinned` of it cannot be evicted.
+/// The tenth by which the budget may be passed is left for what the views do with that input.
 pub(crate) fn share_beside_input(budget: usize, input: usize, pinned: usize) -> usize {
-    (budget + budget / 10).saturating_sub(PROGRAM_BYTES + INPUT_COPIES * input).max(pinned + budget / 16)
+    budget.saturating_sub(PROGRAM_BYTES + INPUT_COPIES * input).max(pinned + budget / 16)
 }
 
 /// Rows get this much as long as the process is within its budget. With less, pages go before a checkpoint has saved
@@ -116,6 +117,12 @@ mod tests {
 
     const ROOMY: MemorySample =
         MemorySample { budget: 1600, resident: 1200, earlier_overrun: 0, used: 700, pinned: 100 };
+
+    #[test]
+    fn pages_and_the_copies_of_a_large_input_fit_in_the_budget_itself() {
+        let input = 12 << 20;
+        assert!(share_beside_input(256 << 20, input, 0) + PROGRAM_BYTES + INPUT_COPIES * input <= 256 << 20);
+    }
 
     #[test]
     fn state_may_grow_into_whatever_is_free() {

@@ -21,7 +21,7 @@ impl Cluster {
         saved(0).await.is_some() && saved(0).await == saved(1).await
     }
 
-    fn restart(&mut self, hosts: &[Host]) {
+    fn revive_all_on(&mut self, hosts: &[Host]) {
         hosts.iter().enumerate().for_each(|(index, host)| self.revive_on(host.clone(), index));
     }
 }
@@ -39,7 +39,7 @@ async fn a_replica_of_two_processes_restores_a_partial_checkpoint_if_both_have_t
     let hosts = ["first", "second"].map(|name| world.host(name));
     cluster.crash(&hosts).await;
     cluster.topology.send_modify(|topology| topology.processes_per_replica = 2);
-    cluster.restart(&hosts);
+    cluster.revive_all_on(&hosts);
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
     let stamp = auditor.audit(&mut world).await;
@@ -56,7 +56,7 @@ async fn a_replica_of_two_processes_restores_a_partial_checkpoint_if_both_have_t
     for attempt in 0.. {
         partly_checkpointed(&hosts, auditor.audit(&mut world).await).await;
         let have_their_parts = cluster.crash(&hosts).await;
-        cluster.restart(&hosts);
+        cluster.revive_all_on(&hosts);
         if have_their_parts {
             break;
         }
@@ -75,6 +75,6 @@ async fn a_replica_of_two_processes_restores_a_partial_checkpoint_if_both_have_t
     files
         .filter(|file| file.extension().is_some_and(|it| it == "partial"))
         .for_each(|it| std::fs::remove_file(it).unwrap());
-    cluster.restart(&hosts);
+    cluster.revive_all_on(&hosts);
     auditor.audit(&mut world).await;
 }
