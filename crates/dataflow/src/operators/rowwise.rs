@@ -1,5 +1,6 @@
 //! The stateless operators, which look at one row at a time.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::Node;
@@ -9,12 +10,20 @@ use deltaflow_scalar::{PreparedMap, meter};
 use super::piece_sizer::PieceSizer;
 use super::workspace::{STRING_COPIES, Workspace};
 use super::{Intake, PhysicalOperator, Pieces};
+use crate::wiring::Meter;
 
 /// A stateless node.
 #[derive(Clone)]
 pub(super) struct RowwiseOperator {
     work: Arc<RowwiseWork>,
     sizer: PieceSizer,
+    meter: Rc<Meter>,
+}
+
+/// The rows of one step that have yet to be evaluated, which count in the operator's meter until this is dropped.
+struct UnevaluatedRows {
+    meter: Rc<Meter>,
+    rows: u64,
 }
 
 /// What a stateless node does to its rows.
@@ -33,23 +42,42 @@ impl RowwiseOperator {
             Node::Repeat { .. } => RowwiseWork::Repeat,
             _ => RowwiseWork::PassOn,
         };
-        Self { work: Arc::new(work), sizer: PieceSizer::new(workspace) }
+        Self { work: Arc::new(work), sizer: PieceSizer::new(workspace), meter: Rc::clone(&workspace.meter) }
     }
 
     /// Applies the node to `input` lazily.
     pub(super) fn pieces(self, input: impl Iterator<Item = Chunk> + 'static) -> Pieces {
-        let Self { work, sizer } = self;
+        let Self { work, sizer, .. } = self;
         Box::new(sizer.map(input, move |rows| apply(&work, rows)))
     }
 }
 
 impl PhysicalOperator for RowwiseOperator {
     fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        self.clone().pieces(changes.into_iter().flatten())
+        let Self { work, sizer, meter } = self.clone();
+        let mut left = UnevaluatedRows { meter, rows: 0 };
+        left.set(changes.iter().flatten().map(|rows| rows.len() as u64).sum());
+        let pieces = sizer.map(changes.into_iter().flatten(), move |rows| (rows.len() as u64, apply(&work, rows)));
+        Box::new(pieces.map(move |(evaluated, output)| {
+            left.set(left.rows - evaluated);
+            output
+        }))
     }
 
     fn intake(&self) -> Intake {
         Intake::AsItComes
+    }
+}
+
+impl UnevaluatedRows {
+    fn set(&mut self, rows: u64) {
+        self.meter.unevaluated.update(|all| all + rows - std::mem::replace(&mut self.rows, rows));
+    }
+}
+
+impl Drop for UnevaluatedRows {
+    fn drop(&mut self) {
+        self.set(0);
     }
 }
 

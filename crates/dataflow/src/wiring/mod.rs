@@ -76,6 +76,8 @@ pub(crate) struct Meter {
     pub(crate) cost: OperatorDemand,
     pub(crate) work: WorkAccount,
     pub(crate) updates: Cell<u64>,
+    /// How many of those a stateless operator has been handed, but has yet to evaluate.
+    pub(crate) unevaluated: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
     pub(crate) updates_at_last_time: Cell<u64>,
     /// How many rows each join and series has made while the operator's backfill was read. A filter may drop them all.

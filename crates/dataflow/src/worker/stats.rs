@@ -70,7 +70,7 @@ fn node_stats(
     NodeStats {
         node,
         busy: meter.busy.get(),
-        updates: meter.updates.get(),
+        updates: meter.updates.get().saturating_sub(meter.unevaluated.get()),
         work: meter.work.counts(),
         rows: size.rows,
         bytes: size.bytes - spilled_bytes,

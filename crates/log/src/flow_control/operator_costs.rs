@@ -3,23 +3,23 @@
 //! A view counts as stuck on a tick only after a time that grows with the tick's rows, which is up to 10 s. Two careless views
 //! would hold back all input, and a replay, for that long. But an operator shows its cost with the first rows that it takes.
 //!
-//! Invariant: an operator is judged by its work and not by the clock, and only while more input waits for it.
+//! Invariant: an operator is judged by its work and not by the clock, and only while it is partway through many rows.
 
 use std::time::Duration;
 
 use super::overload::MAX_WORK_PER_WEIGHT;
 
 /// The work that an operator may do beyond what its rows allow, which covers reading its state from the disk.
-const SPARE_WORK: Duration = Duration::from_millis(250);
+const SPARE_WORK: Duration = Duration::from_millis(100);
 
 /// What one operator has done on all of a shard's threads.
 #[derive(Clone, Copy, Default)]
 pub struct OperatorReading {
     /// The time that has been spent in it.
     pub work: Duration,
-    /// The rows that it has taken in.
+    /// The rows that it has worked on.
     pub rows: u64,
-    /// Whether more rows wait for it.
+    /// Whether it is partway through a tick that brings it many rows.
     pub has_backlog: bool,
 }
 

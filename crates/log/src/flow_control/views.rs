@@ -11,8 +11,8 @@
 //! - Input also waits for the views that the [overload watch](super::OverloadWatch) names, however late they are.
 //! - A view is **set aside**, and counts for no median, while it has long been on one tick, few rows come for its tables
 //!   and some other view keeps up. Holding back the other tables' input would do nothing for it.
-//! - A bulk load has no deadline, so it also waits for every view that has some of it to work through and is not a
-//!   straggler.
+//! - A bulk load has no deadline, so it also waits for every view that has some of it to work through and is neither a
+//!   straggler nor costly.
 //! - A view is **busy** while it has been on one heavy tick for a while, and no later tick has brought many rows to its
 //!   tables. A replay runs as far ahead of a few busy views as live work would, since little piles up for them.
 //!
@@ -88,7 +88,7 @@ struct ViewProgress {
     is_left_behind: bool,
     /// When the view last advanced without being left behind, if it ever did.
     kept_up_at: Option<Duration>,
-    /// Whether many rows of its own tables are waiting for the view.
+    /// Whether many rows of its own tables are waiting for the view, and it is not known to be costly.
     is_loaded: bool,
     is_set_aside: bool,
     is_busy: bool,
@@ -196,7 +196,7 @@ impl ViewBackpressure {
         let overdue = self.overdue(now);
         let mut before = std::mem::take(&mut self.views).into_iter().peekable();
         let follow = |(view, complete)| {
-            let is_loaded = complete < applied && complete < loaded_at(view);
+            let is_loaded = complete < applied && complete < loaded_at(view) && !self.costly.contains(&view);
             while before.next_if(|it| it.view < view).is_some() {}
             let progress =
                 self.follow(view, before.next_if(|it| it.view == view).as_ref(), complete, applied, overdue, now);

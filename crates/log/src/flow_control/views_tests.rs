@@ -154,13 +154,15 @@ fn views_that_are_known_to_be_costly_hold_back_neither_input_nor_a_replay_for_a_
             backpressure.note_head(head);
             let views = |applied| (0..50).map(move |view| (ViewId(view), if view < 20 { at(0) } else { applied }));
             backpressure.review(Duration::ZERO, at(0), views(at(0)), |_| at(0), OtherShards::NONE);
-            (1..=20).for_each(|tick| backpressure.note_sent(Duration::ZERO, at(tick), tick, 500_000));
+            (1..=20).for_each(|tick| {
+                backpressure.note_sent(Duration::ZERO, at(tick), tick, if tick == 1 { 500_000 } else { 10_000 })
+            });
             backpressure.note_costly((0..costly_views).map(ViewId).collect());
             let decision =
                 backpressure.review(Duration::from_secs(1), at(20), views(at(20)), |_| at(20), OtherShards::NONE);
-            (decision.has_room, decision.done)
+            (decision.has_room, decision.done, decision.applied.by_slow_views)
         };
-        assert_eq!([0, 20].map(review), [(false, at(0)), (true, at(20))]);
+        assert_eq!([0, 20].map(review), [(head == at(20), at(0), 0), (true, at(20), 20)]);
     }
 }
 

@@ -24,6 +24,10 @@ use crate::stats::{MemoryUse, Usage};
 
 /// A tick *loads* a table if it brings it rows of this weight. It is a fifth of the least that a bulk load is admitted in.
 const LOADING_WEIGHT: usize = 10_000;
+/// An operator is partway through many rows once a thread has taken this many of one tick, which is half of a usual piece, or has
+/// this much waiting, which is as many narrow rows.
+const BACKLOG_ROWS: u64 = 4096;
+const BACKLOG_BYTES: usize = 1 << 20;
 
 /// The replica's part in flow control.
 pub(super) struct InputControl {
@@ -141,7 +145,7 @@ impl InputControl {
             let reading = readings.entry(share.node).or_default();
             reading.work += share.busy;
             reading.rows += share.updates;
-            reading.has_backlog |= share.waiting_bytes > 0;
+            reading.has_backlog |= share.absorbed >= BACKLOG_ROWS || share.waiting_bytes >= BACKLOG_BYTES;
         }
         let before_load = std::mem::replace(&mut self.before_load, readings.clone());
         let row_weights = std::mem::take(&mut self.row_weights);
