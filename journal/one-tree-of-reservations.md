@@ -40,7 +40,7 @@ Under Marrow's views the allocator's slack was 160 to 200 MiB. It was about the 
 ## What is left
 
 The dataflow's buffers, key tables, the feeds' errors, producers' receipts and live queries' answers still have shares of their own. The root sees what they take, but cannot refuse them.
-A view's small changes of the last minute cannot go to disk, and are the largest item under Marrow's views: 186 MiB in 1 GiB.
+A view's small changes of the last minute cannot go to disk, and are the largest item under Marrow's views: 186 MiB in 1 GiB. They are now [bundled](bundles-of-small-changes.md).
 
 With 12 workers in 1 GiB, those views took 50,000 scans a second for 100 s. No batch was deferred, the longest receipt took 225 ms, and the process peaked at 1,075 MiB.
 In a run while the machine's load was over 600, receipts took up to 24 s.

@@ -46,3 +46,6 @@ When the spill file was damaged amid the flood, `serve` ended with "spilled stat
 The reproductions of memory-07 and memory-08 passed. With both further fixes, the first case above peaked at 202 and 203 MiB.
 
 **Tried in 0.4.0.** (K45) Nothing was aimed at the errors. Workers share the nodes of plans, views are weighed before they are created, and input is slowed sooner. The case peaks at 277 to 285 MiB, where 281 are allowed.
+
+**Tried again.** The room for errors now shrinks as the process nears its limit, which took the feeds from 21 MiB to 3 (`the_room_for_errors_shrinks_as_the_process_nears_its_limit`). The case peaks at 273 to 283 MiB, and 62 more with the program's file.
+The idle views take 175. The rest is the directories of the failed rows, pages and queues, at 12 to 17 MiB each, and 63 MiB of slack. Counting operators as state that cannot spill would suspend these views sooner, but by our estimate also Marrow's in 512 MiB.

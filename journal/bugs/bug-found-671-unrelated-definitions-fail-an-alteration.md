@@ -15,12 +15,13 @@ It was given up after five attempts. Its leases hold off rows, but not definitio
 - The writer tells a lost race from a conflict. After a lost race, the transaction checks the above again and sends the same rows with the same guard and lease. The log still applies them only at the version that was checked, and only if nobody has written to the guarded tables since the first read.
 - Many rows take longer to send than a `CREATE TABLE`, so they could lose every race. Once a transaction with definitions and rows has lost one, the other definitions at its gateway wait for it, for at most 5 s at each attempt.
 
-**What remains.** A transaction still runs again after any change to an enum type, and after any change at all if a statement that it depends on reads the system catalog. Five such changes in a row still give `40001`.
+**What remains.** A transaction still runs again after any change at all if a statement that it depends on reads the system catalog. Five such changes in a row still give `40001`.
 Definitions that go through other gateways do not wait. A transaction that loses 100 races in a row to them is refused as overloaded, as `CREATE TABLE AS` always was. Only the sequencer could make them wait, which would change the commit protocol.
 
 **Test.** In `testing/engine/tests/writes/definition_races.rs`, `a_transaction_with_definitions_keeps_its_reads_when_others_define_something_else` and `a_constraint_is_added_while_others_keep_creating_tables` fail without the fix.
 The two tests between them check that related definitions and new rows are still noticed.
-`testing/known_issues/found/found-671-unrelated-definitions-fail-an-alteration.py` shows what remains with enum types.
+Any change to an enum type also outdated the reads, until a later fix compared only the types that the transaction's casts, parameters and columns have, with their namesakes.
+`a_transaction_with_definitions_reads_again_only_for_the_enum_types_that_it_used` tests that.
 Seed 904 was run once more with the fix, in a release build, and had no violation.
 
 **Cost.** A definition may wait for another's rows to be committed. A large transaction sends its rows again after each lost race, up to 100 times where it used to give up after five.

@@ -1,14 +1,14 @@
 # A long load beside a large view can overrun a budget of 256 MiB slightly
 
-**This bug is open.**
-
 **How it showed.** Under `--memory 256MiB`, 36 batches of 12 MB went into a table with a key, under a view that keeps the greatest text of each of 60,000 groups.
 Three loads of five peaked at 286 to 293 MiB, where 281 are allowed, and one restart of five at 291 MiB. Every row was there. These figures are those of a development build on a very busy machine.
 
-**Cause.** It is not known. Before the fix of [found-641](bug-found-641-replay-of-large-transactions.md), the loads peaked at 281 to 308 MiB.
+**Cause.** (K47) The share that pages keep beside a large input was reckoned from a tenth over the budget. So nothing was left for what the view itself did with the rows.
 
-**What has been done.** With [the attempt at memory-02](bug-memory-02-one-sparse-batch.md), one load still peaked at 285 MiB. No other fix has been tried.
+**Wrong guess.** A profile showed 38 MiB of pages that lookups had read back, and we took them to be pinned. Bounding the pinned pages by their size changed nothing, since they were within that share, so it was undone.
 
-**Test.** `testing/known_issues/found/found-752-long-load-beside-a-large-view.py`.
+**Fix.** The share is reckoned from the budget itself (`crates/state/src/memory/share.rs`). Six loads peaked at 262 to 274 MiB, where six before had peaked at 275 to 299. The replay was not measured again.
 
-**Tried in 0.4.0.** (K47) A large input waits up to 3 s until [the tree of reservations](../one-tree-of-reservations.md) has room for its copies. The case peaks at 281 to 291 MiB. That is the whole resident size of a development build, of which 69 MiB are the program's file. Only the reproduction measures this.
+**Test.** `pages_and_the_copies_of_a_large_input_fit_in_the_budget_itself`.
+
+**Cost.** Under a budget of less than 2 GiB, a large input moves up to a tenth of it more to disk.

@@ -21,3 +21,7 @@ A replica is spared only if the shard's other replica is over its budget too, as
 
 **Review.** Connections held a process at 338 MiB of 256 for 150 s, while one client sent heavy and light batches. Light ones were taken throughout, heavy ones were taken again after 90 s, and each was applied once.
 In the code, only further growth slows input after that, so no steady or recurring overrun stops it for good.
+
+**It came back in 0.4.0,** where the reproduction peaked at 571 to 590 MiB. The lead engineer (a model) found that by running it again. [The new throttle](bug-stress-14-input-stops-after-a-burst.md) stopped input only at a tenth over the budget, without
+the program's own file, so whatever was under way passed the limit. It now stops input at a twentieth over, with that file, and still slows it by degrees before. [Old changes are bundled](../bundles-of-small-changes.md) too.
+On a very busy machine the reproduction passed with both builds. In a longer run there, side by side, the whole process peaked at 566 MiB before and at 542 after. The test is `input_is_stopped_while_the_process_still_has_room_for_what_is_under_way`.

@@ -1,8 +1,8 @@
-"""A replica of several processes, or one of several shards, takes no partial checkpoints, so a lagging view slows its restart.
+"""A replica of one of several shards takes no partial checkpoints, so a lagging view slows its restart.
 
 Promise 6 (docs/reference/contract.md): "A slow view or subscriber holds back only the subscriptions that name it."
 
-Steps: in a cluster whose replicas have two processes each, one view is busy with one INSERT while another takes rows for 30 s.
+Steps: in a cluster of two shards, one view is busy with one INSERT while another takes rows for 30 s.
 Then all the workers are killed and started again, and the updates that they process until the second view answers are counted.
 Expected: about those of the table, which the lagging view may need, and of a few seconds of the second view.
 Seen: the second view works through all 30 s again.
@@ -11,7 +11,7 @@ import re
 from rig import *
 
 COPIES = 20
-cluster = Cluster("--nodes", "14", "--processes-per-replica", "2", "--threads", "1", "--memory", "512MiB")
+cluster = Cluster("--nodes", "14", "--shards", "2", "--processes-per-replica", "1", "--threads", "1", "--memory", "512MiB")
 addr = cluster.addr
 must(addr, f"""CREATE TABLE notes (s text); CREATE TABLE scans (parcel bigint) WITH (append_only = true);
     CREATE MATERIALIZED VIEW main AS SELECT (parcel + n) % 10, count(*) FROM scans, generate_series(1, {COPIES}) n GROUP BY 1;
