@@ -76,6 +76,33 @@ fn a_cluster_keeps_its_promises_while_each_zone_is_lost() {
 }
 
 #[test]
+fn a_sequencer_that_cannot_reach_etcd_does_not_say_that_it_has_caught_up() {
+    if !can_isolate() {
+        return deltaflow_tests::skipping::skip("cutting a path needs root and network namespaces");
+    }
+    let faults = vec!["cut-from-etcd".to_owned()];
+    keeps_its_promises(Options { faults, isolate: true, seconds: 0, rate: 500, ..options(Shape::Cluster, 41) });
+}
+
+#[test]
+fn a_gateway_that_has_missed_two_resizes_catches_up() {
+    let faults = vec!["missed-resizes".to_owned()];
+    keeps_its_promises(Options { faults, seconds: 0, rate: 500, ..options(Shape::Cluster, 42) });
+}
+
+#[test]
+fn all_the_stores_of_a_lost_zone_are_replaced() {
+    let faults = vec!["replace-zone".to_owned()];
+    keeps_its_promises(Options { faults, seconds: 0, rate: 500, ..options(Shape::Zones, 43) });
+}
+
+#[test]
+fn a_subscriber_outlasts_the_absence_of_every_worker() {
+    let faults = vec!["no-workers".to_owned()];
+    keeps_its_promises(Options { faults, seconds: 0, rate: 500, ..options(Shape::Cluster, 44) });
+}
+
+#[test]
 fn a_cluster_is_upgraded_and_rolled_back_amid_failures() {
     keeps_its_promises(Options { faults: vec!["upgrade".into()], seconds: 10, ..options(Shape::Shards, 20) });
 }
@@ -177,7 +204,7 @@ fn options(shape: Shape, seed: u16) -> Options {
 /// Finds 150 free ports in a row, below those that the kernel hands out. No range is offered twice, since a run that
 /// has been given one may not be listening yet.
 fn free_ports() -> u16 {
-    static NEXT: AtomicU16 = AtomicU16::new(29_000);
+    static NEXT: AtomicU16 = AtomicU16::new(28_100);
     let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut bases = std::iter::repeat_with(|| NEXT.fetch_add(150, Ordering::Relaxed)).take_while(|&base| base < 32_600);
     bases.find(|&base| (base..base + 150).all(is_free)).unwrap()

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use super::{
     Nemesis, backfills, backups, brokers, clients, definitions, degraded, disks, drives, expensive, illness, intruders,
-    laggard, networks, operators, processes, reshaping, zones,
+    laggard, networks, operators, processes, recoveries, reshaping, zones,
 };
 
 pub(crate) struct Fault {
@@ -130,6 +130,11 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("hung-amid-starts", Needs::DrivesInCluster, 0, illness::hang),
     fault("full-amid-starts", Needs::DrivesInCluster, 0, illness::fill),
     fault("cut-amid-starts", Needs::Isolation, 0, illness::cut_partly),
+    // These four take up to two minutes each, so they are dealt only when asked for.
+    fault("cut-from-etcd", Needs::Isolation, 0, recoveries::cut_sequencer_from_etcd),
+    fault("missed-resizes", Needs::NoDrives, 0, recoveries::miss_resizes),
+    fault("replace-zone", Needs::Zones, 0, recoveries::replace_stores_of_zone),
+    fault("no-workers", Needs::Cluster, 0, recoveries::go_without_workers),
     // This starts a whole cluster beside the server, so it is dealt only when asked for.
     fault("restore-into-cluster", Needs::OneProcess, 0, backups::restore_into_cluster),
     // Nothing survives these. They are here to show that the checks can fail.

@@ -19,6 +19,7 @@ mod laggard;
 mod networks;
 mod operators;
 mod processes;
+mod recoveries;
 mod reshaping;
 mod zones;
 

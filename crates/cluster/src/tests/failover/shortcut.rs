@@ -9,7 +9,9 @@ use super::*;
 /// A store that takes as long to read each of the `old` blobs as the test waits for anything.
 struct SlowForOld {
     blobs: Arc<dyn BlobStore>,
-    old: Vec<BlobName>,
+    old: Arc<parking_lot::Mutex<Vec<BlobName>>>,
+    /// Each slow read holds a receiver of this.
+    slow_reads: tokio::sync::watch::Sender<()>,
 }
 
 #[async_trait]
@@ -19,8 +21,14 @@ impl BlobStore for SlowForOld {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        if self.old.contains(name) {
-            tokio::time::sleep(TIMEOUT).await;
+        if self.old.lock().contains(name) {
+            let _reading = self.slow_reads.subscribe();
+            let released = async {
+                while self.old.lock().contains(name) {
+                    tokio::time::sleep(deltaflow_log::TICK).await;
+                }
+            };
+            tokio::time::timeout(TIMEOUT, released).await.ok();
         }
         self.blobs.get(name).await
     }
@@ -47,10 +55,47 @@ async fn a_replica_that_does_not_gain_starts_again_from_the_other_ones_checkpoin
     let mut host = world.host("worker-1");
     let old = world.log.blobs.list("segments").await.unwrap();
     assert!(!old.is_empty());
-    host.log.blobs = Arc::new(SlowForOld { blobs: world.log.blobs.clone(), old });
+    host.log.blobs = Arc::new(SlowForOld {
+        blobs: world.log.blobs.clone(),
+        old: Arc::new(old.into()),
+        slow_reads: Default::default(),
+    });
     cluster.revive_on(host, 1);
     auditor.check_during(&world, cluster.whole()).await;
 
     cluster.kill(0);
+    auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_twin_dies_as_it_starts_again_goes_on_from_its_own_checkpoint() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    cluster.kill(1);
+    auditor.audit(&mut world).await;
+
+    let mut host = world.host("worker-1");
+    let old = Arc::new(parking_lot::Mutex::new(world.log.blobs.list("segments").await.unwrap()));
+    let slow_reads = tokio::sync::watch::Sender::default();
+    host.log.blobs =
+        Arc::new(SlowForOld { blobs: world.log.blobs.clone(), old: old.clone(), slow_reads: slow_reads.clone() });
+    cluster.revive_on(host, 1);
+    let replay_is_given_up = async {
+        while slow_reads.is_closed() {
+            tokio::time::sleep(deltaflow_log::TICK).await;
+        }
+        slow_reads.closed().await;
+    };
+    // A worker that is slow to start takes the other's checkpoint at once, and never replays.
+    auditor
+        .check_during(&world, async {
+            tokio::select! { () = replay_is_given_up => {}, _ = cluster.whole() => {} }
+        })
+        .await;
+
+    cluster.kill(0);
+    old.lock().clear();
     auditor.audit(&mut world).await;
 }
