@@ -34,10 +34,7 @@ impl Catalog {
 
     /// Gives the names of types the meanings that they have in the text of `view`.
     pub(crate) fn restore_types_of(&mut self, view: &View) {
-        let parts = view.relation.parts();
-        let exprs = parts.iter().flat_map(|part| part.operator().exprs());
-        let used = enums_in(exprs, parts.iter().flat_map(|part| part.types().iter().copied()));
-        self.restore_types(&used, self.origin(view.id).0, view.id.0);
+        self.restore_types(&view.enums(), self.origin(view.id).0, view.id.0);
     }
 
     /// Hides the types that a text cannot have meant, and brings back those that it has `used` and that were dropped.
@@ -56,6 +53,21 @@ impl Catalog {
                 types.entry(ty.name().into()).or_insert(ty);
             }
         }
+    }
+}
+
+impl View {
+    /// Whether the view's text names this enum, or its query has a value of it.
+    pub(crate) fn uses_enum(&self, ty: &EnumType) -> bool {
+        // A live query of release 0.4.0 has no record of the types that it names.
+        self.sql.to_lowercase().contains(&split_name(ty.name()).1.to_lowercase())
+            || self.enums().values().chain(self.resolution.types.values()).any(|used| used.id() == ty.id())
+    }
+
+    fn enums(&self) -> BTreeMap<u64, &'static EnumType> {
+        let parts = self.relation.parts();
+        let exprs = parts.iter().flat_map(|part| part.operator().exprs());
+        enums_in(exprs, parts.iter().flat_map(|part| part.types().iter().copied()))
     }
 }
 

@@ -157,7 +157,9 @@ impl Catalog {
     fn define_type(&mut self, definition: &'static EnumType) {
         // A live query was bound with the old labels, and its subscribers print its rows by them.
         if definition.id() < self.next_id {
-            self.live_queries.clone().keys().for_each(|&id| self.drop_live_query(id));
+            let queries = self.live_queries.clone();
+            let users = queries.values().filter(|query| query.view.uses_enum(definition));
+            users.for_each(|query| self.drop_live_query(query.view.id));
         }
         self.next_id = self.next_id.max(definition.id() + 1);
         Arc::make_mut(&mut self.namespace).types.insert(definition.name().into(), definition);

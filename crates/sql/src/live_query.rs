@@ -102,7 +102,7 @@ fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog
         fields: bound.fields,
         order: Vec::new(),
         dependencies: binder.mentions.values().cloned().collect(),
-        resolution: Default::default(),
+        resolution: deltaflow_catalog::NameResolution { types: binder.named_types.clone(), ..Default::default() },
         table_widths: Default::default(),
         emits_final: false,
         windows: None,

@@ -133,6 +133,31 @@ async fn subscribers_of_one_query_share_it_and_get_only_their_own_rows() {
 }
 
 #[tokio::test]
+async fn a_new_label_restarts_only_the_queries_that_use_its_enum() {
+    let engine = Engine::with(PARCELS).await;
+    let schema = "CREATE TYPE colour AS ENUM ('red'); CREATE TABLE paint (c colour); INSERT INTO paint VALUES ('red');
+        CREATE VIEW labels AS SELECT enum_last(NULL::colour)::text AS last";
+    engine.sql(schema).await.expect(200);
+    let mut users = Vec::new();
+    for text in
+        ["SELECT enum_last(NULL::colour)::text", "SELECT enum_last(c)::text FROM paint", "SELECT last FROM labels"]
+    {
+        let mut user = Watch::open(query(&engine, text, &json!([]))).await;
+        assert_eq!(user.at(1).await, json!([["red"]]));
+        users.push(user);
+    }
+    let mut bystander = Watch::open(query(&engine, OF_CUSTOMER, &json!(["ada"]))).await;
+    bystander.at(1).await;
+
+    let stamp = engine.sql("ALTER TYPE colour ADD VALUE 'blue'").await.time();
+    for mut user in users {
+        assert_eq!(user.at(stamp + 1).await, json!([["blue"]]));
+    }
+    let after = bystander.complete.to_string();
+    Watch::open(request(&engine, &[("query", OF_CUSTOMER), ("parameters", r#"["ada"]"#), ("after", &after)])).await;
+}
+
+#[tokio::test]
 async fn a_subscription_resumes_without_a_gap_or_is_refused() {
     let engine = Engine::with(PARCELS).await;
     let resume = |customer: &str, after: u64| {
