@@ -140,7 +140,16 @@ impl Reshard {
             old.zones.is_empty() || zoned == *old,
             "to change this cluster's zones, run `deltaflow cluster set-zones`"
         );
-        zoned.place_in_zones(&mut standby, 0, &self.workers.worker_machines, host)?;
+        // Workers that are all in one zone cannot be replaced beside themselves.
+        let must_move = self.workers.worker_machines.is_empty()
+            && machines.iter().map(|machine| zoned.zone_of(machine)).all_equal();
+        let everywhere = Vec::from_iter(zoned.zones.iter().flat_map(|zone| &zone.hosts).cloned());
+        zoned.place_in_zones(
+            &mut standby,
+            0,
+            if must_move { &everywhere } else { &self.workers.worker_machines },
+            host,
+        )?;
         ensure!(zoned.zones.is_empty() || zoned.is_spread(&standby), "give --worker-machines in at least two zones");
         // A cluster gains zones only once all its roles are spread.
         let next = if old.zones.is_empty() { old.clone() } else { zoned };

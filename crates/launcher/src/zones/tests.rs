@@ -131,6 +131,10 @@ fn workers_in_one_zone_are_replaced_before_a_cluster_gains_zones() {
     assert!(refusal(first.steps_to_zones(&zones)).ends_with("shard 0 might have no replica left"));
 
     let mut reshard = Reshard { shards: 1, zones: zones.clone(), ..Reshard::default() };
+    let by_default = ClusterConfig { standby: None, ..reshard.begin(&first, |_| None).unwrap().with_pools_swapped() };
+    assert!(reshard.is_met_by(&by_default.serving_pool(), &by_default));
+    by_default.steps_to_zones(&zones).unwrap();
+    reshard.workers.worker_machines = ["a1", "a2"].map(String::from).into();
     assert!(refusal(reshard.begin(&first, |_| None)).contains("two zones"));
     reshard.workers.worker_machines = ["a1", "a2", "b1"].map(String::from).into();
     assert!(!reshard.is_met_by(&first.serving_pool(), &first));
