@@ -34,6 +34,8 @@ pub(super) struct KeptTime {
     started: Instant,
     /// The time that was last confirmed, and when.
     confirmed: Option<(Duration, Instant)>,
+    /// The time that an earlier run would be keeping, and when, if the wall clock is behind it.
+    doubted: Option<(Duration, Instant)>,
     /// When the clocks were last compared.
     compared: Instant,
     /// For how long each witness has been found silent while another answered.
@@ -43,12 +45,24 @@ pub(super) struct KeptTime {
 
 impl KeptTime {
     pub(super) fn new(now: Instant) -> Self {
-        Self { started: now, confirmed: None, compared: now, silent_for: Default::default(), has_heard_both: false }
+        Self {
+            started: now,
+            confirmed: None,
+            doubted: None,
+            compared: now,
+            silent_for: Default::default(),
+            has_heard_both: false,
+        }
     }
 
     /// Goes on with the `time` that an earlier run would be keeping now.
     pub(super) fn resume(&mut self, time: Duration, now: Instant) {
         self.confirmed = Some((time, now));
+    }
+
+    /// Like [`resume`](Self::resume), but only once a peer is found to keep that `time` too.
+    pub(super) fn resume_if_seconded(&mut self, time: Duration, now: Instant) {
+        self.doubted = Some((time, now));
     }
 
     /// The kept time, once there is one.
@@ -82,7 +96,9 @@ impl KeptTime {
             self.confirmed = Some((wall, now));
             return;
         }
-        let seconded = theirs.iter().copied().find(|&kept| agree(kept, wall));
+        let doubted = self.doubted.filter(|_| own.is_none()).map(|(time, at)| time.saturating_add(now - at));
+        let kept_near = |time| theirs.iter().copied().find(|&kept| agree(kept, time));
+        let seconded = kept_near(wall).or_else(|| kept_near(doubted?));
         let time = seconded.or(match theirs[..] {
             [early, late] => Some(own.unwrap_or(wall).clamp(early, late)),
             _ if own.is_some() => None,
@@ -172,6 +188,18 @@ mod tests {
         rig.run(100, |_| [0; 3]);
         assert_eq!(rig.run(600, |second| [0, -second, 0]), [-1, 0]);
         assert_eq!(rig.run(600, |second| [0, -3 * (second / 4), 0]), [0, 0]);
+    }
+
+    #[test]
+    fn a_witness_that_restarts_with_a_slow_clock_goes_by_its_record_if_the_only_peer_agrees() {
+        for (record_ahead_s, error_s) in [(0, 0), (3600, -DAY_S)] {
+            let mut rig = Rig::started_with([0; 3]);
+            rig.witnesses[0] = None;
+            let kept = rig.witnesses[1].as_ref().unwrap().at(rig.now).unwrap();
+            rig.restart(1);
+            rig.witnesses[1].as_mut().unwrap().resume_if_seconded(kept + Duration::from_secs(record_ahead_s), rig.now);
+            assert_eq!(rig.run(100, |_| [0, -DAY_S, 0]), [error_s, 0]);
+        }
     }
 
     #[test]

@@ -24,10 +24,11 @@ impl Witness {
     }
 
     /// Has the witness go on with the `time` that it would be keeping now, had it not been restarted. A time that is
-    /// ahead of the wall clock is ignored, so that an old or a copied record can expire no row.
+    /// ahead of the wall clock needs a peer to second it, so that an old or a copied record can expire no row.
     pub fn resume_time(&self, time: CommitTime) {
-        if let Some(wall) = self.clock.now().filter(|&wall| time.since(wall) <= TOLERANCE) {
-            self.time.lock().resume(since_epoch(time.min(wall)), Instant::now());
+        match self.clock.now().filter(|&wall| time.since(wall) <= TOLERANCE) {
+            Some(wall) => self.time.lock().resume(since_epoch(time.min(wall)), Instant::now()),
+            None => self.time.lock().resume_if_seconded(since_epoch(time), Instant::now()),
         }
     }
 
