@@ -236,8 +236,10 @@ impl Header {
     }
 
     /// Whether the segment only uses up one sequence of a producer's, and so gives the workers nothing to do.
-    pub(crate) fn is_one_empty_batch(&self) -> bool {
-        self.guard().is_none() && matches!(self.batches(), [batch] if batch.weight == 0 && batch.origin.is_some())
+    pub(crate) fn is_one_mark(&self) -> bool {
+        self.guard().is_none()
+            && self.tables().is_empty()
+            && matches!(self.batches(), [batch] if batch.origin.is_some())
     }
 
     pub(crate) fn is_backlog(&self) -> bool {

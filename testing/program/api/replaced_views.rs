@@ -56,7 +56,7 @@ async fn a_role_gets_no_rows_of_a_view_that_was_replaced_before_its_grant() {
     let owner = engine.bearing("the-owners-token-of-this-test");
     owner.sql(SCHEMA).await.expect(200);
     owner.sql("CREATE ROLE watcher").await.expect(200);
-    let secret = owner.rows("CREATE TOKEN screen FOR watcher").await;
+    let secret = owner.rows("CREATE TOKEN screen FOR ROLE watcher").await;
     let place = read_after(&owner, "INSERT INTO u VALUES (7)").await;
     read_after(&owner, "TRUNCATE t").await;
     read_after(&owner, "GRANT SELECT ON v TO watcher").await;

@@ -88,8 +88,11 @@ impl FeedSubscription {
         views: Vec<(Arc<ViewFeed>, usize)>,
         after: CommitTime,
     ) -> Result<Option<(Self, [Advance; 2])>> {
-        let ends = former.iter().map(|view| view.with_any_history(|history| history.outline.complete));
+        let replaced = former.iter().zip(&views).filter(|(old, (new, _))| old.id() != new.id());
+        let ends = replaced.map(|(old, _)| old.with_any_history(|history| history.outline.complete));
         let Some(complete) = ends.min().flatten().filter(|&end| end >= after) else { return Ok(None) };
+        let (views, widths): (Vec<_>, _) = views.into_iter().unzip();
+        common_time(&views, complete).await?;
         let mut updates = Vec::new();
         for (position, view) in former.iter().enumerate() {
             let reaches_back = view.with_any_history(|history| {
@@ -102,7 +105,6 @@ impl FeedSubscription {
         }
         updates.sort_by_key(|(_, update)| update.time());
 
-        let (views, widths): (Vec<_>, _) = views.into_iter().unzip();
         let earliest = Self::begin_from(views, complete.next());
         let mut subscription = Self { views: former, after: complete, pin: None };
         let crossing = subscription.switch_to(earliest, widths).await?;

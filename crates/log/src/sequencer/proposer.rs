@@ -327,7 +327,7 @@ impl Proposer {
             let left = budget.left_for(header);
             let admitted_weight = weights_by_precedence.entry(precedence(header)).or_insert(0);
             // A script that would end an overload may be waiting for its mark.
-            let is_full = (*left == 0 || *admitted_weight >= max_weight) && !header.is_one_empty_batch();
+            let is_full = (*left == 0 || *admitted_weight >= max_weight) && !header.is_one_mark();
             if conflicts.holds_back(header, time) || is_full && !conflicts.is_awaited(header, time) {
                 return None;
             }
