@@ -36,3 +36,16 @@ So a fix must keep that tick from being made, and needs something that tells a w
 | Keeping expired rows on disk, to bring them back | Rejected. They could return only if commit time went back, which breaks promise 3. |
 
 **Cost.** A virtual machine that was frozen for over ten minutes, so that its uptime stood still, used to need a restart. Now that file must be removed too.
+
+## After a reboot
+
+**Problem.** The commonest wrong clock is that of a machine which has just booted, and whose time service has yet to answer. `time-sync.target` does not wait for that by default.
+
+| option | verdict |
+| --- | --- |
+| Wait for the kernel to say that the clock is synchronised. | Rejected. Without NTP it never does, and the packaged unit may not ask. |
+| Let commit time leap, but expire rows only as real time passes. | Rejected. After every ordinary outage, views would count rows that the contract says are gone. |
+| Keep a copy of each store's folder, as `serve` does. | Not built. It prevents nothing, and a `PURGE` could not reach copies that only a whole cluster can open. |
+| **Wait 20 s before believing a long leap, if the machine booted in the last five minutes.** | Built, for `serve` and for witnesses. The wait ends as soon as the clock is set. |
+
+**Cost.** A start just after a reboot, and over ten minutes after the last tick, takes 20 s longer.

@@ -242,3 +242,4 @@ Two edits check less than before in some respect, and are marked below.
 | A table that lacks refused rows must go on failing after it leaves its publication. A transaction must not update its own expired row. | Yes, for the new promises. |
 | A new build must start 630 to 680 s back beside a much older pin, where it had to start at the latest base. The tests of slowed input follow the new throttle. | Yes, for the new rules. They inject no fault, and still bound each value on both sides. |
 | Tests of memory use the tree of reservations, those of key tables delete rows by their true values, that of admission has a remote shard, and that of slabs has two more seeds. | Yes. The old seeds and expected figures stay. |
+| The test of a missing witness restarts both others, where it restarted one, and one member of etcd is down. | Yes. A witness that keeps running now vouches at once. Both must say what they wait for. |

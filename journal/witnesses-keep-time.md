@@ -19,7 +19,7 @@ The options were weighed, not measured. Twice a second, a witness compares its c
 4. Two witnesses that keep no time yet believe their wall clocks, if those agree.
 
 Rules 2 and 3 only copy a kept time, so two wall clocks that run fast cannot pull each other along. A first draft let a new witness keep the earlier of its clock
-and its one peer's time. One slow clock then spread through a rolling restart. A second draft took only the peer's time, if that was earlier, and [a frozen machine's spread](bugs/bug-ring-04-frozen-machine-holds-time-back.md). The sequencer's vote is unchanged. The file `clock` carries the time across a restart, as for `serve`, unless it is ahead of the wall clock.
+and its one peer's time. One slow clock then spread through a rolling restart. A second draft took only the peer's time, if that was earlier, and [a frozen machine's spread](bugs/bug-ring-04-frozen-machine-holds-time-back.md). The sequencer's vote is unchanged. The file `clock` carries the time across a restart, as for `serve`, but if it is ahead of the wall clock, only once a peer seconds it.
 
 **What failed.** The first simulation of two wrong clocks ended, as all do, with a blackout, and commit time leapt in 10 runs of 10. That is rule 4, and [it remains](bugs/bug-K3-two-wrong-clocks.md).
 

@@ -839,3 +839,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-04](bug-keeper-04-piecemeal-purge-keeps-a-key.md): A purged key stayed in every later manifest
 - [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
 - [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)
+- [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
+- [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
+- [K78](bug-K78-longer-lateness-and-full-rooms.md): Timely rows can be refused
+- [K91](bug-K91-twin-dies-during-a-shortcut.md): The shortcut to a twin's checkpoint assumes that the twin lasts
+- [once-runs-on-a-silent-log](bug-once-runs-on-a-silent-log.md): A script with `once` ran its definitions again if the log was silent for 2 s
+- [tally-01](bug-tally-01-new-label-restarts-every-live-query.md): A new label of any enum restarted every live query
+- [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused

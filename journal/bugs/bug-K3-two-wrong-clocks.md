@@ -8,7 +8,7 @@
 
 **Cause.** A witness voted for whatever its wall clock said.
 
-**Fix.** [Each keeps time](../witnesses-keep-time.md) by its monotonic clock, and follows a step only once all have made it. That lasts across restarts, until the machine boots.
+**Fix.** [Each keeps time](../witnesses-keep-time.md) by its monotonic clock, and follows a step only once all have made it. That lasts across restarts, until the machine boots. It then gives its clock [20 s to be set](../a-clock-that-jumps.md#after-a-reboot).
 
 **Test.** `crates/quorum/src/ticks/kept_time.rs`, and `testing/simulation/src/mishaps.rs`.
 

@@ -12,4 +12,4 @@
 
 **Test.** `testing/simulation/src/mishaps.rs`, for both the restart and a rolled-back host, and `crates/quorum/src/etcd/tests.rs`.
 
-**What remains.** It still waits after an election in etcd, or if both went down within a second or two. The decision says why. While a zone is down, input stops for as long as a second store or etcd member is, since one copy is not enough. A store that has lost its disk cannot catch up then, since the zone may have the only copy.
+**What remains.** It still waits after an election that a member of etcd has missed, or one in the last two seconds. The decision says why. While a zone is down, input stops for as long as a second store or etcd member is, since one copy is not enough. A store that has lost its disk cannot catch up then, since the zone may have the only copy.

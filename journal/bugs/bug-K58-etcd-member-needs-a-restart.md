@@ -8,6 +8,6 @@
 
 **Cause.** etcd replaces the node's process, so that signals reach it, and nothing of ours is left to restart it.
 
-**Test.** The fault `refound-etcd`.
+**Test.** The fault `refound-etcd`, and `entry-58`, which is expected to fail.
 
 **What was weighed.** Another node could remove the member, which makes it exit. A wrong verdict would then cost etcd its redundancy until somebody started the member. Members could refound by themselves, but two empty ones cannot tell a third that is dead from one that is cut off. Neither was built. `cluster status` and `--check-alive` name the member, and `cluster up` restarts it.

@@ -1,6 +1,6 @@
 # A view's history begins again when it is replaced
 
-**This bug is open.**
+**This bug is fixed in part.**
 
 **Found by** a reading of the manual (a model).
 
@@ -8,6 +8,8 @@
 
 **Cause.** The old view's history lasts only as long as a reader holds it.
 
-**Test.** The history checker allows it.
+**Fix.** Each gateway [keeps it for a minute](../resuming-across-a-replacement.md).
 
-**What was weighed.** A gateway could keep retired views for a minute, and hand a resuming subscriber over as it does a connected one. That would hold both views' rows after every replacement, would not outlast the gateway, and must not apply after a purge. It was not built.
+**Test.** `testing/program/api/replaced_views.rs`.
+
+**What remains.** The decision lists the limits, and `entry-77` shows one. A subscription to `*` still ends at a new view, since its client has no columns for that.

@@ -8,6 +8,6 @@
 
 **Cause.** Placement allows one replica in each zone.
 
-**Test.** The simulation's `--zones`.
+**Test.** The simulation's `--zones`, and `entry-83`, which is expected to fail.
 
-**What was weighed.** A second replica in one zone would have to move back later, which placement cannot do. The check says truly that the shard has one replica. Nothing was built, nor for the chart's missing commands. A lost zone [can now be replaced](bug-follow-18-stores-of-a-lost-zone.md).
+**What was weighed.** A second replica in one zone would have to move back later, which placement cannot do. The check says truly that the shard has one replica. That and the chart's missing commands are features, and the 25 ms beside a paused store are work on speed. A lost zone [can now be replaced](bug-follow-18-stores-of-a-lost-zone.md).
