@@ -8,15 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_ir::{Operator, Relation, Window};
-use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table};
+use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, EventTime, Result, Table, Type};
 use deltaflow_scalar::{Comparison, Expr};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Connector, Flow, View};
-
-/// The longer a session is, the sooner after it is sealed it leaves its view, so any two ticks may have one between them.
-/// A session that would stay for less than this is not looked for. It is twice the longest step of a sink that keeps up.
-const SHORTEST_STAY: Duration = Duration::from_secs(4);
 
 /// What the binder has learned of the windows of a view with `EMIT FINAL`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,14 +116,16 @@ impl KeptWindows {
         self.first_after(time.as_event_time().saturating_sub(self.wait + self.size))
     }
 
-    /// The start of the first window that may enter the view after `time`.
+    /// Whether the windows are sessions, whose bounds only their rows tell.
+    pub fn are_sessions(&self) -> bool {
+        !self.gap.is_zero()
+    }
+
+    /// The start of the first window that may enter the view after `time`, whatever the rows are. A session may be
+    /// sealed just before it leaves.
     pub fn first_open(&self, time: CommitTime) -> EventTime {
         let of_least_size = self.first_unsealed(time);
-        if self.gap.is_zero() {
-            of_least_size
-        } else {
-            of_least_size.min(self.first_kept(time).saturating_add(SHORTEST_STAY))
-        }
+        if self.are_sessions() { of_least_size.min(self.first_kept(time)) } else { of_least_size }
     }
 
     /// The earliest time at which a window with this `start`, or a later one, enters the view.
@@ -147,18 +145,33 @@ impl KeptWindows {
         starts.start.saturating_sub(self.gap)..if self.gap.is_zero() { last_end } else { EventTime(i64::MAX) }
     }
 
-    /// A query for the start of the first session of `view` that has a row at `time` or later, whatever the view makes of
-    /// it. Returns `None` if its windows are no sessions, or if it has window functions besides the two that find them.
-    pub fn first_session_reaching(&self, view: &View, time: EventTime) -> Option<Relation> {
-        let frames =
-            view.relation.parts().into_iter().filter(|part| matches!(part.operator(), Operator::Frames { .. }));
-        let [_, rows] = Vec::from_iter(frames.filter(|_| !self.gap.is_zero()))[..] else { return None };
-        let Operator::Frames { framing, .. } = rows.operator() else { return None };
-        // The second orders the rows by their time, and appends the start of the session.
-        let row_time = rows.column(framing.order[0].column);
-        let reaches = row_time.clone().compare(Comparison::Ge, Expr::Literal(time.0.into(), row_time.ty()));
-        let input = rows.clone().filter(reaches).select([rows.width() - 1]);
-        Some(Operator::Top { input, window: Window::extreme(Vec::new(), 0, false), offset: 0, limit: Some(1) }.into())
+    /// Queries for the first sessions of `view` that have a row at `time` or later, whatever the view makes of them.
+    ///
+    /// Each gives up to two rows, of a start and a boolean. No such session that will ever be final starts before the
+    /// start that comes with true, and none at all before both.
+    pub fn first_sessions_reaching(&self, view: &View, time: EventTime) -> Result<Vec<Relation>> {
+        // A session with a row this long after its start leaves the view before it is sealed, whatever the lateness was.
+        let longest = self.departure(EventTime(0)).saturating_sub(self.gap + ADMISSION_WINDOW);
+        let longest = Expr::parse(&format!("{} microseconds", longest.0.min(1 << 57)), Type::Interval)?;
+        let is_frames = |part: &&Relation| matches!(part.operator(), Operator::Frames { .. });
+        let mut queries = Vec::new();
+        for rows in view.relation.parts() {
+            // Two of these operators find sessions. The second orders the rows by their time, and appends the start.
+            if let Operator::Frames { framing, .. } = rows.operator()
+                && rows.parts().into_iter().filter(is_frames).count() == 2
+            {
+                let row_time = rows.column(framing.order[0].column);
+                let start = rows.column(rows.width() - 1);
+                let reaches = row_time.clone().compare(Comparison::Ge, Expr::Literal(time.0.into(), row_time.ty()));
+                let may_be_final =
+                    row_time.compare(Comparison::Lt, Expr::call("+", vec![start.clone(), longest.clone()])?);
+                let input = rows.clone().filter(reaches).project(vec![start, may_be_final]);
+                let window = Window::extreme(vec![1], 0, false);
+                queries.push(Operator::Top { input, window, offset: 0, limit: Some(1) }.into());
+            }
+        }
+        assert!(!queries.is_empty(), "a view of sessions has the operators that find them");
+        Ok(queries)
     }
 
     fn first_after(&self, time: EventTime) -> EventTime {

@@ -8,13 +8,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Connector, ConnectorId, KeptWindows, View, WindowBound};
-use deltaflow_cluster::{Advance, Content, FeedSubscription, RowSet, RowSorter, recompute_final_windows};
-use deltaflow_log::{ConnectorRecord, ConnectorRecordId};
+use deltaflow_catalog::{Connector, KeptWindows, View, WindowBound};
+use deltaflow_cluster::{Advance, FeedSubscription, RowSet, RowSorter, recompute_final_windows};
+use deltaflow_log::{ConnectorRecord, ConnectorRecordId, SinkOffset};
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Type, ValueRef};
 use deltaflow_scalar::text;
+use parking_lot::Mutex;
 
 use crate::context::ConnectorContext;
+use crate::open_sessions::OpenSessions;
 use crate::report::{StatusReporter, WindowCoverage};
 use crate::thread::offload;
 
@@ -30,6 +32,7 @@ pub(crate) struct SinkWindows<'a> {
     pub windows: KeptWindows,
     /// What the user can do to have the sink carry on without windows that are lost.
     pub cure: &'static str,
+    pub sessions: Mutex<OpenSessions>,
 }
 
 /// The windows that have left a view between two times.
@@ -49,20 +52,25 @@ pub(crate) struct WindowScope {
     pub oldest: EventTime,
 }
 
-/// Keeps telling the log how far `sink` has delivered, if it holds rows back there.
+/// Keeps telling the log how far `sink` has delivered, if it has final windows.
 pub(crate) async fn keep_releasing(
     context: &ConnectorContext,
-    sink: ConnectorId,
+    sink: &Connector,
     reporter: &StatusReporter,
 ) -> Infallible {
-    let id = ConnectorRecordId::offsets(sink);
+    let id = ConnectorRecordId::offsets(sink.id);
     loop {
         tokio::time::sleep(RELEASE_EVERY).await;
         let latest = context.writer.latest();
-        let Some(delivered) = reporter.read().delivered.filter(|_| latest.holds_rows_for(sink)) else { continue };
-        let note = delivered.to_string().into();
+        let has_final_views = latest.catalog.final_views_of(sink).next().is_some();
+        let Some(offset) = reporter.sink_offset().filter(|_| has_final_views) else { continue };
         // A record renews the hold, which a sink that stands still must not do.
-        if latest.connector_records.get(id).is_none_or(|(record, _)| record.note != note) {
+        if latest
+            .connector_records
+            .get(id)
+            .is_none_or(|(record, _)| SinkOffset::of(record).delivered != offset.delivered)
+        {
+            let note = offset.note().into();
             let revision = latest.connector_records.revision(id) + 1;
             _ = context.writer.put_record(ConnectorRecord { id, revision, note, read_from: None }).await;
         }
@@ -75,7 +83,9 @@ impl SinkWindows<'_> {
     pub(crate) async fn departed(&self, delivered: Option<CommitTime>, to: CommitTime) -> Result<DepartedWindows> {
         let Self { context: ConnectorContext { writer, replicas, .. }, view, windows, .. } = self;
         let from = delivered.unwrap_or_default().min(to);
-        let lost = writer.head().await?.lost_windows(self.sink.id, &view.name, windows, from);
+        let head = writer.head().await?;
+        let mut lost = head.lost_windows(self.sink.id, &view.name, windows, from);
+        lost.start = lost.start.max(self.first_lacking(&head, from));
         let until = windows.first_kept(to);
         // A sink that has missed none of them needs them again only if a purge or another view may have changed them.
         let is_same_view = self.reporter.coverage(&view.name).is_none_or(|coverage| coverage.view == view.id);
@@ -119,28 +129,15 @@ impl SinkWindows<'_> {
         Ok(DepartedWindows { first, rows: Some(content.rows) })
     }
 
-    /// Whether the windows are sessions, and none that was unsealed at the time `delivered` has lost a row since. Only
-    /// one that is nearly as long as the retention can have, and its later rows show that for as long as they are left.
-    async fn are_open_sessions_whole(&self, delivered: CommitTime) -> Result<bool> {
-        let ConnectorContext { writer, replicas, .. } = self.context;
-        let head = writer.head().await?;
-        let reach = head.slowest_windows(self.sink.id, &self.view.name, &self.windows).first_unsealed(delivered);
-        let Some(query) = self.windows.first_session_reaching(&self.view, reach) else { return Ok(false) };
-        let Content { time, rows, errors, .. } = replicas.while_live(replicas.query(query, head.time, None)).await?;
-        let first = rows.to_chunk().column(0).words().iter().map(|&start| EventTime(start)).fold(reach, Ord::min);
-        Ok(errors.is_empty() && first >= self.windows.first_kept(time))
-    }
-
     /// Whether a target that is at this time was last written before this log was restored from a backup, or from
     /// ticks that the log has lost. Its windows may then count rows that the log lacks, and be the only record of them.
     pub(crate) fn is_from_before_restore(&self, complete: Option<CommitTime>) -> bool {
         let Some(complete) = complete else { return false };
         let latest = self.context.writer.latest();
-        if latest.stood_still_at(complete) {
-            self.reporter.has_outrun_log();
-        }
         let report = self.reporter.read();
-        report.has_outrun_log || report.delivered.unwrap_or(complete) <= latest.restored_at
+        latest.stood_still_at(complete)
+            || report.has_outrun_log
+            || report.delivered.unwrap_or(complete) <= latest.restored_at
     }
 
     /// The error of a sink that would change such windows.
@@ -173,7 +170,7 @@ impl SinkWindows<'_> {
             coverage.first = coverage.first.max(first_kept);
             self.reporter.covers(&self.view.name, coverage);
         }
-        if self.windows.first_kept(step.complete) <= self.windows.first_open(from) {
+        if !self.may_hide_windows(from, step.complete, subscription).await? {
             return Ok(step);
         }
         subscription.keep_history();

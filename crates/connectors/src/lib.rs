@@ -23,6 +23,7 @@ mod final_windows;
 mod kafka;
 mod lease;
 mod offsets;
+mod open_sessions;
 mod postgres;
 mod refused;
 mod report;

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use deltaflow_catalog::View;
+use deltaflow_log::SinkOffset;
 use deltaflow_model::{CommitTime, Error, EventTime, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -49,7 +51,7 @@ pub(crate) struct ConnectorReport {
     /// For a sink that keeps final windows, which of them it keeps equal to each view.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub coverage: BTreeMap<String, WindowCoverage>,
-    /// For a sink, whether its target was found to be at a time that this log never declared.
+    /// For a sink, whether release 0.4.0 found its target to be at a time that this log never declared.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_outrun_log: bool,
     /// Whether the other system has kept the connector waiting for [`STALLED_AFTER`].
@@ -83,6 +85,8 @@ pub(crate) enum SourceLag {
 pub(crate) struct StatusReporter {
     report: Mutex<ConnectorReport>,
     stalls: StallMonitor,
+    /// The [next sessions](SinkOffset::next_sessions) of a sink, by the names of its views.
+    next_sessions: Mutex<BTreeMap<String, (ViewId, EventTime)>>,
 }
 
 /// Counts a connector's waits for PostgreSQL that have lasted [`STALLED_AFTER`] and are not yet over.
@@ -101,7 +105,7 @@ impl ConnectorReport {
 
 impl StatusReporter {
     pub(crate) fn new(report: ConnectorReport) -> Self {
-        Self { report: Mutex::new(report), stalls: StallMonitor::default() }
+        Self { report: Mutex::new(report), stalls: StallMonitor::default(), next_sessions: Mutex::default() }
     }
 
     /// The latest report, except that a connector whose server keeps it waiting is not said to be making progress.
@@ -146,10 +150,15 @@ impl StatusReporter {
         self.report.lock().coverage.insert(view.into(), coverage);
     }
 
-    /// Reports, until the sink delivers again, that its target is at a time that this log never declared. The log itself soon
-    /// forgets when it stood still.
-    pub(crate) fn has_outrun_log(&self) {
-        self.report.lock().has_outrun_log = true;
+    /// Reports that a sink has delivered every session of `view` that starts before `start`.
+    pub(crate) fn has_sessions_before(&self, view: &View, start: EventTime) {
+        self.next_sessions.lock().insert(view.name.clone(), (view.id, start));
+    }
+
+    /// How far a sink has got, unless it has yet to deliver.
+    pub(crate) fn sink_offset(&self) -> Option<SinkOffset> {
+        let delivered = self.report.lock().delivered?;
+        Some(SinkOffset { delivered, next_sessions: self.next_sessions.lock().values().copied().collect() })
     }
 
     pub(crate) fn coverage(&self, view: &str) -> Option<WindowCoverage> {

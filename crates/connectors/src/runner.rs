@@ -69,7 +69,7 @@ async fn stand_by(context: ConnectorContext, connector: Arc<Connector>, candidat
         tokio::select! {
             () = candidate.hold(&context.writer, connector.id, &reporter) => {}
             never = run_with_retries(&context, &connector, &reporter) => match never {},
-            never = final_windows::keep_releasing(&context, connector.id, &reporter) => match never {},
+            never = final_windows::keep_releasing(&context, &connector, &reporter) => match never {},
             Some(never) = counting => match never {},
         }
         tracing::info!("leaving {} \"{}\" to another gateway", connector.kind(), connector.name);

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Archive, Catalog, ConnectorId, KeptWindows};
-use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table, TableId};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table, TableId, ViewId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{ConnectorRecord, ConnectorRecordId, Position};
@@ -32,6 +33,33 @@ pub struct ExpiryHold {
     lapses_at: Duration,
     /// The longest [wait](KeptWindows::wait) that a view of this name has had since the sink last delivered.
     wait: Duration,
+    /// The sink has delivered every window that starts before this, and that a view of this name has had or will have.
+    next_window: Option<EventTime>,
+}
+
+/// How far a sink of final windows has got, which is the note of its record of offsets.
+pub struct SinkOffset {
+    /// The time up to which it has delivered the changes of its views.
+    pub delivered: CommitTime,
+    /// For views of sessions, a start before which it has delivered every session that will ever be final.
+    pub next_sessions: Vec<(ViewId, EventTime)>,
+}
+
+impl SinkOffset {
+    /// The time and then each pair, as numbers with spaces between them.
+    pub fn note(&self) -> String {
+        let pairs = self.next_sessions.iter().map(|(view, start)| format!(" {} {}", view.0, start.0));
+        self.delivered.to_string() + &String::from_iter(pairs)
+    }
+
+    /// Reads the note of a sink's `record` of offsets.
+    pub fn of(record: &ConnectorRecord) -> Self {
+        let note = String::from_utf8_lossy(&record.note);
+        let mut numbers = note.split(' ').map(|it| it.parse::<i64>().expect("a sink's offset is made of numbers"));
+        let delivered = CommitTime(numbers.next().unwrap_or_default() as u64);
+        let next_sessions = numbers.tuples().map(|(view, start)| (ViewId(view as u64), EventTime(start))).collect();
+        Self { delivered, next_sessions }
+    }
 }
 
 impl Position {
@@ -45,9 +73,26 @@ impl Position {
         }
     }
 
-    /// Whether `sink` has final views whose rows expire.
-    pub fn holds_rows_for(&self, sink: ConnectorId) -> bool {
-        self.expiry_holds.iter().any(|hold| hold.sink == sink)
+    /// A start before which `sink` has said that it has delivered every window of `view`.
+    pub fn delivered_before(&self, sink: ConnectorId, view: &str) -> Option<EventTime> {
+        self.expiry_holds.iter().find(|hold| hold.sink == sink && hold.view == view)?.next_window
+    }
+
+    /// The earliest time that the target of any sink of final windows may be at, if there is such a sink.
+    pub(crate) fn least_delivered(&self) -> Option<CommitTime> {
+        let sinks = self.catalog.connectors().filter(|sink| self.catalog.final_views_of(sink).next().is_some());
+        let records = sinks.map(|sink| self.connector_records.get(ConnectorRecordId::offsets(sink.id)));
+        records.map(|it| it.map_or(CommitTime::default(), |(record, _)| SinkOffset::of(record).delivered)).min()
+    }
+
+    /// Whether a sink that is not paused follows sessions of `table`. It counts as behind from when its view is
+    /// replaced until it has looked for the oldest open session.
+    pub fn has_sink_of_sessions(&self, table: &Table) -> bool {
+        self.expiry_holds.iter().any(|hold| {
+            self.catalog.table(hold.table).is_some_and(|held| held.name == table.name)
+                && self.catalog.connectors().any(|sink| sink.id == hold.sink && !sink.paused)
+                && self.windows_of(&hold.view).is_some_and(|windows| windows.are_sessions())
+        })
     }
 
     /// The starts of the `windows` of `view` that a `sink` which has `delivered` up to that time lacks, and can no longer
@@ -85,8 +130,8 @@ impl Position {
         let archive = archives.find(|(sink, archive)| deadline(archive, self.next_window(sink.id, archive)) <= time);
         let if_behind = |hold: &ExpiryHold| {
             catalog.table(hold.table).filter(|held| held.name == table.name)?;
-            let windows = KeptWindows::of(catalog, catalog.get(&hold.view)?.as_view()?).ok()??;
-            let is_behind = windows.first_open(self.held_at(hold)) < windows.first_kept(time);
+            let windows = self.windows_of(&hold.view)?;
+            let is_behind = self.first_lacking(hold, &windows) < windows.first_kept(time);
             catalog.connectors().find(|sink| is_behind && sink.id == hold.sink)
         };
         match archive.map(|(sink, _)| sink).or_else(|| self.expiry_holds.iter().find_map(if_behind)) {
@@ -117,10 +162,15 @@ impl Position {
         for at in 0..self.expiry_holds.len() {
             let hold = &self.expiry_holds[at];
             if record.id == ConnectorRecordId::offsets(hold.sink) {
-                let delivered = String::from_utf8_lossy(&record.note).parse().expect("a sink's offset is a time");
-                let time = CommitTime(delivered).min(self.time).max(self.held_at(hold));
+                let SinkOffset { delivered, next_sessions } = SinkOffset::of(record);
+                let delivered = delivered.min(self.time);
                 let table = self.catalog.table(hold.table).expect("holds follow the catalog");
-                Arc::make_mut(&mut self.expiry_holds)[at] = self.hold(hold.sink, &hold.view, table, time);
+                let is_current = |id: ViewId| self.catalog.view(id).is_some_and(|view| view.name == hold.view);
+                let found = next_sessions.into_iter().find_map(|(view, start)| is_current(view).then_some(start));
+                let implied = self.windows_of(&hold.view).map(|windows| windows.first_open(delivered));
+                let next_window = hold.next_window.max(found).max(implied);
+                let renewed = self.hold(hold.sink, &hold.view, table, delivered.max(self.held_at(hold)));
+                Arc::make_mut(&mut self.expiry_holds)[at] = ExpiryHold { next_window, ..renewed };
             }
         }
     }
@@ -140,6 +190,15 @@ impl Position {
                     let earlier = || self.expiry_holds.iter().filter(|it| it.sink == sink.id && it.view == view.name);
                     let mut hold = self.hold(sink.id, &view.name, table, self.time);
                     hold.wait = earlier().map(|it| it.wait).fold(hold.wait, Ord::max);
+                    let windows = self.windows_of(&view.name);
+                    let first_kept = windows.as_ref().map(|windows| windows.first_kept(self.time));
+                    let next_window = earlier().map(|it| it.next_window).min();
+                    hold.next_window = match before.get(&view.name).and_then(|it| it.as_view()) {
+                        // A new sink is owed no window that has left already.
+                        Some(former) if former.id == view.id => next_window.unwrap_or(first_kept),
+                        // Another view may have other windows, from its first one on.
+                        _ => next_window.flatten().min(first_kept),
+                    };
                     if let Some(same) = earlier().find(|it| it.table == table.id || is_recreated(it.table)) {
                         hold.time = same.time;
                         hold.lapses_at = same.lapses_at;
@@ -147,9 +206,9 @@ impl Position {
                         // expired when it was read, which `check_archived` has kept before any window that the sink lacks.
                         if same.table != table.id
                             && catalog.table_origin(table.id) != table.id
-                            && let Ok(Some(windows)) = KeptWindows::of(catalog, view)
+                            && let Some(windows) = &windows
                         {
-                            let first_loss = windows.departure(windows.first_open(self.held_at(same))).reached_at();
+                            let first_loss = windows.departure(self.first_lacking(same, windows)).reached_at();
                             hold.time = first_loss.saturating_sub(Duration::from_millis(1)).clamp(same.time, self.time);
                         }
                     }
@@ -162,9 +221,18 @@ impl Position {
 
     fn hold(&self, sink: ConnectorId, view: &str, table: &Table, time: CommitTime) -> ExpiryHold {
         let lapses_at = self.running.saturating_add(table.retention.unwrap_or_default().max(SHORTEST_HOLD));
-        let windows = self.catalog.get(view).and_then(|view| KeptWindows::of(&self.catalog, view.as_view()?).ok()?);
-        let wait = windows.map_or(Duration::ZERO, |windows| windows.wait);
-        ExpiryHold { sink, view: view.into(), table: table.id, time, lapses_at, wait }
+        let wait = self.windows_of(view).map_or(Duration::ZERO, |windows| windows.wait);
+        ExpiryHold { sink, view: view.into(), table: table.id, time, lapses_at, wait, next_window: None }
+    }
+
+    fn windows_of(&self, view: &str) -> Option<KeptWindows> {
+        KeptWindows::of(&self.catalog, self.catalog.get(view)?.as_view()?).ok()?
+    }
+
+    /// The start of the first of these `windows` that the sink of `hold` may have yet to deliver.
+    fn first_lacking(&self, hold: &ExpiryHold, windows: &KeptWindows) -> EventTime {
+        let next_session = hold.next_window.filter(|_| windows.are_sessions());
+        next_session.into_iter().fold(windows.first_open(self.held_at(hold)), Ord::max)
     }
 
     fn held_at(&self, hold: &ExpiryHold) -> CommitTime {

@@ -22,6 +22,8 @@ use crate::{Log, Position};
 const REMEMBERED_FOR: Duration = Duration::from_secs(90);
 /// Two ticks that are further apart than this may have a restart between them.
 const MIN_OUTAGE: Duration = Duration::from_millis(500);
+/// Beyond this many outages that are remembered only for sinks, the latest count as one. They take about 5 KB.
+const MAX_OLD_OUTAGES: usize = 256;
 
 /// The identity of a log, and its recent events that bear on resuming.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -82,7 +84,8 @@ impl Position {
         self.history.as_ref().is_some_and(|history| history.is_restored)
     }
 
-    /// Whether this log stood still at a recent `time`, so that only a copy of it can have declared that time.
+    /// Whether this log stood still at `time`, so that only a copy of it can have declared that time. The time must be
+    /// recent, or no earlier than one that a sink of final windows last said that it had delivered.
     pub fn stood_still_at(&self, time: CommitTime) -> bool {
         self.history.iter().flat_map(|history| &history.outages).any(|&(_, from, to)| from < time && time < to)
     }
@@ -124,8 +127,15 @@ impl Position {
     /// The history, without the events that need no longer be remembered.
     fn recent_history(&mut self) -> &mut LogHistory {
         let since = self.running.saturating_sub(REMEMBERED_FOR);
+        let delivered = self.least_delivered();
         let history = Arc::make_mut(self.history.get_or_insert_default());
-        history.outages.retain(|&(running, ..)| running >= since);
+        history.outages.retain(|&(running, _, to)| running >= since || delivered.is_some_and(|time| time < to));
+        // A sink that finds itself within an outage only compares its target, so to join outages errs on the safe side.
+        let old = history.outages.partition_point(|&(running, ..)| running < since);
+        if old > MAX_OLD_OUTAGES {
+            history.outages[MAX_OLD_OUTAGES - 1].2 = history.outages[old - 1].2;
+            history.outages.drain(MAX_OLD_OUTAGES..old);
+        }
         history.ended_queries.retain(|&(running, ..)| running >= since);
         history
     }

@@ -5,16 +5,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::{Edit, Item};
 use deltaflow_ir::Operator;
-use deltaflow_model::{Chunk, Code, Error, Field, Result, Table, Type};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Result, Table, Type};
 use deltaflow_scalar::{Coercion, Expr, Map, drift};
 use deltaflow_sql::{Invocation, SelectSource, Statement};
 
 use super::call::{BoundCall, CatalogLookups, StatementCall};
 use super::changes::RowOrigin;
 use super::state::{SqlSession, StatementOutcome};
+
+/// How long a copy waits for a sink of sessions, which needs about a second to take up a view that has been replaced.
+const SINK_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl SqlSession {
     /// Makes the `edits` of the definition in `call`, and inserts the rows that its query gives just before them.
@@ -53,9 +57,8 @@ impl SqlSession {
         let width = table.fields.len();
         let (time, rows) = self.rows_to_write(&source, width).await?;
         if is_copy {
-            self.transaction
-                .head()
-                .check_archived(&table, time.max(self.transaction.read_set.rerun.stamp.unwrap_or(time)))?;
+            self.check_sinks_need_no_more(&table, time.max(self.transaction.read_set.rerun.stamp.unwrap_or(time)))
+                .await?;
         }
         let mut rows = rows.project(0..width);
         if !is_copy {
@@ -76,6 +79,19 @@ impl SqlSession {
         }
         self.transaction.changes.add(table, &rows, RowOrigin::Computed)?;
         Ok(StatementOutcome::Done(format!("SELECT {count}")))
+    }
+
+    /// Fails if a sink may need rows of `table` that have expired at `time`.
+    async fn check_sinks_need_no_more(&mut self, table: &Table, time: CommitTime) -> Result<()> {
+        let Err(refusal) = self.transaction.head().check_archived(table, time) else { return Ok(()) };
+        if !self.transaction.head().has_sink_of_sessions(table) {
+            return Err(refusal);
+        }
+        let began = self.transaction.head().time;
+        let mut positions = self.gateway.writer.positions();
+        let caught_up = positions.wait_for(|it| it.time >= began && it.check_archived(table, time).is_ok());
+        let has_caught_up = matches!(tokio::time::timeout(SINK_TIMEOUT, caught_up).await, Ok(Ok(_)));
+        if has_caught_up { Ok(()) } else { Err(refusal) }
     }
 }
 

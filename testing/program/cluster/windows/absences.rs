@@ -48,6 +48,32 @@ async fn every_kind_of_window_reaches_every_sink_after_an_outage_and_after_a_pau
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_session_that_is_final_only_between_two_ticks_reaches_every_sink() {
+    let sinks = Sinks::start(&[SALES, &final_view("sessions", START, SESSIONS)], &["sessions"]).await;
+    // A session is final if its rows span less than 6 s. That of shop 2 is so for a microsecond, and that of shop 4 never ends.
+    let sales = "INSERT INTO sales (shop, price, at)
+        SELECT shop, 1, now() + interval '500 microseconds' + least(n * interval '1 second', span::interval)
+        FROM (VALUES (1, '1 second', 6), (2, '5.999999 seconds', 6), (3, '6 seconds', 6), (4, '1 hour', 3600))
+            AS shops (shop, span, last), generate_series(0, last) AS n";
+    let sold = sinks.sql().run(sales).await;
+    for sink in sinks.names() {
+        sinks.sql().has_delivered(&sink, sold + 15_000).await;
+    }
+    sinks.check("sessions", &KINDS, &[1, 2], &[7]).await;
+
+    println!("the endless session stops no sink when the table is copied without its expired rows");
+    for check in ["price > 0", "shop > 0"] {
+        let attempt = async || match sinks.sql().0.sql(&format!("ALTER TABLE sales ADD CHECK ({check})")).await {
+            Err(error) if error.to_string().contains("is behind") => None,
+            outcome => Some(outcome.unwrap()),
+        };
+        until("no sink is behind", attempt).await;
+    }
+    sinks.catch_up().await;
+    sinks.check("sessions", &KINDS, &[1, 2], &[7]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_window_that_has_not_expired_follows_its_view_through_a_purge_and_a_replacement() {
     let sales = SALES.replace("16 seconds", "1 day");
     let refunds = sales.replace("sales", "refunds").replace("2 seconds", "1 hour");

@@ -75,6 +75,7 @@ pub(crate) async fn run(
                     view: view.clone(),
                     windows,
                     cure: CURE,
+                    sessions: Default::default(),
                 };
                 windows.push(KeptWindows::with_bound(&head.catalog, view)?.map(follow));
                 feeds.push(context.replicas.while_live(context.replicas.view(view.id, head.time)).await?);

@@ -76,6 +76,7 @@ pub(super) async fn run(
         view: view.clone(),
         windows,
         cure: CURE,
+        sessions: Default::default(),
     });
     let sink = KeyedSink { context, connector, reporter, feed, windows, state, max_bytes };
     let mut subscription = match sink.resume().await? {
