@@ -366,6 +366,16 @@ async fn an_earlier_releases_mark_stands_for_just_the_file_that_it_loaded() {
 }
 
 #[tokio::test]
+async fn a_file_goes_on_after_the_empty_rows_that_an_earlier_release_sent() {
+    let landing = Landing::new("n int, m int").await;
+    let text = "n,m\n1,1\n,\n";
+    landing.load_as_before(text.as_bytes(), "t", "text/csv", text.as_bytes()).await;
+    landing.put("a.csv", format!("{text}2,2\n3,3\n"));
+    landing.load(&["a.csv", "--skip-copies"]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([[1, 1], [2, 2], [3, 3], [null, null]]));
+}
+
+#[tokio::test]
 async fn a_table_that_has_a_log_of_its_files_is_refused() {
     let landing = Landing::new("n int, day int").await;
     for (format, log) in [

@@ -128,16 +128,17 @@ impl EarlierLoads {
         let changed = "nothing was loaded, because an earlier release loaded a file that began alike, but had other rows, \
             other options or other columns. Put the new rows in a file of their own. To load every row, load the file by \
             itself with --again";
+        // Those releases also sent the lines that have only separators.
         let mut rows_before = 0;
         for _ in 1..last {
-            rows_before += batch.rows;
+            rows_before += batch.rows_among(batch.rows);
             batch = block_in_place(|| batches.next()).context(changed)??;
         }
         let rows = self.rows_sent_of(&batch, &name, last, sender).await?.context(changed)?;
         if contents.contains(&hash) && !sender.query.defaults.is_empty() {
             self.taken_without_partitions.insert(hash);
         }
-        Ok(Some((self.close(hash, &name), (rows_before + rows) as u64)))
+        Ok(Some((self.close(hash, &name), (rows_before + batch.rows_among(rows)) as u64)))
     }
 
     /// Finds the load of a text that had only some of the rows of this `first` batch, and cuts the batch down to those.

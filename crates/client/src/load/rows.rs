@@ -87,6 +87,22 @@ impl FileReading {
     }
 }
 
+impl FileBatch {
+    /// How many [`FileRows`] its first `count` rows make.
+    pub(super) fn rows_among(&self, count: usize) -> usize {
+        count - self.lines().take(count).filter(|line| self.is_empty(line)).count()
+    }
+
+    /// The text of each row, if they are text. The body may have been cut short.
+    fn lines(&self) -> impl Iterator<Item = &[u8]> {
+        self.ends.iter().map(|&end| end.min(self.body.len())).tuple_windows().map(|(start, end)| &self.body[start..end])
+    }
+
+    fn is_empty(&self, line: &[u8]) -> bool {
+        self.content_type == CSV && line.iter().all(|byte| matches!(byte, b',' | b'\r' | b'\n'))
+    }
+}
+
 impl FileRows {
     fn of_columns(rows: RecordBatch, is_whole: bool, progress: f64) -> Self {
         let whole = is_whole.then(|| arrow_stream(&rows)).filter(|body| body.len() <= MAX_BYTES);
@@ -100,11 +116,11 @@ impl FileRows {
         }
     }
 
-    fn of_text(&FileBatch { ref body, ref ends, content_type, progress, .. }: &FileBatch) -> Self {
-        let is_empty = |row: &[u8]| content_type == CSV && row.iter().all(|byte| matches!(byte, b',' | b'\r' | b'\n'));
+    fn of_text(batch: &FileBatch) -> Self {
+        let &FileBatch { ref body, ref ends, content_type, progress, .. } = batch;
         let mut text = body[..ends[0]].to_vec();
         let mut kept_ends = vec![text.len()];
-        for row in ends.iter().tuple_windows().map(|(&start, &end)| &body[start..end]).filter(|row| !is_empty(row)) {
+        for row in batch.lines().filter(|line| !batch.is_empty(line)) {
             text.extend_from_slice(row);
             kept_ends.push(text.len());
         }
