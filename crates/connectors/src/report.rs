@@ -186,6 +186,11 @@ impl StatusReporter {
         self.progress(ConnectorReport { state: ConnectorState::Snapshotting, ..Default::default() });
     }
 
+    /// Reports that a source waits for the last rows of a snapshot, with an `error` if they are overdue.
+    pub(crate) fn awaits_rows(&self, error: Option<String>) {
+        self.progress(ConnectorReport { state: ConnectorState::Snapshotting, error, ..Default::default() });
+    }
+
     /// Reports a failure, and returns whether it is the first since the connector last made progress.
     pub(crate) fn fail(&self, Error { message, .. }: &Error) -> bool {
         let mut report = self.report.lock();

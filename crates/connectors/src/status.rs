@@ -97,6 +97,7 @@ fn trouble_of(source: &Connector, position: &Position) -> Option<&'static str> {
         _ if source.paused => Some("is paused"),
         _ if report.error.is_some() => Some("is failing"),
         _ if report.is_kept_waiting => Some("gets no answer"),
+        Flow::KafkaSource(_) if report.state == ConnectorState::Snapshotting => Some("is loading a snapshot"),
         Flow::PostgresSource(inflow) if !inflow.state.is_loaded => Some("is loading a snapshot"),
         Flow::PostgresSource(inflow) if !(inflow.sets_rows_aside && has_refused) => None,
         _ if has_refused || committed_refusals(position, source.id) > report.counted_refusals => {

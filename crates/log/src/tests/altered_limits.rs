@@ -8,6 +8,7 @@ use deltaflow_model::{EventTime, ViewId};
 use tokio::time::sleep;
 
 use super::*;
+use crate::entry::TickEntry;
 use crate::{ConnectorRecord, ConnectorRecordId};
 
 impl Server {
@@ -171,6 +172,31 @@ async fn a_copy_that_was_read_in_time_costs_a_sink_no_window_however_late_it_com
         KeptWindows::of(&head.catalog, head.catalog.require_materialized_view("v").unwrap()).unwrap().unwrap();
     let lost = head.lost_windows(id, "v", &windows, read.time);
     assert!(lost.is_empty() && lost.end > windows.first_kept(read.time), "{lost:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_is_remembered_until_every_sink_of_final_windows_has_passed_it() {
+    let (server, id) = with_final_sink().await;
+    let mut position = server.writer.head().await.unwrap();
+    let last =
+        futures::TryStreamExt::try_next(&mut server.writer.log().entries(position.next - 1)).await.unwrap().unwrap();
+    let mut stand_still = |connector_records| {
+        let time = position.time.saturating_add(Duration::from_secs(1));
+        position.advance(&TickEntry { index: position.next, time, connector_records, ..TickEntry::clone(&last) }, None);
+        position.clone()
+    };
+    let missed = Vec::from_iter((0..1_000).map(|_| stand_still(Vec::new()).time.next()));
+    let later = stand_still(Vec::new());
+    assert!(missed.iter().all(|&time| later.stood_still_at(time)));
+
+    let note = later.time.to_string().into();
+    stand_still(vec![Arc::new(ConnectorRecord {
+        id: ConnectorRecordId::offsets(id),
+        revision: 1,
+        note,
+        read_from: None,
+    })]);
+    assert!(!stand_still(Vec::new()).stood_still_at(missed[0]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,8 @@
 //! What a source makes of a topic's past: snapshots, repeats, moved keys, changed schemas and removed records.
 
 use deltaflow_tests::wait_while;
-use rdkafka::producer::Producer as _;
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::{BaseRecord, Producer as _};
 use serde_json::{Value, json};
 
 use super::broker::Broker;
@@ -98,6 +99,69 @@ async fn a_table_follows_the_snapshots_and_the_order_of_its_events() {
     sql.comes_to("SELECT code FROM early_refused", json!([["too_early"]])).await;
     send("early", 0, "u", 3, json!({"id": 1, "v": "__debezium_unavailable_value", "at": "2020-01-02"}));
     sql.fails_with("early", "REPLICA IDENTITY FULL").await;
+}
+
+#[tokio::test]
+async fn a_snapshot_deletes_rows_only_once_as_many_have_come_as_debezium_has_counted() {
+    let broker = Broker::with(&["erp.public.t", "deltaflow-snapshots", "other"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    let producer = broker.producer(&[]);
+    // All snapshots have one position, as blocking ones do while nothing is streamed.
+    let send = |partition: i32, op: &str, ms: u32, id: u32| {
+        let mut event = event(op, if op == "c" { 2 } else { 1 }, json!({"id": id}));
+        for (name, value) in [("name", "erp"), ("schema", "public"), ("table", "t")] {
+            event["source"][name] = value.into();
+        }
+        event["source"]["ts_ms"] = ms.into();
+        event["ts_ms"] = ms.into();
+        let event = event.to_string();
+        let headers = OwnedHeaders::new().insert(Header { key: "deltaflow-snapshots-counted", value: Some("true") });
+        let record = BaseRecord::<(), _>::to("erp.public.t").partition(partition).payload(&event).headers(headers);
+        producer.0.send(record).unwrap();
+        producer.flush();
+    };
+    let notify = |ms: u32, rows: &str| {
+        let data = json!({"connector_name": "erp", "scanned_collection": "public.t", "total_rows_scanned": rows,
+            "status": "SUCCEEDED"});
+        let notification = json!({"aggregate_type": "Initial Snapshot", "additional_data": data, "timestamp": ms});
+        producer.send("deltaflow-snapshots", 0, "", notification.to_string());
+    };
+    let source =
+        |name, topic| format!("CREATE SOURCE {name} INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic(topic));
+    let ids = "SELECT string_agg(id::text, '' ORDER BY id) FROM t";
+    (1..).zip(["first", "true", "true", "last"]).for_each(|(id, mark)| send(0, mark, 10, id));
+    notify(10, "4");
+    sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY); {}", source("s", "erp.public.t"))).await;
+    sql.comes_to(ids, json!([["1234"]])).await;
+
+    println!("a read is held up for longer than any silence");
+    send(0, "first", 20, 1);
+    send(0, "last", 20, 3);
+    notify(20, "3");
+    sql.shows("s", |line| line["offsets"][0] == 6 && line["error"].is_string()).await;
+    assert_eq!(sql.rows(ids).await, json!([["1234"]]));
+    send(1, "true", 20, 2);
+    sql.comes_to(ids, json!([["123"]])).await;
+
+    println!("the stream repeats a create that the snapshot has read");
+    send(0, "c", 19, 3);
+    send(0, "c", 21, 5);
+    sql.comes_to(ids, json!([["1235"]])).await;
+
+    println!("the only row of a first table is not marked as its last");
+    send(0, "first", 30, 1);
+    notify(30, "1");
+    sql.comes_to(ids, json!([["1"]])).await;
+
+    println!("the table gains a source while a snapshot is waited for");
+    send(0, "last", 40, 6);
+    sql.comes_to(ids, json!([["16"]])).await;
+    producer.send("other", 0, "", event("c", 1, json!({"id": 7})).to_string());
+    sql.run(&source("other", "other")).await;
+    sql.comes_to(ids, json!([["167"]])).await;
+    notify(40, "1");
+    sql.fails_with("s", "another snapshot").await;
+    assert_eq!(sql.rows(ids).await, json!([["167"]]));
 }
 
 #[tokio::test]

@@ -67,6 +67,7 @@ struct DebeziumEvent<'a> {
     before: Option<&'a RawValue>,
     after: Option<&'a RawValue>,
     source: Option<&'a RawValue>,
+    ts_ms: Option<&'a RawValue>,
 }
 
 #[derive(Default, Deserialize)]
@@ -196,7 +197,8 @@ impl<'a> DebeziumEvents<'a> {
         let has_all_columns = op == Op::Upsert && (evidence.is_from_connector || !evidence.lacks_schema);
         let key = key.filter(|_| evidence.is_from_connector);
         let columns = if has_all_columns { self.columns(key, event.before, row) } else { None };
-        self.facts.insert(at, source.facts(event.op == Some("r"), columns));
+        let sent_ms = event.ts_ms.and_then(parsed);
+        self.facts.insert(at, EventFacts { columns, sent_ms, ..source.facts(event.op == Some("r")) });
         Ok((op, row.get().as_bytes(), &self.known[1].1))
     }
 
@@ -262,7 +264,7 @@ pub(super) fn begins_snapshot(value: &[u8]) -> bool {
     let read = || {
         let outer: DebeziumEvent<'_> = serde_json::from_slice(value).ok()?;
         let event = outer.payload.map_or(Some(outer), parsed)?;
-        parsed::<EventSource<'_>>(event.source?)?.facts(event.op == Some("r"), None).read
+        parsed::<EventSource<'_>>(event.source?)?.facts(event.op == Some("r")).read
     };
     read().is_some_and(|read| read.is_first)
 }
@@ -311,7 +313,7 @@ fn hash<'a>(texts: impl IntoIterator<Item = &'a str>) -> u64 {
 }
 
 impl EventSource<'_> {
-    fn facts(&self, is_read: bool, columns: Option<EventColumns>) -> EventFacts {
+    fn facts(&self, is_read: bool) -> EventFacts {
         let hash_of = |members: &[Option<&RawValue>]| hash(members.iter().map(|it| it.map_or("", RawValue::get)));
         let committed_ms = self.ts_ms.and_then(parsed);
         let position = if !is_read && self.connector == Some("postgresql") { self.position() } else { None };
@@ -326,7 +328,14 @@ impl EventSource<'_> {
             is_last,
         });
         let table = hash_of(&[self.name, self.schema.or(self.db), self.table]) as u32;
-        EventFacts { table, committed_ms, version: position.zip(committed_ms).map(version), read, columns }
+        EventFacts {
+            table,
+            committed_ms,
+            sent_ms: None,
+            version: position.zip(committed_ms).map(version),
+            read,
+            columns: None,
+        }
     }
 
     fn position(&self) -> Option<WalPosition> {

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::batch::SourceBatch;
 use super::columns::{EventColumn, EventColumns, KnownColumns};
 use super::debezium::table_named_by;
+use super::replacement::RowReplacement;
 use super::shared_keys::RecordPlace;
 use super::versions::{EventVersion, RecentVersions};
 use crate::refused::bad;
@@ -20,16 +21,14 @@ use crate::refused::bad;
 /// The most upstream tables of one topic whose columns are compared. Each adds a kilobyte or two to every commit.
 const MAX_COMPARED_TABLES: usize = 64;
 
-/// A snapshot that lacks its beginning or its end is given up after this many events of the stream, so that their keys are
-/// not kept for ever. It is far more than can overtake a record on the way to Kafka.
-const MAX_LATER_EVENTS: u64 = 100_000;
-
 /// What one change event says of where it comes from.
 #[derive(Clone)]
 pub(super) struct EventFacts {
     /// A hash of the name of its table upstream.
     pub table: u32,
     pub committed_ms: Option<u64>,
+    /// When Debezium made the event, by its own clock.
+    pub sent_ms: Option<u64>,
     pub version: Option<EventVersion>,
     pub read: Option<SnapshotRead>,
     pub columns: Option<EventColumns>,
@@ -59,19 +58,11 @@ pub(super) struct EventHistory {
     has_read_past: bool,
     /// A version that every repeated event precedes.
     pub latest_version: EventVersion,
-}
-
-/// A snapshot that has begun, at whose end the rows that it lacks must go.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RowReplacement {
-    /// The first offset since its beginning, for each partition that has had a record.
-    pub from: BTreeMap<usize, i64>,
-    has_first: bool,
-    has_last: bool,
-    /// Whether its one read so far is marked as the first, as the only row of the first of several tables is.
-    is_only_first: bool,
-    /// How many events of the stream have come since.
-    later_events: u64,
+    /// No snapshot has read a change that was committed after this time.
+    snapshot_ms: u64,
+    /// The latest time upstream among the reads of the last snapshot, and whether its last has come.
+    read_ms: Option<u64>,
+    has_read_last: bool,
 }
 
 /// What one instance of a source remembers of single rows, by the hashes of their keys.
@@ -118,8 +109,10 @@ impl EventHistory {
                     && key.is_some_and(|key| memory.versions.is_tombstone_outdated(key, is_compacted));
                 if let Some(facts) = batch.facts.get(&at) {
                     let is_known = self.has_unknown_past || self.snapshots.contains_key(&facts.table);
-                    let begins_snapshot = self.follow_snapshot(facts, is_compacted);
+                    let begins_snapshot = self.begins_snapshot(facts);
                     if begins_snapshot {
+                        self.replacement = Some(RowReplacement::beginning_with(record, facts, !is_known));
+                        self.snapshot_ms = facts.committed_ms.max(facts.sent_ms).unwrap_or_default();
                         *memory = RowMemory { is_whole: true, ..RowMemory::default() };
                         self.latest_version = EventVersion::default();
                         findings.precedes_snapshot = !is_first_record;
@@ -149,9 +142,9 @@ impl EventHistory {
                 }
                 findings.outdated.extend(is_outdated.then_some((index, at)));
                 if let Some(replacement) = &mut self.replacement {
-                    replacement.from.entry(record.partition).or_insert(record.offset);
                     let record_key = xxh3_64(record.key.unwrap_or_default());
                     let other = key.and_then(|key| memory.written.insert(key, record_key));
+                    replacement.follow(record, batch.facts.get(&at), other.is_none());
                     if other.is_some_and(|it| it != record_key)
                         && batch.facts.get(&at).is_some_and(|it| it.read.is_some())
                     {
@@ -160,6 +153,7 @@ impl EventHistory {
                         findings.faults.push(((index, at), Error::new(Code::DuplicateKey, why)));
                     }
                 }
+                self.replacement.take_if(|replacement| replacement.is_abandoned());
                 is_first_record = false;
             }
         }
@@ -197,40 +191,41 @@ impl EventHistory {
         self.snapshots.len() > 1 || self.has_unknown_past && self.snapshots.keys().next().copied() != namesake
     }
 
-    /// Whether a snapshot has been read from its beginning to its end, and has yet to replace the table's rows.
-    pub(super) fn has_ended_snapshot(&self) -> bool {
-        self.replacement.as_ref().is_some_and(|replacement| replacement.has_first && replacement.has_last)
+    /// The snapshot that has been read from its beginning to its end, and has yet to replace the table's rows.
+    pub(super) fn ended_snapshot(&self) -> Option<&RowReplacement> {
+        self.replacement.as_ref().filter(|replacement| replacement.has_ended())
     }
 
-    /// Notes an event's place in a snapshot, and returns whether it is the first to come of a new one. If it
-    /// `may_follow_compaction`, the event that marked the snapshot's beginning or end may have been removed.
-    fn follow_snapshot(&mut self, facts: &EventFacts, may_follow_compaction: bool) -> bool {
+    /// Forgets that snapshot, once it is over.
+    pub(super) fn end_snapshot(&mut self) {
+        self.replacement = None;
+        self.has_read_last = true;
+    }
+
+    /// Whether a snapshot may explain that the table has the row which an event with these `facts` creates.
+    ///
+    /// The row may be one that the snapshot is about to delete. Or the snapshot has read it already, since the stream goes
+    /// on from where it was paused for a blocking snapshot.
+    pub(super) fn may_have_row_of(&self, facts: &EventFacts) -> bool {
+        self.ended_snapshot().is_some_and(|snapshot| !snapshot.is_initial)
+            || facts.committed_ms.is_some_and(|ms| ms <= self.snapshot_ms)
+    }
+
+    /// Notes an event's snapshot, and returns whether it is the first to come of a new one.
+    fn begins_snapshot(&mut self, facts: &EventFacts) -> bool {
         let latest = self.snapshots.entry(facts.table).or_default();
-        let begins = facts.read.is_some_and(|read| latest.replace(read.snapshot) != Some(read.snapshot));
-        if begins {
-            self.replacement = Some(RowReplacement::default());
-        }
-        match (&mut self.replacement, facts.read) {
-            (Some(replacement), Some(read)) => {
-                // The only row of a table is marked as its last.
-                replacement.has_first |= read.is_first || begins && read.is_last || may_follow_compaction;
-                replacement.has_last |= read.is_last;
-                replacement.is_only_first = begins && read.is_first;
-            }
-            (Some(replacement), None) => {
-                replacement.has_last |= may_follow_compaction || replacement.is_only_first;
-                replacement.later_events += 1;
-            }
-            (None, _) => {}
-        }
-        if !self.has_ended_snapshot() {
-            self.replacement.take_if(|replacement| replacement.later_events > MAX_LATER_EVENTS);
-        }
+        let Some(read) = facts.read else { return false };
+        // Two snapshots have the same position if nothing was streamed between them. The threads of one may have several times.
+        let is_later = self.has_read_last && facts.committed_ms > self.read_ms;
+        let begins = latest.replace(read.snapshot) != Some(read.snapshot) || is_later;
+        self.has_read_last = read.is_last || self.has_read_last && !begins;
+        self.read_ms = facts.committed_ms.max(self.read_ms.filter(|_| !begins || self.snapshots.len() > 1));
         begins
     }
 }
 
-fn cannot_replace() -> Error {
+/// Why a table that others fill too cannot follow a second snapshot.
+pub(super) fn cannot_replace() -> Error {
     let message = "Debezium has taken another snapshot, and the rows that it lacks cannot be told from those of the \
         table's other sources or upstream tables; give each of those a table of its own";
     Error::new(Code::NotSupported, message)

@@ -12,11 +12,13 @@ mod gaps;
 mod held_rows;
 mod history;
 mod merge;
+mod notifications;
 mod offsets;
 mod partial_updates;
 mod past;
 mod reader;
 mod replace;
+mod replacement;
 mod shared_keys;
 mod stragglers;
 mod unreadable;
@@ -40,6 +42,7 @@ use self::history::{EventFindings, EventHistory, RowMemory};
 use self::offsets::Offsets;
 use self::past::TopicPast;
 use self::reader::TopicReader;
+use self::replace::RowReplacer;
 use self::shared_keys::{SeenCreates, shared_key};
 use self::stragglers::StragglerWatch;
 use crate::context::{ConnectorContext, required_table};
@@ -127,14 +130,12 @@ pub(crate) async fn run(
         }
     };
     let committing = async {
+        let mut replacer = RowReplacer { context, source, inflow, tables: &tables, search: Default::default() };
         let mut is_settled = false;
         loop {
-            if let Some(offsets) =
-                committed.as_mut().filter(|offsets| is_settled && offsets.history.has_ended_snapshot())
+            if let Some(offsets) = committed.as_mut().filter(|offsets| offsets.history.ended_snapshot().is_some())
+                && replacer.replace_if_over(&mut committer, &offsets.clone(), offsets, &mut memory, is_settled).await?
             {
-                replace::delete_unwritten(context, source, inflow, &tables, &mut committer, offsets, &mut memory)
-                    .await?;
-                offsets.history.replacement = None;
                 committer.commit_rows(offsets.encode(), Vec::new()).await?;
             }
             let mut received = Vec::new();
@@ -181,7 +182,7 @@ pub(crate) async fn run(
                     (findings, offsets, batches, memory) = offload(follow).await?;
                     findings.outdated.iter().for_each(|&(batch, at)| batches[batch].mark_outdated(at));
                 }
-                let ends_snapshot = offsets.history.has_ended_snapshot();
+                let history = offsets.history.clone();
                 let mut batches = Arc::new(batches);
                 for decoding in 1..=MAX_DECODINGS {
                     // The records may have a column that was added after they were decoded, and that the rows therefore
@@ -205,8 +206,9 @@ pub(crate) async fn run(
                     }
                     batches = partial_updates::complete(context, &head, inflow, &tables, batches).await?;
                     let (mut shared, then_seen) = seen.find_shared_keys(context, &head, &tables.rows, &batches).await?;
-                    // The row that has the key may be one that a snapshot is about to delete.
-                    shared.retain(|_| !ends_snapshot);
+                    shared.retain(|&(batch, at)| {
+                        !batches[batch].facts.get(&at).is_some_and(|it| history.may_have_row_of(it))
+                    });
                     let why_shared = shared_key();
                     let faults = Vec::from_iter(
                         shared
@@ -229,22 +231,10 @@ pub(crate) async fn run(
                     }
                     refusals.retain(|(record, _)| identity.stopped_at.get(&record.partition) != Some(&record.offset));
                     // The rows that a snapshot lacks go before the changes that follow it, unless this commit may add some.
-                    if let Some(committed) = &committed
-                        && offsets.history.has_ended_snapshot()
-                        && is_settled
-                        && !findings.precedes_snapshot
-                    {
-                        replace::delete_unwritten(
-                            context,
-                            source,
-                            inflow,
-                            &tables,
-                            &mut committer,
-                            committed,
-                            &mut memory,
-                        )
-                        .await?;
-                        offsets.history.replacement = None;
+                    if let Some(committed) = committed.as_ref().filter(|_| !findings.precedes_snapshot) {
+                        replacer
+                            .replace_if_over(&mut committer, committed, &mut offsets, &mut memory, is_settled)
+                            .await?;
                     }
                     offsets.refusals = committed.as_ref().map_or(0, |it| it.refusals) + refusals.len() as u64;
                     offsets.added_at.clone_from(&then_seen.added_at);
@@ -270,7 +260,13 @@ pub(crate) async fn run(
                 }
                 committed = Some(offsets);
             }
-            reporter.behind(SourceLag::Records(records_behind));
+            // Until a second snapshot is over, the table has rows that were deleted upstream, and its readers are told.
+            match committed.as_ref().filter(|it| it.history.ended_snapshot().is_some_and(|it| !it.is_initial)) {
+                Some(_) => {
+                    reporter.awaits_rows((is_settled && replacer.search.has_ended()).then(replace::awaited_rows))
+                }
+                None => reporter.behind(SourceLag::Records(records_behind)),
+            }
         }
     };
     let outcome: Result<Infallible> = tokio::select! {

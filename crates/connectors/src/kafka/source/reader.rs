@@ -43,6 +43,8 @@ const SAMPLE_PAUSE: Duration = Duration::from_millis(4);
 const OLD_KEY_HEADER: &CStr = c"__debezium.oldkey";
 /// The header by which the shipped configuration of Debezium says that its converter sends a null as null.
 const NULLS_KEPT_HEADER: &CStr = c"deltaflow-nulls-kept";
+/// The header by which it says that the rows of its snapshots are counted.
+const COUNTED_HEADER: &CStr = c"deltaflow-snapshots-counted";
 const SETTINGS: [(&str, &str); 4] = [
     ("statistics.interval.ms", "500"),
     ("topic.metadata.refresh.interval.ms", "5000"),
@@ -286,6 +288,7 @@ impl TopicReader {
             context: RecordContext {
                 has_old_key: has(OLD_KEY_HEADER),
                 keeps_nulls: has(NULLS_KEPT_HEADER),
+                is_counted: has(COUNTED_HEADER),
                 ..RecordContext::default()
             },
         }

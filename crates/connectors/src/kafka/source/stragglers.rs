@@ -1,7 +1,7 @@
 //! Waits for the rows of a snapshot that reach the topic after the one which Debezium has marked as the last.
 //!
-//! A producer sends to each partition by itself, and no record says how many rows a snapshot has. So in a topic of several
-//! partitions, only silence shows that they have all come.
+//! A producer sends to each partition by itself, so without the shipped configuration, which has Debezium count them, only
+//! silence shows that a quiet partition has had all its rows.
 //!
 //! Invariant: the wait ends only once the topic has been read to the ends that it had a while after the latest of those rows.
 
@@ -37,8 +37,6 @@ impl StragglerWatch {
             self.ends = None;
         }
         let reached = batch.offsets.next.iter().sum::<i64>() as u64;
-        batch.offsets.next.len() == 1
-            || now - self.last_read_at >= self.silence
-                && reached >= *self.ends.get_or_insert(reached + batch.records_behind)
+        now - self.last_read_at >= self.silence && reached >= *self.ends.get_or_insert(reached + batch.records_behind)
     }
 }
