@@ -125,6 +125,8 @@ fn ever_final(predicate: Expr, departures: &Range<EventTime>) -> Expr {
             Expr::Call(Function::Compare(Comparison::Lt), sides, _) if sides[0] == Expr::Now => {
                 expiries.push(sides[1].clone())
             }
+            // This keeps out the windows that had expired when a limit was altered, and the log has held their rows.
+            Expr::Call(Function::Compare(Comparison::Gt), sides, _) if matches!(sides[1], Expr::Literal(..)) => {}
             _ => terms.push(term),
         }
     }

@@ -77,7 +77,18 @@ pub(crate) async fn keep_releasing(
     }
 }
 
-impl SinkWindows<'_> {
+impl<'a> SinkWindows<'a> {
+    pub(crate) fn new(
+        context: &'a ConnectorContext,
+        reporter: &'a StatusReporter,
+        sink: &'a Connector,
+        view: &Arc<View>,
+        windows: KeptWindows,
+        cure: &'static str,
+    ) -> Self {
+        Self { context, reporter, sink, view: view.clone(), windows, cure, sessions: Mutex::default() }
+    }
+
     /// The windows that have left the view after the time that is `delivered`, and by the time `to`. Fails if some that
     /// the sink lacks are lost. If nothing is known to be delivered, these are all that the log has kept for the sink.
     pub(crate) async fn departed(&self, delivered: Option<CommitTime>, to: CommitTime) -> Result<DepartedWindows> {
@@ -138,6 +149,16 @@ impl SinkWindows<'_> {
         latest.stood_still_at(complete)
             || report.has_outrun_log
             || report.delivered.unwrap_or(complete) <= latest.restored_at
+    }
+
+    /// Whether a view without `EMIT FINAL` has written all the target's rows. None of them is then an expired final window.
+    pub(crate) fn follows_plain_view(&self) -> bool {
+        let report = self.reporter.read();
+        let latest = self.context.writer.latest();
+        // An instance may have delivered final windows and released their rows, and have died before its next report.
+        let record = latest.connector_records.get(ConnectorRecordId::offsets(self.sink.id));
+        let released = record.map(|(record, _)| SinkOffset::of(record).delivered);
+        report.plain_views.contains(&self.view.name) && released <= report.delivered
     }
 
     /// The error of a sink that would change such windows.

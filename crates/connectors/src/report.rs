@@ -1,6 +1,6 @@
 //! The progress report that a running connector publishes with each renewal of its lease.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -51,6 +51,9 @@ pub(crate) struct ConnectorReport {
     /// For a sink that keeps final windows, which of them it keeps equal to each view.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub coverage: BTreeMap<String, WindowCoverage>,
+    /// For a sink, the views that had no `EMIT FINAL` when it last delivered them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub plain_views: BTreeSet<String>,
     /// For a sink, whether release 0.4.0 found its target to be at a time that this log never declared.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_outrun_log: bool,
@@ -147,7 +150,16 @@ impl StatusReporter {
 
     /// Reports in which windows a sink's target now equals `view`.
     pub(crate) fn covers(&self, view: &str, coverage: WindowCoverage) {
-        self.report.lock().coverage.insert(view.into(), coverage);
+        let mut report = self.report.lock();
+        report.plain_views.remove(view);
+        report.coverage.insert(view.into(), coverage);
+    }
+
+    /// Reports that a sink's whole target now equals `view`.
+    pub(crate) fn covers_all(&self, view: &View) {
+        if !view.is_final() {
+            self.report.lock().plain_views.insert(view.name.clone());
+        }
     }
 
     /// Reports that a sink has delivered every session of `view` that starts before `start`.
@@ -202,8 +214,9 @@ impl StatusReporter {
     fn progress(&self, next: ConnectorReport) {
         let mut report = self.report.lock();
         let coverage = std::mem::take(&mut report.coverage);
+        let plain_views = std::mem::take(&mut report.plain_views);
         let ConnectorReport { refused_rows, counted_refusals, .. } = *report;
-        *report = ConnectorReport { refused_rows, counted_refusals, coverage, ..next };
+        *report = ConnectorReport { refused_rows, counted_refusals, coverage, plain_views, ..next };
     }
 }
 

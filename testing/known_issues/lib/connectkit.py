@@ -1,6 +1,7 @@
 """What the reproductions for the connectors share: PostgreSQL sessions, a Kafka broker, Debezium and a slow link."""
 
 import atexit
+import json
 import os
 import queue
 import socket
@@ -212,3 +213,18 @@ class Debezium:
 
     def log(self):
         return open(SCRATCH + "/debezium.log", errors="replace").read()
+
+
+def send_event(kafka: Kafka, partition: int, kind: str, lsn: int, ms: int, **row: int) -> None:
+    """Sends an event to the topic `t`, as Debezium would. A `kind` of several letters is the mark of a snapshot's read."""
+    mark = kind if len(kind) > 1 else None
+    source = {"connector": "postgresql", "snapshot": mark, "lsn": lsn, "ts_ms": ms}
+    producer = kafka.producer()
+    producer.produce("t", json.dumps({"op": "r" if mark else kind, "after": row, "source": source}), partition=partition)
+    assert producer.flush(120) == 0
+
+
+def follow_events(addr: str) -> None:
+    """Creates the table `t`, and the source `s` that fills it from those events."""
+    options = f"brokers = '{BROKERS}', topic = 't', format = 'debezium'"
+    must(addr, f"CREATE TABLE t (id int PRIMARY KEY, v int); CREATE SOURCE s INTO t FROM KAFKA ({options})")

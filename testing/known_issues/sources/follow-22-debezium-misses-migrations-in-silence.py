@@ -5,7 +5,7 @@ a partition. With CONTROL=1 the same changes are made row by row.
 Expected: each table here equals its original, or its source stops.
 """
 
-from followkit import BROKERS, CONTROL, Debezium, Kafka, connector, session
+from connectkit import BROKERS, CONTROL, Debezium, Kafka, connector, session
 from rig import Postgres, Serve, must, until, verdict
 
 postgres = Postgres()

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use flate2::{Compression, GzBuilder};
-use rdkafka::producer::Producer as _;
+use rdkafka::producer::{BaseRecord, Producer as _};
 use serde_json::{Value, json};
 
 use super::broker::Broker;
@@ -425,6 +425,48 @@ async fn a_source_stops_if_its_last_record_is_gone_from_a_topic_that_is_not_comp
     engine.sql.comes_to("SELECT id FROM compacted ORDER BY id", json!([[1], [3]])).await;
     engine.sql.fails_with("plain", "the topic has lost records that were read").await;
     assert_eq!(engine.sql.rows("TABLE plain").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_source_stops_if_a_compacted_topic_has_a_record_that_it_never_read_before_its_last() {
+    let topics = ["restored", "cleaned"];
+    let mut broker = Broker::with(&topics).await;
+    let mut engine = broker.engine();
+    let produce = |broker: &Broker, id: u32, timestamps: [i64; 2], commits: bool| {
+        let producer = broker.producer(&[("transactional.id", "upstream")]);
+        producer.0.init_transactions(TIMEOUT).unwrap();
+        producer.0.begin_transaction().unwrap();
+        let row = json!({"id": id}).to_string();
+        for (topic, ms) in topics.iter().zip(timestamps) {
+            producer.0.send(BaseRecord::to(topic).partition(0).key(&row).payload(&row).timestamp(ms)).unwrap();
+        }
+        producer.flush();
+        if commits { producer.0.commit_transaction(TIMEOUT) } else { producer.0.abort_transaction(TIMEOUT) }.unwrap();
+    };
+    for name in topics {
+        broker.compact(name).await;
+    }
+    // The producers' clocks disagree.
+    produce(&broker, 1, [20, 20], true);
+    produce(&broker, 2, [10, 10], true);
+    for name in topics {
+        let source = format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({})", broker.topic(name));
+        engine.sql.run(&format!("CREATE TABLE {name} (id int); {source}")).await;
+        engine.sql.comes_to(&format!("SELECT count(*) FROM {name}"), json!([[2]])).await;
+        engine.sql.run(&format!("ALTER SOURCE {name} PAUSE")).await;
+    }
+    engine.crash_and_restart().await;
+    broker.kill(0).await;
+    topics.iter().for_each(|topic| broker.lose_records(topic, 0));
+    broker.start().await;
+
+    // The second record seems to have been compacted away. Only one of the topics has the same first record as before.
+    produce(&broker, 1, [30, 20], true);
+    produce(&broker, 2, [30, 10], false);
+    produce(&broker, 3, [30, 30], true);
+    engine.sql.run("ALTER SOURCE restored RESUME; ALTER SOURCE cleaned RESUME").await;
+    engine.sql.comes_to("SELECT count(*) FROM cleaned", json!([[3]])).await;
+    engine.sql.fails_with("restored", "the topic has lost records that were read").await;
 }
 
 #[tokio::test]

@@ -37,6 +37,7 @@ async fn every_kind_of_window_reaches_every_sink_after_an_outage_and_after_a_pau
     let refusal = sinks.sql().0.sql("ALTER TABLE sales ADD CHECK (price > 0)").await.err().unwrap().to_string();
     assert!(refusal.contains("is behind"), "{refusal}");
     sinks.sql().run("PURGE FROM sales WHERE shop = 3").await;
+    sinks.sql().run("ALTER TABLE sales SET (earliness = '1 hour')").await;
     for (name, bound, windows, _) in views {
         sinks.sql().run(&final_view(name, &format!("{bound}, count(*)"), windows)).await;
     }
@@ -180,13 +181,16 @@ async fn a_shorter_retention_stops_only_the_sinks_whose_windows_it_takes() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_sink_that_knows_nothing_of_its_tables_windows_keeps_them_and_goes_on() {
     let sales = SALES.replace("16 seconds", "1 day");
-    let seconds = final_view("seconds", START, SECONDS);
-    let views = [&*sales, seconds.trim_end_matches("EMIT FINAL"), &final_view("sessions", START, SESSIONS)];
+    let tills = SALES.replace("sales", "tills").replace(", retention = '16 seconds'", "");
+    let [unbounded, seconds] = ["date_trunc('second', window_start) AS bound", START]
+        .map(|bound| final_view("seconds", bound, &SECONDS.replace("sales", "tills")));
+    let views = [&*sales, &tills, &unbounded, &final_view("sessions", START, SESSIONS)];
     let sinks = Sinks::start(&views, &["seconds", "sessions"]).await;
     let sql = sinks.sql();
     sql.run("DROP SINK sessions_table").await;
     sinks.sell("sales", 1).await;
-    sql.comes_to("SELECT count(*) FROM sessions", json!([[1]])).await;
+    sinks.sell("tills", 1).await;
+    sql.comes_to("SELECT count(*) FROM sessions, seconds", json!([[2]])).await;
     sql.has_delivered("seconds_table", sql.run("TABLE seconds").await).await;
 
     println!("a sink of sessions is created again some seconds later, when its view has no history");
@@ -196,9 +200,23 @@ async fn a_sink_that_knows_nothing_of_its_tables_windows_keeps_them_and_goes_on(
     sinks.check("sessions", &KINDS[..1], &[1], &[3]).await;
 
     println!("a sink has delivered without reporting which windows it covers, as those of release 0.3.0 have");
-    sql.run(&format!("TRUNCATE sales; {seconds}")).await;
+    sql.run(&format!("TRUNCATE tills; {seconds}")).await;
     sql.has_delivered("seconds_table", sql.run("TABLE seconds").await + 1).await;
     sinks.check("seconds", &KINDS[..1], &[1], &[1, 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_window_that_had_lost_rows_before_its_view_became_final_leaves_the_sinks() {
+    let sales = SALES.replace("lateness = '2 seconds', ", "").replace("16 seconds", "30 days");
+    // Some of the three windows of this sale began before the oldest time that is kept.
+    let sale = "INSERT INTO sales VALUES (1, 1, now() - interval '29 days 23 hours')";
+    let hops = final_view("hops", START, "HOP(sales, at, '1 day', '3 days') AS sale");
+    let sealing = "ALTER TABLE sales SET (lateness = '1 hour')";
+    let sinks = Sinks::start(&[&sales, sale, sealing, hops.trim_end_matches("EMIT FINAL")], &["hops"]).await;
+    sinks.check("hops", &KINDS[..2], &[1], &[1; 3]).await;
+    sinks.sql().run(&hops.replace("EMIT FINAL", "HAVING window_start < min(at) - interval '1 day' EMIT FINAL")).await;
+    sinks.catch_up().await;
+    sinks.check("hops", &KINDS[..2], &[], &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

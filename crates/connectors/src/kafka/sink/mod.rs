@@ -76,15 +76,7 @@ pub(crate) async fn run(
     let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key)?);
     let mut watermark = Watermark::new(&context.writer);
     watermark.set_views(&head.catalog, std::slice::from_ref(view));
-    let follow = |windows| SinkWindows {
-        context,
-        reporter,
-        sink,
-        view: view.clone(),
-        windows,
-        cure: CURE,
-        sessions: Default::default(),
-    };
+    let follow = |windows| SinkWindows::new(context, reporter, sink, view, windows, CURE);
     let windows = KeptWindows::of(&head.catalog, view)?.map(follow);
     // The marks of a former sink put a new one under no obligation.
     let delivered = progress.oldest().or(last).filter(|_| reporter.read().delivered.is_some()).map(|it| it.complete);

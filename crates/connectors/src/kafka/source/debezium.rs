@@ -148,13 +148,8 @@ impl<'a> DebeziumEvents<'a> {
         [key, value]: [Option<&'a [u8]>; 2],
         context: RecordContext,
     ) -> Result<(Op, &'a [u8], &Notations)> {
-        let parse = |json| serde_json::from_slice(json).map_err(|fault| bad(format!("not a change event: {fault}")));
-        let Some(outer): Option<DebeziumEvent<'a>> = value.map(parse).transpose()? else { return self.delete(key) };
-        let schema = outer.schema;
-        let event = match outer.payload {
-            Some(payload) => parse(payload.get().as_bytes())?,
-            None => outer,
-        };
+        let Some(event) = value.map(DebeziumEvent::parse).transpose()? else { return self.delete(key) };
+        let schema = event.schema;
         let (op, row) = match (event.op, event.before, event.after) {
             (Some("c" | "r" | "u"), _, Some(after)) => (Op::Upsert, after),
             (Some("d"), Some(before), _) => (Op::Delete, before),
@@ -205,11 +200,7 @@ impl<'a> DebeziumEvents<'a> {
     fn columns(&mut self, key: Option<&[u8]>, before: Option<&RawValue>, after: &RawValue) -> Option<EventColumns> {
         let after: Members<'_> = parsed(after)?;
         let before: Members<'_> = before.and_then(parsed).unwrap_or_default();
-        let key = key.and_then(|key| match serde_json::from_slice::<Wrapper<'_>>(key) {
-            Ok(wrapper) => parsed(wrapper.payload),
-            Err(_) => serde_json::from_slice(key).ok(),
-        });
-        let key: Members<'_> = key.unwrap_or_default();
+        let key: Members<'_> = key.and_then(|key| serde_json::from_slice(unwrapped(key).1).ok()).unwrap_or_default();
         let names = || after.keys().map(|name| (&*name.0, key.contains_key(name)));
         let last = self.last_columns.take().filter(|last| {
             last.len() == after.len().min(MAX_COLUMNS)
@@ -235,9 +226,8 @@ impl<'a> DebeziumEvents<'a> {
     /// delete event before it.
     fn delete(&mut self, key: Option<&'a [u8]>) -> Result<(Op, &'a [u8], &Notations)> {
         let key = key.ok_or_else(|| bad("the delete has neither a \"before\" nor a key"))?;
-        let wrapper = serde_json::from_slice::<Wrapper<'a>>(key).ok();
-        let row = wrapper.as_ref().map_or(key, |wrapper| wrapper.payload.get().as_bytes());
-        Ok((Op::Delete, row, self.notations(0, wrapper.map(|wrapper| wrapper.schema))?))
+        let (schema, row) = unwrapped(key);
+        Ok((Op::Delete, row, self.notations(0, schema)?))
     }
 
     /// Returns the notations that `schema` declares. `part` is 0 for a key and 1 for a value.
@@ -259,11 +249,27 @@ impl<'a> DebeziumEvents<'a> {
     }
 }
 
+impl<'a> DebeziumEvent<'a> {
+    /// Reads an event, which may be wrapped together with its schema.
+    fn parse(value: &'a [u8]) -> Result<Self> {
+        let parse = |json| serde_json::from_slice(json).map_err(|fault| bad(format!("not a change event: {fault}")));
+        let outer: Self = parse(value)?;
+        match outer.payload {
+            Some(payload) => Ok(Self { schema: outer.schema, ..parse(payload.get().as_bytes())? }),
+            None => Ok(outer),
+        }
+    }
+}
+
+/// The schema of a record's `key`, if it has one, and the key itself.
+fn unwrapped(key: &[u8]) -> (Option<&RawValue>, &[u8]) {
+    serde_json::from_slice::<Wrapper<'_>>(key).map_or((None, key), |it| (Some(it.schema), it.payload.get().as_bytes()))
+}
+
 /// Whether `value` is the first event of a snapshot of its table.
 pub(super) fn begins_snapshot(value: &[u8]) -> bool {
     let read = || {
-        let outer: DebeziumEvent<'_> = serde_json::from_slice(value).ok()?;
-        let event = outer.payload.map_or(Some(outer), parsed)?;
+        let event = DebeziumEvent::parse(value).ok()?;
         parsed::<EventSource<'_>>(event.source?)?.facts(event.op == Some("r")).read
     };
     read().is_some_and(|read| read.is_first)

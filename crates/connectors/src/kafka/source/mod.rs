@@ -19,6 +19,7 @@ mod past;
 mod reader;
 mod replace;
 mod replacement;
+mod restored;
 mod shared_keys;
 mod stragglers;
 mod unreadable;

@@ -35,9 +35,13 @@ pub(super) struct Offsets {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct WalPosition(pub u64, pub u64);
 
-/// A record's offset, and a hash of its timestamp, key and value, none of which compaction changes.
+/// A record's offset, and a hash of its timestamp, key and value, none of which compaction changes. The span ends with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RecordDigest(pub i64, u64);
+pub(super) struct RecordDigest(pub i64, u64, #[serde(default)] pub Option<ReadSpan>);
+
+/// An offset from which on every record has been read, and the latest of their timestamps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ReadSpan(pub i64, pub i64);
 
 /// Where a partition stood before one of its records was read.
 #[derive(Clone, Copy)]
@@ -79,8 +83,11 @@ impl Offsets {
     }
 
     /// Moves `partition` past a `record`, and returns where it stood.
-    pub(super) fn advance(&mut self, partition: usize, record: RecordDigest) -> PartitionOffset {
+    pub(super) fn advance(&mut self, partition: usize, mut record: RecordDigest) -> PartitionOffset {
         let next = std::mem::replace(&mut self.next[partition], record.0 + 1);
+        if let Some((span, earlier)) = record.2.as_mut().zip(self.last.get(&partition).and_then(|last| last.2)) {
+            *span = ReadSpan(earlier.0, earlier.1.max(span.1));
+        }
         PartitionOffset { partition, next, last: self.last.insert(partition, record) }
     }
 
@@ -105,8 +112,13 @@ impl Offsets {
 
 impl RecordDigest {
     pub(super) fn of(record: &impl Message) -> Self {
-        let timestamp = record.timestamp().to_millis().unwrap_or_default() as u64;
+        let timestamp = record.timestamp().to_millis().unwrap_or_default();
         let add = |hash, part: Option<&[u8]>| xxh3_64_with_seed(part.unwrap_or_default(), hash);
-        Self(record.offset(), [record.key(), record.payload()].into_iter().fold(timestamp, add))
+        let hash = [record.key(), record.payload()].into_iter().fold(timestamp as u64, add);
+        Self(record.offset(), hash, Some(ReadSpan(record.offset(), timestamp)))
+    }
+
+    pub(super) fn is_of_same_record(self, other: Self) -> bool {
+        self.0 == other.0 && self.1 == other.1
     }
 }

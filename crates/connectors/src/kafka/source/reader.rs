@@ -23,7 +23,7 @@ use super::debezium::begins_snapshot;
 use super::gaps::{RemovedRecords, are_aborted};
 use super::merge::{PartitionMerge, PolledRecord};
 use super::offsets::{Offsets, PartitionOffset, RecordDigest};
-use super::unreadable;
+use super::{restored, unreadable};
 use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Polled, describe_cleanup};
 use crate::kafka::headers::header;
 use crate::kafka::registry::{AvroTranscoder, RecordPart};
@@ -302,7 +302,7 @@ impl TopicReader {
         if let Some(&last) = self.offsets.last.get(&partition)
             && (last.0..self.offsets.next[partition]).contains(&offset)
         {
-            if digest == last {
+            if digest.is_of_same_record(last) {
                 return Ok(());
             }
             let error = self.consumer.failure(format_args!(
@@ -311,8 +311,8 @@ impl TopicReader {
             ));
             return Err(Error::new(Code::HistoryGone, error.message));
         }
-        if is_unconfirmed {
-            self.check_last_record_was_removed(partition)?;
+        if let Some(&last) = self.offsets.last.get(&partition).filter(|_| is_unconfirmed) {
+            restored::check_was_removed(&self.source, &self.consumer, partition, last)?;
         }
         if records.len() == 0 {
             // The first record settles which topic is being read, so that a batch never has records of two.
@@ -366,21 +366,6 @@ impl TopicReader {
             self.note_ends(ends.into_iter().enumerate())?;
         }
         self.sampled_at = Instant::now();
-        Ok(())
-    }
-
-    /// Fails with `HistoryGone` if the last record of a `partition`, which has not come again, cannot have been removed by
-    /// retention or compaction. Its offset then belongs to a transaction's marker or to an aborted record.
-    fn check_last_record_was_removed(&self, partition: usize) -> Result<()> {
-        let Some(offset) = self.offsets.last.get(&partition).map(|last| last.0) else { return Ok(()) };
-        if !describe_cleanup(&self.source)?.may_compact
-            && self.consumer.extents()?.get(partition).is_some_and(|&(first, _)| first <= offset)
-        {
-            let error = self.consumer.failure(format_args!(
-                "partition {partition} no longer has the record at offset {offset}; drop the source and create it again"
-            ));
-            return Err(Error::new(Code::HistoryGone, error.message));
-        }
         Ok(())
     }
 

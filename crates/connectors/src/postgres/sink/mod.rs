@@ -68,15 +68,7 @@ pub(crate) async fn run(
             let mut windows = Vec::new();
             let mut feeds = Vec::new();
             for view in &views {
-                let follow = |windows| SinkWindows {
-                    context,
-                    reporter,
-                    sink: connector,
-                    view: view.clone(),
-                    windows,
-                    cure: CURE,
-                    sessions: Default::default(),
-                };
+                let follow = |windows| SinkWindows::new(context, reporter, connector, view, windows, CURE);
                 windows.push(KeptWindows::with_bound(&head.catalog, view)?.map(follow));
                 feeds.push(context.replicas.while_live(context.replicas.view(view.id, head.time)).await?);
             }
@@ -197,6 +189,7 @@ impl PostgresSink<'_> {
             let mut rows = content.rows;
             self.checksums.push(table.checksum_of_content(&rows));
             let mut scope = None;
+            let mut replacing = table.condition_of(None);
             if let Some(windows) = windows {
                 let DepartedWindows { first, rows: departed } = windows.departed(table.complete, time).await?;
                 if let Some(departed) = departed {
@@ -208,14 +201,15 @@ impl PostgresSink<'_> {
                     rows = offload(add_up).await?;
                 }
                 scope = Some(windows.scope(first, time, vec![rows.clone()]).await?);
+                replacing = table.condition_of(scope.as_ref().filter(|_| !windows.follows_plain_view()));
                 if windows.is_from_before_restore(table.complete)
-                    && table.count(&mut self.connection, &table.condition_of(scope.as_ref())).await?
+                    && table.count(&mut self.connection, &replacing).await?
                         > table.count_among(&mut self.connection, &rows).await?
                 {
                     return Err(windows.disagreement());
                 }
             }
-            writes.push(Some(TableWrite { rows, replacing: Some(table.condition_of(scope.as_ref())) }));
+            writes.push(Some(TableWrite { rows, replacing: Some(replacing) }));
             scopes.push(scope);
         }
 
@@ -280,6 +274,9 @@ impl PostgresSink<'_> {
 
 fn report_scopes(reporter: &StatusReporter, tables: &[SinkTable], scopes: Vec<Option<WindowScope>>) {
     for (table, scope) in tables.iter().zip(scopes) {
-        scope.into_iter().for_each(|scope| reporter.covers(table.name(), scope.coverage));
+        match scope {
+            Some(scope) => reporter.covers(table.name(), scope.coverage),
+            None => reporter.covers_all(&table.view),
+        }
     }
 }

@@ -69,20 +69,13 @@ pub(super) async fn run(
     let open = move || Ok((KeyedTopic::acquire(&sink, encoder.clone())?, KeyedView::new(encoder, max_bytes)));
     let state = DedicatedThread::start("kafka", open).await?;
 
-    let windows = windows.map(|windows| SinkWindows {
-        context,
-        reporter,
-        sink: connector,
-        view: view.clone(),
-        windows,
-        cure: CURE,
-        sessions: Default::default(),
-    });
+    let windows = windows.map(|windows| SinkWindows::new(context, reporter, connector, view, windows, CURE));
     let sink = KeyedSink { context, connector, reporter, feed, windows, state, max_bytes };
     let mut subscription = match sink.resume().await? {
         Some(subscription) => subscription,
         None => sink.reconcile().await?,
     };
+    reporter.covers_all(view);
     let mut checked_at = Instant::now();
     loop {
         if checked_at.elapsed() > CHECK_TOPIC_EVERY {
@@ -187,6 +180,7 @@ impl KeyedSink<'_> {
 
         // The scope holds only for that content. Any other view is read again, which skips the changes meanwhile.
         let first = scope.is_some().then_some(first);
+        let scope = scope.filter(|_| !self.windows.as_ref().is_some_and(SinkWindows::follows_plain_view));
         let mut held = topic::read_rows(self.connector, encoder, scope, self.max_bytes).await?;
         let (subscription, rows) = match first {
             Some(first) => first,
