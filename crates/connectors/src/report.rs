@@ -1,10 +1,12 @@
 //! The progress report that a running connector publishes with each renewal of its lease.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use deltaflow_catalog::View;
+use deltaflow_log::SinkOffset;
 use deltaflow_model::{CommitTime, Error, EventTime, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -49,7 +51,10 @@ pub(crate) struct ConnectorReport {
     /// For a sink that keeps final windows, which of them it keeps equal to each view.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub coverage: BTreeMap<String, WindowCoverage>,
-    /// For a sink, whether its target was found to be at a time that this log never declared.
+    /// For a sink, the views that had no `EMIT FINAL` when it last delivered them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub plain_views: BTreeSet<String>,
+    /// For a sink, whether release 0.4.0 found its target to be at a time that this log never declared.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_outrun_log: bool,
     /// Whether the other system has kept the connector waiting for [`STALLED_AFTER`].
@@ -83,6 +88,8 @@ pub(crate) enum SourceLag {
 pub(crate) struct StatusReporter {
     report: Mutex<ConnectorReport>,
     stalls: StallMonitor,
+    /// The [next sessions](SinkOffset::next_sessions) of a sink, by the names of its views.
+    next_sessions: Mutex<BTreeMap<String, (ViewId, EventTime)>>,
 }
 
 /// Counts a connector's waits for PostgreSQL that have lasted [`STALLED_AFTER`] and are not yet over.
@@ -101,7 +108,7 @@ impl ConnectorReport {
 
 impl StatusReporter {
     pub(crate) fn new(report: ConnectorReport) -> Self {
-        Self { report: Mutex::new(report), stalls: StallMonitor::default() }
+        Self { report: Mutex::new(report), stalls: StallMonitor::default(), next_sessions: Mutex::default() }
     }
 
     /// The latest report, except that a connector whose server keeps it waiting is not said to be making progress.
@@ -143,13 +150,27 @@ impl StatusReporter {
 
     /// Reports in which windows a sink's target now equals `view`.
     pub(crate) fn covers(&self, view: &str, coverage: WindowCoverage) {
-        self.report.lock().coverage.insert(view.into(), coverage);
+        let mut report = self.report.lock();
+        report.plain_views.remove(view);
+        report.coverage.insert(view.into(), coverage);
     }
 
-    /// Reports, until the sink delivers again, that its target is at a time that this log never declared. The log itself soon
-    /// forgets when it stood still.
-    pub(crate) fn has_outrun_log(&self) {
-        self.report.lock().has_outrun_log = true;
+    /// Reports that a sink's whole target now equals `view`.
+    pub(crate) fn covers_all(&self, view: &View) {
+        if !view.is_final() {
+            self.report.lock().plain_views.insert(view.name.clone());
+        }
+    }
+
+    /// Reports that a sink has delivered every session of `view` that starts before `start`.
+    pub(crate) fn has_sessions_before(&self, view: &View, start: EventTime) {
+        self.next_sessions.lock().insert(view.name.clone(), (view.id, start));
+    }
+
+    /// How far a sink has got, unless it has yet to deliver.
+    pub(crate) fn sink_offset(&self) -> Option<SinkOffset> {
+        let delivered = self.report.lock().delivered?;
+        Some(SinkOffset { delivered, next_sessions: self.next_sessions.lock().values().copied().collect() })
     }
 
     pub(crate) fn coverage(&self, view: &str) -> Option<WindowCoverage> {
@@ -177,6 +198,11 @@ impl StatusReporter {
         self.progress(ConnectorReport { state: ConnectorState::Snapshotting, ..Default::default() });
     }
 
+    /// Reports that a source waits for the last rows of a snapshot, with an `error` if they are overdue.
+    pub(crate) fn awaits_rows(&self, error: Option<String>) {
+        self.progress(ConnectorReport { state: ConnectorState::Snapshotting, error, ..Default::default() });
+    }
+
     /// Reports a failure, and returns whether it is the first since the connector last made progress.
     pub(crate) fn fail(&self, Error { message, .. }: &Error) -> bool {
         let mut report = self.report.lock();
@@ -188,8 +214,9 @@ impl StatusReporter {
     fn progress(&self, next: ConnectorReport) {
         let mut report = self.report.lock();
         let coverage = std::mem::take(&mut report.coverage);
+        let plain_views = std::mem::take(&mut report.plain_views);
         let ConnectorReport { refused_rows, counted_refusals, .. } = *report;
-        *report = ConnectorReport { refused_rows, counted_refusals, coverage, ..next };
+        *report = ConnectorReport { refused_rows, counted_refusals, coverage, plain_views, ..next };
     }
 }
 
