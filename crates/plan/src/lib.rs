@@ -42,7 +42,7 @@ pub use choice::{choose_plans, choose_plans_with_threshold};
 pub use cost::{check_cost, check_heights, check_union_branches};
 pub use explain::{ExplainOptions, NodeLabels, OperatorUsage, explain};
 pub use indexes::declared_view_indexes;
-pub use lookup::{BoundPlan, KeyValues, LookupInput, LookupPlan, LookupSource, ProbePlan};
+pub use lookup::{BoundForm, BoundPlan, KeyValues, LookupInput, LookupPlan, LookupSource, ProbePlan};
 pub use lower::aggregate_over_frame;
 pub use notices::{CostNotice, cost_notices};
 pub use planner::{Migration, Planner};

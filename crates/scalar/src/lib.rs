@@ -31,6 +31,8 @@ mod record;
 mod regex;
 mod regproc;
 pub mod rules;
+pub mod session_zone;
+pub mod stored_forms;
 pub mod text;
 mod types;
 mod typing;

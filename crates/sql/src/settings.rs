@@ -24,6 +24,9 @@ const MESSAGE_LEVEL: &str = "client_min_messages";
 const MESSAGE_LEVELS: &str = "debug5 debug4 debug3 debug2 debug1 debug log info notice warning error";
 const SEARCH_PATH: &str = "search_path";
 const LIST_MATERIALIZED_VIEWS: &str = "list_materialized_views";
+const TIME_ZONE: &str = "timezone";
+/// Where the changed settings hold the zone that a driver has sent unasked. No setting has this name.
+const DRIVERS_ZONE: &str = "TimeZone of the driver";
 const STALENESS: &str = "max_staleness";
 /// The most staleness that a client may accept. It is also how long a revoked token may go on reading at a gateway that
 /// is cut off from the log.
@@ -150,6 +153,9 @@ impl Settings {
                     let message = format!("parameter \"{name}\" cannot be \"{value}\": it is always \"{default}\"");
                     return Err(Error::new(Code::NotSupported, message));
                 }
+                if name.eq_ignore_ascii_case(TIME_ZONE) {
+                    Arc::make_mut(&mut self.changed).remove(DRIVERS_ZONE);
+                }
             }
             (_, Some(value)) if name == ISOLATION || name == DEFAULT_ISOLATION => {
                 let level = value.to_lowercase();
@@ -192,6 +198,24 @@ impl Settings {
         let user = self.role.as_deref().unwrap_or(crate::names::DATABASE);
         let schemas = crate::define::listed_names(self.changed.get(SEARCH_PATH)?).into_iter();
         Some(schemas.map(|schema| if schema == "$user" { user.into() } else { schema }).collect())
+    }
+
+    /// Notes the `zone` that a driver has sent unasked. It holds until the client sets one.
+    pub fn note_drivers_zone(&mut self, zone: &str) {
+        if self.set(TIME_ZONE, Some(zone)).is_err() {
+            Arc::make_mut(&mut self.changed).insert(DRIVERS_ZONE.into(), zone.into());
+        }
+    }
+
+    /// Fails if something `takes_zone`, and the client would expect another zone than UTC.
+    pub fn check_zone(&self, takes_zone: impl FnOnce() -> bool) -> Result<()> {
+        let Some(zone) = self.changed.get(DRIVERS_ZONE).filter(|_| takes_zone()) else { return Ok(()) };
+        let message = format!(
+            "this statement depends on the time zone, which is always UTC, but the driver has asked for {zone}"
+        );
+        Err(Error::new(Code::NotSupported, message).with_hint(
+            "To compute in UTC, run SET TIME ZONE 'UTC', or add options=-c%20TimeZone=UTC to the URL. For another zone, write AT TIME ZONE.",
+        ))
     }
 
     /// Makes the present values those that `RESET` returns to.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use deltaflow_ir::{Probe, ProbeBound, ProbeLimit};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Column, CommitTime, Diff, Result, SortKey, Value};
-use deltaflow_plan::{BoundPlan, KeyValues, LookupInput, LookupPlan, ProbePlan};
+use deltaflow_plan::{BoundForm, BoundPlan, KeyValues, LookupInput, LookupPlan, ProbePlan};
+use deltaflow_scalar::stored_forms::{ceiling, stem};
 use deltaflow_scalar::{Expr, meter, work};
 
 use crate::operators::evaluate_once;
@@ -108,9 +109,13 @@ impl LookupRun {
             rows = rows.sort(&order).slice(0..count);
             // A row that ties with the last one may lose to a row that was not read.
             if let Some(terms) = probed.agreed_terms {
-                let differs = |row: usize, term: &SortKey| {
-                    rows.column(term.column).get(row) != rows.column(term.column).get(count - 1)
+                // The forms of one value may tie in the last of those terms.
+                let last = order[terms - 1].column;
+                let value = |row: usize, column: usize| match rows.column(column).get(row) {
+                    value if column == last => stem(value, probed.types[column]),
+                    value => value,
                 };
+                let differs = |row: usize, term: &SortKey| value(row, term.column) != value(count - 1, term.column);
                 rows = rows.filter(|row| order[..terms].iter().any(|term| differs(row, term)));
             }
             self.is_cut_short = true;
@@ -151,8 +156,14 @@ impl LookupRun {
     /// whether that fails the query depends on its rows.
     fn probe(&self, probed: &ProbePlan, max_weight: usize) -> Option<Probe> {
         let bound = |bound: &Option<BoundPlan>| match bound {
-            Some(BoundPlan { values, is_inclusive }) => {
-                Some(Some(ProbeBound { values: self.values(values)?, is_inclusive: *is_inclusive }))
+            Some(BoundPlan { values: exprs, is_inclusive, form }) => {
+                let mut values = self.values(exprs)?;
+                match form {
+                    BoundForm::Given => {}
+                    BoundForm::Least => values[0] = stem(values[0].as_ref(), exprs[0].ty()).to_value(),
+                    BoundForm::Greatest => values[0] = ceiling(values[0].as_ref(), exprs[0].ty()),
+                }
+                Some(Some(ProbeBound { values, is_inclusive: *is_inclusive }))
             }
             None => Some(None),
         };

@@ -9,6 +9,7 @@ use deltaflow_codec::decode::Quota;
 use deltaflow_ir::{Operator, Ranking, Relation, Window};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Field, Layout, Result, SortKey, Table, Type, Value};
 use deltaflow_scalar::postgres::unconstrained;
+use deltaflow_scalar::stored_forms::has_adjacent_forms;
 use deltaflow_scalar::{Comparison, Cost, Expr, Function, Map};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_128;
@@ -351,11 +352,6 @@ fn first(rows: Relation, order: &[SortKey], limit: Option<usize>) -> Relation {
     let Some(limit) = limit else { return rows };
     let window = Window { group: Vec::new(), order: order.to_vec(), ranking: Ranking::RowNumber };
     Operator::Top { input: rows, window, offset: 0, limit: Some(limit as u64) }.into()
-}
-
-/// Whether a type's values are stored in order, although each has several forms, such as `1.5` and `1.50`.
-fn has_adjacent_forms(ty: Type) -> bool {
-    matches!(ty, Type::Numeric(_) | Type::Interval)
 }
 
 /// Whether `place` says nothing but values of the visible `fields`.

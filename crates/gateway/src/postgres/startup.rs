@@ -250,6 +250,7 @@ impl AuthSource for LoginClaim {
 /// `options=-c name=value`, which is how a pool sets them for all its connections.
 fn initial_settings(parameters: &HashMap<String, String>) -> Result<Settings, Error> {
     let mut settings = Settings::default();
+    zone_of_jdbc(parameters).inspect(|zone| settings.note_drivers_zone(zone));
     let mut set = |name: &str, value: &str| {
         let name = name.replace('-', "_").to_lowercase();
         // asyncpg puts the encoding in quotes.

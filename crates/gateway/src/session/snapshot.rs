@@ -11,7 +11,8 @@ use std::collections::BTreeSet;
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Reading;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, TableId, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, SortKey, TableId, Type, ViewId};
+use deltaflow_scalar::Expr;
 use deltaflow_sql::{SelectSource, Statement};
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -48,7 +49,7 @@ impl SqlSession {
         let (Statement::Select { source, .. } | Statement::CopyOut { source, .. }) = &bound.statement else {
             unreachable!("the statement only reads");
         };
-        let source = source.clone();
+        let mut source = source.clone();
         let catalog = self.transaction.head().catalog.clone();
         let items = items_behind(&catalog, &bound.mentions);
         if let Some((_, then)) = &self.transaction.snapshot
@@ -70,6 +71,15 @@ impl SqlSession {
             }
             return Ok(outcome);
         }
+        // A plain view with `EMIT FINAL` and an archive's view go by the time of the read, which is to be the snapshot's.
+        let mut is_read_again = false;
+        if let SelectSource::Query { relation, order } = &mut source
+            && clocked_tables(&self.transaction.head().catalog, relation).is_some()
+        {
+            *relation = with_clock_at(relation, time);
+            *answer = self.answer_like(answer, relation.clone(), order.clone()).await?;
+            is_read_again = true;
+        }
         let tables = Vec::from_iter(items.iter().filter_map(Item::as_table).map(|table| table.id));
         let reading = Some(Reading { tables, time, expires: None });
         if self.gateway.writer.transact_if(Vec::new(), items, reading, None).await?.is_none()
@@ -79,10 +89,11 @@ impl SqlSession {
                 Err(error) if matches!(error.code, Code::HistoryGone | Code::Conflict) => return Err(changed()),
                 earlier => earlier?,
             };
-            // A commit that runs the statement again must compare with the answer that the client gets.
-            if let Some(Step::Read { told: Some(told), .. }) = self.transaction.steps.last_mut() {
-                *told = outcome.digest().await?;
-            }
+            is_read_again = true;
+        }
+        // A commit that runs the statement again must compare with the answer that the client gets.
+        if is_read_again && let Some(Step::Read { told: Some(told), .. }) = self.transaction.steps.last_mut() {
+            *told = outcome.digest().await?;
         }
         Ok(outcome)
     }
@@ -98,9 +109,6 @@ impl SqlSession {
             SelectSource::Query { relation, .. } => relation.clone(),
             &SelectSource::View(id) => Operator::View { id, types: self.view(id).relation.types().to_vec() }.into(),
         };
-        if clocked_tables(&catalog, &query).is_some() {
-            return Ok(true);
-        }
         let expires =
             |id: &TableId| [&then, &catalog].iter().any(|it| it.table(*id).is_some_and(|it| it.retention.is_some()));
         // These are the tables for which only the workers can tell.
@@ -160,10 +168,14 @@ impl SqlSession {
             };
             rewritten.insert(part, earlier);
         }
+        self.answer_like(latest, rewritten[&relation].clone(), order).await
+    }
+
+    /// Runs a `query` that has the columns of the `latest` answer.
+    async fn answer_like(&self, latest: &Answer, query: Relation, order: Vec<SortKey>) -> Result<Answer> {
         let rights = self.gateway.rights(&self.caller)?;
-        let content = self.gateway.query(rewritten[&relation].clone(), self.freshness(), &rights);
-        let content = self.interruptible(content).await?;
-        self.interruptible(self.gateway.sorted(content, fields, order)).await
+        let content = self.interruptible(self.gateway.query(query, self.freshness(), &rights)).await?;
+        self.interruptible(self.gateway.sorted(content, latest.fields.clone(), order)).await
     }
 
     /// A constant relation with the rows that a view had at `time`.
@@ -182,6 +194,15 @@ impl SqlSession {
         };
         self.gateway.interpret(&self.caller, gather).await
     }
+}
+
+/// `query` with `time` in place of each `now()`.
+fn with_clock_at(query: &Relation, time: CommitTime) -> Relation {
+    let now = Expr::Literal(time.as_event_time().0.into(), Type::TimestampTz);
+    query.rewrite(|_, mut operator| {
+        operator.exprs_mut().into_iter().for_each(|expr| expr.replace_now(&now));
+        operator.into()
+    })
 }
 
 /// The tables and views with these `names`, and all that those views read.

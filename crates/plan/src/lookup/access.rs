@@ -9,7 +9,7 @@ use deltaflow_scalar::{Comparison, Expr};
 
 use super::constraint::{ColumnTest, Constraint};
 use super::narrow::FirstRows;
-use super::{BoundPlan, KeyValues, LookupSource, ProbePlan};
+use super::{BoundForm, BoundPlan, KeyValues, LookupSource, ProbePlan};
 use crate::indexes::{table_indexes, view_indexes};
 
 /// A table or a view, and what is wanted of it.
@@ -96,7 +96,7 @@ impl AccessRequest<'_> {
         let reads_backwards = in_order.map(|IndexOrder { is_backwards, position, .. }| {
             if !position.is_empty() {
                 *(if is_backwards { &mut end } else { &mut start }) =
-                    Some(BoundPlan { values: position, is_inclusive: true });
+                    Some(BoundPlan { values: position, is_inclusive: true, form: BoundForm::Given });
             }
             is_backwards
         });
@@ -107,6 +107,7 @@ impl AccessRequest<'_> {
             source,
             shape,
             layouts,
+            types: self.types.clone(),
             prefix,
             start,
             end,
@@ -140,8 +141,9 @@ impl AccessRequest<'_> {
             let ColumnTest::Bounded(comparison, value) = test else { continue };
             let is_upper = matches!(comparison, Comparison::Lt | Comparison::Le);
             let is_inclusive = matches!(comparison, Comparison::Le | Comparison::Ge);
+            let form = if is_upper == is_inclusive { BoundForm::Greatest } else { BoundForm::Least };
             ends[usize::from(is_upper != term.descending)] =
-                Some(BoundPlan { values: vec![value.clone()], is_inclusive });
+                Some(BoundPlan { values: vec![value.clone()], is_inclusive, form });
         }
         ends
     }
@@ -176,7 +178,7 @@ impl AccessRequest<'_> {
         }
 
         // Follow the columns that break ties for as long as the index has them in the same order.
-        let mut agreed_terms = None;
+        let mut agreed_terms = first.ignores_form.then_some(settled.len());
         for column in &first.ties {
             if column.is_some_and(|column| settled.contains(&column)) {
                 continue;

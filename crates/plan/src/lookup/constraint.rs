@@ -1,10 +1,11 @@
 //! The conditions on single columns that a probe can use, and how they are found in a query's predicates.
 
 use deltaflow_model::Type;
+use deltaflow_scalar::stored_forms::has_adjacent_forms;
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use super::KeyValues;
-use crate::exprs::{as_column, as_equality, conjuncts};
+use crate::exprs::{as_equality, conjuncts};
 
 /// A condition on one column. A row that does not meet it cannot affect the answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,15 +47,46 @@ impl Constraint {
 
     fn of_term(term: &Expr) -> Vec<Self> {
         if let Some((left, right, nulls_match)) = as_equality(term)
-            && let Some((left, right)) = as_column(left).zip(as_column(right))
+            && let Some((left, right)) = left.stored_column().zip(right.stored_column())
         {
             let equals = |column, other| Self { column, test: ColumnTest::Equals { other, nulls_match } };
             return vec![equals(left, right), equals(right, left)];
         }
-        let among = listed_values(term).map(|(column, values)| (column, ColumnTest::Among(KeyValues::Listed(values))));
-        let bounded =
-            || bound(term).map(|(column, comparison, value)| (column, ColumnTest::Bounded(comparison, value)));
-        Vec::from_iter(among.or_else(bounded).map(|(column, test)| Self { column, test }))
+        match listed_values(term) {
+            Some((column, values)) => Self::among(column, values).unwrap_or_default(),
+            None => Vec::from_iter(Self::bound(term)),
+        }
+    }
+
+    /// The constraints by which `compared` equals one of the `values`. If the column may have a value in any of its forms, they
+    /// give the range that has all those values.
+    fn among(compared: &Expr, values: Vec<Expr>) -> Option<Vec<Self>> {
+        let stored = compared.in_any_form();
+        let column = stored.stored_column()?;
+        let listed = |values| vec![Self { column, test: ColumnTest::Among(KeyValues::Listed(values)) }];
+        let end = |comparison, extreme| {
+            let value =
+                if let [only] = &values[..] { only.clone() } else { Expr::Call(extreme, values.clone(), stored.ty()) };
+            Self { column, test: ColumnTest::Bounded(comparison, value.fold()) }
+        };
+        Some(match stored.ty() {
+            _ if compared.stored_column().is_some() => listed(values),
+            _ if !values.iter().all(|value| has_adjacent_forms(value.ty())) => return None,
+            Type::Numeric(Some((_, scale))) => {
+                listed(values.into_iter().map(|value| value.with_scale(Expr::bigint(scale.into())).fold()).collect())
+            }
+            _ => vec![end(Comparison::Ge, Function::Least), end(Comparison::Le, Function::Greatest)],
+        })
+    }
+
+    /// Recognizes `column < value` and the like, for a type that is stored in the order of that comparison.
+    fn bound(term: &Expr) -> Option<Self> {
+        let (column, comparison, value) = compared(term)?;
+        let is_ordered = column.clone().canonical() == *column || has_adjacent_forms(column.ty());
+        let is_range = !matches!(comparison, Comparison::Eq | Comparison::Ne);
+        // A page's cursor gives a `bytea`, which is compared with the very form that the column has.
+        let column = if has_adjacent_forms(value.ty()) { column.in_any_form() } else { column }.stored_column()?;
+        (is_ordered && is_range).then(|| Self { column, test: ColumnTest::Bounded(comparison, value.clone()) })
     }
 }
 
@@ -78,10 +110,10 @@ pub(super) fn with_implied(mut constraints: Vec<Constraint>) -> Vec<Constraint> 
 }
 
 /// Recognizes `column = value`, `column IN (values)`, and an `OR` of those for one column.
-fn listed_values(term: &Expr) -> Option<(usize, Vec<Expr>)> {
+fn listed_values(term: &Expr) -> Option<(&Expr, Vec<Expr>)> {
     match term {
         Expr::Call(Function::In, operands, _) if operands[1..].iter().all(is_value) => {
-            Some((as_column(&operands[0])?, operands[1..].to_vec()))
+            Some((&operands[0], operands[1..].to_vec()))
         }
         Expr::Or(choices) => {
             let lists = choices.iter().map(listed_values).collect::<Option<Vec<_>>>()?;
@@ -90,18 +122,10 @@ fn listed_values(term: &Expr) -> Option<(usize, Vec<Expr>)> {
             is_one_column.then(|| (column, lists.into_iter().flat_map(|(_, values)| values).collect()))
         }
         _ => match compared(term)? {
-            (column, Comparison::Eq, value) => Some((as_column(column)?, vec![value.clone()])),
+            (column, Comparison::Eq, value) => Some((column, vec![value.clone()])),
             _ => None,
         },
     }
-}
-
-/// Recognizes `column < value` and the like, for a type whose stored order is exactly the order of that comparison.
-fn bound(term: &Expr) -> Option<(usize, Comparison, Expr)> {
-    let (column, comparison, value) = compared(term)?;
-    let is_exact = column.clone().canonical() == *column && !matches!(column.ty(), Type::Numeric(_) | Type::Char(_));
-    let is_range = !matches!(comparison, Comparison::Eq | Comparison::Ne);
-    (is_exact && is_range).then_some((as_column(column)?, comparison, value.clone()))
 }
 
 /// The parts of a comparison with a value, turned so that the value is on the right.

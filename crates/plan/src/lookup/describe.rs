@@ -35,7 +35,7 @@ impl LookupPlan {
             }
         });
         let bounds = [(&probe.start, false), (&probe.end, true)].into_iter().filter_map(|(bound, is_end)| {
-            let BoundPlan { values, is_inclusive } = bound.as_ref()?;
+            let BoundPlan { values, is_inclusive, .. } = bound.as_ref()?;
             let term = terms[probe.prefix.len()];
             let sign = if is_end != term.descending { "<" } else { ">" };
             let or_equal = if *is_inclusive { "=" } else { "" };

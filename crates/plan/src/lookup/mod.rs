@@ -17,7 +17,7 @@ mod narrow;
 
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{Graph, IndexShape, NodeId, Operator, Ranking, Relation};
-use deltaflow_model::{Chunk, CommitTime, Layout, SortKey, TableId, Value, ViewId};
+use deltaflow_model::{Chunk, CommitTime, Layout, SortKey, TableId, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
 
 use self::narrow::{FirstRows, Narrowing};
@@ -58,6 +58,8 @@ pub struct ProbePlan {
     pub shape: IndexShape,
     /// The layout of each column of the source.
     pub layouts: Vec<Layout>,
+    /// The type of each column of the source.
+    pub types: Vec<Type>,
     /// The values that are wanted for each of the index's first few terms.
     pub prefix: Vec<KeyValues>,
     /// Where the range begins in the order of the index.
@@ -109,6 +111,19 @@ pub struct BoundPlan {
     pub values: Vec<Expr>,
     /// Whether the rows that have those values are in the range.
     pub is_inclusive: bool,
+    /// Which stored form of the first value is meant.
+    pub form: BoundForm,
+}
+
+/// Where a bound lies among the [stored forms](deltaflow_scalar::stored_forms) of its value.
+#[derive(Clone, Copy, Debug)]
+pub enum BoundForm {
+    /// At the form that it was given in.
+    Given,
+    /// Before all the others.
+    Least,
+    /// After all the others.
+    Greatest,
 }
 
 impl LookupPlan {
@@ -130,8 +145,11 @@ impl LookupPlan {
             operator.into()
         });
         let limit = outermost_limit(&relation);
-        let first_rows =
-            limit.map(|(order, ..)| FirstRows { order: order.to_vec(), position: position.to_vec(), ties: Vec::new() });
+        let first_rows = limit.map(|(order, ..)| FirstRows {
+            order: order.to_vec(),
+            position: position.to_vec(),
+            ..FirstRows::default()
+        });
         let (narrowed, inputs) = Narrowing::run(catalog, &relation, first_rows)?;
         let probes = || inputs.iter().filter_map(LookupInput::as_probe);
         probes().next()?;

@@ -13,7 +13,6 @@ use deltaflow_scalar::Expr;
 use super::access::choose_probe;
 use super::constraint::{ColumnTest, Constraint, is_value, with_implied};
 use super::{KeyValues, LookupInput};
-use crate::exprs::as_column;
 
 /// The most operators that are visited, counting a shared one once for each mention, and a join's sides once for each
 /// order that is tried. A query with more runs as a dataflow, whose cost then hardly matters.
@@ -27,13 +26,15 @@ pub(super) struct Narrowing<'a> {
 }
 
 /// A promise that only the first rows in some order matter, because of a `LIMIT` above.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct FirstRows {
     pub(super) order: Vec<SortKey>,
     /// Values for the first few terms of `order`, before which no row matters.
     pub(super) position: Vec<Value>,
     /// The columns that break ties, in ascending order. `None` stands for one that is not a column of these rows.
     pub(super) ties: Vec<Option<usize>>,
+    /// Whether the forms of one value tie in the last term of `order`. No index breaks such ties as the query does.
+    pub(super) ignores_form: bool,
 }
 
 /// A relation that reads only the inputs of a lookup.
@@ -114,9 +115,9 @@ impl<'a> Narrowing<'a> {
                 self.narrow(input, with_implied([wanted, Constraint::of(predicate)].concat()), first)?.into_parts()
             }
             Operator::Project { input, exprs } => {
-                let source = |column: usize| as_column(&exprs[column]);
-                let input = self.narrow(input, moved(&wanted, source), first.and_then(|first| first.moved(source)))?;
-                let origin = |expr: &Expr| match as_column(expr) {
+                let source = |column: usize| exprs[column].stored_column();
+                let input = self.narrow(input, moved(&wanted, source), first.and_then(|first| first.below(exprs)))?;
+                let origin = |expr: &Expr| match expr.stored_column() {
                     Some(column) => input.origins[column].clone(),
                     None => (is_value(expr) && !expr.can_fail()).then(|| ColumnOrigin {
                         values: KeyValues::Listed(vec![expr.clone()]),
@@ -218,11 +219,21 @@ impl Narrowed {
 }
 
 impl FirstRows {
+    /// The same order for the input of a projection of `exprs`. It ends with the first term that ignores its value's form.
+    fn below(mut self, exprs: &[Expr]) -> Option<Self> {
+        let Some(last) = self.order.iter().position(|key| exprs[key.column].stored_column().is_none()) else {
+            return self.moved(|column| exprs[column].stored_column());
+        };
+        self.order.truncate(last + 1);
+        Self { order: self.order, ignores_form: true, ..Self::default() }
+            .moved(|column| exprs[column].in_any_form().stored_column())
+    }
+
     /// The same order with its columns renumbered, unless `to` gives `None` for one of them.
     fn moved(self, to: impl Fn(usize) -> Option<usize>) -> Option<Self> {
         let order = self.order.iter().map(|key| Some(SortKey { column: to(key.column)?, ..*key }));
         let ties = self.ties.iter().map(|&column| to(column?)).collect();
-        Some(Self { order: order.collect::<Option<_>>()?, position: self.position, ties })
+        Some(Self { order: order.collect::<Option<_>>()?, ties, ..self })
     }
 }
 

@@ -7,6 +7,7 @@ use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::SortKey;
 use deltaflow_scalar::Expr;
 
+use super::partners::fails;
 use crate::exprs::{can_fail, columns_of, inline};
 use crate::ties::{MAX_TERMS, terms};
 
@@ -39,7 +40,7 @@ impl LimitAbove {
     /// The same limit for the input of a projection of these `columns`.
     pub(super) fn below(self, columns: &[Expr]) -> Option<Self> {
         let keys = Vec::from_iter(self.keys.iter().map(|key| inline(key, columns)));
-        let is_plain = |key: &Expr| terms(key) <= MAX_TERMS && !key.can_fail() && !key.mentions_now();
+        let is_plain = |key: &Expr| terms(key) <= MAX_TERMS && !key.mentions_now();
         keys.iter().all(is_plain).then_some(Self { keys, ..self })
     }
 
@@ -59,9 +60,18 @@ impl LimitAbove {
             }
             _ if can_fail(rows) => None,
             _ => {
-                let input = rows.clone().project([self.keys.clone(), rows.columns()].concat());
+                // A row whose key fails might have come first, so it is a candidate and displaces none.
+                let fallible = self.keys.iter().filter(|key| key.can_fail());
+                let is_unsure = fallible.map(fails).reduce(|this, that| Expr::or([this, that]));
+                let sure =
+                    is_unsure.iter().fold(rows.clone(), |rows, is_unsure| rows.filter((!is_unsure.clone()).fold()));
+                let input = sure.project(self.keys.iter().cloned().map(Expr::or_null).chain(rows.columns()).collect());
                 let first = Operator::Top { input, window: self.window.clone(), offset: 0, limit: Some(self.count) };
-                Some(Relation::from(first).select(self.keys.len()..self.keys.len() + rows.width()))
+                let first = Relation::from(first).select(self.keys.len()..self.keys.len() + rows.width());
+                Some(match is_unsure {
+                    Some(is_unsure) => Operator::Union { inputs: vec![first, rows.clone().filter(is_unsure)] }.into(),
+                    None => first,
+                })
             }
         }
     }

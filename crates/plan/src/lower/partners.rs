@@ -505,6 +505,6 @@ fn fails_itself_beyond_overflow(expr: &Expr) -> bool {
 }
 
 /// Whether `expr` fails for the row. The test itself never does.
-fn fails(expr: &Expr) -> Expr {
+pub(super) fn fails(expr: &Expr) -> Expr {
     expr.clone().test_null().or_null().test_null()
 }

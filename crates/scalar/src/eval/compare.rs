@@ -7,9 +7,9 @@ use deltaflow_model::{Column, Layout, Type, Value, ValueRef};
 
 use super::Evaluated;
 use super::call::{Call, written};
-use crate::numeric::{self, Numeric};
+use crate::numeric::Numeric;
 use crate::types::TypeFamily;
-use crate::{Comparison, Expr, array, interval, json, record};
+use crate::{Comparison, Expr, array, interval, json, record, stored_forms};
 
 pub(super) fn compare(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let with_constant = match call.columns {
@@ -167,12 +167,10 @@ pub(crate) fn comparable(value: ValueRef<'_>, ty: Type) -> Value {
 #[inline]
 fn key(value: ValueRef<'_>, ty: Type) -> ValueRef<'_> {
     match (value, ty) {
-        (ValueRef::Bytes(bytes), Type::Numeric(_)) => ValueRef::Bytes(numeric::comparable(bytes)),
-        (ValueRef::Bytes(bytes), Type::Interval) => ValueRef::Bytes(interval::comparable(bytes)),
         (ValueRef::Bytes(bytes), Type::Record) => ValueRef::Bytes(record::key(bytes)),
         (ValueRef::Bytes(text), Type::Char(None)) => {
             ValueRef::Bytes(&text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)])
         }
-        _ => value,
+        _ => stored_forms::stem(value, ty),
     }
 }

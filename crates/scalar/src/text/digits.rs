@@ -29,6 +29,8 @@ enum NumberPlace {
     },
     /// `FM`, which suppresses padding.
     Tight,
+    /// `L`. The currency symbol of the C locale is a space.
+    Currency,
     Literal(char),
 }
 
@@ -46,8 +48,7 @@ const PATTERNS: [(&str, NumberPlace); 14] = [
     ("PR", NumberPlace::Brackets),
     ("TH", NumberPlace::Ordinal { is_upper_case: true }),
     ("FM", NumberPlace::Tight),
-    // The currency symbol of the C locale is a space.
-    ("L", NumberPlace::Literal(' ')),
+    ("L", NumberPlace::Currency),
 ];
 const UNSUPPORTED_PATTERNS: [&str; 6] = ["EEEE", "RN", "V", "B", "C", "SP"];
 
@@ -117,7 +118,7 @@ pub(crate) fn scan_number(text: &str, template: &str) -> Result<Option<Numeric>>
                 let own = rest.next_if(|c| [positive, negative].contains(c) || is_filler(c));
                 sign = own.filter(is_sign).or(sign);
             }
-            NumberPlace::Literal(' ') => drop(rest.next_if(is_filler)),
+            NumberPlace::Currency => drop(rest.next_if(is_filler)),
             NumberPlace::Literal(_) => drop(rest.next()),
             NumberPlace::Sign | NumberPlace::Brackets | NumberPlace::Ordinal { .. } | NumberPlace::Tight => {}
         }
@@ -252,6 +253,7 @@ impl NumberTemplate {
                     at += 1;
                     out += if at == shown.len() { after } else { "" };
                 }
+                NumberPlace::Currency => out.push(' '),
                 NumberPlace::Comma => out += if follows_digit { "," } else { blank },
                 NumberPlace::FixedSign(positive, negative) => {
                     out.extend(

@@ -16,6 +16,7 @@ pub use datetime::print_rfc3339;
 use deltaflow_model::{Code, EnumType, Error, Result, Type, ValueRef, float_to_word, word_to_float};
 pub(crate) use digits::{check_number_template, format_float, format_number, scan_number};
 pub(crate) use scan::{check_scan_template, scan_timestamp};
+pub(crate) use spellings::lacks_zone;
 pub use template::template_resolution;
 pub(crate) use template::{format_interval, format_timestamp};
 pub use time_format::{DateOrder, TimeFormat, count_in_micros};

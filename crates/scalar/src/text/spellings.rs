@@ -43,6 +43,11 @@ pub(super) fn is_gap(c: char) -> bool {
     c.is_ascii_whitespace() || c.is_ascii_punctuation() && !matches!(c, '+' | '-' | '.')
 }
 
+/// Whether `text` is a timestamp that names neither a zone nor an offset.
+pub(crate) fn lacks_zone(text: &str) -> bool {
+    DateFields::read(text, Type::TimestampTz).is_some_and(|fields| !fields.has_zone && fields.in_order(None).is_some())
+}
+
 impl DateFields {
     /// Reads the fields of a value of type `ty`.
     pub(super) fn read(text: &str, ty: Type) -> Option<Self> {

@@ -181,11 +181,11 @@ impl Binder<'_> {
         Some(match name {
             "now" | "current_timestamp" | "transaction_timestamp" => Ok(self.now.clone()),
             "statement_timestamp" => Ok(self.statement_time.clone()),
-            "localtimestamp" => self.now.clone().cast(Type::Timestamp, Coercion::Explicit),
-            "current_date" => self.now.clone().cast(Type::Date, Coercion::Explicit),
+            "localtimestamp" => self.coerce(self.now.clone().into(), Type::Timestamp, Coercion::Explicit),
+            "current_date" => self.coerce(self.now.clone().into(), Type::Date, Coercion::Explicit),
             "version" => text(VERSION),
             "pg_backend_pid" => self.process_id(),
-            "localtime" => self.now.clone().cast(Type::Time, Coercion::Explicit),
+            "localtime" => self.coerce(self.now.clone().into(), Type::Time, Coercion::Explicit),
             "current_database" | "current_catalog" => text(names::DATABASE),
             "current_schema" | "current_user" | "current_role" | "session_user" | "user"
                 if self.settings.is_none() && self.subscriber.is_none() =>

@@ -5,6 +5,8 @@
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Type, Value};
+use deltaflow_scalar::ArrayFunction::{MakeArray, Slice, Subscript};
+use deltaflow_scalar::postgres::unconstrained;
 use deltaflow_scalar::{Expr, Function, TimeFunction, work};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -69,13 +71,30 @@ impl Binder<'_> {
         let of = |part: &Expr| self.declared_type_of(input, part);
         match expr {
             Expr::Column(column, _) => self.declared_type(input, *column),
+            // A subquery has the type of its column, unless it fails.
+            Expr::Case(branches, value) if matches!(branches[..], [(_, Expr::Call(Function::Raise(_), ..))]) => {
+                of(value)
+            }
             Expr::Case(branches, otherwise) => {
                 agreed(branches.iter().map(|(_, result)| result).chain([&**otherwise]).map(of))
             }
             Expr::Coalesce(choices) | Expr::Call(Function::Greatest | Function::Least, choices, _) => {
                 agreed(choices.iter().map(of))
             }
-            Expr::Call(Function::NullIf, operands, _) => of(&operands[0]),
+            // The binder drops a limit to suit a function's parameter. A cast that was written to do so is known by its text.
+            Expr::Call(Function::Cast, from, ty)
+                if unconstrained(from[0].ty()) == *ty && ty.element().unwrap_or(*ty) == Type::Char(None) =>
+            {
+                of(&from[0])
+            }
+            Expr::Call(Function::NullIf | Function::Array(Slice), operands, _) => of(&operands[0]),
+            Expr::Call(Function::Array(Subscript), operands, _) => {
+                of(&operands[0]).and_then(|array| Some(DeclaredType { ty: array.ty.element()?, ..array }))
+            }
+            Expr::Call(Function::Array(MakeArray), elements, _) => {
+                let element = agreed(elements.iter().map(of)).filter(|element| element.time_precision.is_none())?;
+                Some(DeclaredType { ty: element.ty.array()?, ..element })
+            }
             Expr::Call(Function::Time(TimeFunction::RoundTime(decimals)), _, ty) => {
                 Some(DeclaredType { ty: *ty, time_precision: Some(*decimals) })
             }

@@ -70,6 +70,7 @@ impl SlabCoder {
         slab: CommitTime,
         input: &[Arc<Run>],
         runs: &[Arc<Run>],
+        least_id: KeyRank,
         now: CommitTime,
     ) -> Option<Self> {
         let largest = input.iter().max_by_key(|run| run.len()).filter(|_| format.may_code_keys())?;
@@ -88,13 +89,21 @@ impl SlabCoder {
         let has_costly_keys = 4 * KEY_BYTES * codable_keys >= largest.bytes();
         let is_other = |run: &&Arc<Run>| run.role() != RunRole::Coded && !input.iter().any(|it| Arc::ptr_eq(it, run));
         (is_lasting && has_costly_keys && shares_keys(largest, runs.iter().filter(is_other)))
-            .then(|| Self::new(format, slab, runs, now))
+            .then(|| Self::new(format, slab, runs, least_id, now))
     }
 
-    fn new(format: &StateFormat, slab: CommitTime, runs: &[Arc<Run>], now: CommitTime) -> Self {
+    /// A coder that gives out no id below `least_id`.
+    pub(super) fn new(
+        format: &StateFormat,
+        slab: CommitTime,
+        runs: &[Arc<Run>],
+        least_id: KeyRank,
+        now: CommitTime,
+    ) -> Self {
         let memory = runs[0].memory();
-        let keys = runs.iter().filter(|run| run.ids().is_some()).sorted_by_key(|run| run.ids().map(|ids| ids.start));
-        let next_id = keys.clone().next_back().and_then(|run| run.ids()).map_or(1, |ids| ids.end);
+        let keys = runs.iter().filter(|run| run.ids().is_some_and(|ids| ids.start >= least_id));
+        let keys = keys.sorted_by_key(|run| run.ids().map(|ids| ids.start));
+        let next_id = keys.clone().next_back().and_then(|run| run.ids()).map_or(least_id, |ids| ids.end);
         let gives_ids = |run: &&Arc<Run>| matches!(run.role(), RunRole::Keys { slab, .. } if slab >= now);
         let known = Vec::from_iter(keys.filter(gives_ids).tail(MAX_KNOWN_RUNS).cloned());
         let first_ids = Vec::from_iter(known.iter().filter_map(|run| Some(run.ids()?.start)).chain([next_id]));

@@ -19,6 +19,7 @@
 pub(crate) mod coder;
 pub(crate) mod cut;
 pub(crate) mod queue;
+mod recoding;
 mod seal;
 mod time_sort;
 
@@ -30,6 +31,7 @@ use itertools::Itertools;
 
 use self::coder::SlabCoder;
 use self::cut::SlabCut;
+use self::recoding::Recoding;
 use self::seal::Seal;
 use crate::format::StateFormat;
 use crate::format::rank::KeyRank;
@@ -37,6 +39,7 @@ use crate::memory::MemoryBudget;
 use crate::run::page::PAGE_ROWS;
 use crate::run::{Run, RunRole};
 use crate::size::StateSize;
+use crate::snapshot::Snapshot;
 use crate::trace::merge_thread::{self, BackgroundJob};
 use crate::trace::stepwise::Stepwise;
 
@@ -61,6 +64,7 @@ pub(crate) struct Slabs {
     examined: Vec<Weak<Run>>,
     /// For how many more rounds of merges a slab is merged whole if it has any retraction.
     eager_rounds: usize,
+    recoding: Recoding,
 }
 
 /// The input of a merge that is in progress, and that merge.
@@ -71,7 +75,13 @@ impl Slabs {
     pub(crate) fn of(format: &StateFormat) -> Option<Self> {
         // A unique key's runs must stay in their order, and a candidate must meet the rows that outlast it.
         let expiry = format.expiry.filter(|_| !format.is_unique() && format.candidates_for.is_none())?;
-        Some(Self { cut: SlabCut::new(expiry), merges: Vec::new(), examined: Vec::new(), eager_rounds: 0 })
+        Some(Self {
+            cut: SlabCut::new(expiry),
+            merges: Vec::new(),
+            examined: Vec::new(),
+            eager_rounds: 0,
+            recoding: Recoding::NONE,
+        })
     }
 
     pub(crate) fn cut(&self) -> SlabCut {
@@ -98,6 +108,7 @@ impl Slabs {
     /// Merges each slab that has a retraction, once the next rounds have divided the new runs among the slabs.
     pub(crate) fn cancel_retractions(&mut self) {
         self.eager_rounds = 3;
+        self.recoding.is_wanted = true;
     }
 
     pub(crate) fn is_merging(&self) -> bool {
@@ -127,14 +138,24 @@ impl Slabs {
         since: CommitTime,
         now: CommitTime,
     ) {
-        let of_rows = Vec::from_iter(runs.iter().filter(|run| run.ids().is_none()).cloned());
+        let mut of_rows = Vec::from_iter(runs.iter().filter(|run| run.ids().is_none()).cloned());
         self.cut.adapt(&of_rows, now);
         let size = runs.iter().map(|run| run.size()).sum();
         let cut = self.cut;
         let place = |run: &Arc<Run>| (cut.home_of(run), run.role() == RunRole::Coded);
+        let recoded = self.recoding.next_slab(cut, runs, self.eager_rounds == 0);
+        let least_id = self.recoding.least_id;
+        if let Some(slab) = recoded {
+            let input = Vec::from_iter(of_rows.extract_if(.., |run| cut.home_of(run) == slab));
+            let keys = runs.iter().filter(|run| run.ids().is_some());
+            let rows = Snapshot::of_runs(format, keys.chain(&input).cloned().collect(), since);
+            let merge = Arc::new(Seal::recoding(rows, cut, SlabCoder::new(format, slab, runs, least_id, now)));
+            merge_thread::hand_over(&merge);
+            self.merges.push((input, merge));
+        }
         let by_slab = of_rows.into_iter().sorted_by_cached_key(|run| (place(run), run.len()));
         // Only one merge at a time may give out ids.
-        let mut is_coding = false;
+        let mut is_coding = recoded.is_some();
         let is_eager = self.eager_rounds > 0;
         self.eager_rounds -= usize::from(is_eager);
         for ((slab, is_coded), own) in &by_slab.chunk_by(place) {
@@ -146,8 +167,9 @@ impl Slabs {
             let to_code = Vec::from_iter(own.iter().filter(|run| run.len() <= longest).cloned());
             let is_candidate =
                 !is_coding && !is_coded && (!chosen.is_empty() || self.is_unexamined(&own[own.len() - 1], slab, now));
-            let coder =
-                is_candidate.then(|| SlabCoder::if_worthwhile(format, cut, slab, &to_code, runs, now)).flatten();
+            let coder = is_candidate
+                .then(|| SlabCoder::if_worthwhile(format, cut, slab, &to_code, runs, least_id, now))
+                .flatten();
             is_coding |= coder.is_some();
             let input = if coder.is_some() { to_code } else { chosen };
             if !input.is_empty() {

@@ -8,12 +8,15 @@ use deltaflow_model::work::{self, Work};
 
 use super::coder::SlabCoder;
 use super::cut::SlabCut;
+use crate::format::rank::KeyRank;
 use crate::format::{Sorted, StateFormat};
 use crate::memory::MemoryBudget;
 use crate::run::builder::RunBuilder;
 use crate::run::cursor::MergeCursor;
 use crate::run::page::{PAGE_ROWS, Page};
 use crate::run::{Run, RunRole};
+use crate::snapshot::Snapshot;
+use crate::snapshot::coded::DecodingCursors;
 use crate::trace::stepwise::{Steps, Stepwise};
 
 /// A merge in progress.
@@ -22,6 +25,8 @@ pub(super) struct Seal {
     memory: Arc<MemoryBudget>,
     cut: SlabCut,
     unmerged: MergeCursor,
+    /// The input that follows, if it has to be decoded.
+    undecoded: Option<DecodingCursors>,
     coder: Option<SlabCoder>,
     /// The role of the input, and the rows of each slab that keep that role.
     role: RunRole,
@@ -45,12 +50,33 @@ impl Seal {
             memory: Arc::clone(memory),
             cut,
             unmerged: MergeCursor::new(format, runs, |run| 0..run.len()).without_expired(since),
+            undecoded: None,
             coder,
             role: runs[0].role(),
             merged: BTreeMap::new(),
             output: Vec::new(),
         };
         Stepwise::of(seal, runs.iter().map(|run| run.weight()).sum(), format, memory)
+    }
+
+    /// Prepares to merge the plain and the coded `rows` of one slab, and to give them the ids of a new `coder`.
+    pub(super) fn recoding(rows: Snapshot, cut: SlabCut, coder: SlabCoder) -> Stepwise<Self> {
+        let format = Arc::clone(rows.format());
+        let memory = Arc::clone(rows.runs_of_rows().next().expect("the slab has rows").memory());
+        let weight = rows.runs_of_rows().map(|run| run.weight()).sum();
+        let mut undecoded = DecodingCursors::new(rows, KeyRank::MIN..=KeyRank::MAX);
+        let seal = Self {
+            format: Arc::clone(&format),
+            memory: Arc::clone(&memory),
+            cut,
+            unmerged: undecoded.next().expect("there are ranks to read"),
+            undecoded: Some(undecoded),
+            coder: Some(coder),
+            role: RunRole::Plain,
+            merged: BTreeMap::new(),
+            output: Vec::new(),
+        };
+        Stepwise::of(seal, weight, &format, &memory)
     }
 
     /// Takes a `page` that no other run overlaps, and passes it on unchanged if it can.
@@ -86,6 +112,10 @@ impl Seal {
 impl Steps for Seal {
     fn step(&mut self) -> bool {
         if self.unmerged.is_done() {
+            if let Some(next) = self.undecoded.as_mut().and_then(Iterator::next) {
+                self.unmerged = next;
+                return true;
+            }
             let merged = std::mem::take(&mut self.merged).into_values().map(|slab| slab.finish(&self.format));
             let coded = self.coder.take().into_iter().flat_map(|coder| coder.finish(&self.format));
             for mut run in coded.chain(merged).filter(|run| run.len() > 0) {

@@ -194,22 +194,39 @@ impl Snapshot {
         coded: &Arc<CodedRows>,
         ranks: RangeInclusive<KeyRank>,
     ) -> impl Iterator<Item = Chunk> + use<> {
-        let read = |rows: &Self, ranks: &RangeInclusive<KeyRank>| rows.cursor(|run| rows.positions_in(run, ranks));
-        let coded = Arc::clone(coded);
         if self.plain_runs().iter().all(|run| run.size().retractions == 0) {
             let plain = Self { coded: None, ..self.clone() };
-            return Either::Left(read(&plain, &ranks).chain(in_pieces(coded.scan(&ranks))));
+            let plain = plain.cursor(|run| plain.positions_in(run, &ranks));
+            return Either::Left(plain.chain(in_pieces(Arc::clone(coded).scan(&ranks))));
         }
-        // A retraction may undo a coded row, so both kinds are read in order, a few ranks at a time.
-        let whole = self.clone();
-        let mut unread = Some(*ranks.start());
-        let parts = std::iter::from_fn(move || {
-            let first = unread.filter(|first| first <= ranks.end())?;
-            let last = coded.rank_after(first, DECODED_ROWS_PER_RUN).map_or(*ranks.end(), |it| it.min(*ranks.end()));
-            unread = last.checked_add(1);
-            Some(read(&whole.decoded(first..=last), &(first..=last)))
-        });
-        Either::Right(parts.flatten())
+        // A retraction may undo a coded row, so both kinds are read in order.
+        Either::Right(DecodingCursors::new(self.clone(), ranks).flatten())
+    }
+}
+
+/// Gives cursors over both the plain and the coded rows of a snapshot, in order and a few ranks at a time.
+pub(crate) struct DecodingCursors {
+    whole: Snapshot,
+    first_unread: Option<KeyRank>,
+    last: KeyRank,
+}
+
+impl DecodingCursors {
+    pub(crate) fn new(whole: Snapshot, ranks: RangeInclusive<KeyRank>) -> Self {
+        Self { whole, first_unread: Some(*ranks.start()), last: *ranks.end() }
+    }
+}
+
+impl Iterator for DecodingCursors {
+    type Item = MergeCursor;
+
+    fn next(&mut self) -> Option<MergeCursor> {
+        let first = self.first_unread.filter(|&first| first <= self.last)?;
+        let last = self.whole.coded.as_ref().and_then(|coded| coded.rank_after(first, DECODED_ROWS_PER_RUN));
+        let last = last.map_or(self.last, |last| last.min(self.last));
+        self.first_unread = last.checked_add(1);
+        let part = self.whole.decoded(first..=last);
+        Some(part.cursor(|run| part.positions_in(run, &(first..=last))))
     }
 }
 

@@ -22,6 +22,7 @@ mod random;
 mod random_alterations;
 mod rewritten;
 mod schemas;
+mod stored_forms;
 mod transaction_time;
 mod untyped;
 mod values;

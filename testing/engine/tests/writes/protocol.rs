@@ -165,6 +165,43 @@ fn nothing_that_is_asked_for_on_connecting_is_dropped_in_silence() {
 }
 
 #[test]
+fn a_driver_in_another_zone_gets_no_value_that_depends_on_it_until_it_accepts_utc() {
+    let race = Race::new();
+    let in_tokyo = "DateStyle\0ISO\0TimeZone\0Asia/Tokyo\0";
+    let mut wire = Wire::connect(&race, in_tokyo).unwrap();
+    let mut accepting = Wire::connect(&race, &format!("{in_tokyo}options\0-c TimeZone=UTC\0")).unwrap();
+    let run = |wire: &mut Wire, sql: &str| wire.send(&[(b'Q', format!("{sql}\0").as_bytes())]).finish().map(drop);
+    run(&mut wire, "CREATE TABLE t (at timestamptz, day date, note text)").unwrap();
+    let dependent = "at::date; date(at); current_date; localtime; localtimestamp; at > day; at > '2027-01-01'; note::timestamptz; \
+        at IN ('2027-01-01 09:00Z', '2027-01-01 09:00'); '{2027-01-01}'::timestamptz[]; coalesce(at, day); date_trunc('day', at); \
+        extract(hour FROM at); at - interval '1 day'; to_char(at, 'HH'); age(at); to_timestamp(note, 'YYYY'); \
+        make_timestamptz(2027, 1, 1, 0, 0, 0); generate_series(at, at, '1 month'); at FROM t UNION SELECT day";
+    let independent = "at; now(); at::text; at > '2027-01-01T09:00:00.5Z'; at > '2027-01-01 +09'; at - interval '1 hour'; at - at; \
+        (at AT TIME ZONE 'Asia/Tokyo')::date; date_trunc('day', at, 'UTC'); extract(epoch FROM at); day + interval '1 day'";
+    for (values, expected) in [(dependent, Err("0A000".to_owned())), (independent, Ok(()))] {
+        for sql in values.split("; ").map(|value| format!("SELECT {value} FROM t")) {
+            assert_eq!([run(&mut wire, &sql), run(&mut accepting, &sql)], [expected.clone(), Ok(())], "{sql}");
+        }
+    }
+    for (time, is_taken) in [("2027-01-01 09:00:00+09", true), ("2027-01-01 09:00:00", false)] {
+        let bind = [&[0, 0, 0, 0, 0, 1, 0, 0, 0, time.len() as u8], time.as_bytes(), &[0, 0]].concat();
+        let parse = parse("", b"INSERT INTO t VALUES ($1)");
+        assert_eq!(
+            wire.send(&[(b'P', &parse), (b'B', &bind), (b'E', &[0; 5]), (b'S', b"")]).finish().is_ok(),
+            is_taken
+        );
+    }
+    for (setting, is_taken) in [("SELECT 1", false), ("SET TIME ZONE 'UTC'", true), ("RESET ALL", false)] {
+        run(&mut wire, setting).unwrap();
+        for write in
+            ["INSERT INTO t (day) VALUES (now())", "INSERT INTO t (day) SELECT at FROM t", "UPDATE t SET at = day"]
+        {
+            assert_eq!(run(&mut wire, write).is_ok(), is_taken, "{setting}; {write}");
+        }
+    }
+}
+
+#[test]
 fn a_parse_that_fails_or_takes_a_used_name_runs_no_other_statement() {
     let mut race = Race::new();
     let mut wire = Wire::connect(&race, "").unwrap();

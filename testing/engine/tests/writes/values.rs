@@ -368,3 +368,46 @@ fn a_view_knows_the_fields_of_its_pairs() {
     let query = "SELECT (e).key, (e).value FROM (TABLE m INTERSECT SELECT e FROM v) q";
     assert_eq!(ask(client, query).unwrap()[0], "a,2");
 }
+
+#[test]
+fn a_limit_whose_order_can_fail_still_guards_the_keys_of_a_subquery() {
+    same("CREATE TABLE vans AS SELECT * FROM (VALUES (1), (2)) v (van); CREATE TABLE depots AS SELECT 7 AS depot
+         CREATE TABLE costs AS SELECT * FROM (VALUES (1, '7'), (2, 'none')) v (van, note)
+         SELECT van, (SELECT count(DISTINCT depot) FROM costs c JOIN depots ON depot = note::int WHERE c.van = v.van) FROM vans v ORDER BY 10 / van DESC LIMIT 1");
+}
+
+#[test]
+fn an_outer_joins_own_condition_fails_for_no_unmatched_row_beside_another_error_that_travels() {
+    let server = server();
+    let client = &mut server.connect().unwrap();
+    ask(client, "CREATE TABLE t AS SELECT 3 AS a; CREATE TABLE v AS SELECT * FROM (VALUES (1, 0), (3, 3)) v (a, c)")
+        .unwrap();
+    let query = "SELECT t.a, v.c FROM t RIGHT JOIN (SELECT DISTINCT c, a / c FROM v WHERE 6 / c > 1) d ON t.a = d.c
+        LEFT JOIN v ON t.a = v.a AND v.a / v.c = 1 WHERE d.c = 3";
+    assert_eq!(ask(client, query).unwrap()[0], "3,3");
+}
+
+#[test]
+fn a_sum_over_a_view_or_a_series_that_multiplies_overflows_only_if_its_total_does() {
+    let server = server();
+    let client = &mut server.connect().unwrap();
+    ask(client, "CREATE TABLE m AS SELECT 1 AS k FROM generate_series(1, 2000)").unwrap();
+    ask(client, "CREATE TABLE a AS SELECT 2000000000 * (1 - i % 2 * 2) AS v FROM generate_series(1, 8) i").unwrap();
+    ask(client, "CREATE MATERIALIZED VIEW copies AS SELECT v FROM a, m x, m y, m z").unwrap();
+    assert_eq!(ask(client, "SELECT sum(v) FROM copies").unwrap()[0], "0");
+}
+
+#[test]
+fn a_space_in_a_numbers_template_skips_any_character() {
+    same(
+        "SELECT x, t, to_number(x, t) FROM unnest('{123 -,123-,-123,- 123,1 234 -}'::text[]) x, unnest('{999 MI,MI 999,S 999,9 999 MI,L999 MI,999 L SG}'::text[]) t",
+    );
+}
+
+#[test]
+fn a_copied_column_keeps_its_length_through_nullif_a_subquery_or_a_subscript() {
+    same("CREATE TABLE t (c char(4), n numeric(5, 2), ns numeric(5, 2)[]); INSERT INTO t VALUES ('ab', 1.5, '{1}')
+         CREATE TABLE u (a, b, c, d, e, f, g, h) AS SELECT nullif(c, 'x'), (SELECT c FROM t), (SELECT n FROM t), (ARRAY[c])[1], ns[1], c::bpchar, coalesce(c, 'x'), ns[1:] FROM t
+         INSERT INTO u VALUES ('1', '1', 1, '1', 1, '1', '1', '{1}')
+         TABLE u");
+}

@@ -52,7 +52,7 @@ impl Lowering<'_> {
         let sums_words = |call: &Aggregate| {
             call.function == AggregateFunction::Sum && matches!(call.argument.ty(), Type::Int2 | Type::Int4)
         };
-        let widens = calls.iter().any(sums_words) && copies::may_be_multiplied(input);
+        let widens = calls.iter().any(sums_words) && self.may_be_multiplied(input);
         let (measures, results) = decompose(&calls, keys.len(), widens);
         let arguments = measures.iter().map(|measure| measure.distinct.as_ref().unwrap_or(&measure.of).clone());
         let wanted = Map { filter, project: key_exprs.into_iter().chain(arguments).collect() };

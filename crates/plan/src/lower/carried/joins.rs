@@ -65,7 +65,7 @@ impl ErrorCarrier {
 
         // A term of the right side alone is a filter of that side.
         let own = terms.extract_if(.., |term| can_travel(term) && term.columns().first() >= Some(&split));
-        let right = &filtered(right.clone(), own.map(|term| term.remap(|column| column - split)).collect());
+        let right = &self.filtered_side(right, own, split);
         if kind == JoinType::Left {
             let takes_doubts = in_place.range(split..).next().is_none();
             return Some(self.defer_left_join(&left, right, &of_right, terms, takes_doubts));
@@ -76,6 +76,15 @@ impl ErrorCarrier {
             let on = Expr::and(terms.iter().map(|term| inline(term, &both.columns)));
             Some(DeferredRows { rows: left.guarded().join(raised, kind, on), is_changed: both.is_changed, ..left })
         })
+    }
+
+    /// The rows of a join's `right` side that pass these `terms`, in which its columns are numbered from `split`.
+    fn filtered_side(&mut self, right: &Relation, terms: impl Iterator<Item = Expr>, split: usize) -> Relation {
+        let terms = Vec::from_iter(terms.map(|term| term.remap(|column| column - split)));
+        let can_fail = self.fallible.contains(right) || terms.iter().any(Expr::can_fail);
+        let rows = filtered(right.clone(), terms);
+        self.fallible.extend(can_fail.then(|| rows.clone()));
+        rows
     }
 
     /// A doubtful match keeps its left row from being padded, so all its right columns have the error. The pair itself is
@@ -138,7 +147,7 @@ impl ErrorCarrier {
         }
         let mut terms = terms.to_vec();
         let own = terms.extract_if(.., |term| term.columns().first() >= Some(&split));
-        let right = filtered(right.clone(), own.map(|term| term.remap(|column| column - split)).collect());
+        let right = self.filtered_side(right, own, split);
         let keys = Key::take_all(&mut terms, split);
         columns_of(&terms).range(split..).next().is_none().then_some(())?;
         let right = self.deferred_input(&right, in_place);

@@ -235,6 +235,40 @@ fn coded_slabs_are_restored_whole_in_a_stream_that_has_become_too_small_to_cut()
 }
 
 #[test]
+fn erasing_takes_rows_and_their_keys_out_of_coded_slabs() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut random = Rng::with_seed(31);
+    let mut stream = coded_stream(&MemoryBudget::new(60_000, folder.path().into()), &mut random);
+    let stored_keys = |snapshot: Snapshot| {
+        let runs = snapshot.all_runs().filter(|run| run.ids().is_some()).cloned().collect();
+        let keys = Snapshot::of_plain_runs(snapshot.format().of_keys(), runs, CommitTime::default());
+        BTreeSet::from_iter(tally(keys.scan()).into_keys().map(|mut key| key.remove(0)))
+    };
+    for _ in 0..4 {
+        let coded = stored_keys(stream.rows.latest());
+        let is_lasting =
+            |row: &&Vec<Value>| coded.contains(&row[0]) && expiry_of(row).0 > stream.now.0 + RETENTION_MS / 2;
+        let purged =
+            BTreeSet::from_iter(stream.expected.keys().filter(is_lasting).rev().take(9).map(|row| row[0].clone()));
+        assert!(!purged.is_empty());
+        let rows = stream.expected.iter().filter(|(row, _)| purged.contains(&row[0]));
+        stream.tick(1, rows.map(|(row, copies)| (row.clone(), -copies)).collect());
+        let mut has_begun = false;
+        for round in 0..100 {
+            stream.tick(1, vec![(row(Some(round % 7), round as i64, stream.now.0), 1)]);
+            finish_background_work(&stream.rows);
+            has_begun = has_begun || stream.rows.erase_undone_rows(stream.now);
+            if round % 10 == 0 {
+                assert_reads(&stream.rows.latest().unexpired_at(stream.now), &stream.expected, &mut random);
+            }
+        }
+        assert_eq!(stream.rows.size().undone_rows(), 0);
+        assert!(stored_keys(stream.rows.latest()).is_disjoint(&purged));
+        assert!(rows_in_role(&stream.rows.latest(), RunRole::Coded) > stream.expected.len() / 4);
+    }
+}
+
+#[test]
 fn the_retractions_of_a_coded_slab_are_not_merged_again_and_again() {
     let mut random = Rng::with_seed(1);
     let folder = tempfile::tempdir().unwrap();
