@@ -7,6 +7,7 @@
 | The condition, in every manifest and backup. | Files get a catalog without conditions. A replay reads those of rebuilds from their ticks. | Forgetting one once the log has passed it doubles the time, and leaves it in the next backups. |
 | Dead pieces of a checkpoint's data files. | Every sixth save punches out all that no manifest names, to the byte. That begins with a log's first purge. | Reusing no file writes all state again for each purge. Timing the erasure by the purge misses what dies later, such as exchange messages. |
 | A spare's last checkpoints. | It deletes them after 15 s beside two sound replicas, or two minutes beside one. | Only the first process's part says which build it is of. |
+| Coded slabs and their keys, after `IN PLACE`. | Every id is retired, and one slab after another is decoded, merged with its retractions and coded again. Keys are stored twice meanwhile. | Coding only the retractions leaves their keys, and ids are positions, so no key can be taken out alone. Decoding all slabs at once can triple the state. |
 | Freed blocks of scratch files. | They are punched out every 30 s. | |
 | Runs, key tables' images and views' bases, after `IN PLACE`. | Each that depends on the table is merged or copied once, at about 20 MB a second on each worker. A start within a day does so again. | Copying the table later would end its views' history, which `IN PLACE` promises to keep. |
 | A lone server's copies from before an outage. | The copy is a log, so it gets the purge and runs for 100 s by its own clock. | Deleting it could lose the only rows that a wrong clock has expired. |
@@ -17,7 +18,6 @@
 
 ## What is left
 
-- A retraction and its row do not meet if the row's slab is coded, and the slab's keys stay while any row uses their run. They go when the slab expires.
 - A gateway's copy of a large view is not merged after `IN PLACE`. It is in scratch files, which have no name and end with the process.
 - A copy from before an upgrade is not touched, since the earlier release could then not read it.
 - The table keeps a 128-bit digest of the last condition.

@@ -13,4 +13,4 @@ No option was timed.
 A view's feed says whether the view changed between the two times. For a table, each worker notes in its sketch the span in which no row has expired, and the read stands only if every partition
 vouches for it. A worker that has started since the snapshot cannot. Nobody is asked if the query's own condition leaves out the expired event times, or if the same query has run before and its deadline still holds.
 
-**Cost.** A later read of a table with a retention asks every worker once. A read of a view with `now()` fails once the snapshot is older than the view's minute of history, and a later read of a plain view with `EMIT FINAL` or of an archive's view always does.
+**Cost.** A later read of a table with a retention asks every worker once. A read of a view with `now()` fails once the snapshot is older than the view's minute of history. A later read of a plain view with `EMIT FINAL`, or of an archive's view, runs twice.

@@ -824,3 +824,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [flow-04](bug-flow-04-load-takes-a-month-for-thirty-days.md): `load` took a month for 30 days
 - [flow-05](bug-flow-05-departed-table-is-locked.md): A table that left its publication while it lacked a row could never be read again
 - [record-07](bug-record-07-renewed-view-is-called-dropped.md): A read says that a view has been dropped, when it was only built again (open)
+- [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
+- [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
+- [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
+- [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
+- [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables

@@ -11,7 +11,8 @@
 - `jsonb_each(j) AS e` was two columns, which also shifted `ORDER BY 2` and lists of aliases. It is one record, and the binder remembers its fields for `(e).key`.
 - A cast cuts a `name` at 63 bytes. Identifiers stay whole, since SQL leaves their length open and stored ones are longer.
 - A computed `char(n)` loses its length in `CREATE TABLE AS`.
-- `to_number` finds signs, and `to_date` reads centuries, where PostgreSQL does.
+- A column keeps its length or scale there through `nullif`, a subquery or a subscript.
+- `to_number` skips a character for each space and finds signs, and `to_date` reads centuries, where PostgreSQL does.
 - `10:00 PM-2` and `1:00 1.5 days` are refused. PostgreSQL takes `PM-2` for a zone and drops the half day, which nobody means.
 
 Two differences remain, and SQL leaves both open. Neither was built.

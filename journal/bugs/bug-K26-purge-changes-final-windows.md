@@ -10,6 +10,10 @@
 
 dbt missed a change to a connector's options, which nothing showed it. It now compares a hash of them, and fails as it does for another topic (`testing/program/tools/marrow_in_dbt.py`).
 
-JDBC still gets UTC, with a warning. A view is computed once for all its readers, so it cannot follow each one's zone. JDBC sends its machine's zone unasked, so a refusal would lock out programs that the manual says work.
+JDBC got `at::date` in UTC whatever its zone. It sends its machine's zone unasked, so refusing the connection would lock out most Java programs. Now only the casts, calls, literals and parameters that PostgreSQL would compute in that zone are refused, until the client sets UTC itself.
+Computing them in the zone was weighed. It would have changed stored values in silence, and `day = current_date` would compare a view's days in UTC with another zone's.
+
+**What is left.** A definition is bound once for all its readers, so views and defaults are in UTC, as is the text that `COPY` reads. Zones for sessions are a missing feature.
 
 **Test.** `a_window_that_has_not_expired_follows_its_view_through_a_purge_and_a_replacement` in `testing/program/cluster/windows/absences.rs`.
+Also `a_driver_in_another_zone_gets_no_value_that_depends_on_it_until_it_accepts_utc` in `testing/engine/tests/writes/protocol.rs`.

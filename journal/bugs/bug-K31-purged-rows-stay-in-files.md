@@ -10,4 +10,6 @@
 
 **Test.** `purged_values_leave_the_checkpoints_which_can_still_be_loaded` in `crates/cluster/src/tests/failover/erasure.rs`, and `a_purge_reaches_the_copy_from_before_an_outage_which_keeps_its_other_rows` in `crates/log/src/tests/local.rs`.
 
-**What remains.** Earlier backups and a sink's expired windows are beyond the engine's reach: it no longer knows which rows a window came from. Coded slabs keep rows that were purged in place until they expire.
+`erasing_takes_rows_and_their_keys_out_of_coded_slabs` in `crates/state/src/arrangement/tests/slabs.rs` covers coded slabs.
+
+**What remains.** Earlier backups and a sink's expired windows are beyond the engine's reach: it no longer knows which rows a window came from.

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::Binder;
+use crate::algebra::Variable;
 use crate::types;
 
 /// A type as it was written.
@@ -23,11 +24,15 @@ pub(crate) struct DeclaredType {
 }
 
 impl Binder<'_> {
-    /// The type that `syntax` names, if it is a cast. The bound expression does not show that, since it may be folded.
-    pub(super) fn written_type(&self, syntax: &ast::Expr) -> Option<DeclaredType> {
+    /// The declared type of `syntax`, if it is a cast or a subquery. A relation does not show that, since the `bound`
+    /// expression may be folded, and a subquery becomes an aggregate.
+    pub(super) fn written_type(&self, syntax: &ast::Expr, bound: &Expr) -> Option<DeclaredType> {
         use ast::DataType::{Char, Character};
         match syntax {
-            ast::Expr::Nested(inner) => self.written_type(inner),
+            ast::Expr::Nested(inner) => self.written_type(inner, bound),
+            ast::Expr::Subquery(_) => {
+                self.declared_type(&self.subqueries.get(&Variable::all_in(bound).next()?)?.relation, 0)
+            }
             // Before a literal, `char` without a length does not mean `char(1)`.
             ast::Expr::TypedString(ast::TypedString { data_type: Char(None) | Character(None), .. }) => None,
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
@@ -70,11 +75,7 @@ impl Binder<'_> {
     fn declared_type_of(&self, input: &Relation, expr: &Expr) -> Option<DeclaredType> {
         let of = |part: &Expr| self.declared_type_of(input, part);
         match expr {
-            Expr::Column(column, _) => self.declared_type(input, *column),
-            // A subquery has the type of its column, unless it fails.
-            Expr::Case(branches, value) if matches!(branches[..], [(_, Expr::Call(Function::Raise(_), ..))]) => {
-                of(value)
-            }
+            Expr::Column(column, _) if *column < input.width() => self.declared_type(input, *column),
             Expr::Case(branches, otherwise) => {
                 agreed(branches.iter().map(|(_, result)| result).chain([&**otherwise]).map(of))
             }

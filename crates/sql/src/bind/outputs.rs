@@ -51,7 +51,7 @@ impl Binder<'_> {
                 other => return Err(unsupported(format_args!("SELECT {other}"))),
             }
             if let SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } = item
-                && let Some(declared) = self.written_type(value)
+                && let Some(declared) = outputs.get(earlier).and_then(|output| self.written_type(value, &output.expr))
             {
                 self.level().cast_outputs.push((earlier, declared));
             }

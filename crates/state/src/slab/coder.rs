@@ -82,7 +82,7 @@ impl SlabCoder {
         let min_rows = min_rows.max(size.rows / (FIRST_FRACTION * SLABS));
         let is_begun = runs.iter().any(|run| run.role() == RunRole::Coded && cut.home_of(run) == slab);
         let min_rows = if is_begun { min_rows.div_ceil(LATER_FRACTION) } else { min_rows };
-        // A coded row never meets its retraction, so few rows may be retracted early.
+        // A coded row meets its retraction only after a purge, so few rows may be retracted early.
         let is_lasting = rows >= min_rows && 16 * size.retractions <= size.rows && slab != CommitTime::END;
         // A retraction keeps its key. If it counted, what is left of a coded slab would be coded again without end.
         let codable_keys = largest.keys().saturating_sub(largest.size().retractions);

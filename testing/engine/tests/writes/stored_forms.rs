@@ -33,7 +33,7 @@ fn an_index_finds_every_form_of_a_value() {
                 }
                 look_up(pair, &format!("SELECT * FROM {from} WHERE x IN ('{value}', NULL, '{}')", values[2]));
             }
-            for order in ["x, id DESC", "x DESC, id"] {
+            for order in ["x, id", "x DESC, id DESC"] {
                 for limit in [1, 4, 9] {
                     look_up(pair, &format!("SELECT * FROM {from} ORDER BY {order} LIMIT {limit}"));
                 }

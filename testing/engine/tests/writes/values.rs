@@ -388,7 +388,7 @@ fn an_outer_joins_own_condition_fails_for_no_unmatched_row_beside_another_error_
 }
 
 #[test]
-fn a_sum_over_a_view_or_a_series_that_multiplies_overflows_only_if_its_total_does() {
+fn a_sum_over_a_view_that_multiplies_overflows_only_if_its_total_does() {
     let server = server();
     let client = &mut server.connect().unwrap();
     ask(client, "CREATE TABLE m AS SELECT 1 AS k FROM generate_series(1, 2000)").unwrap();

@@ -70,6 +70,29 @@ fn a_transaction_that_began_before_a_window_expired_is_shown_no_part_of_it() {
 }
 
 #[test]
+fn a_repeatable_read_shows_the_windows_that_were_final_at_its_snapshot_until_their_rows_expire() {
+    let (clock, server) = start();
+    let [mut other, mut reader] = [(); 2].map(|()| server.connect().unwrap());
+    let billed = "CREATE VIEW billed AS SELECT window_start, count(*) AS n
+        FROM TUMBLE(scans, at, '10 seconds') GROUP BY window_start, window_end EMIT FINAL";
+    ask(&mut other, billed).unwrap();
+    ask(&mut other, "INSERT INTO scans VALUES (7, '2030-01-01 11:59:15')").unwrap();
+    ask(&mut reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE reports").unwrap();
+    let mut pass = |seconds, query, expected| {
+        clock.set(NOON.saturating_add(Duration::from_secs(seconds)));
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while ask(&mut other, query).unwrap()[0] != expected {
+            assert!(Instant::now() < deadline, "{query}");
+        }
+    };
+    pass(21, "SELECT sum(n) FROM billed", "3");
+    assert_eq!(ask(&mut reader, "SELECT sum(n) FROM billed").unwrap()[0], "2");
+    assert_eq!(ask(&mut reader, "SELECT sum(n) FROM totals").unwrap()[0], "3");
+    pass(40, "SELECT count(*) FROM scans", "2");
+    assert_eq!(ask(&mut reader, "SELECT sum(n) FROM billed"), Err("40001".into()));
+}
+
+#[test]
 fn nothing_may_mislead_the_view_of_an_archive_even_once_its_sink_is_dropped() {
     let (_clock, server) = start();
     let mut client = server.connect().unwrap();

@@ -81,7 +81,10 @@ async fn open_data(archive: &Path, state_is_foreign: bool) {
 async fn open_backup(archive: &Path) {
     let (folder, answers) = unpack(archive, "backup").await;
     let restore = format!("--restore={}", folder.path().join("backup").display());
-    let server = Serving::start(PROGRAM, &folder.path().join("restored"), &[&restore]);
+    // Only a backup from before 0.4.0 keeps its tokens unasked.
+    let must_ask = archive.file_name().unwrap() >= "0.4";
+    let flags = Vec::from_iter([&*restore].into_iter().chain(must_ask.then_some("--keep-tokens")));
+    let server = Serving::start(PROGRAM, &folder.path().join("restored"), &flags);
     check(&server.sql, &answers).await;
 }
 
