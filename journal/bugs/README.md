@@ -855,3 +855,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [once-runs-on-a-silent-log](bug-once-runs-on-a-silent-log.md): A script with `once` ran its definitions again if the log was silent for 2 s
 - [tally-01](bug-tally-01-new-label-restarts-every-live-query.md): A new label of any enum restarted every live query
 - [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused
+- [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables
