@@ -267,3 +267,11 @@ Here are the other campaigns. [The journal](faults-found.md) has each violation 
 | `cd3f3b0` | eight runs of the campaign, for up to 600 s; three virtual machines | 711; 17 | none |
 | `9f1ebf0` | twelve runs of four shapes, for 660 s | 1,491 | a sink stopped, behind the broker's hanging transaction |
 | `9f1ebf0` | 60,000 schedules of the simulation | 2.9 million | one batch got 503 with only one store down |
+
+## The last campaign before 0.3.0, in brief
+
+In the last campaign, **no answer was wrong, and nothing that had been acknowledged was lost**. It injected over 1,100 faults, and recomputed over 3.6 million
+answers. It included Kafka, but no bucket.
+
+Three kinds of run failed. `overload` and `full-disk` got a view suspended under a small budget, which has been mended. `expensive-views` has since run over 3,500 views. Two rounds
+in a cluster delayed the bystander for 1.1 s. A recursion over strings of 750 kB took a worker past its memory, which has been mended.

@@ -48,7 +48,7 @@ pub enum FormatError {
         known: u16,
     },
     /// The envelope is intact, but holds a field or a variant that this release lacks. The text names it.
-    #[error("a later release of DeltaFlow wrote this, and this one does not know `{0}`")]
+    #[error("another release of DeltaFlow wrote this, and this one does not know `{0}`")]
     UnknownTag(String),
 }
 
