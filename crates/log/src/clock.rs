@@ -34,6 +34,9 @@ pub trait Clock: Send + Sync + 'static {
     /// Tells the clock the time of the log's last tick. A sequencer calls this before it first asks for the time.
     fn resume_after(&self, _last_tick: CommitTime) {}
 
+    /// Tells the clock that a transaction waits for a tick at this time. Only a clock that stands still has anything to do.
+    fn note_awaited(&self, _time: CommitTime) {}
+
     /// The time to propose for the tick after `last_tick`, which the sequencer read this long ago.
     fn tick_time(&self, _last_tick: CommitTime, _waited: Duration) -> Option<CommitTime> {
         self.now()
@@ -193,6 +196,10 @@ impl ScriptedClock {
 impl Clock for ScriptedClock {
     fn now(&self) -> Option<CommitTime> {
         Some(CommitTime(self.0.load(Ordering::SeqCst)))
+    }
+
+    fn note_awaited(&self, time: CommitTime) {
+        self.0.fetch_max(time.0, Ordering::SeqCst);
     }
 }
 

@@ -22,6 +22,7 @@ use crate::operations::SessionActivity;
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct InventoryOptions {
     /// What the snapshot must hold, if not all that is in the log. A client that asks again then waits for no later one.
     through: Option<CommitTime>,

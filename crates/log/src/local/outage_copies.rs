@@ -80,6 +80,10 @@ impl Clock for CopyingClock {
         self.clock.resume_after(last_tick);
     }
 
+    fn note_awaited(&self, time: CommitTime) {
+        self.clock.note_awaited(time);
+    }
+
     fn tick_time(&self, last_tick: CommitTime, waited: Duration) -> Option<CommitTime> {
         let time = self.clock.tick_time(last_tick, waited)?;
         // If the clock has come back, the last copy will lack the rows that arrive before it leaps again.

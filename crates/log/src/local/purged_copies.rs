@@ -91,7 +91,7 @@ async fn run(copy: &Path, done: &mut CommitTime, original: &Writer) -> Result<()
     while marker.exists() {
         if let Some(purge) = next_purge(original, *done) {
             let catalog = writer.head().await?.catalog;
-            if let Some(table) = counterpart(purge.table.id, &original.latest().catalog, &catalog) {
+            if let Some(table) = counterpart(&purge.table, &original.latest().catalog, &catalog) {
                 let condition = match delete_lost_keys(&purge, original, table, &writer).await? {
                     true => Expr::boolean(false),
                     false => purge.condition_within(table.fields.len()),
@@ -121,9 +121,16 @@ fn next_purge(original: &Writer, after: CommitTime) -> Option<Arc<Purge>> {
     catalog.purges_since(&Catalog::default()).find(|purge| !purge.is_erased() && purge.table.purged_at > after).cloned()
 }
 
-/// The table of the catalog `there` that has the same origin as the table `id` of the catalog `here`.
-fn counterpart<'a>(id: TableId, here: &Catalog, there: &'a Catalog) -> Option<&'a Arc<Table>> {
-    there.tables().find(|table| there.table_origin(table.id) == here.table_origin(id))
+/// The table that the catalog of a `copy` has in place of this `table` of the `original`. A `TRUNCATE` keeps only its definition.
+fn counterpart<'a>(table: &Table, original: &Catalog, copy: &'a Catalog) -> Option<&'a Arc<Table>> {
+    let has_origin_of = |id| move |other: &&Arc<Table>| copy.table_origin(other.id) == original.table_origin(id);
+    let was_truncated = |other: &&Arc<Table>| {
+        other.name == table.name
+            && other.key == table.key
+            && table.fields.starts_with(&other.fields)
+            && !original.tables().any(|present| has_origin_of(present.id)(other))
+    };
+    copy.tables().find(has_origin_of(table.id)).or_else(|| copy.tables().find(was_truncated))
 }
 
 /// A row may have changed since the copy was made, so that the condition of a `purge` would misjudge it. If keys can tell, this

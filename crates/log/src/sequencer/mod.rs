@@ -153,6 +153,7 @@ impl SequencerShell {
                     self.update_compactor(&mut compactor, &proposer);
                 }
                 () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
+                    proposer.awaited_ticks().min().inspect(|&time| self.clock.note_awaited(time));
                     let time = self.clock.tick_time(last_tick, followed_at.elapsed());
                     if let Some(entry) = proposer.propose(time, Instant::now()) {
                         let ticks = self.log.ticks.clone();

@@ -180,7 +180,7 @@ impl Proposer {
     }
 
     /// The times to come at which waiting segments need a tick.
-    fn awaited_ticks(&self) -> impl Iterator<Item = CommitTime> {
+    pub(crate) fn awaited_ticks(&self) -> impl Iterator<Item = CommitTime> {
         let last = self.ledger.position.time;
         self.admissible(last.next()).filter_map(|notice| notice.header.awaited_tick()).filter(move |&time| time > last)
     }

@@ -80,6 +80,15 @@ async fn a_later_purge_reaches_the_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_reaches_the_copy_after_a_truncation() {
+    let site = Site::with(expiring()).await.restarted_tomorrow().await;
+    let emptied = Table { id: TableId(1), ..expiring() };
+    site.server.edit(Edit::Recreate(Arc::new(emptied.clone()))).await;
+    site.server.edit(purge_ids(emptied, 3)).await;
+    assert_eq!(site.ids_in_copy().await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_purge_just_before_the_outage_is_finished_in_the_copy() {
     let site = Site::with(expiring()).await;
     site.server.edit(purge_ids(expiring(), 3)).await;
