@@ -224,7 +224,7 @@ impl RunWriter {
     }
 
     pub(super) fn help_to_merge(&self) -> bool {
-        let overdue = self.writer.borrow().trace.overdue_merge();
+        let overdue = self.writer.borrow().trace.overdue_merge().filter(|merge| merge.has_room());
         overdue.inspect(|merge| merge.advance()).is_some()
     }
 

@@ -206,7 +206,8 @@ impl SpillDisk {
         }
         let empty_files = self.cleanup.lock().take_empty_files();
         drop(empty_files);
-        let unused = self.cleanup.lock().take_surplus();
+        let is_short = self.space().is_some_and(|space| space.free_bytes < space.reserve_bytes() + MAX_UNUSED_BYTES);
+        let unused = self.cleanup.lock().take_surplus(if is_short { 0 } else { MAX_UNUSED_BYTES });
         Self::punch_out(unused);
     }
 
@@ -264,11 +265,11 @@ impl PendingCleanup {
         empty
     }
 
-    /// Some of the unused blocks, if there are too many: so few that punching them takes but a moment.
-    fn take_surplus(&mut self) -> Vec<(Arc<File>, Range<u64>)> {
+    /// Some of the unused blocks, if they take over `max_bytes`: so few that punching them takes but a moment.
+    fn take_surplus(&mut self, max_bytes: u64) -> Vec<(Arc<File>, Range<u64>)> {
         const MAX_HOLES: usize = 1024;
         let bytes = |size: u64, places: &Vec<_>| size * places.len() as u64;
-        let is_too_much = self.unused.iter().map(|(&size, places)| bytes(size, places)).sum::<u64>() > MAX_UNUSED_BYTES;
+        let is_too_much = self.unused.iter().map(|(&size, places)| bytes(size, places)).sum::<u64>() > max_bytes;
         let largest = self.unused.iter_mut().filter(|_| is_too_much).max_by_key(|(size, places)| bytes(**size, places));
         let Some((&size, places)) = largest else { return Vec::new() };
         places

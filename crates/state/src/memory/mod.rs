@@ -243,6 +243,12 @@ impl MemoryBudget {
         self.disk.is_refusing.load(Relaxed)
     }
 
+    /// Whether so much more state would fit in half of the budget, or else on disk.
+    pub(crate) fn has_room_for(&self, bytes: usize) -> bool {
+        let fits_on = |disk: DiskSpace| disk.free_bytes > bytes as u64 + disk.reserve_bytes() / 2;
+        self.state_bytes().saturating_add(bytes) <= self.budget_bytes / 2 || self.disk_space().is_none_or(fits_on)
+    }
+
     /// Whether more state would fit neither on disk nor in a budget that is large enough to be kept. It counts what state has
     /// grown by since the process was last measured.
     pub fn is_out_of_room(&self) -> bool {

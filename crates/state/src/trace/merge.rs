@@ -8,6 +8,7 @@ use std::sync::Arc;
 use deltaflow_model::CommitTime;
 use deltaflow_model::work::{self, Work};
 
+use crate::StateSize;
 use crate::format::{Sorted, StateFormat};
 use crate::run::Run;
 use crate::run::cursor::MergeCursor;
@@ -21,6 +22,8 @@ pub(crate) type Merge = Stepwise<MergeProgress>;
 pub(crate) struct MergeProgress {
     format: Arc<StateFormat>,
     unmerged: MergeCursor,
+    /// How many rows of a schedule are passed over, since they were due long ago.
+    forgotten_rows: usize,
     merged: Run,
     split: Option<Split>,
 }
@@ -38,7 +41,7 @@ impl Merge {
     /// Prepares to merge `runs`, which are given oldest first. The merge drops the rows that expire before
     /// `since`, a schedule's changes that were due before it, and the top-k candidates that can no longer win.
     pub(crate) fn new(format: &Arc<StateFormat>, runs: &[Arc<Run>], since: CommitTime) -> Self {
-        MergeProgress::new(format, runs, since).into_job(runs)
+        MergeProgress::new(format, runs, since).into_job(runs, since)
     }
 
     /// Rewrites `run` without those of its retractions and replacements whose keys are in some of the `targets` and in
@@ -51,7 +54,8 @@ impl Merge {
     ) -> Self {
         let runs = std::slice::from_ref(run);
         let split = Split { targets: targets.to_vec(), passed: passed.to_vec(), moved: Run::new(run.memory()) };
-        MergeProgress { split: Some(split), ..MergeProgress::new(format, runs, CommitTime::default()) }.into_job(runs)
+        MergeProgress { split: Some(split), ..MergeProgress::new(format, runs, CommitTime::default()) }
+            .into_job(runs, CommitTime::default())
     }
 
     /// The rows that a finished [split](Self::splitting) has taken out, if there are any.
@@ -69,8 +73,14 @@ impl Merge {
 
 impl MergeProgress {
     fn new(format: &Arc<StateFormat>, runs: &[Arc<Run>], since: CommitTime) -> Self {
-        let unmerged = MergeCursor::new(format, runs, |run| forgotten_rows(format, run, since)..run.len());
+        let forgotten = std::cell::Cell::new(0);
+        let unmerged = MergeCursor::new(format, runs, |run| {
+            let first = forgotten_rows(format, run, since);
+            forgotten.update(|rows| rows + first);
+            first..run.len()
+        });
         Self {
+            forgotten_rows: forgotten.get(),
             format: Arc::clone(format),
             unmerged: unmerged.without_expired(since),
             merged: Run::new(runs[0].memory()),
@@ -78,9 +88,13 @@ impl MergeProgress {
         }
     }
 
-    fn into_job(self, runs: &[Arc<Run>]) -> Merge {
+    fn into_job(self, runs: &[Arc<Run>], since: CommitTime) -> Merge {
         let format = Arc::clone(&self.format);
-        Merge::of(self, runs.iter().map(|run| run.weight()).sum(), &format, runs[0].memory())
+        let size: StateSize = runs.iter().map(|run| run.size()).sum();
+        let expired_rows = format.expiry.map_or(0, |_| runs.iter().map(|run| run.expired_rows(since)).sum());
+        let dead_rows = self.forgotten_rows + expired_rows + if format.is_schedule() { 0 } else { size.undone_rows() };
+        let output_bytes = size.bytes / size.rows.max(1) * size.rows.saturating_sub(dead_rows);
+        Merge::of(self, runs.iter().map(|run| run.weight()).sum(), &format, runs[0].memory()).writing(output_bytes)
     }
 }
 

@@ -26,6 +26,8 @@ const HUGE_WEIGHT: usize = 1 << 20;
 const WORK_SLICE: Duration = Duration::from_millis(2);
 /// After a slice of a huge merge, huge merges pause for this many times the length of the slice.
 const PAUSE_PER_SLICE: u32 = 4;
+/// How often the thread looks again while no merge has room.
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(100);
 /// Throttling stops once any merge has been queued for this long.
 const MAX_THROTTLED_WAIT: Duration = Duration::from_secs(60);
 
@@ -43,6 +45,11 @@ pub(crate) trait BackgroundJob: Send + Sync {
 
     /// The budget to which the job's output is charged.
     fn memory(&self) -> &MemoryBudget;
+
+    /// Whether the job's output has room. One that has none is carried on only if its outcome is needed.
+    fn has_room(&self) -> bool {
+        true
+    }
 
     /// Does one piece, if any is left.
     fn advance(&self);
@@ -133,9 +140,11 @@ impl MergeThread {
             waiting.retain(|(merge, _)| merge.upgrade().is_some_and(|merge| !merge.is_over()));
             let is_ready =
                 Instant::now() >= paused_until || waiting.iter().any(|(_, since)| since.elapsed() > MAX_THROTTLED_WAIT);
-            match waiting.iter().filter_map(|(merge, _)| merge.upgrade()).min_by_key(|merge| merge.weight()) {
+            let able = waiting.iter().filter_map(|(merge, _)| merge.upgrade()).filter(|merge| merge.has_room());
+            match able.min_by_key(|merge| merge.weight()) {
                 Some(smallest) if smallest.weight() < HUGE_WEIGHT || is_ready => return Some(smallest),
                 Some(_) => _ = self.has_work.wait_until(&mut merges, paused_until),
+                None if !waiting.is_empty() => _ = self.has_work.wait_for(&mut merges, LOOK_FOR_ROOM_EVERY),
                 None if has_idled => *merges = None,
                 None => has_idled = self.has_work.wait_for(&mut merges, IDLE_TIMEOUT).timed_out(),
             }
@@ -161,6 +170,14 @@ mod tests {
             self.0.send(()).unwrap();
             escalate("a page is damaged")
         }
+    }
+
+    #[test]
+    fn a_large_job_does_not_begin_unless_its_output_fits_in_memory_or_on_disk() {
+        let format = Arc::new(StateFormat::multiset(&[], &[]));
+        let memory = MemoryBudget::new(1 << 30, std::env::temp_dir());
+        let has_room = |bytes| Stepwise::of(LostPage(channel().0), 1, &format, &memory).writing(bytes).has_room();
+        assert_eq!([1 << 20, 1 << 29, 1 << 60].map(has_room), [true, true, false]);
     }
 
     #[test]
