@@ -3,7 +3,9 @@
 Steps: a role with a limit of 1 MB creates a view that must keep 100,000 different texts of 96 bytes.
 Expected: the view is refused or suspended. Seen: it answers.
 """
-from rig import *
+import time
+
+from rig import Serve, must, sql, until, verdict
 
 OWNER = "sesame"
 addr = Serve(token=OWNER).addr

@@ -3,11 +3,14 @@
 Promise 6. Steps: twenty careless views are given one INSERT of 990,000 rows, and batches then go to another table.
 Expected: none waits for a second. Seen: one waits for about 4 s.
 """
-from rig import *
+import time
+
+from rig import Serve, must, send, until, verdict
 
 addr = Serve().addr
 must(addr, "CREATE TABLE notes (s text); CREATE TABLE scans (parcel bigint)")
-for n in range(25): must(addr, f"CREATE MATERIALIZED VIEW prompt{n} AS SELECT max(parcel + {n}) FROM scans")
+for n in range(25):
+    must(addr, f"CREATE MATERIALIZED VIEW prompt{n} AS SELECT max(parcel + {n}) FROM scans")
 for n in range(20):
     must(addr, f"CREATE MATERIALIZED VIEW slow{n} AS SELECT count(*) FROM notes WHERE md5(repeat(s, {10000 + n})) < '8'")
 time.sleep(3)
