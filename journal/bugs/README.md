@@ -832,5 +832,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
 - [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
 - [keeper-01](bug-keeper-01-piecemeal-purge-leaves-rows.md): A purge on a tight disk left its rows in later backups
+- [K35](bug-K35-one-token-harms-others.md): A role or a token can harm others
+- [K43](bug-K43-start-after-an-outage.md): A start after an outage once passed 256 MiB
+- [K73](bug-K73-slow-views-hold-back-input.md): Two slow views held back the input of other tables for 10 s
+- [K74](bug-K74-flood-of-errors-suspends-a-bystander.md): One view's flood of errors got another suspended
+- [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
+- [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
 - [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
 - [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
