@@ -5,11 +5,14 @@
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Type, Value};
+use deltaflow_scalar::ArrayFunction::{MakeArray, Slice, Subscript};
+use deltaflow_scalar::postgres::unconstrained;
 use deltaflow_scalar::{Expr, Function, TimeFunction, work};
 use itertools::Itertools;
 use sqlparser::ast;
 
 use super::Binder;
+use crate::algebra::Variable;
 use crate::types;
 
 /// A type as it was written.
@@ -21,11 +24,15 @@ pub(crate) struct DeclaredType {
 }
 
 impl Binder<'_> {
-    /// The type that `syntax` names, if it is a cast. The bound expression does not show that, since it may be folded.
-    pub(super) fn written_type(&self, syntax: &ast::Expr) -> Option<DeclaredType> {
+    /// The declared type of `syntax`, if it is a cast or a subquery. A relation does not show that, since the `bound`
+    /// expression may be folded, and a subquery becomes an aggregate.
+    pub(super) fn written_type(&self, syntax: &ast::Expr, bound: &Expr) -> Option<DeclaredType> {
         use ast::DataType::{Char, Character};
         match syntax {
-            ast::Expr::Nested(inner) => self.written_type(inner),
+            ast::Expr::Nested(inner) => self.written_type(inner, bound),
+            ast::Expr::Subquery(_) => {
+                self.declared_type(&self.subqueries.get(&Variable::all_in(bound).next()?)?.relation, 0)
+            }
             // Before a literal, `char` without a length does not mean `char(1)`.
             ast::Expr::TypedString(ast::TypedString { data_type: Char(None) | Character(None), .. }) => None,
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
@@ -68,14 +75,27 @@ impl Binder<'_> {
     fn declared_type_of(&self, input: &Relation, expr: &Expr) -> Option<DeclaredType> {
         let of = |part: &Expr| self.declared_type_of(input, part);
         match expr {
-            Expr::Column(column, _) => self.declared_type(input, *column),
+            Expr::Column(column, _) if *column < input.width() => self.declared_type(input, *column),
             Expr::Case(branches, otherwise) => {
                 agreed(branches.iter().map(|(_, result)| result).chain([&**otherwise]).map(of))
             }
             Expr::Coalesce(choices) | Expr::Call(Function::Greatest | Function::Least, choices, _) => {
                 agreed(choices.iter().map(of))
             }
-            Expr::Call(Function::NullIf, operands, _) => of(&operands[0]),
+            // The binder drops a limit to suit a function's parameter. A cast that was written to do so is known by its text.
+            Expr::Call(Function::Cast, from, ty)
+                if unconstrained(from[0].ty()) == *ty && ty.element().unwrap_or(*ty) == Type::Char(None) =>
+            {
+                of(&from[0])
+            }
+            Expr::Call(Function::NullIf | Function::Array(Slice), operands, _) => of(&operands[0]),
+            Expr::Call(Function::Array(Subscript), operands, _) => {
+                of(&operands[0]).and_then(|array| Some(DeclaredType { ty: array.ty.element()?, ..array }))
+            }
+            Expr::Call(Function::Array(MakeArray), elements, _) => {
+                let element = agreed(elements.iter().map(of)).filter(|element| element.time_precision.is_none())?;
+                Some(DeclaredType { ty: element.ty.array()?, ..element })
+            }
             Expr::Call(Function::Time(TimeFunction::RoundTime(decimals)), _, ty) => {
                 Some(DeclaredType { ty: *ty, time_precision: Some(*decimals) })
             }
