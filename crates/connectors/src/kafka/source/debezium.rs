@@ -67,6 +67,7 @@ struct DebeziumEvent<'a> {
     before: Option<&'a RawValue>,
     after: Option<&'a RawValue>,
     source: Option<&'a RawValue>,
+    ts_ms: Option<&'a RawValue>,
 }
 
 #[derive(Default, Deserialize)]
@@ -147,13 +148,8 @@ impl<'a> DebeziumEvents<'a> {
         [key, value]: [Option<&'a [u8]>; 2],
         context: RecordContext,
     ) -> Result<(Op, &'a [u8], &Notations)> {
-        let parse = |json| serde_json::from_slice(json).map_err(|fault| bad(format!("not a change event: {fault}")));
-        let Some(outer): Option<DebeziumEvent<'a>> = value.map(parse).transpose()? else { return self.delete(key) };
-        let schema = outer.schema;
-        let event = match outer.payload {
-            Some(payload) => parse(payload.get().as_bytes())?,
-            None => outer,
-        };
+        let Some(event) = value.map(DebeziumEvent::parse).transpose()? else { return self.delete(key) };
+        let schema = event.schema;
         let (op, row) = match (event.op, event.before, event.after) {
             (Some("c" | "r" | "u"), _, Some(after)) => (Op::Upsert, after),
             (Some("d"), Some(before), _) => (Op::Delete, before),
@@ -196,18 +192,15 @@ impl<'a> DebeziumEvents<'a> {
         let has_all_columns = op == Op::Upsert && (evidence.is_from_connector || !evidence.lacks_schema);
         let key = key.filter(|_| evidence.is_from_connector);
         let columns = if has_all_columns { self.columns(key, event.before, row) } else { None };
-        self.facts.insert(at, source.facts(event.op == Some("r"), columns));
+        let sent_ms = event.ts_ms.and_then(parsed);
+        self.facts.insert(at, EventFacts { columns, sent_ms, ..source.facts(event.op == Some("r")) });
         Ok((op, row.get().as_bytes(), &self.known[1].1))
     }
 
     fn columns(&mut self, key: Option<&[u8]>, before: Option<&RawValue>, after: &RawValue) -> Option<EventColumns> {
         let after: Members<'_> = parsed(after)?;
         let before: Members<'_> = before.and_then(parsed).unwrap_or_default();
-        let key = key.and_then(|key| match serde_json::from_slice::<Wrapper<'_>>(key) {
-            Ok(wrapper) => parsed(wrapper.payload),
-            Err(_) => serde_json::from_slice(key).ok(),
-        });
-        let key: Members<'_> = key.unwrap_or_default();
+        let key: Members<'_> = key.and_then(|key| serde_json::from_slice(unwrapped(key).1).ok()).unwrap_or_default();
         let names = || after.keys().map(|name| (&*name.0, key.contains_key(name)));
         let last = self.last_columns.take().filter(|last| {
             last.len() == after.len().min(MAX_COLUMNS)
@@ -233,9 +226,8 @@ impl<'a> DebeziumEvents<'a> {
     /// delete event before it.
     fn delete(&mut self, key: Option<&'a [u8]>) -> Result<(Op, &'a [u8], &Notations)> {
         let key = key.ok_or_else(|| bad("the delete has neither a \"before\" nor a key"))?;
-        let wrapper = serde_json::from_slice::<Wrapper<'a>>(key).ok();
-        let row = wrapper.as_ref().map_or(key, |wrapper| wrapper.payload.get().as_bytes());
-        Ok((Op::Delete, row, self.notations(0, wrapper.map(|wrapper| wrapper.schema))?))
+        let (schema, row) = unwrapped(key);
+        Ok((Op::Delete, row, self.notations(0, schema)?))
     }
 
     /// Returns the notations that `schema` declares. `part` is 0 for a key and 1 for a value.
@@ -257,12 +249,28 @@ impl<'a> DebeziumEvents<'a> {
     }
 }
 
+impl<'a> DebeziumEvent<'a> {
+    /// Reads an event, which may be wrapped together with its schema.
+    fn parse(value: &'a [u8]) -> Result<Self> {
+        let parse = |json| serde_json::from_slice(json).map_err(|fault| bad(format!("not a change event: {fault}")));
+        let outer: Self = parse(value)?;
+        match outer.payload {
+            Some(payload) => Ok(Self { schema: outer.schema, ..parse(payload.get().as_bytes())? }),
+            None => Ok(outer),
+        }
+    }
+}
+
+/// The schema of a record's `key`, if it has one, and the key itself.
+fn unwrapped(key: &[u8]) -> (Option<&RawValue>, &[u8]) {
+    serde_json::from_slice::<Wrapper<'_>>(key).map_or((None, key), |it| (Some(it.schema), it.payload.get().as_bytes()))
+}
+
 /// Whether `value` is the first event of a snapshot of its table.
 pub(super) fn begins_snapshot(value: &[u8]) -> bool {
     let read = || {
-        let outer: DebeziumEvent<'_> = serde_json::from_slice(value).ok()?;
-        let event = outer.payload.map_or(Some(outer), parsed)?;
-        parsed::<EventSource<'_>>(event.source?)?.facts(event.op == Some("r"), None).read
+        let event = DebeziumEvent::parse(value).ok()?;
+        parsed::<EventSource<'_>>(event.source?)?.facts(event.op == Some("r")).read
     };
     read().is_some_and(|read| read.is_first)
 }
@@ -311,7 +319,7 @@ fn hash<'a>(texts: impl IntoIterator<Item = &'a str>) -> u64 {
 }
 
 impl EventSource<'_> {
-    fn facts(&self, is_read: bool, columns: Option<EventColumns>) -> EventFacts {
+    fn facts(&self, is_read: bool) -> EventFacts {
         let hash_of = |members: &[Option<&RawValue>]| hash(members.iter().map(|it| it.map_or("", RawValue::get)));
         let committed_ms = self.ts_ms.and_then(parsed);
         let position = if !is_read && self.connector == Some("postgresql") { self.position() } else { None };
@@ -326,7 +334,14 @@ impl EventSource<'_> {
             is_last,
         });
         let table = hash_of(&[self.name, self.schema.or(self.db), self.table]) as u32;
-        EventFacts { table, committed_ms, version: position.zip(committed_ms).map(version), read, columns }
+        EventFacts {
+            table,
+            committed_ms,
+            sent_ms: None,
+            version: position.zip(committed_ms).map(version),
+            read,
+            columns: None,
+        }
     }
 
     fn position(&self) -> Option<WalPosition> {
