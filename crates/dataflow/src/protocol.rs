@@ -86,7 +86,7 @@ pub struct Install {
     /// What the new nodes first send to other shards, if there are no `views` to say that.
     pub opening: Opening,
     /// The state of each worker from a partial checkpoint at the last tick, or none. The nodes that are running keep the
-    /// state that they have. The replica must have only one process.
+    /// state that they have. These are the workers of the first process, and the others [stage](crate::Engine::stage) their own.
     pub restored: Vec<WorkerState>,
 }
 
