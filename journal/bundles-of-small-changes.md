@@ -23,7 +23,7 @@ They are single runs of a development build, on a machine with four or more runn
 | Marrow's views at 50,000 scans a second | before | after |
 | --- | --- | --- |
 | Peak in 1 GiB | 1,075 MiB, with 12 workers, on an earlier day | 894 MiB, with 6 workers. The longest receipt took 0.6 s. |
-| Peak in 512 MiB, side by side, with [the lower limit](bugs/bug-memory-33-marrow-under-a-small-budget.md) | 566 MiB | 542 MiB |
+| Peak in 512 MiB, side by side, with [input stopped at 5% over](bugs/bug-memory-33-marrow-under-a-small-budget.md) | 566 MiB | 542 MiB |
 | CPU for a scan in those two runs | 32 µs | 30 µs |
 
 A sampled profile in 512 MiB found 14 MiB of bundles and 5 MiB of loose rows. The two changes were not measured apart.

@@ -23,5 +23,14 @@ A replica is spared only if the shard's other replica is over its budget too, as
 In the code, only further growth slows input after that, so no steady or recurring overrun stops it for good.
 
 **It came back in 0.4.0,** where the reproduction peaked at 571 to 590 MiB. The lead engineer (a model) found that by running it again. [The new throttle](bug-stress-14-input-stops-after-a-burst.md) stopped input only at a tenth over the budget, without
-the program's own file, so whatever was under way passed the limit. It now stops input at a twentieth over, with that file, and still slows it by degrees before. [Old changes are bundled](../bundles-of-small-changes.md) too.
-On a very busy machine the reproduction passed with both builds. In a longer run there, side by side, the whole process peaked at 566 MiB before and at 542 after. The test is `input_is_stopped_while_the_process_still_has_room_for_what_is_under_way`.
+the program's own file, so whatever was under way passed the limit. It now stops input at 7.5% over, with that file, and still slows it by degrees before. [Old changes are bundled](../bundles-of-small-changes.md) too.
+On a very busy machine the reproduction passed with both builds. These are Marrow's peaks in 512 MiB there, where 563 are allowed:
+
+| input stops at | without the file | with it | longest wait on four workers |
+| --- | --- | --- | --- |
+| a tenth over, without the file | 506 to 547 MiB | 566 to 612 | 2 s |
+| 5% over, with it | 475 to 484 | 542 to 546 | 11 to 14 s, which brings back stress-14 |
+| 7.5% over, with it | 504 to 509 | 569 to 579 | 7 s |
+
+We chose the last, since the system drops the file's pages before it kills a process. A burst of 35 to 50 MiB every 10 s is what keeps both from holding.
+The test is `input_is_stopped_while_the_process_still_has_room_for_what_is_under_way`.

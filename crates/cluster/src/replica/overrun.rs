@@ -13,8 +13,9 @@ use deltaflow_memory::LEAST_BUDGET_BYTES;
 
 use crate::stats::MemoryUse;
 
-/// The *limit* is this fraction over the budget. The rest of the tenth that is allowed is for the input that is under way.
-const LIMIT_FRACTION: u64 = 20;
+/// The *limit* is this fraction of the budget short of a tenth over it, which is room for the input that is under way. Twice
+/// as much made Marrow's batches wait for up to 14 s in 512 MiB.
+const MARGIN_FRACTION: u64 = 40;
 /// Input is slowed within this distance of the limit, which is the size of a compaction's burst under Marrow's views.
 const SLOWING_BYTES: u64 = 64 << 20;
 /// A gateway refuses input once a batch has waited for longer than this.
@@ -59,8 +60,9 @@ pub(super) fn pressure(MemoryUse { budget_bytes, resident_bytes, .. }: MemoryUse
     if budget_bytes < LEAST_BUDGET_BYTES as u64 {
         return 0.0;
     }
-    let slowing_bytes = SLOWING_BYTES.clamp(budget_bytes / 20, budget_bytes / 12);
-    let slowed_from_bytes = budget_bytes.saturating_add(budget_bytes / LIMIT_FRACTION) - slowing_bytes;
+    let slowing_bytes = SLOWING_BYTES.clamp(budget_bytes / 20, budget_bytes / 16);
+    let slowed_from_bytes =
+        budget_bytes.saturating_add(budget_bytes / 10 - budget_bytes / MARGIN_FRACTION) - slowing_bytes;
     resident_bytes.saturating_sub(slowed_from_bytes) as f64 / slowing_bytes as f64
 }
 
@@ -98,6 +100,6 @@ mod tests {
                 unspillable_bytes: 0,
             })
         };
-        assert_eq!([at(960, 944), at(960, 976), at(960, 1_008), at(4_000, 4_000)], [0.0, 0.5, 1.0, 0.0]);
+        assert_eq!([at(640, 648), at(640, 668), at(640, 688), at(4_000, 4_100)], [0.0, 0.5, 1.0, 0.0]);
     }
 }
