@@ -15,6 +15,7 @@ cluster.kill("store-2")
 time.sleep(3)
 restarted = ["etcd-0", "etcd-1", "store-0"]
 cluster.kill(*restarted)
+time.sleep(2)
 for node in restarted:
     background(lambda node=node: cluster.command("start", node))
 assert until(lambda: "store-0" not in cluster.dead(), 60)

@@ -11,7 +11,7 @@ from rig import BIN, Cluster, until, verdict
 
 zones = ["--zone=a=127.0.0.2", "--zone=b=127.0.0.3", "--zone=c=127.0.0.4", "--worker-machines=127.0.0.2,127.0.0.3"]
 sizes = ["--nodes=14", "--processes-per-replica=1", "--threads=1", "--memory=256MiB"]
-cluster = Cluster("--name=zoned", *zones, *sizes)
+cluster = Cluster("--name=zoned", "--machines=127.0.0.2,127.0.0.3,127.0.0.4", *zones, *sizes)
 workers = {node["name"]: node["address"] for node in cluster.info()["nodes"] if node["role"] == "worker"}
 lost = [name for name, address in workers.items() if address == "127.0.0.2"]
 left = [name for name in workers if name not in lost]

@@ -62,6 +62,6 @@ async fn a_role_gets_no_rows_of_a_view_that_was_replaced_before_its_grant() {
     read_after(&owner, "GRANT SELECT ON v TO watcher").await;
 
     let resume = format!("views=v&after={place}");
-    let screen = engine.bearing(secret[0][0].as_str().unwrap());
+    let screen = engine.bearing(secret[0][1].as_str().unwrap());
     screen.get(&format!("/v1/subscribe?{resume}")).await.fails(410, "history_gone");
 }
