@@ -839,6 +839,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-04](bug-keeper-04-piecemeal-purge-keeps-a-key.md): A purged key stayed in every later manifest
 - [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
 - [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)
+- [keeper-07](bug-keeper-07-one-file-blocks-a-purge.md): One file that did not fit kept a purge from freeing others
+- [K35](bug-K35-one-token-harms-others.md): A role or a token can harm others
+- [K43](bug-K43-start-after-an-outage.md): A start after an outage once passed 256 MiB
+- [K73](bug-K73-slow-views-hold-back-input.md): Two slow views held back the input of other tables for 10 s
+- [K74](bug-K74-flood-of-errors-suspends-a-bystander.md): One view's flood of errors got another suspended
+- [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
+- [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
+- [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
+- [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
 - [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
 - [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
 - [K78](bug-K78-longer-lateness-and-full-rooms.md): Timely rows can be refused
@@ -846,3 +855,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [once-runs-on-a-silent-log](bug-once-runs-on-a-silent-log.md): A script with `once` ran its definitions again if the log was silent for 2 s
 - [tally-01](bug-tally-01-new-label-restarts-every-live-query.md): A new label of any enum restarted every live query
 - [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused
+- [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables

@@ -15,8 +15,8 @@ use deltaflow_catalog::{Catalog, Edit, Purge, SuspensionCause};
 use deltaflow_dataflow::HeldNodes;
 use deltaflow_ir::{Graph, NodeId, Sharding, ViewPlan};
 use deltaflow_log::{Position, TickIndex, Write};
-use deltaflow_model::ViewId;
 use deltaflow_model::containment::contain;
+use deltaflow_model::{TableId, ViewId};
 use deltaflow_plan::{Migration, Planner};
 
 use crate::threads::blocking_if;
@@ -50,6 +50,11 @@ impl Lookahead {
         self.is_leaving_out
     }
 
+    /// Whether the log had gone beyond `position` when the replica started.
+    pub(super) fn is_replaying(&self, position: &Position) -> bool {
+        position.next < self.head.next
+    }
+
     /// The views that could not be planned, and why.
     pub(super) fn unplannable(&self) -> &BTreeMap<ViewId, String> {
         &self.unplannable
@@ -58,7 +63,7 @@ impl Lookahead {
     /// Updates `planner` to the part of the catalog at `position` that still exists at the head. Returns the change to
     /// the dataflow, and the operators to keep running although no view that is left reads them.
     pub(super) fn follow(&mut self, planner: &mut Planner, position: &Position) -> (Migration, HeldNodes) {
-        let is_replaying = position.next < self.head.next;
+        let is_replaying = self.is_replaying(position);
         let surviving = is_replaying.then(|| position.catalog.surviving_in(&self.head.catalog)).flatten();
         let migration = self.plan(planner, surviving.as_ref().unwrap_or(&position.catalog));
         self.is_leaving_out = surviving.is_some() || !self.unplannable.is_empty();
@@ -70,10 +75,29 @@ impl Lookahead {
         (migration, self.held(held, planner, &position.catalog))
     }
 
-    /// Leaves out of `batches` the rows that a purge with a rebuild removes after this `position`.
+    /// Leaves out of `batches` the rows that are gone by a rebuild for their table after this `position`, and gives the others
+    /// the columns that the table has by then.
     pub(super) async fn without_purged_rows(&self, position: &Position, batches: Vec<Write>) -> Vec<Write> {
         let later = self.purges.iter().filter(|(tick, _)| *tick >= position.next);
-        leave_out(later.map(|(_, purge)| purge.clone()).collect(), batches).await
+        let expiries = self.head.catalog.expiries_by_reload(&position.catalog, position.time);
+        let mut batches = leave_out(later.map(|(_, purge)| purge.clone()).chain(expiries).collect(), batches).await;
+        for table in self.head.catalog.reloaded_since(&position.catalog) {
+            batches
+                .iter_mut()
+                .filter(|(id, ..)| *id == table.id)
+                .for_each(|(.., rows)| *rows = table.fit(rows.clone()));
+        }
+        batches
+    }
+
+    /// The table that `edit`, which follows this `position`, alters or purges, unless a reload has seen to that.
+    pub(super) fn table_altered_by(&self, edit: &Edit, position: &Position) -> Option<TableId> {
+        let id = match edit {
+            Edit::Widen(table) | Edit::Revise(table) => table.id,
+            Edit::Purge(purge) => purge.table.id,
+            _ => return None,
+        };
+        self.head.catalog.reloaded_since(&position.catalog).all(|table| table.id != id).then_some(id)
     }
 
     /// Has `planner` follow `catalog`. If that panics, it follows the catalog without the views that cause it to.

@@ -2,14 +2,14 @@
 //!
 //! Invariant: the planner, the footprints and the engine all stand at `position`, except while a tick is being applied.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use deltaflow_catalog::{Build, Edit};
 use deltaflow_dataflow::{Command, HeldNodes, Install, Opening};
 use deltaflow_ir::{Graph, ViewPlan};
 use deltaflow_log::{Position, Tick, TickIndex, Writer};
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, TableId, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, TableId, ViewId};
 use deltaflow_plan::{Migration, Planner};
 
 use crate::Host;
@@ -20,6 +20,7 @@ use crate::replica::opening::Opened;
 use crate::replica::partial_checkpoints::DeferredViews;
 use crate::replica::process::Process;
 use crate::replica::publisher::Publisher;
+use crate::replica::replay_room::ReplayRoom;
 use crate::replica::slice_proposer::SliceProposer;
 use crate::threads::blocking;
 
@@ -32,13 +33,18 @@ pub(super) struct RunningViews {
     pub(super) planner: Arc<Planner>,
     pub(super) build: Build,
     pub(super) lookahead: Lookahead,
+    replay_room: Option<ReplayRoom>,
     /// The views that have plans, but are not installed until the replay reaches a partial checkpoint.
     deferred: Option<DeferredViews>,
     /// The dataflow nodes of each view and query that the engine runs.
     pub(super) footprints: HashMap<ViewId, Footprint>,
     pub(super) slice_proposer: SliceProposer,
+    /// The tables that this engine has had to copy, or to search for purged rows.
+    pub(super) altered_tables: BTreeSet<TableId>,
     /// The time of the last checkpoint that was begun or restored.
     checkpointed_at: CommitTime,
+    /// The time of the last partial checkpoint that was begun.
+    partly_checkpointed_at: CommitTime,
     pub(super) host: Host,
 }
 
@@ -47,7 +53,7 @@ impl RunningViews {
     pub(super) fn new(
         process: Process,
         publisher: Publisher,
-        Opened { position, planner, build, lookahead, deferred }: Opened,
+        Opened { position, planner, build, lookahead, replay_room, deferred }: Opened,
         host: Host,
         writer: Writer,
     ) -> (Self, Vec<ViewId>) {
@@ -56,12 +62,15 @@ impl RunningViews {
         let mut running = Self {
             process,
             slice_proposer: SliceProposer::new(writer, publisher.backfills.clone()),
+            altered_tables: BTreeSet::new(),
             checkpointed_at: position.time,
+            partly_checkpointed_at: position.time,
             publisher,
             position,
             planner,
             build,
             lookahead,
+            replay_room: Some(replay_room),
             deferred,
             footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
             host,
@@ -76,6 +85,12 @@ impl RunningViews {
         let is_closed = self.checkpointed_at == self.position.time && self.planner.has_backfills();
         let is_leaving_out = self.lookahead.is_leaving_out() || self.deferred.is_some();
         !is_leaving_out && !is_closed
+    }
+
+    /// See [`ReplayRoom::has_room`]. Once the replay has ended, flow control holds rows back instead.
+    pub(super) fn has_room_to_replay(&mut self, writer: &Writer) -> Result<bool> {
+        self.replay_room.take_if(|_| !self.lookahead.is_replaying(&self.position));
+        self.replay_room.as_mut().map_or(Ok(true), |room| room.has_room(writer))
     }
 
     /// Sends one tick to the engine, followed by the changes to the dataflow that its catalog change calls for. It first
@@ -93,6 +108,7 @@ impl RunningViews {
             if let Edit::Purge(purge) | Edit::PreparePurge(purge) = edit {
                 self.process.send(Command::Purge(purge.clone()));
             }
+            self.altered_tables.extend(self.lookahead.table_altered_by(edit, &self.position));
         }
         note(position.time, position.next, &batches);
         let bytes = batches.iter().map(|(.., rows)| rows.value_bytes()).sum();
@@ -194,6 +210,14 @@ impl RunningViews {
         self.process.send(Command::Checkpoint { views: self.planner.views().collect(), fallback });
         self.checkpointed_at = self.position.time;
         self.position.clone()
+    }
+
+    /// Begins no second one at the same tick, since two processes might then save different views under one name.
+    pub(super) fn begin_partial_checkpoint(&mut self, views: Vec<ViewId>) -> Option<Position> {
+        (std::mem::replace(&mut self.partly_checkpointed_at, self.position.time) < self.position.time).then(|| {
+            self.process.send(Command::PartialCheckpoint { views });
+            self.position.clone()
+        })
     }
 
     /// Whether a query with this `plan` would have to wait for a node that is being backfilled in slices. To install it
