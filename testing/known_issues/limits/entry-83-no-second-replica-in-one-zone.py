@@ -1,4 +1,4 @@
-"""A replica is not formed again in its twin's zone, although a spare is idle there (K83).
+"""A replica is not formed again in the other replica's zone, although a spare is idle there (K83).
 
 Steps: there are two workers in each of two zones. Those of one zone are killed.
 

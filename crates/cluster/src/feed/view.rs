@@ -241,10 +241,11 @@ impl ViewFeed {
         }
     }
 
-    /// About the room that the view's content and changes take, in memory and on disk.
-    pub fn history_bytes(&self) -> usize {
+    /// About the room that the view's content and changes take, in memory and on disk. It is `None` if there are none, or if
+    /// memory has been so short that they are bundled, and would take more for each reader.
+    pub fn history_bytes(&self) -> Option<usize> {
         let bytes = |history: &History| history.base_and_updates().map(|it| it.bytes() + size_of::<Update>()).sum();
-        self.with_any_history(bytes).unwrap_or(0)
+        self.with_any_history(|history| history.bundles.is_empty().then(|| bytes(history)))?
     }
 
     pub(crate) fn history(&self) -> Option<History> {

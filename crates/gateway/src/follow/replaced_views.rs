@@ -63,8 +63,7 @@ impl ReplacedViews {
         let earlier = std::mem::replace(&mut self.catalog, catalog.clone());
         for (id, feed) in self.current.extract_if(.., |&id, _| catalog.view(id).is_none()) {
             if let Some(next) = earlier.view(id).and_then(|view| catalog.successor(&view.name, earlier.origin(id)))
-                && let bytes = feed.history_bytes()
-                && (1..=limit_bytes).contains(&bytes)
+                && let Some(bytes) = feed.history_bytes().filter(|&bytes| bytes <= limit_bytes)
             {
                 let version = catalog.version();
                 let replaced_at = Instant::now();

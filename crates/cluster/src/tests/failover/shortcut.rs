@@ -68,7 +68,7 @@ async fn a_replica_that_does_not_gain_starts_again_from_the_other_ones_checkpoin
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_whose_twin_dies_as_it_starts_again_goes_on_from_its_own_checkpoint() {
+async fn a_replica_whose_peer_dies_as_it_starts_again_goes_on_from_its_own_checkpoint() {
     let mut world = TestWorld::new().await;
     let mut cluster = Cluster::start(&world, 2, 1).await;
     let gateway = cluster.gateway();
