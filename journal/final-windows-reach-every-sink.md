@@ -22,6 +22,18 @@ and means the same after the view has been replaced.
 - **A reload** replaces the windows from the first start at *c* on, and no longer those that the view happens to have. A purged window leaves, and so does one that a new view has yet to seal.
 - **The bound** is running time: the retention, or an hour if that is more. A table so takes at most twice its room, or an hour's more. An outage brings no rows, and does not count.
 
+**Sessions.** The longer a session is, the shorter it stays, so any step may hide one.
+
+| option | what speaks against it |
+| --- | --- |
+| Assume a stay of 4 s | This was done first, and lost the others. |
+| Leave such sessions out of the view | It changes what a view means. |
+| Read the log at every step | It reads the whole table each time. |
+| A standing query for the oldest open session | It needs a lease and a history of its own. |
+| Ask the replicas for it, and again halfway to its departure | Chosen. Sessions that are already too long are left out, so a key that is never idle costs nothing more. |
+
+The sink tells the log that start, as an archive tells its next window. The log needs it to allow a new constraint, which waits up to 15 s for it.
+
 **What was wrong at first.**
 
 - A hold that slid forward past its bound would lose fewer windows. But after a month's outage it would trail by a month for good, so it ends at once.
@@ -32,6 +44,6 @@ and means the same after the view has been replaced.
 **Erasure and finality.** No input changes a final window, but `PURGE` and `TRUNCATE` do, in the view and in its sinks alike. A purge that left a customer's session in place would not be one. A window that had
 expired and been delivered cannot be computed again without its other rows, so it is the user's to delete.
 
-**Cost.** None of it is measured. Such a sink writes up to two small records a second to the log. It reads the whole table from the log whenever it may have missed a window, which for sessions is after any gap of over 4 s,
-and when its view has been replaced or purged and a window has expired since it last wrote. A session that would stay in its view for less than those 4 s is looked for only then. While a sink is behind, its tables take no new constraint, since the copy would lack the expired rows.
+**Cost.** None of it is measured. Such a sink writes up to two small records a second to the log. It reads the whole table from the log whenever it may have missed a window, and when its view has been replaced or purged and a window has expired since it last wrote.
+A sink of sessions waits for a query over the table twice in each retention, and every few seconds while sessions keep growing as long as the retention. While a sink is behind, its tables take no new constraint, since the copy would lack the expired rows.
 The records that release 0.3.0 sent to a keyed topic state no start, so a purge that empties such a window still leaves it there.

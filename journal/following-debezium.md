@@ -20,8 +20,16 @@ A `numeric` without a precision is described differently in a snapshot and in th
 | Drop what is behind a partition's latest position. | Transactions overlap in the WAL, and compaction may leave only the repeat of an event. A wrong guess loses a row. |
 | Merge by Kafka's timestamps, and keep recent versions by key. | Chosen. It trusts the producer's clock. It costs a copy of each record, a request for the ends at most every 4 ms, and waiting while any partition is unavailable. |
 
+| to know that a snapshot in several partitions has ended | why not |
+| --- | --- |
+| Wait for a silence. | A producer that stalls on one partition has live rows deleted. It is kept only for configurations without the count. |
+| Wait for a later event in each partition. | A quiet table would keep deleted rows for ever, and a blocking snapshot that was cut short would pass. It now shortens that silence. |
+| Stop, and have the user say so. | A healthy connector would stop. |
+| Read Kafka Connect's offsets. | They may be in a file. |
+| Have Debezium send notifications, which count each table's rows. | Chosen. It costs a topic, the right to read it, and a pass over it for each snapshot. A header says that a count will come, since the notification can be held up too. |
+
 **Schemas.** To stop at every new column would be simplest, but adding one that is null is the commonest migration, and harmless. To stop at a column that no event has ever had would
 forbid columns of the user's own. A wider type stops the source, since the event does not say whether `USING` changed the values.
 
-**What no source can see.** Debezium's defaults drop truncations and turn a `NaN` into null before the topic (K12). A restored broker whose last read record is gone from a compacted or trimmed topic has the
+**What no source can see.** Debezium's defaults drop truncations and turn a `NaN` into null before the topic (K12). A restored broker whose records before the offset are all gone has the
 same id and the same offsets as one that was only cleaned (K7). [Leader epochs do not tell them apart](bugs/bug-K7-restored-broker-hides-records.md).

@@ -8,6 +8,6 @@
 
 **Fix.** The log holds them back for every such sink, within a bound. See [the design](../final-windows-reach-every-sink.md). A row of an ordinary view that comes and goes while its sink is away is still skipped, as the promise allows.
 
-**Left.** A session that would stay in its view for under 4 s can fall between two ticks. Setting `SHORTEST_STAY` to zero should find it, by reading the table from the log at nearly every step. That has not been run.
+A session that stayed in its view for under 4 s could still fall between two ticks. The sink now asks for the oldest open session, and assumes no stay.
 
-**Test.** `every_kind_of_window_reaches_every_sink_after_an_outage_and_after_a_pause` in `testing/program/cluster/windows/absences.rs`.
+**Test.** `every_kind_of_window_reaches_every_sink_after_an_outage_and_after_a_pause` and `a_session_that_is_final_only_between_two_ticks_reaches_every_sink`, which fails on release 0.4.0, in `testing/program/cluster/windows/absences.rs`.

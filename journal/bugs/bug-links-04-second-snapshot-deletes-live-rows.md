@@ -6,6 +6,8 @@
 
 **Cause.** The record that is marked as the last overtook those of other partitions.
 
-**Fix.** With several partitions, the rows go only after 3 s without a row of the snapshot, or 30 s with a lateness, and once the topic has been read to the ends that it then had. No exact rule exists: no record counts the rows, and a partition may never get a later event. So a producer that stalls for longer on one partition still shows the fault. The cost is that deleted rows stay that much longer.
+**Fix.** At first the rows went after 3 s of silence. Now the shipped configuration has Debezium count them, and [the source waits for that many](../following-debezium.md).
 
-**Test.** `a_snapshot_in_several_partitions_ends_only_after_a_silence_that_has_been_read_through` in `crates/connectors/src/kafka/source/tests.rs`.
+**Left.** Under a configuration without the count, a partition that gets no later event is still judged by the silence.
+
+**Test.** `a_snapshot_deletes_rows_only_once_as_many_have_come_as_debezium_has_counted` in `testing/program/cluster/kafka/history.rs`. It fails on release 0.4.0. `testing/known_issues/sources/links-04-uncounted-snapshot-deletes-live-rows.py` is expected to fail.

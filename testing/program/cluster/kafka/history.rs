@@ -257,6 +257,15 @@ async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows()
         }
         engine.sql.comes_to(&format!("SELECT max(id) FROM {name}"), json!([[1 + u32::from(fault.is_none())]])).await;
     }
+
+    println!("only an update of an older row shows a default that the schema lacks");
+    for id in [2, 1] {
+        let mut update = event("u", 9 - id, json!({"id": id, "v": "5"}));
+        update["before"] = update["after"].clone();
+        producer.send("added", 0, "", update.to_string());
+        engine.sql.shows("added", |line| line["offsets"][0] == 3).await;
+    }
+    engine.sql.fails_with("added", "added upstream with values").await;
 }
 
 #[tokio::test]

@@ -10,6 +10,8 @@ use deltaflow_codec::decode::folded_name;
 use deltaflow_model::Table;
 use serde::{Deserialize, Serialize};
 
+pub(super) const ADDED_WITH_VALUES: &str = "has been added upstream with values for the existing rows";
+
 /// What an event says of one column upstream. Texts are kept as hashes, since every commit stores them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct EventColumn {
@@ -41,6 +43,9 @@ pub(super) struct KnownColumns {
     left_out: Vec<Option<bool>>,
     /// When the event that last changed them was committed upstream. An earlier event may still be repeated.
     changed_ms: u64,
+    /// The columns that have been added since the last snapshot, until an update shows a row in which they were null.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added: Vec<String>,
 }
 
 impl KnownColumns {
@@ -77,7 +82,10 @@ impl KnownColumns {
             column.fills_rows || known.is_some_and(|at| self.left_out[at] != Some(false))
         };
         self.left_out = event.declared.iter().map(|it| (!is_stored(it)).then(|| has_had_values(it))).collect();
+        let added = event.declared.iter().filter(|it| position(&self.columns, it).is_none());
+        self.added.extend(added.map(|it| it.name.clone()));
         if !is_compared {
+            self.added.clear();
             self.changed_ms = 0;
         } else if self.columns.len() != event.declared.len() {
             self.changed_ms = committed_ms.unwrap_or(0);
@@ -96,12 +104,14 @@ impl KnownColumns {
         for (left_out, &[had_value, has_value]) in self.left_out.iter_mut().zip(&event.has_values) {
             *left_out = left_out.map(|has_had_values| has_had_values || had_value || has_value);
         }
+        // Under the default replica identity, an update has no `before`.
+        let had_value = || event.declared.iter().zip(&event.has_values).filter(|(_, has)| has[0]).map(|(it, _)| it);
+        self.added.retain(|name| had_value().any(|it| it.name == *name) || had_value().next().is_none());
     }
 
     fn change_to(&self, new: &EventColumn, had_value: bool) -> Option<&'static str> {
         let Some(at) = position(&self.columns, new) else {
-            return (new.fills_rows || had_value)
-                .then_some("has been added upstream with values for the existing rows");
+            return (new.fills_rows || had_value).then_some(ADDED_WITH_VALUES);
         };
         let old = &self.columns[at];
         if old.types.iter().zip(new.types).any(|(old, new)| old.zip(new).is_some_and(|(old, new)| old != new)) {

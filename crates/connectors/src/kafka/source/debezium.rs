@@ -25,6 +25,9 @@ use crate::refused::bad;
 /// The most columns of an event that are compared, which bounds the time for that. MySQL allows this many.
 const MAX_COLUMNS: usize = 4_096;
 
+/// The types in the database whose values a smaller scale rounds.
+const TYPES_WITH_SCALE: [&str; 6] = ["NUMERIC", "TIMESTAMP", "TIMESTAMPTZ", "TIME", "TIMETZ", "INTERVAL"];
+
 /// Reads a sequence of change events, and caches what their schemas say.
 pub(super) struct DebeziumEvents<'a> {
     inflow: &'a Inflow,
@@ -294,7 +297,8 @@ fn source_type_hash([name, length, scale]: [&Option<String>; 3]) -> Option<u32> 
         "TEXT" | "VARCHAR" => ["TEXT", ""],
         // These are the lengths of a `numeric` that has no precision.
         "NUMERIC" if matches!(length.as_deref(), None | Some("0" | "131089")) => ["NUMERIC", ""],
-        name @ ("NUMERIC" | "TIMESTAMP" | "TIMESTAMPTZ") => [name, scale.as_deref()?],
+        // An array's name has an underscore before that of its elements.
+        name if TYPES_WITH_SCALE.contains(&name.trim_start_matches('_')) => [name, scale.as_deref()?],
         name @ ("BPCHAR" | "MONEY" | "JSON" | "JSONB") => [name, ""],
         _ => return None,
     };

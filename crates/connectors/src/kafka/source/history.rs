@@ -160,6 +160,18 @@ impl EventHistory {
         findings
     }
 
+    /// Whether any upstream table has [added columns](KnownColumns::added).
+    pub(super) fn has_new_columns(&self) -> bool {
+        self.columns.values().any(|known| !known.added.is_empty())
+    }
+
+    /// Those of them that have a value both before and after an event with these `facts`.
+    pub(super) fn new_columns_filled_in<'a>(&'a self, facts: &'a EventFacts) -> impl Iterator<Item = &'a str> {
+        let is_added = |name| self.columns.get(&facts.table).is_some_and(|known| known.added.contains(name));
+        let columns = facts.columns.iter().flat_map(|event| event.declared.iter().zip(&event.has_values));
+        columns.filter(move |&(it, has_values)| *has_values == [true; 2] && is_added(&it.name)).map(|(it, _)| &*it.name)
+    }
+
     /// Reads a stored history, which earlier releases lack.
     pub(super) fn decode(stored: Option<&str>) -> serde_json::Result<Self> {
         stored.map_or_else(|| Ok(Self::of_unknown_past()), serde_json::from_str)

@@ -12,6 +12,7 @@ mod gaps;
 mod held_rows;
 mod history;
 mod merge;
+mod new_columns;
 mod notifications;
 mod offsets;
 mod partial_updates;
@@ -210,12 +211,14 @@ pub(crate) async fn run(
                     shared.retain(|&(batch, at)| {
                         !batches[batch].facts.get(&at).is_some_and(|it| history.may_have_row_of(it))
                     });
+                    let unsent =
+                        new_columns::find_unsent_values(context, &head, &tables.rows, &batches, &history).await?;
                     let why_shared = shared_key();
                     let faults = Vec::from_iter(
                         shared
                             .iter()
                             .map(|place| (place, &why_shared))
-                            .chain(findings.faults.iter().map(|(place, why)| (place, why)))
+                            .chain(findings.faults.iter().chain(&unsent).map(|(place, why)| (place, why)))
                             .map(|(&(batch, at), why)| (batches[batch].record(at), why)),
                     );
                     let mut refusals = Vec::from_iter(batches.iter().flat_map(SourceBatch::refusals).chain(faults));

@@ -72,13 +72,7 @@ impl SeenCreates {
         let mut shared = Vec::new();
         let mut unsettled = Vec::new();
         for (index, batch) in batches.iter().enumerate() {
-            let mut changes = Vec::new();
-            for RowRun { op, rows, records } in &batch.runs {
-                let change = |(row, &at)| (at, *op, values(rows, row, table.key.iter().copied()));
-                changes.extend(records.iter().enumerate().map(change));
-            }
-            changes.sort_unstable_by_key(|&(at, ..)| at);
-            for (at, op, key) in changes {
+            for (at, op, key) in changes_of(batch, table) {
                 let record = batch.record(at);
                 let is_new = batch.notable.get(&at).is_some_and(|&it| self.is_new_create(record.partition, it, &key));
                 // Compaction may have removed the delete before it.
@@ -105,6 +99,17 @@ impl SeenCreates {
             && self.added_at[&partition] == position
             && self.latest_keys.get_mut(&partition).is_some_and(|keys| keys.insert(key.clone()))
     }
+}
+
+/// The index, the operation and the key of each record of `batch` that changes `table`, in their order.
+pub(super) fn changes_of(batch: &SourceBatch, table: &Table) -> Vec<(u32, Op, Key)> {
+    let mut changes = Vec::new();
+    for RowRun { op, rows, records } in &batch.runs {
+        let change = |(row, &at)| (at, *op, values(rows, row, table.key.iter().copied()));
+        changes.extend(records.iter().enumerate().map(change));
+    }
+    changes.sort_unstable_by_key(|&(at, ..)| at);
+    changes
 }
 
 /// What is wrong with such a create.
