@@ -70,7 +70,7 @@ fn node_stats(
     NodeStats {
         node,
         busy: meter.busy.get(),
-        updates: meter.updates.get(),
+        updates: meter.updates.get().saturating_sub(meter.unevaluated.get()),
         work: meter.work.counts(),
         rows: size.rows,
         bytes: size.bytes - spilled_bytes,
@@ -79,5 +79,7 @@ fn node_stats(
         waiting_bytes: meter.queued_bytes.get(),
         compaction_lag: running.now.since(frontier.max(installed.opening)),
         absorbed: (meter.updates.get() - updates_before).max(made.unwrap_or(0)),
+        is_backfilling,
+        lacks_room: meter.lacks_room.take(),
     }
 }

@@ -70,6 +70,7 @@ impl SlabCoder {
         slab: CommitTime,
         input: &[Arc<Run>],
         runs: &[Arc<Run>],
+        least_id: KeyRank,
         now: CommitTime,
     ) -> Option<Self> {
         let largest = input.iter().max_by_key(|run| run.len()).filter(|_| format.may_code_keys())?;
@@ -81,20 +82,29 @@ impl SlabCoder {
         let min_rows = min_rows.max(size.rows / (FIRST_FRACTION * SLABS));
         let is_begun = runs.iter().any(|run| run.role() == RunRole::Coded && cut.home_of(run) == slab);
         let min_rows = if is_begun { min_rows.div_ceil(LATER_FRACTION) } else { min_rows };
-        // A coded row never meets its retraction, so few rows may be retracted early.
+        // A coded row meets its retraction only after a purge, so few rows may be retracted early.
         let is_lasting = rows >= min_rows && 16 * size.retractions <= size.rows && slab != CommitTime::END;
         // A retraction keeps its key. If it counted, what is left of a coded slab would be coded again without end.
         let codable_keys = largest.keys().saturating_sub(largest.size().retractions);
         let has_costly_keys = 4 * KEY_BYTES * codable_keys >= largest.bytes();
         let is_other = |run: &&Arc<Run>| run.role() != RunRole::Coded && !input.iter().any(|it| Arc::ptr_eq(it, run));
         (is_lasting && has_costly_keys && shares_keys(largest, runs.iter().filter(is_other)))
-            .then(|| Self::new(format, slab, runs, now))
+            .then(|| Self::new(format, slab, runs, least_id, now))
     }
 
-    fn new(format: &StateFormat, slab: CommitTime, runs: &[Arc<Run>], now: CommitTime) -> Self {
+    /// A coder that gives out no id below `least_id`.
+    pub(super) fn new(
+        format: &StateFormat,
+        slab: CommitTime,
+        runs: &[Arc<Run>],
+        least_id: KeyRank,
+        now: CommitTime,
+    ) -> Self {
+        tracing::debug!("coding the keys of a slab that expires at {slab}");
         let memory = runs[0].memory();
-        let keys = runs.iter().filter(|run| run.ids().is_some()).sorted_by_key(|run| run.ids().map(|ids| ids.start));
-        let next_id = keys.clone().next_back().and_then(|run| run.ids()).map_or(1, |ids| ids.end);
+        let keys = runs.iter().filter(|run| run.ids().is_some_and(|ids| ids.start >= least_id));
+        let keys = keys.sorted_by_key(|run| run.ids().map(|ids| ids.start));
+        let next_id = keys.clone().next_back().and_then(|run| run.ids()).map_or(least_id, |ids| ids.end);
         let gives_ids = |run: &&Arc<Run>| matches!(run.role(), RunRole::Keys { slab, .. } if slab >= now);
         let known = Vec::from_iter(keys.filter(gives_ids).tail(MAX_KNOWN_RUNS).cloned());
         let first_ids = Vec::from_iter(known.iter().filter_map(|run| Some(run.ids()?.start)).chain([next_id]));

@@ -6,6 +6,7 @@ mod input_control;
 mod lag_watch;
 mod periodic_checks;
 mod progress_survey;
+mod room_watch;
 mod running_views;
 mod start_record;
 mod tick_timer;
@@ -14,7 +15,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::AdHocQuery;
-use deltaflow_dataflow::{Command, statistics_of};
+use deltaflow_dataflow::statistics_of;
 use deltaflow_log::{Clock, LogReader, Progress, SystemClock, Tick, Writer};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, TableId, ViewId};
@@ -26,6 +27,7 @@ use tokio::time::MissedTickBehavior;
 use self::input_control::InputControl;
 use self::lag_watch::LagWatch;
 use self::progress_survey::ProgressSurvey;
+use self::room_watch::RoomWatch;
 use self::running_views::RunningViews;
 use self::start_record::StartRecord;
 use self::tick_timer::TickTimer;
@@ -56,6 +58,7 @@ pub(super) struct Driver {
     start: StartRecord,
     timer: TickTimer,
     last_resort: LastResort,
+    room: RoomWatch,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
     running: Duration,
     woke: Instant,
@@ -87,6 +90,7 @@ impl Driver {
             start: StartRecord::default(),
             timer: TickTimer::default(),
             last_resort: LastResort::default(),
+            room: RoomWatch::default(),
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::new(views.host.place, writer.clone()),
@@ -123,9 +127,13 @@ impl Driver {
             if let Some((_, query)) = self.postponed.pop_front_if(|(due, _)| takes_requests && *due <= self.running) {
                 self.begin_query(query).await;
             }
+            let has_room = match self.views.has_room_to_replay(&self.writer) {
+                Ok(has_room) => has_room && decision.has_room,
+                Err(error) => return error,
+            };
             tokio::select! {
                 error = self.views.process.failed() => return error,
-                tick = reader.next(), if decision.has_room => match tick {
+                tick = reader.next(), if has_room => match tick {
                     Ok(tick) if tick.position.catalog.build(self.views.host.pool()) > self.views.build => {
                         return superseded();
                     }
@@ -141,8 +149,7 @@ impl Driver {
                     }
                     DriverRequest::PartialCheckpoint(_, answer) if answer.is_closed() => {}
                     DriverRequest::PartialCheckpoint(views, answer) => {
-                        self.views.process.send(Command::PartialCheckpoint { views });
-                        answer.send(self.views.position.clone()).ok();
+                        self.views.begin_partial_checkpoint(views).map(|position| answer.send(position));
                     }
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
