@@ -844,10 +844,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [K43](bug-K43-start-after-an-outage.md): A start after an outage once passed 256 MiB
 - [K73](bug-K73-slow-views-hold-back-input.md): Two slow views held back the input of other tables for 10 s
 - [K74](bug-K74-flood-of-errors-suspends-a-bystander.md): One view's flood of errors got another suspended
-- [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
-- [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
-- [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
-- [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
 - [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
 - [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
 - [K78](bug-K78-longer-lateness-and-full-rooms.md): Timely rows can be refused
@@ -856,3 +852,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tally-01](bug-tally-01-new-label-restarts-every-live-query.md): A new label of any enum restarted every live query
 - [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused
 - [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables
+- [K12](bug-K12-debeziums-defaults.md): Debezium's own defaults lose changes that no event shows
+- [wires-01](bug-wires-01-blocking-snapshot-stops-the-source.md): A blocking snapshot stopped its source, and takes rows back
+- [wires-02](bug-wires-02-unfinished-snapshot-deletes-the-rest.md): A snapshot that was cut short deleted the rows that it had not reached
+- [wires-03](bug-wires-03-snapshot-at-the-same-position.md): A snapshot at the position of the last one deleted nothing
+- [wires-04](bug-wires-04-snapshot-of-one-row.md): A snapshot of one row deleted nothing
+- [wires-05](bug-wires-05-snapshot-deletes-another-sources-rows.md): A first snapshot deleted another source's rows
+- [wires-06](bug-wires-06-upgraded-load-skips-rows.md): A load that an earlier release began skipped rows
+- [wires-07](bug-wires-07-altered-limit-loses-windows.md): A sink lost the windows that had expired when a limit was altered
+- [wires-08](bug-wires-08-half-expired-window-stays.md): A half-expired window stayed in a sink as if it were final
+- [wires-09](bug-wires-09-unpublished-table-stops-the-source.md): A table that was mended and unpublished at once stopped its source
+- [wires-10](bug-wires-10-unparsed-default-stays-null.md): A column that was added with an array for its default stayed null
