@@ -862,3 +862,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [kin-01](bug-kin-01-delete-batch-rounds-its-key.md): A batch of deletes rounds its values to their columns (as meant)
 - [kin-02](bug-kin-02-fraction-of-a-year-expires-early.md): A retention with a fraction of a year ended early
 - [tally-02](bug-tally-02-purge-after-truncate-misses-the-copy.md): A purge after `TRUNCATE` did not reach `before-outage`
+- [K12](bug-K12-debeziums-defaults.md): Debezium's own defaults lose changes that no event shows
+- [wires-01](bug-wires-01-blocking-snapshot-stops-the-source.md): A blocking snapshot stopped its source, and takes rows back
+- [wires-02](bug-wires-02-unfinished-snapshot-deletes-the-rest.md): A snapshot that was cut short deleted the rows that it had not reached
+- [wires-03](bug-wires-03-snapshot-at-the-same-position.md): A snapshot at the position of the last one deleted nothing
+- [wires-04](bug-wires-04-snapshot-of-one-row.md): A snapshot of one row deleted nothing
+- [wires-05](bug-wires-05-snapshot-deletes-another-sources-rows.md): A first snapshot deleted another source's rows
+- [wires-06](bug-wires-06-upgraded-load-skips-rows.md): A load that an earlier release began skipped rows
+- [wires-07](bug-wires-07-altered-limit-loses-windows.md): A sink lost the windows that had expired when a limit was altered
+- [wires-08](bug-wires-08-half-expired-window-stays.md): A half-expired window stayed in a sink as if it were final
+- [wires-09](bug-wires-09-unpublished-table-stops-the-source.md): A table that was mended and unpublished at once stopped its source
+- [wires-10](bug-wires-10-unparsed-default-stays-null.md): A column that was added with an array for its default stayed null
