@@ -40,7 +40,10 @@ pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax, now: CommitTime) 
         }
         AccessSyntax::DropTokens { names, if_exists } => {
             // The error does not quote the name, since the user may have written the secret token in its place.
-            if let Some(place) = names.iter().position(|name| !if_exists && !access.tokens().contains_key(&**name)) {
+            // That is an error even with `IF EXISTS`, or the token would seem to have been revoked.
+            let is_needed = |name: &str| !if_exists || name.contains('~');
+            if let Some(place) = names.iter().position(|name| is_needed(name) && !access.tokens().contains_key(&**name))
+            {
                 let error =
                     Error::new(Code::UndefinedObject, format!("token {} of those named does not exist", place + 1));
                 return Err(error.with_hint("A token's name is the part before its ~, and SHOW TOKENS lists them."));

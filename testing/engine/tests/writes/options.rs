@@ -109,3 +109,11 @@ fn verify_agrees_with_a_table_that_has_taken_old_rows_again() {
     assert_eq!(ask(&mut client, "TABLE days").unwrap(), ["2000-01-01", "~1"]);
     assert!(ask(&mut client, "VERIFY days").unwrap()[0].ends_with(",1,0,"));
 }
+
+#[test]
+fn a_secret_in_place_of_a_tokens_name_is_never_passed_over() {
+    let server = server();
+    let client = &mut server.connect().unwrap();
+    assert_eq!(ask(client, r#"DROP TOKEN IF EXISTS "van~secret""#), Err("42704".into()));
+    ask(client, "DROP TOKEN IF EXISTS van").unwrap();
+}

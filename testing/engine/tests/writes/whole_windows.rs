@@ -76,7 +76,7 @@ fn a_repeatable_read_shows_the_windows_that_were_final_at_its_snapshot_until_the
     let billed = "CREATE VIEW billed AS SELECT window_start, count(*) AS n
         FROM TUMBLE(scans, at, '10 seconds') GROUP BY window_start, window_end EMIT FINAL";
     ask(&mut other, billed).unwrap();
-    ask(&mut other, "INSERT INTO scans VALUES (7, '2030-01-01 11:59:15')").unwrap();
+    ask(&mut other, "INSERT INTO scans VALUES (7, '2030-01-01 11:59:05')").unwrap();
     ask(&mut reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE reports").unwrap();
     let mut pass = |seconds, query, expected| {
         clock.set(NOON.saturating_add(Duration::from_secs(seconds)));
@@ -85,7 +85,7 @@ fn a_repeatable_read_shows_the_windows_that_were_final_at_its_snapshot_until_the
             assert!(Instant::now() < deadline, "{query}");
         }
     };
-    pass(21, "SELECT sum(n) FROM billed", "3");
+    pass(15, "SELECT sum(n) FROM billed", "3");
     assert_eq!(ask(&mut reader, "SELECT sum(n) FROM billed").unwrap()[0], "2");
     assert_eq!(ask(&mut reader, "SELECT sum(n) FROM totals").unwrap()[0], "3");
     pass(40, "SELECT count(*) FROM scans", "2");
