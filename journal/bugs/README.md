@@ -835,8 +835,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [console-17](bug-console-17-another-engines-catalog.md): Another engine's catalog passed for current
 - [console-19](bug-console-19-board-buttons-do-not-ask.md): The board's buttons did not show their statement
 - [console-21](bug-console-21-hidden-tables-called-absent.md): A role that may see no table was told that there is none
-- [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
-- [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
 - [keeper-01](bug-keeper-01-piecemeal-purge-leaves-rows.md): A purge on a tight disk left its rows in later backups
 - [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
 - [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
@@ -846,10 +844,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
 - [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)
 - [keeper-07](bug-keeper-07-one-file-blocks-a-purge.md): One file that did not fit kept a purge from freeing others
-- [K35](bug-K35-one-token-harms-others.md): A role or a token can harm others
-- [K43](bug-K43-start-after-an-outage.md): A start after an outage once passed 256 MiB
-- [K73](bug-K73-slow-views-hold-back-input.md): Two slow views held back the input of other tables for 10 s
-- [K74](bug-K74-flood-of-errors-suspends-a-bystander.md): One view's flood of errors got another suspended
 - [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
 - [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
 - [K78](bug-K78-longer-lateness-and-full-rooms.md): Timely rows can be refused
@@ -873,3 +867,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [wires-08](bug-wires-08-half-expired-window-stays.md): A half-expired window stayed in a sink as if it were final
 - [wires-09](bug-wires-09-unpublished-table-stops-the-source.md): A table that was mended and unpublished at once stopped its source
 - [wires-10](bug-wires-10-unparsed-default-stays-null.md): A column that was added with an array for its default stayed null
+- [brim-01](bug-brim-01-copy-keeps-a-purged-value.md): `before-outage` kept a purged value whose key was still in use
+- [brim-02](bug-brim-02-purge-before-an-alter-misses-the-copy.md): A purge just before a table's end never reached `before-outage`
+- [keeper-secret-in-place-of-a-name](bug-keeper-secret-in-place-of-a-name.md): DROP TOKEN IF EXISTS of a whole token revoked nothing

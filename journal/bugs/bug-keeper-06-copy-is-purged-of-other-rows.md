@@ -8,4 +8,4 @@
 
 **Fix.** In a table with a key, the copy loses the keys that the table no longer has, and the condition judges only the rows that have expired. That holds a hash of each key meanwhile. In a table that has no key and is updated, nothing ties a row to its earlier form, so the condition is still repeated.
 
-**Test.** `the_copy_loses_the_keys_that_were_purged_although_their_rows_have_changed_since`.
+**Test.** `the_copy_loses_a_row_that_is_purged_by_its_present_or_its_former_value`.

@@ -5,7 +5,7 @@
 //!
 //! Invariant: a copy's commit time advances only by the time that it runs, so it expires no row that the true time has not.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,16 +13,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Purge, PurgeMethod};
-use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId};
+use deltaflow_model::{Chunk, CommitTime, Op, Result, Table};
 use deltaflow_scalar::Expr;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::outage_copies::list_copies;
 use super::{TICKS, failed};
 use crate::tasks::spawn;
-use crate::{Clock, Log, Sequencer, TICK, Writer};
+use crate::{Clock, Log, Position, Sequencer, TICK, Writer};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+const CATALOGS_KEPT_FOR: Duration = Duration::from_mins(1);
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 /// A file that is in a copy until its purges have been compacted, so that a restart carries on with that. A new copy has
 /// it, since its last minutes may hold a purge.
@@ -31,6 +33,9 @@ pub(super) const UNFINISHED: &str = "purging";
 const BUDGET_BYTES: usize = 64 << 20;
 /// The weight of the rows that are deleted from a copy at once.
 const DELETED_WEIGHT: usize = 10_000;
+
+/// The purges that one copy has yet to get, oldest first, each with the original's catalog after it.
+type PendingPurges = watch::Sender<VecDeque<(Arc<Purge>, Arc<Catalog>)>>;
 
 /// A clock that goes on from a copy's last tick.
 struct CopysClock(CommitTime, Instant);
@@ -43,25 +48,51 @@ impl Clock for CopysClock {
 
 /// Repeats the purges that the `original` log gets in each of its copies in `folder`, until the future is dropped.
 pub async fn keep_purging_copies(folder: &Path, original: &Writer) -> Infallible {
-    let mut tasks = BTreeMap::new();
+    let mut followers = BTreeMap::new();
+    let mut seen = Position::default();
     loop {
-        if original.latest().catalog.may_have_purged() {
+        let latest = original.latest();
+        if latest.catalog.may_have_purged() {
             let copies = list_copies(folder);
-            tasks.retain(|copy, _| copies.contains(copy));
+            followers.retain(|copy, _| copies.contains(copy));
             for (made, copy) in copies {
-                tasks.entry((made, copy.clone())).or_insert_with(|| spawn(follow(copy, made, original.clone())));
+                let (purges, _) = followers.entry((made, copy.clone())).or_insert_with(|| {
+                    let purges = PendingPurges::default();
+                    (purges.clone(), spawn(follow(copy, purges, original.clone())))
+                });
+                let found = purges_between(original, &seen, &latest).into_iter();
+                purges.send_modify(|purges| purges.extend(found.filter(|(purge, _)| purge.table.purged_at > made)));
             }
         }
+        seen = latest;
         sleep(CHECK_EVERY).await;
     }
 }
 
-/// Repeats in one `copy` the purges after the time `done`.
-async fn follow(copy: PathBuf, mut done: CommitTime, original: Writer) {
+/// The purges between two positions, each with a catalog that has it. A catalog forgets a purge with its table's id, so this looks
+/// at every one.
+fn purges_between(original: &Writer, from: &Position, to: &Position) -> Vec<(Arc<Purge>, Arc<Catalog>)> {
+    let times = from.time.max(to.time.saturating_sub(CATALOGS_KEPT_FOR)).0..to.time.0;
+    let mut earlier = from.catalog.clone();
+    let mut purges = Vec::new();
+    for catalog in times.map(|time| original.catalog_at(CommitTime(time))).chain([to.catalog.clone()]) {
+        if earlier.version() == to.catalog.version() {
+            break;
+        } else if catalog.version() > earlier.version() {
+            let new = catalog.purges_since(&earlier).filter(|purge| !purge.is_erased());
+            purges.extend(new.map(|purge| (purge.clone(), catalog.clone())));
+            earlier = catalog;
+        }
+    }
+    purges
+}
+
+/// Repeats the `purges` in one `copy`, as they come.
+async fn follow(copy: PathBuf, purges: PendingPurges, original: Writer) {
     // A copy that somebody has served has checkpoints, and rows of its own.
-    while done < CommitTime::END && copy.join(TICKS).exists() && !copy.join("checkpoints").exists() {
-        if (next_purge(&original, done).is_some() || copy.join(UNFINISHED).exists())
-            && let Err(error) = run(&copy, &mut done, &original).await
+    while copy.join(TICKS).exists() && !copy.join("checkpoints").exists() {
+        if (next_purge(&purges).is_some() || copy.join(UNFINISHED).exists())
+            && let Err(error) = run(&copy, &purges, &original).await
         {
             tracing::warn!("cannot purge {} yet. You may delete it instead: {error}", copy.display());
             sleep(RETRY_AFTER).await;
@@ -71,16 +102,17 @@ async fn follow(copy: PathBuf, mut done: CommitTime, original: Writer) {
 }
 
 /// Runs the `copy` until its log begins after its last purge.
-async fn run(copy: &Path, done: &mut CommitTime, original: &Writer) -> Result<()> {
+async fn run(copy: &Path, purges: &PendingPurges, original: &Writer) -> Result<()> {
     let log = Log::open(copy)?;
+    let marker = copy.join(UNFINISHED);
     // What an earlier release has left is the way back to that release, which could not read this one's ticks.
     let position = crate::sequencer::recover(&log).await?.position;
     if position.history_id() == 0 {
         tracing::warn!("{} is an earlier release's, and keeps the purged rows until it is deleted", copy.display());
-        *done = CommitTime::END;
+        purges.send_modify(VecDeque::clear);
+        fs::remove_file(marker).ok();
         return Ok(());
     }
-    let marker = copy.join(UNFINISHED);
     fs::write(&marker, "").map_err(failed("create", &marker))?;
     let clock = Arc::new(CopysClock(position.time, Instant::now()));
     let sequencer = Sequencer::configured(TICK, BUDGET_BYTES, log.clone(), clock, 0);
@@ -89,9 +121,9 @@ async fn run(copy: &Path, done: &mut CommitTime, original: &Writer) -> Result<()
     // The files that a snapshot replaces have been deleted once the next one is published.
     let mut trimmed_in = None;
     while marker.exists() {
-        if let Some(purge) = next_purge(original, *done) {
+        if let Some((purge, source)) = next_purge(purges) {
             let catalog = writer.head().await?.catalog;
-            if let Some(table) = counterpart(&purge.table, &original.latest().catalog, &catalog) {
+            if let Some(table) = counterpart(&purge.table, &source, &catalog) {
                 let condition = match delete_lost_keys(&purge, original, table, &writer).await? {
                     true => Expr::boolean(false),
                     false => purge.condition_within(table.fields.len()),
@@ -102,7 +134,7 @@ async fn run(copy: &Path, done: &mut CommitTime, original: &Writer) -> Result<()
                 purged_before = after.next;
                 trimmed_in = None;
             }
-            *done = purge.table.purged_at;
+            purges.send_modify(|purges| drop(purges.pop_front()));
             continue;
         }
         let compaction = log.compaction().await?;
@@ -116,9 +148,8 @@ async fn run(copy: &Path, done: &mut CommitTime, original: &Writer) -> Result<()
     Ok(())
 }
 
-fn next_purge(original: &Writer, after: CommitTime) -> Option<Arc<Purge>> {
-    let catalog = original.latest().catalog;
-    catalog.purges_since(&Catalog::default()).find(|purge| !purge.is_erased() && purge.table.purged_at > after).cloned()
+fn next_purge(purges: &PendingPurges) -> Option<(Arc<Purge>, Arc<Catalog>)> {
+    purges.borrow().front().cloned()
 }
 
 /// The table that the catalog of a `copy` has in place of this `table` of the `original`. A `TRUNCATE` keeps only its definition.
@@ -135,12 +166,13 @@ fn counterpart<'a>(table: &Table, original: &Catalog, copy: &'a Catalog) -> Opti
 
 /// A row may have changed since the copy was made, so that the condition of a `purge` would misjudge it. If keys can tell, this
 /// deletes from the copy's `table` those that the `original` no longer has, and returns true. The condition still judges the rows
-/// that have expired there, which are what the copy is for.
+/// that have expired there, which are what the copy is for, and the former values of the keys that remain.
 async fn delete_lost_keys(purge: &Purge, original: &Writer, table: &Table, copy: &Writer) -> Result<bool> {
     let reads_only_keys = purge.condition.columns().iter().all(|column| table.key.contains(column));
     if table.key.is_empty() || reads_only_keys {
         return Ok(false);
     }
+    let has_columns = purge.condition.columns().iter().all(|&column| column < table.fields.len());
     let keys_of = |rows: &Chunk| rows.hashes(table.key.iter().copied());
     original.log().snapshot_through(purge.table.purged_at).await?;
     let mut present = original.log().latest_base(&[purge.table.id]).await?;
@@ -162,7 +194,9 @@ async fn delete_lost_keys(purge: &Purge, original: &Writer, table: &Table, copy:
         let keys = keys_of(&rows);
         let lost = rows.filter(|row| op != Op::Delete && !kept_keys.contains(&keys[row]));
         let has_expired = |row: usize| expiry.is_some_and(|(at, through)| lost.column(at).words()[row] <= through.0);
-        let doomed = Chunk::concat(&[lost.filter(|row| !has_expired(row)), purge.find_in(&lost.filter(has_expired))]);
+        let former = rows.filter(|row| op != Op::Delete && has_columns && kept_keys.contains(&keys[row]));
+        let judged = Chunk::concat(&[lost.filter(has_expired), former]);
+        let doomed = Chunk::concat(&[lost.filter(|row| !has_expired(row)), purge.find_in(&judged)]);
         for rows in doomed.pieces(DELETED_WEIGHT).filter(|rows| !rows.is_empty()) {
             copy.transact(vec![(table.id, Op::Delete, rows)]).await?;
         }

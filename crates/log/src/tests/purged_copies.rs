@@ -89,6 +89,14 @@ async fn a_purge_reaches_the_copy_after_a_truncation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_reaches_the_copy_although_its_table_is_dropped_at_once() {
+    let site = Site::with(expiring()).await.restarted_tomorrow().await;
+    site.server.edit(purge_ids(expiring(), 3)).await;
+    site.server.edit(Edit::Drop("scans".into())).await;
+    assert_eq!(site.ids_in_copy().await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_purge_just_before_the_outage_is_finished_in_the_copy() {
     let site = Site::with(expiring()).await;
     site.server.edit(purge_ids(expiring(), 3)).await;
@@ -96,8 +104,8 @@ async fn a_purge_just_before_the_outage_is_finished_in_the_copy() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_copy_loses_the_keys_that_were_purged_although_their_rows_have_changed_since() {
-    for (purged_time, kept) in [(TOMORROW, [1, 2]), (START, [1, 3])] {
+async fn the_copy_loses_a_row_that_is_purged_by_its_present_or_its_former_value() {
+    for (purged_time, kept) in [(TOMORROW, &[1, 2][..]), (START, &[1])] {
         let site = Site::with(Table { key: vec![0], append_only: false, ..expiring() }).await;
         let site = site.restarted_tomorrow().await;
         let writer = &site.server.writer;
