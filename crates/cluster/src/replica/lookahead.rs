@@ -16,7 +16,7 @@ use deltaflow_dataflow::HeldNodes;
 use deltaflow_ir::{Graph, NodeId, Sharding, ViewPlan};
 use deltaflow_log::{Position, TickIndex, Write};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{TableId, ViewId};
+use deltaflow_model::{Table, ViewId};
 use deltaflow_plan::{Migration, Planner};
 
 use crate::threads::blocking_if;
@@ -91,13 +91,13 @@ impl Lookahead {
     }
 
     /// The table that `edit`, which follows this `position`, alters or purges, unless a reload has seen to that.
-    pub(super) fn table_altered_by(&self, edit: &Edit, position: &Position) -> Option<TableId> {
-        let id = match edit {
-            Edit::Widen(table) | Edit::Revise(table) => table.id,
-            Edit::Purge(purge) => purge.table.id,
+    pub(super) fn table_altered_by<'a>(&self, edit: &'a Edit, position: &Position) -> Option<&'a Table> {
+        let altered = match edit {
+            Edit::Widen(table) | Edit::Revise(table) => table,
+            Edit::Purge(purge) => &purge.table,
             _ => return None,
         };
-        self.head.catalog.reloaded_since(&position.catalog).all(|table| table.id != id).then_some(id)
+        self.head.catalog.reloaded_since(&position.catalog).all(|table| table.id != altered.id).then_some(altered)
     }
 
     /// Has `planner` follow `catalog`. If that panics, it follows the catalog without the views that cause it to.

@@ -102,6 +102,9 @@ pub(crate) trait Evictable: Send + Sync {
     /// When the body was last read, by the budget's [clock](MemoryBudget::clock).
     fn used_at(&self) -> u64;
 
+    /// Whether the body would have to be written before it is dropped.
+    fn needs_write(&self) -> bool;
+
     /// Drops the body from memory, writing it to `disk` first if need be, and returns the bytes freed. Returns `None`
     /// if the body is being read or the write fails.
     fn evict(&self, disk: &SpillDisk) -> Option<usize>;
@@ -450,11 +453,15 @@ impl MemoryBudget {
         Some(bytes)
     }
 
+    /// While the disk refuses writes, pages that it already has go first. Otherwise the others would always be the coldest,
+    /// and every page that is read back would stay in memory.
     fn take_coldest(&self) -> Option<Arc<dyn Evictable>> {
+        let is_refusing = self.is_disk_refusing();
+        let rank = |page: Arc<dyn Evictable>| (is_refusing && page.needs_write(), page.used_at());
         let mut evictable = self.evictable.lock();
         while !evictable.is_empty() {
             let candidates = (0..CANDIDATES).map(|_| fastrand::usize(..evictable.len()));
-            let coldest = candidates.min_by_key(|&at| evictable[at].upgrade().map(|page| page.used_at()))?;
+            let coldest = candidates.min_by_key(|&at| evictable[at].upgrade().map(rank))?;
             if let Some(page) = evictable.swap_remove(coldest).upgrade() {
                 return Some(page);
             }

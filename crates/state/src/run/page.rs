@@ -291,6 +291,10 @@ impl Evictable for Page {
         self.used_at.load(Relaxed)
     }
 
+    fn needs_write(&self) -> bool {
+        self.place.try_lock().is_none_or(|place| place.is_none())
+    }
+
     fn evict(&self, disk: &SpillDisk) -> Option<usize> {
         // A page that was evicted out of turn is still among the budget's candidates.
         if !self.is_in_memory() {

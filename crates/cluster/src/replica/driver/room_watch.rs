@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | a query or a shadow view | It is stopped at once. |
 //! | other views | The one that holds the most is suspended, if it still waits a few checks later. |
-//! | a table that was altered or purged | It is reloaded, which takes no copy. |
+//! | any version of a table that was altered or purged | It is reloaded, which takes no copy. |
 //! | an index | It waits until room is freed, or it is dropped. |
 //!
 //! Invariant: a table is reloaded only for a statement that came after its last reload, so reloads cannot go on for ever.
@@ -12,6 +12,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use deltaflow_dataflow::RowStore;
+use deltaflow_ir::Node;
 use deltaflow_model::{TableId, ViewId};
 
 use super::progress_survey::by_node;
@@ -47,8 +48,15 @@ impl RoomWatch {
         }
 
         let catalog = &running.position.catalog;
+        let former = running.planner.graph().iter().filter_map(|(id, node)| match node {
+            Node::Table(table) if table.version() < catalog.table(table.id)?.version() => Some((id, table.id)),
+            _ => None,
+        });
+        let copies = former.chain(running.altered_tables.clone()).filter(|(node, _)| waiting.remove(node));
+        let mut tables = BTreeSet::from_iter(copies.map(|(_, table)| table));
+        let altered = BTreeSet::from_iter(tables.iter().chain(running.altered_tables.values()).copied());
         let stored = running.planner.stored_nodes().filter(|(_, node)| waiting.remove(node));
-        let tables = BTreeSet::from_iter(stored.map(|(table, _)| table));
+        tables.extend(stored.map(|(table, _)| table));
         if let Some(table) = tables.first().and_then(|&id| catalog.table(id))
             && !std::mem::replace(&mut self.has_warned, true)
         {
@@ -68,7 +76,7 @@ impl RoomWatch {
         let trouble = Trouble { cause: Cause::Memory, reason: format!("{}. Free some disk", RowStore::NO_ROOM) };
         RoomVerdict {
             troubles: passing.iter().map(|&(&id, _)| id).chain(blamed).map(|id| (id, trouble.clone())).collect(),
-            tables_to_reload: &tables & &running.altered_tables,
+            tables_to_reload: &tables & &altered,
         }
     }
 }

@@ -2,12 +2,12 @@
 //!
 //! Invariant: the planner, the footprints and the engine all stand at `position`, except while a tick is being applied.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use deltaflow_catalog::{Build, Edit};
 use deltaflow_dataflow::{Command, HeldNodes, Install, Opening};
-use deltaflow_ir::{Graph, ViewPlan};
+use deltaflow_ir::{Graph, Node, NodeId, ViewPlan};
 use deltaflow_log::{Position, Tick, TickIndex, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, TableId, ViewId};
 use deltaflow_plan::{Migration, Planner};
@@ -39,8 +39,8 @@ pub(super) struct RunningViews {
     /// The dataflow nodes of each view and query that the engine runs.
     pub(super) footprints: HashMap<ViewId, Footprint>,
     pub(super) slice_proposer: SliceProposer,
-    /// The tables that this engine has had to copy, or to search for purged rows.
-    pub(super) altered_tables: BTreeSet<TableId>,
+    /// The tables that this engine has had to copy, or to search for purged rows, by the node of each such version.
+    pub(super) altered_tables: HashMap<NodeId, TableId>,
     /// The time of the last checkpoint that was begun or restored.
     checkpointed_at: CommitTime,
     /// The time of the last partial checkpoint that was begun.
@@ -62,7 +62,7 @@ impl RunningViews {
         let mut running = Self {
             process,
             slice_proposer: SliceProposer::new(writer, publisher.backfills.clone()),
-            altered_tables: BTreeSet::new(),
+            altered_tables: HashMap::new(),
             checkpointed_at: position.time,
             partly_checkpointed_at: position.time,
             publisher,
@@ -108,7 +108,8 @@ impl RunningViews {
             if let Edit::Purge(purge) | Edit::PreparePurge(purge) = edit {
                 self.process.send(Command::Purge(purge.clone()));
             }
-            self.altered_tables.extend(self.lookahead.table_altered_by(edit, &self.position));
+            let altered = self.lookahead.table_altered_by(edit, &self.position);
+            self.altered_tables.extend(altered.map(|table| (Node::Table(table.clone()).id(), table.id)));
         }
         note(position.time, position.next, &batches);
         let bytes = batches.iter().map(|(.., rows)| rows.value_bytes()).sum();
