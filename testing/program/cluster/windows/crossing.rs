@@ -99,6 +99,12 @@ async fn sinks_and_views_keep_their_meaning_through_every_alteration_and_outage(
                 sinks.for_each("ALTER SINK * RESUME").await;
             }
         }
+        if let Event::Outage(1..) = event {
+            sinks.catch_up().await;
+            for (view, _, totals) in VIEWS {
+                sinks.check(view, &KINDS[..1], &shops[..shop as usize], totals).await;
+            }
+        }
         tokio::time::sleep(Duration::from_millis(1500)).await;
     }
 
