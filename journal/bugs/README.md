@@ -824,8 +824,35 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [flow-04](bug-flow-04-load-takes-a-month-for-thirty-days.md): `load` took a month for 30 days
 - [flow-05](bug-flow-05-departed-table-is-locked.md): A table that left its publication while it lacked a row could never be read again
 - [record-07](bug-record-07-renewed-view-is-called-dropped.md): A read says that a view has been dropped, when it was only built again (open)
+- [console-11](bug-console-11-json-is-shown-inexactly.md): JSON and arrays were not shown as they are
+- [console-12](bug-console-12-answer-switches-the-page.md): The end of a query took the user to the SQL page
+- [console-17](bug-console-17-another-engines-catalog.md): Another engine's catalog passed for current
+- [console-19](bug-console-19-board-buttons-do-not-ask.md): The board's buttons did not show their statement
+- [console-21](bug-console-21-hidden-tables-called-absent.md): A role that may see no table was told that there is none
+- [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
+- [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
+- [keeper-01](bug-keeper-01-piecemeal-purge-leaves-rows.md): A purge on a tight disk left its rows in later backups
+- [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
+- [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
+- [keeper-02](bug-keeper-02-late-drop-does-not-free-compaction.md): Compaction stayed stopped on a table that had been dropped
+- [keeper-03](bug-keeper-03-full-stores-with-one-down.md): With one store down, a full disk was not known as one
+- [keeper-04](bug-keeper-04-piecemeal-purge-keeps-a-key.md): A purged key stayed in every later manifest
+- [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
+- [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)
+- [keeper-07](bug-keeper-07-one-file-blocks-a-purge.md): One file that did not fit kept a purge from freeing others
+- [K35](bug-K35-one-token-harms-others.md): A role or a token can harm others
+- [K43](bug-K43-start-after-an-outage.md): A start after an outage once passed 256 MiB
+- [K73](bug-K73-slow-views-hold-back-input.md): Two slow views held back the input of other tables for 10 s
+- [K74](bug-K74-flood-of-errors-suspends-a-bystander.md): One view's flood of errors got another suspended
 - [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
 - [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
 - [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
 - [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
+- [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
+- [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
+- [K78](bug-K78-longer-lateness-and-full-rooms.md): Timely rows can be refused
+- [K91](bug-K91-twin-dies-during-a-shortcut.md): The shortcut to a twin's checkpoint assumes that the twin lasts
+- [once-runs-on-a-silent-log](bug-once-runs-on-a-silent-log.md): A script with `once` ran its definitions again if the log was silent for 2 s
+- [tally-01](bug-tally-01-new-label-restarts-every-live-query.md): A new label of any enum restarted every live query
+- [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused
 - [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables

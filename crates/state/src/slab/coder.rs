@@ -100,6 +100,7 @@ impl SlabCoder {
         least_id: KeyRank,
         now: CommitTime,
     ) -> Self {
+        tracing::debug!("coding the keys of a slab that expires at {slab}");
         let memory = runs[0].memory();
         let keys = runs.iter().filter(|run| run.ids().is_some_and(|ids| ids.start >= least_id));
         let keys = keys.sorted_by_key(|run| run.ids().map(|ids| ids.start));
