@@ -42,8 +42,8 @@ pub struct Purge {
 pub enum PurgeMethod {
     /// The table retracts the rows at the purge's tick, as it would for deletes. That copies nothing and replaces no view.
     ///
-    /// `IN PLACE` asks for it. It is not the default, since input may wait for the search, and coded slabs keep the rows in
-    /// the workers' files until they expire. See `journal/erasing-purged-values.md`.
+    /// `IN PLACE` asks for it. It is not the default, since input may wait for the search.
+    /// See `journal/erasing-purged-values.md`.
     Retract,
     /// The table's next revision is a copy without the rows, and the views that read the table get new ids.
     Revise,
