@@ -128,7 +128,7 @@ def answers():
     assert "error" in check(200, "GET", f"/v1/subscribe?token={signed}", meanwhile=lambda: sql("DROP TOKEN signer"), token=None)
 
     plain = [path for path, operations in PATHS.items() if "parameters" not in operations.get("get", {"parameters"})]
-    snapshot = {path: check(200, "GET", path) for path in plain}["/v1/backup"]
+    snapshot = {path: check(200, "GET", path) for path in [*plain, "/v1/backup"]}["/v1/backup"]
     for status, name in (200, snapshot["manifest"]), (410, "tables/1.0123456789abcdef.parquet"), (400, "../lock"):
         check(status, "GET", f"/v1/backup/blob?name={name}&tick={snapshot['tick']}")
 
