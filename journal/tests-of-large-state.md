@@ -8,6 +8,7 @@ Keyed expiry, coded slabs, cut schedules, derived nodes, shadow purges and key r
 
 `testing/program/cluster/large_state.rs` has two runs on twelve nodes, whose answers follow from arithmetic. Each fails unless its paths were taken: three say so in the debug log, `EXPLAIN` shows a derived node, and shadow views take a version of the catalog.
 CI also runs the history checker for a minute, the loss of each zone, and dbt.
+The test of dbt injects no fault. It got 15 minutes instead of three, after it ran out of time on a machine with a load of over 200. Its audit log showed steady progress.
 
 ## What was tried or rejected
 

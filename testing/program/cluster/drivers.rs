@@ -111,8 +111,12 @@ pub(crate) fn client(program: impl AsRef<std::ffi::OsStr>, address: &str) -> Com
 }
 
 /// What it printed, and then what it complained of.
-pub(crate) async fn output(mut command: Command) -> String {
-    let output = timeout(TIMEOUT, command.output()).await.expect("it ends").expect("./test installs it");
+pub(crate) async fn output(command: Command) -> String {
+    output_within(TIMEOUT, command).await
+}
+
+pub(crate) async fn output_within(limit: std::time::Duration, mut command: Command) -> String {
+    let output = timeout(limit, command.output()).await.expect("it ends").expect("./test installs it");
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success(), "{:?} failed:\n{text}", command.as_std().get_args());
     text

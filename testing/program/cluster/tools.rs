@@ -15,8 +15,8 @@ use tokio_postgres::NoTls;
 use tokio_postgres::binary_copy::{BinaryCopyInWriter, BinaryCopyOutStream};
 use tokio_postgres::types::{Kind, Type};
 
-use crate::drivers::{TOKEN, assert_same, client, output};
-use crate::rig::{Cluster, Ports};
+use crate::drivers::{TOKEN, assert_same, client, output, output_within};
+use crate::rig::{Cluster, Ports, TIMEOUT};
 
 const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/program/tools");
 const MANUAL: &str = include_str!("../../../docs/reference/tools.md");
@@ -82,7 +82,8 @@ async fn dbt_builds_marrow_and_replaces_its_views_with_no_gap() {
     let folder = TempDir::new().unwrap();
     let mut dbt = command(DBT, &cluster.listing().pg[0], folder.path());
     dbt.env("ERP_HOST", erp);
-    output(dbt).await;
+    // The script runs dbt many times, and each takes tens of seconds on a busy machine.
+    output_within(5 * TIMEOUT, dbt).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
