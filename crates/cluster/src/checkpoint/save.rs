@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use deltaflow_dataflow::{STATE_VERSION, SortedRun};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{CommitTime, ViewId, ranges_within};
+use deltaflow_model::{CommitTime, DiskSpace, ViewId, ranges_within};
 use deltaflow_state::{
     DataFiles, Extent, FileClass, FileId, Lease, PIECE_BYTES, PieceLedger, PieceSaver, StatePiece, Stored,
 };
@@ -23,7 +23,7 @@ use super::{CheckpointHead, CheckpointPart, PartId};
 use crate::exchange::OutboxChunk;
 use crate::feed::{History, Update};
 
-/// The last checkpoint is not given up to free less than this, which is a sixteenth of a disk's reserve.
+/// The last checkpoint is not given up to leave less than this beyond the reserve, which is a sixteenth of that reserve.
 const MIN_FREED_BYTES: u64 = 16 << 20;
 
 /// Records where the contents of the last saved or loaded part are stored, so that the next save can reuse them.
@@ -96,8 +96,12 @@ impl CheckpointLedger {
             }
             *self = Self { is_partial: id.is_partial(), older, ..new };
         });
-        if !id.is_partial() && saved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
-            self.give_up_dead_state();
+        if !id.is_partial()
+            && saved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)
+            && let Ok(disk) = rustix::fs::statvfs(&folder.path)
+        {
+            let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+            self.give_up_dead_state(DiskSpace { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) });
         }
         let kept = self.file_names.iter().chain(self.older.iter().flat_map(|part| &part.file_names)).collect();
         folder.sweep(&kept);
@@ -109,8 +113,11 @@ impl CheckpointLedger {
 
     /// Gives up the saved parts, if they hold much that has since been dropped or has expired. Otherwise only a later part
     /// would free that, and the disk has no room for one. What is still live stays where it is, for the next part to reuse.
-    pub(super) fn give_up_dead_state(&mut self) {
-        let has_dead_state = self.pieces.dead_bytes() > MIN_FREED_BYTES;
+    ///
+    /// The last part stays unless that makes room on the `disk` for the next, since a restart on a full disk needs one.
+    pub(super) fn give_up_dead_state(&mut self, disk: DiskSpace) {
+        let missing_bytes = disk.reserve_bytes().saturating_sub(disk.free_bytes);
+        let has_dead_state = self.pieces.dead_bytes() > missing_bytes + MIN_FREED_BYTES;
         if has_dead_state || !(self.is_partial || self.complete.is_some_and(|time| self.time > time)) {
             self.older.clear();
         }

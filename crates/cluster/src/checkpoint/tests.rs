@@ -384,7 +384,7 @@ async fn a_part_that_follows_one_that_was_given_up_is_whole_and_frees_what_had_d
     bench.save_pages(1, trace, &pages);
     let whole_bytes = bench.data_bytes();
     pages.truncate(pages.len() / 5);
-    bench.ledger.give_up_dead_state();
+    bench.ledger.give_up_dead_state(deltaflow_model::DiskSpace { total_bytes: 1 << 40, free_bytes: 255 << 20 });
     let next = bench.save_pages(2, trace, &pages);
     assert!(bench.data_bytes() < whole_bytes / 2);
     let loaded = bench.load_run(next, None, &MemoryBudget::unbounded()).await.unwrap();

@@ -228,13 +228,14 @@ async fn load_tables(
     process.send(Command::Tick { time, batches: Vec::new() });
     process.send(Install { graph: plans.graph, tables: plans.tables, ..Install::default() }.into());
     while let Some(batch) = base.next().await? {
-        while !opened.replay_room.has_room(writer)? {
+        while !opened.replay_room.has_room(writer, process)? {
             // Gateways go by these figures when they decide whether a shorter retention must reload its table.
             process.note_stats();
             tokio::time::sleep(LOOK_EVERY).await;
         }
         time = time.next();
         let batches = opened.lookahead.without_purged_rows(&opened.position, vec![batch]).await;
+        opened.replay_room.note_sent(&batches);
         process.send(Command::Tick { time, batches });
         tokio::select! {
             _ = applied.wait_for(|applied| applied.0 + BATCHES_IN_FLIGHT > time.0) => {}

@@ -30,7 +30,7 @@ pub(crate) struct Process {
     /// The engine is `None` only while the process is being dropped.
     engine: Option<Engine>,
     failure: mpsc::Receiver<String>,
-    health: SharedHealth,
+    pub(super) health: SharedHealth,
 }
 
 /// What has become of a process's part of a checkpoint. The checkpoint has the greatest outcome of its parts.

@@ -7,16 +7,17 @@
 //! replay ends they may spill into most of the disk's reserve.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Catalog;
 use deltaflow_dataflow::MemoryBudget;
-use deltaflow_log::Writer;
+use deltaflow_log::{Write, Writer};
 use deltaflow_model::Result;
 
 use super::build::superseded;
-use super::resources::shortage;
-use crate::stats::MemoryUse;
+use super::process::{Process, STATS_EVERY};
+use super::resources::{MIN_BLAMED_BYTES, shortage};
+use crate::stats::{MemoryUse, Usage};
 
 /// How often a replay that waits looks again. The memory of a process is measured about as often.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -26,19 +27,37 @@ pub(super) struct ReplayRoom {
     memory: Arc<MemoryBudget>,
     /// The catalog at the head of the log when the replica started.
     known: Arc<Catalog>,
+    /// When the present period began, and the size of the rows that have been sent in it. Members report once in a period.
+    period: (Instant, u64),
     has_warned: bool,
     _reserve: Arc<()>,
 }
 
 impl ReplayRoom {
     pub(super) fn new(memory: &Arc<MemoryBudget>, known: Arc<Catalog>) -> Self {
-        Self { memory: memory.clone(), known, has_warned: false, _reserve: memory.borrow_disk_reserve() }
+        Self {
+            memory: memory.clone(),
+            known,
+            period: (Instant::now(), 0),
+            has_warned: false,
+            _reserve: memory.borrow_disk_reserve(),
+        }
+    }
+
+    /// Counts `batches` that are sent to the engine.
+    pub(super) fn note_sent(&mut self, batches: &[Write]) {
+        self.period.1 += batches.iter().map(|(.., rows)| rows.value_bytes() as u64).sum::<u64>();
     }
 
     /// Whether the replay may go on now. Fails if it may not, and would need less room if it started again.
-    pub(super) fn has_room(&mut self, writer: &Writer) -> Result<bool> {
-        if !self.memory.is_out_of_room() || shortage(MemoryUse::of(&self.memory)).is_none() {
-            return Ok(true);
+    pub(super) fn has_room(&mut self, writer: &Writer, process: &Process) -> Result<bool> {
+        if self.period.0.elapsed() > STATS_EVERY {
+            self.period = (Instant::now(), 0);
+        }
+        let allowed_bytes = process.health.lock().members.values().map(allowance_bytes).min().unwrap_or(u64::MAX);
+        let is_full = self.memory.is_out_of_room() && shortage(MemoryUse::of(&self.memory)).is_some();
+        if !is_full && allowed_bytes > 0 {
+            return Ok(self.period.1 < allowed_bytes);
         }
         if !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(
@@ -50,4 +69,16 @@ impl ReplayRoom {
         let has_dropped = latest.version() > self.known.version() && self.known.surviving_in(&latest).is_some();
         if has_dropped { Err(superseded()) } else { Ok(false) }
     }
+}
+
+/// The rows that another process of the replica surely has room for until its next report, after this `usage`.
+fn allowance_bytes(usage: &Usage) -> u64 {
+    /// A row may be held by its table, a schedule of expiry, an index and a merge.
+    const COPIES: u64 = 4;
+    let Some(disk) = usage.disk() else { return u64::MAX };
+    if disk.free_bytes < disk.reserve_bytes() && shortage(usage.memory()).is_some() {
+        return 0;
+    }
+    let slack_bytes = usage.memory().budget_bytes.max(MIN_BLAMED_BYTES) / 10;
+    disk.free_bytes.saturating_sub(disk.reserve_bytes() / 2).saturating_add(slack_bytes) / COPIES
 }

@@ -90,7 +90,7 @@ impl RunningViews {
     /// See [`ReplayRoom::has_room`]. Once the replay has ended, flow control holds rows back instead.
     pub(super) fn has_room_to_replay(&mut self, writer: &Writer) -> Result<bool> {
         self.replay_room.take_if(|_| !self.lookahead.is_replaying(&self.position));
-        self.replay_room.as_mut().map_or(Ok(true), |room| room.has_room(writer))
+        self.replay_room.as_mut().map_or(Ok(true), |room| room.has_room(writer, &self.process))
     }
 
     /// Sends one tick to the engine, followed by the changes to the dataflow that its catalog change calls for. It first
@@ -111,6 +111,7 @@ impl RunningViews {
             let altered = self.lookahead.table_altered_by(edit, &self.position);
             self.altered_tables.extend(altered.map(|table| (Node::Table(table.clone()).id(), table.id)));
         }
+        self.replay_room.iter_mut().for_each(|room| room.note_sent(&batches));
         note(position.time, position.next, &batches);
         let bytes = batches.iter().map(|(.., rows)| rows.value_bytes()).sum();
         if self.host.memory.is_large_input(bytes) {
