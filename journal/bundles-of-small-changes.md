@@ -22,7 +22,7 @@ They are single runs of a development build, on a machine with four or more runn
 
 | Marrow's views at 50,000 scans a second | before | after |
 | --- | --- | --- |
-| Peak in 1 GiB | 1,075 MiB, with 12 workers, on an earlier day | 894 MiB, with 6 workers. The longest receipt took 0.6 s. |
+| Peak in 1 GiB, with 12 workers | 1,075 MiB within 100 s, on an earlier day | 1,007 MiB within 110 s. Two longer runs reached 1,086, as pages took the room. |
 | Peak in 512 MiB, side by side, with [input stopped at 5% over](bugs/bug-memory-33-marrow-under-a-small-budget.md) | 566 MiB | 542 MiB |
 | CPU for a scan in those two runs | 32 µs | 30 µs |
 
