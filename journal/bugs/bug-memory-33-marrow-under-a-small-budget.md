@@ -34,3 +34,4 @@ On a very busy machine the reproduction passed with both builds. These are Marro
 
 We chose the last, since the system drops the file's pages before it kills a process. A burst of 35 to 50 MiB every 10 s is what keeps both from holding.
 The test is `input_is_stopped_while_the_process_still_has_room_for_what_is_under_way`.
+Slowing begins 32 MiB before that line. With 64, a run of 240 s in 1 GiB on 12 workers had 646 batches refused, and with 32 a run of 210 s had none. The machine's load differed, so that may not be the whole reason.

@@ -16,8 +16,8 @@ use crate::stats::MemoryUse;
 /// The *limit* is this fraction of the budget short of a tenth over it, which is room for the input that is under way. Twice
 /// as much made Marrow's batches wait for up to 14 s in 512 MiB.
 const MARGIN_FRACTION: u64 = 40;
-/// Input is slowed within this distance of the limit, which is the size of a compaction's burst under Marrow's views.
-const SLOWING_BYTES: u64 = 64 << 20;
+/// Input is slowed within this distance of the limit, which is short of where the bursts under Marrow's views reach in 1 GiB.
+const SLOWING_BYTES: u64 = 32 << 20;
 /// A gateway refuses input once a batch has waited for longer than this.
 const PERIOD: Duration = Duration::from_secs(1);
 /// The most of a period for which input is held back below the limit. The rest is time for three ticks.
@@ -60,7 +60,7 @@ pub(super) fn pressure(MemoryUse { budget_bytes, resident_bytes, .. }: MemoryUse
     if budget_bytes < LEAST_BUDGET_BYTES as u64 {
         return 0.0;
     }
-    let slowing_bytes = SLOWING_BYTES.clamp(budget_bytes / 20, budget_bytes / 16);
+    let slowing_bytes = SLOWING_BYTES.clamp(budget_bytes / 40, budget_bytes / 16);
     let slowed_from_bytes =
         budget_bytes.saturating_add(budget_bytes / 10 - budget_bytes / MARGIN_FRACTION) - slowing_bytes;
     resident_bytes.saturating_sub(slowed_from_bytes) as f64 / slowing_bytes as f64
@@ -100,6 +100,6 @@ mod tests {
                 unspillable_bytes: 0,
             })
         };
-        assert_eq!([at(640, 648), at(640, 668), at(640, 688), at(4_000, 4_100)], [0.0, 0.5, 1.0, 0.0]);
+        assert_eq!([at(640, 656), at(640, 672), at(640, 688), at(4_000, 4_100)], [0.0, 0.5, 1.0, 0.0]);
     }
 }
