@@ -844,10 +844,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [K43](bug-K43-start-after-an-outage.md): A start after an outage once passed 256 MiB
 - [K73](bug-K73-slow-views-hold-back-input.md): Two slow views held back the input of other tables for 10 s
 - [K74](bug-K74-flood-of-errors-suspends-a-bystander.md): One view's flood of errors got another suspended
-- [disks-05](bug-disks-05-mixed-changes-crawl.md): Mixed upserts and deletes made a restore crawl
-- [disks-07](bug-disks-07-upserts-fill-the-stores.md): Deferred changes filled the stores for good
-- [operator-03](bug-operator-03-purge-without-room.md): A purge without room stopped compaction for good
-- [stress-04](bug-stress-04-load-outruns-compaction.md): A load that outran compaction got only 429 (K42)
 - [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
 - [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
 - [K78](bug-K78-longer-lateness-and-full-rooms.md): Timely rows can be refused
@@ -856,3 +852,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tally-01](bug-tally-01-new-label-restarts-every-live-query.md): A new label of any enum restarted every live query
 - [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused
 - [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables
+- [K56](bug-K56-other-gateways-win-every-race.md): A large constraint lost every race to definitions at another gateway

@@ -7,6 +7,7 @@
 //!
 //! `journal/every-answer-is-a-tick.md` has the reasons and the figures.
 
+mod definition_turn;
 pub(crate) mod proposer;
 
 use std::convert::Infallible;

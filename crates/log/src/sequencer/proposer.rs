@@ -12,6 +12,7 @@ use std::time::Duration;
 use deltaflow_model::CommitTime;
 use tokio::time::Instant;
 
+use super::definition_turn::DefinitionTurn;
 use crate::compaction::{LeaseGrant, SequencerStatus, SnapshotOffer};
 use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
@@ -54,6 +55,7 @@ pub(crate) struct Proposer {
     admission: AdmissionControl,
     /// The notices of segments that await admission, in order of arrival.
     waiting: Vec<Notice>,
+    definition_turn: DefinitionTurn,
     /// A finished snapshot, waiting to be published.
     offer: Option<SnapshotOffer>,
     candidate: CompactionCandidate,
@@ -83,6 +85,7 @@ impl Proposer {
             ledger,
             admission,
             waiting: Vec::new(),
+            definition_turn: DefinitionTurn::default(),
             offer: None,
             candidate: CompactionCandidate::new(id),
             leading: false,
@@ -158,6 +161,7 @@ impl Proposer {
             let conflicts = &self.ledger.conflicts;
             (header.change().is_some() || conflicts.is_awaited(header, position.time.next()))
                 && !conflicts.holds_back(header, position.time.next())
+                && !self.definition_turn.holds_back(header, position.time.next())
         };
         let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
         let wait = if !self.proposed && (is_overlooked || !self.leading && self.needs_tick_for_compaction()) {
@@ -254,6 +258,8 @@ impl Proposer {
         self.empty_ticks = if headers.is_empty() { self.empty_ticks.saturating_add(1) } else { 0 };
         let admitted = &self.ledger.dedup.admitted;
         self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
+        let waiting = self.waiting.iter().map(|notice| &*notice.header);
+        self.definition_turn.follow(&self.ledger.position, headers.iter().map(|header| &**header), waiting);
         // A tick that was written for compaction leaves the lead where it is. So a sequencer that compaction has made
         // late, or that cannot hear some writer, does not keep taking the lead back.
         if !is_published && !is_renewal {
@@ -264,7 +270,11 @@ impl Proposer {
             self.quiet_since = now;
         }
         // A standby notes the first segment that the leader should have admitted by now.
-        let may_wait = |header: &Header| header.is_backlog() || self.ledger.conflicts.holds_back(header, entry.time);
+        let may_wait = |header: &Header| {
+            header.is_backlog()
+                || self.ledger.conflicts.holds_back(header, entry.time)
+                || self.definition_turn.holds_back(header, entry.time)
+        };
         let first_live = self.admissible(entry.time.next()).find(|notice| !may_wait(&notice.header));
         let segment = first_live.filter(|_| !self.leading && !entry.throttled).map(|notice| notice.segment.clone());
         let earlier = self.overlooked.take();
@@ -404,7 +414,11 @@ impl Proposer {
                 && !conflicts.holds_back(header, time)
                 && !conflicts.is_outdated(header, catalog, time)
         };
-        let is_ready = |header: &Header| header.change().is_some() && (!header.is_mixed() || rows_can_follow(header));
+        let is_ready = |header: &Header| {
+            header.change().is_some()
+                && !self.definition_turn.holds_back(header, time)
+                && (!header.is_mixed() || rows_can_follow(header))
+        };
         self.admissible(time).find(|notice| is_ready(&notice.header)).map(|notice| notice.segment.clone())
     }
 }

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::*;
 use crate::entry::TickEntry;
-use crate::{Appended, Reading, TableLease, TickIndex, TickStore};
+use crate::{Appended, BlobName, BlobStore, Reading, TableLease, TickIndex, TickStore};
 
 const COPIES: TableId = TableId(1);
 
@@ -31,6 +31,29 @@ impl TickStore for DiesAfterChange {
 
     async fn trim(&self, before: TickIndex) -> Result<()> {
         self.0.trim(before).await
+    }
+}
+
+/// Takes several ticks to store a segment, as any store does for a large one.
+struct SlowToStore(Arc<dyn BlobStore>);
+
+#[async_trait]
+impl BlobStore for SlowToStore {
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+        sleep(Duration::from_millis(500)).await;
+        self.0.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        self.0.get(name).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        self.0.delete(names).await
     }
 }
 
@@ -101,4 +124,36 @@ async fn the_rows_follow_their_definitions_though_the_sequencer_dies_between_the
     // The outage is longer than the lateness, and than any segment may wait.
     let next = Server::start(log, RuntimeClock::from(START.saturating_add(10 * LATENESS)));
     assert_eq!(next.table_and_row().await, [true, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_transaction_loses_only_one_race_to_another_writers_definitions() {
+    let server = Server::with(scans()).await;
+    let slow_log = Log { blobs: Arc::new(SlowToStore(server.log.blobs.clone())), ..server.log.clone() };
+    let slow = Writer::start(slow_log, server.sequencer.link());
+    let creation = async |writer: &Writer| {
+        let mut catalog = writer.head().await.unwrap().catalog;
+        let table = Table { id: TableId(catalog.next_id()), name: format!("t{}", catalog.next_id()), ..scans() };
+        let change =
+            CatalogChange { version: catalog.version(), edits: vec![Edit::Create(Item::Table(Arc::new(table)))] };
+        Arc::make_mut(&mut catalog).apply(&change).unwrap();
+        (change, catalog)
+    };
+    let rival = async {
+        loop {
+            server.writer.change_catalog(creation(&server.writer).await.0).await.unwrap();
+            sleep(Duration::from_millis(130)).await;
+        }
+    };
+    let attempt = async || {
+        sleep(Duration::from_millis(100)).await;
+        let (change, catalog) = creation(&slow).await;
+        let writes = vec![(SCANS, Op::Upsert, rows((0..20_000).map(|id| (id, START))))];
+        slow.transact_with_change(change, &catalog, writes, None, None, &mut None).await.unwrap().is_ok()
+    };
+    tokio::select! {
+        biased;
+        () = rival => {}
+        outcomes = async { [attempt().await, attempt().await] } => assert_eq!(outcomes, [false, true]),
+    }
 }
