@@ -853,3 +853,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused
 - [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables
 - [K56](bug-K56-other-gateways-win-every-race.md): A large constraint lost every race to definitions at another gateway
+- [seam-02](bug-seam-02-unrelated-purge-refuses-a-resume.md): A purge of another table keeps a subscriber from resuming across a replacement
