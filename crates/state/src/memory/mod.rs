@@ -102,6 +102,9 @@ pub(crate) trait Evictable: Send + Sync {
     /// When the body was last read, by the budget's [clock](MemoryBudget::clock).
     fn used_at(&self) -> u64;
 
+    /// Whether the body would have to be written before it is dropped.
+    fn needs_write(&self) -> bool;
+
     /// Drops the body from memory, writing it to `disk` first if need be, and returns the bytes freed. Returns `None`
     /// if the body is being read or the write fails.
     fn evict(&self, disk: &SpillDisk) -> Option<usize>;
@@ -241,6 +244,12 @@ impl MemoryBudget {
     /// Whether the latest attempt to spill failed.
     pub fn is_disk_refusing(&self) -> bool {
         self.disk.is_refusing.load(Relaxed)
+    }
+
+    /// Whether so much more state would fit in half of the budget, or else on disk.
+    pub(crate) fn has_room_for(&self, bytes: usize) -> bool {
+        let fits_on = |disk: DiskSpace| disk.free_bytes > bytes as u64 + disk.reserve_bytes() / 2;
+        self.state_bytes().saturating_add(bytes) <= self.budget_bytes / 2 || self.disk_space().is_none_or(fits_on)
     }
 
     /// Whether more state would fit neither on disk nor in a budget that is large enough to be kept. It counts what state has
@@ -444,11 +453,15 @@ impl MemoryBudget {
         Some(bytes)
     }
 
+    /// While the disk refuses writes, pages that it already has go first. Otherwise the others would always be the coldest,
+    /// and every page that is read back would stay in memory.
     fn take_coldest(&self) -> Option<Arc<dyn Evictable>> {
+        let is_refusing = self.is_disk_refusing();
+        let rank = |page: Arc<dyn Evictable>| (is_refusing && page.needs_write(), page.used_at());
         let mut evictable = self.evictable.lock();
         while !evictable.is_empty() {
             let candidates = (0..CANDIDATES).map(|_| fastrand::usize(..evictable.len()));
-            let coldest = candidates.min_by_key(|&at| evictable[at].upgrade().map(|page| page.used_at()))?;
+            let coldest = candidates.min_by_key(|&at| evictable[at].upgrade().map(rank))?;
             if let Some(page) = evictable.swap_remove(coldest).upgrade() {
                 return Some(page);
             }
