@@ -844,6 +844,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
 - [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)
 - [keeper-07](bug-keeper-07-one-file-blocks-a-purge.md): One file that did not fit kept a purge from freeing others
+- [K35](bug-K35-one-token-harms-others.md): A role or a token can harm others
+- [K43](bug-K43-start-after-an-outage.md): A start after an outage once passed 256 MiB
+- [K73](bug-K73-slow-views-hold-back-input.md): Two slow views held back the input of other tables for 10 s
+- [K74](bug-K74-flood-of-errors-suspends-a-bystander.md): One view's flood of errors got another suspended
 - [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
 - [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
 - [K78](bug-K78-longer-lateness-and-full-rooms.md): Timely rows can be refused
@@ -852,6 +856,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tally-01](bug-tally-01-new-label-restarts-every-live-query.md): A new label of any enum restarted every live query
 - [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused
 - [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables
+- [K56](bug-K56-other-gateways-win-every-race.md): A large constraint lost every race to definitions at another gateway
+- [seam-02](bug-seam-02-unrelated-purge-refuses-a-resume.md): A purge of another table keeps a subscriber from resuming across a replacement
 - [ci-05](bug-ci-05-stamp-is-awaited-on-a-clock-that-stands.md): A test's transaction waited 50 s for its stamp
 - [kin-01](bug-kin-01-delete-batch-rounds-its-key.md): A batch of deletes rounds its values to their columns (as meant)
 - [kin-02](bug-kin-02-fraction-of-a-year-expires-early.md): A retention with a fraction of a year ended early
