@@ -870,3 +870,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [brim-01](bug-brim-01-copy-keeps-a-purged-value.md): `before-outage` kept a purged value whose key was still in use
 - [brim-02](bug-brim-02-purge-before-an-alter-misses-the-copy.md): A purge just before a table's end never reached `before-outage`
 - [keeper-secret-in-place-of-a-name](bug-keeper-secret-in-place-of-a-name.md): DROP TOKEN IF EXISTS of a whole token revoked nothing
+- [ops-05](bug-ops-05-upgrade-stops-some-definitions.md): An upgrade stopped some definitions, and the changelog had no step
+- [ops-06](bug-ops-06-old-key-ignores-its-name.md): A key from an earlier release does not know its name

@@ -8,4 +8,4 @@
 
 **Fix.** An event is passed over if a later one of its key has been applied. The versions are in memory, and the offsets hold the latest of them. If an event precedes that after a restart, the source reads the last 200,000 records of each partition again to recall them. A repeat of more rows still shows the fault. A transaction may still span stamps.
 
-**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` and `a_source_recalls_what_it_did_not_see_and_its_readers_are_told_what_they_lack` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` and `a_source_recalls_what_it_did_not_see_and_its_readers_are_told_what_they_lack` in `testing/program/cluster/kafka/history.rs`. It was seen to fail with this fix taken out.

@@ -10,4 +10,4 @@
 
 **Left.** A keyed topic cannot say it. Its consumers take every record for a row, and a header would need a row to change, which none does while the source is stopped.
 
-**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`, and `a_sink_says_while_a_source_of_its_view_is_stopped` in `testing/program/cluster/windows/absences.rs`.
+**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`, and `a_sink_says_while_a_source_of_its_view_is_stopped` in `testing/program/cluster/windows/absences.rs`. It was seen to fail with this fix taken out.

@@ -8,4 +8,4 @@
 
 **Fix.** The source stops if a table leaves while it lacks rows. `DROP SOURCE` is refused unless the table goes too, or `on_refused = 'set_aside'` is set first, which needs no connection. Keeping the guard instead would have locked up the only copy of a database that is gone.
 
-**Test.** `testing/program/cluster/postgres/refused.rs`.
+**Test.** `testing/program/cluster/postgres/refused.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

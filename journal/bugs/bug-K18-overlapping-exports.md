@@ -8,4 +8,4 @@
 
 **Fix.** It also has the pair of rows at each end, which counts if the sample shows no repeated rows. A piece from the middle, or one shared row, still passes: to find any piece the record would need every row, and a table without a key may rightly get one row twice. `testing/known_issues/limits/entry-18-overlapping-file-repeats-rows.py` shows that.
 
-**Test.** `an_export_that_overlaps_either_end_of_an_older_one_is_refused` in `testing/program/api/reloads.rs`.
+**Test.** `an_export_that_overlaps_either_end_of_an_older_one_is_refused` in `testing/program/api/reloads.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -15,5 +15,5 @@ Computing them in the zone was weighed. It would have changed stored values in s
 
 **What is left.** A definition is bound once for all its readers, so views and defaults are in UTC, as is the text that `COPY` reads. Zones for sessions are a missing feature.
 
-**Test.** `a_window_that_has_not_expired_follows_its_view_through_a_purge_and_a_replacement` in `testing/program/cluster/windows/absences.rs`.
+**Test.** `a_window_that_has_not_expired_follows_its_view_through_a_purge_and_a_replacement` in `testing/program/cluster/windows/absences.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.
 Also `a_driver_in_another_zone_gets_no_value_that_depends_on_it_until_it_accepts_utc` in `testing/engine/tests/writes/protocol.rs`.

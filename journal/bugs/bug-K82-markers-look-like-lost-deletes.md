@@ -14,4 +14,4 @@
 - No type here holds an `infinity`, or a `numeric` that is `NaN`. Without the row a count is wrong, and with a null in its place a filter is. Only new values of those types would do.
 - A keyless row that was refused, and that fits once its table has been loosened, cannot be told from one that was stored. `RESNAPSHOT` corrects the count.
 
-**Test.** `records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not` in `testing/program/cluster/kafka/history.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** A plain load sees the records of every label.
 
-**Test.** `a_rotated_file_is_not_loaded_again_and_its_successor_is` in `testing/program/api/reloads.rs`.
+**Test.** `a_rotated_file_is_not_loaded_again_and_its_successor_is` in `testing/program/api/reloads.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a row is malformed, and such a header is refused.
 
-**Test.** `nothing_of_a_damaged_or_garbled_file_is_loaded` in `testing/program/api/reloads.rs`.
+**Test.** `nothing_of_a_damaged_or_garbled_file_is_loaded` in `testing/program/api/reloads.rs`. It was seen to fail with this fix taken out.

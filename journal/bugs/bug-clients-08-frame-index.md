@@ -8,4 +8,4 @@
 
 **Fix.** An index that is named for a column of the table is sent. An Arrow table that has it only in its metadata is refused.
 
-**Test.** `an_index_fills_the_column_that_it_names` in `testing/program/drivers/values.py`.
+**Test.** `an_index_fills_the_column_that_it_names` in `testing/program/drivers/values.py`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** The option changes the digest of the values if it matters, and the load is then refused.
 
-**Test.** `an_option_that_changes_the_rows_that_are_loaded_is_refused` in `testing/program/api/reloads.rs`.
+**Test.** `an_option_that_changes_the_rows_that_are_loaded_is_refused` in `testing/program/api/reloads.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

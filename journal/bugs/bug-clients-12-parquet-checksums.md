@@ -8,4 +8,4 @@
 
 **Fix.** It is on, and all the pages that are loaded are read before any is sent.
 
-**Test.** `parquet_that_would_be_misread_is_refused` in `testing/program/drivers/values.py`.
+**Test.** `parquet_that_would_be_misread_is_refused` in `testing/program/drivers/values.py`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

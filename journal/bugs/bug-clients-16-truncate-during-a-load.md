@@ -8,4 +8,4 @@
 
 **Fix.** Each batch names the table's origin, and the gateway refuses it for any other.
 
-**Test.** `a_batch_of_a_load_does_not_reach_a_table_that_was_truncated_since` in `testing/program/api/reloads.rs`.
+**Test.** `a_batch_of_a_load_does_not_reach_a_table_that_was_truncated_since` in `testing/program/api/reloads.rs`. It was seen to fail with this fix taken out.

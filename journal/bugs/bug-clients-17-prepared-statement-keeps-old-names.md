@@ -8,4 +8,4 @@
 
 **Fix.** It compares names too. The error also names PostgreSQL's routine, which JDBC and asyncpg look for before they prepare a statement again.
 
-**Test.** `a_prepared_statement_fails_once_its_columns_have_other_names` in `testing/engine/tests/writes/kept_meanings.rs`.
+**Test.** `a_prepared_statement_fails_once_its_columns_have_other_names` in `testing/engine/tests/writes/kept_meanings.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** Floats are printed with the crate `ryu`, which takes the even one.
 
-**Test.** `every_type_goes_every_way` in `testing/program/drivers/values.py`.
+**Test.** `every_type_goes_every_way` in `testing/program/drivers/values.py`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

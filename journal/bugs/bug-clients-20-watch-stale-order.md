@@ -8,4 +8,4 @@
 
 **Fix.** It is read again whenever it is complete to a later time, which costs a read each second or so while it is idle.
 
-**Test.** `numbers_in_documents_keep_their_kind_and_their_digits` in `testing/program/drivers/values.py`.
+**Test.** `numbers_in_documents_keep_their_kind_and_their_digits` in `testing/program/drivers/values.py`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

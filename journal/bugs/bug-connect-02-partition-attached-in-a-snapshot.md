@@ -8,4 +8,4 @@
 
 **Fix.** The copy names the partitions of the snapshot by `tableoid`, and checks before and after that the table's name still means it. A second look at the catalog would miss a partition that was detached again.
 
-**Test.** `a_snapshot_leaves_out_a_partition_that_is_attached_meanwhile` in `testing/program/cluster/postgres/changes.rs`.
+**Test.** `a_snapshot_leaves_out_a_partition_that_is_attached_meanwhile` in `testing/program/cluster/postgres/changes.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

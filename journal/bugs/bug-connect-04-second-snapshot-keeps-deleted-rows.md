@@ -8,4 +8,4 @@
 
 **Fix.** When a snapshot ends, the rows that it lacks are deleted. See [the design](../following-debezium.md).
 
-**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

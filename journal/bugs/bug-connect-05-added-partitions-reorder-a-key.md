@@ -8,4 +8,4 @@
 
 **Fix.** They are merged by timestamp for every table that takes deletes, whatever the format. For events from PostgreSQL, the versions of a key also settle ties.
 
-**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`. It was seen to fail with this fix taken out.

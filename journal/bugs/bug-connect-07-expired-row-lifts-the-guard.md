@@ -8,4 +8,4 @@
 
 **Fix.** The offsets list the hashes of up to 200 refused keys. Beyond that, a table whose rows expire takes a snapshot, as a purged one did. To do so always would take one for each upstream clean-up.
 
-**Test.** `a_row_that_has_expired_is_not_taken_for_a_refused_one` in `testing/program/cluster/postgres/refused.rs`.
+**Test.** `a_row_that_has_expired_is_not_taken_for_a_refused_one` in `testing/program/cluster/postgres/refused.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** The source commits the columns of the last event with its offsets, and stops if one of the table's has gone. An earlier test that expected the null now expects the stop first.
 
-**Test.** `a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows` in `testing/program/cluster/kafka/history.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** The log keeps their rows, and a step that is long enough to hide a window computes it from there. See [the design](../final-windows-reach-every-sink.md).
 
-**Test.** `every_kind_of_window_reaches_every_sink_after_an_outage_and_after_a_pause` in `testing/program/cluster/windows/absences.rs`.
+**Test.** `every_kind_of_window_reaches_every_sink_after_an_outage_and_after_a_pause` in `testing/program/cluster/windows/absences.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

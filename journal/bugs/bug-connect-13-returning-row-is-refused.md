@@ -8,4 +8,4 @@
 
 **Fix.** The snapshot forgets the key of a row that fits.
 
-**Test.** `a_row_with_a_large_value_may_return_to_a_filter_again_and_again` in `testing/program/cluster/postgres/changes.rs`.
+**Test.** `a_row_with_a_large_value_may_return_to_a_filter_again_and_again` in `testing/program/cluster/postgres/changes.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** The shipped configuration has `publish.via.partition.root`.
 
-**Test.** `a_table_follows_a_partitioned_one_through_a_second_snapshot` in `testing/program/cluster/kafka/debezium.rs`.
+**Test.** `a_table_follows_a_partitioned_one_through_a_second_snapshot` in `testing/program/cluster/kafka/debezium.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

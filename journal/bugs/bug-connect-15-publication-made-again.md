@@ -8,4 +8,4 @@
 
 **Fix.** The identity is compared before the stream begins.
 
-**Test.** `a_source_recovers_from_a_row_that_was_written_while_its_publication_was_missing` in `testing/program/cluster/postgres/changes.rs`.
+**Test.** `a_source_recovers_from_a_row_that_was_written_while_its_publication_was_missing` in `testing/program/cluster/postgres/changes.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

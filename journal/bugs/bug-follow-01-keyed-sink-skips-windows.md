@@ -8,4 +8,4 @@
 
 **Fix.** It is the same too.
 
-**Test.** `sinks_and_views_keep_their_meaning_through_every_alteration_and_outage` in `testing/program/cluster/windows/crossing.rs`.
+**Test.** `sinks_and_views_keep_their_meaning_through_every_alteration_and_outage` in `testing/program/cluster/windows/crossing.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

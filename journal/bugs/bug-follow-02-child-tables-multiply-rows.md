@@ -8,4 +8,4 @@
 
 **Fix.** A table with children or rules is refused, whenever it gets them. Inserts are counted, and where a trigger runs before each row, the rows are read back before the commit.
 
-**Test.** `a_table_that_would_not_hold_what_is_written_stops_its_sink` in `testing/program/cluster/postgres/targets.rs`.
+**Test.** `a_table_that_would_not_hold_what_is_written_stops_its_sink` in `testing/program/cluster/postgres/targets.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

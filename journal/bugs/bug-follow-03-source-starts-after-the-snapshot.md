@@ -8,4 +8,4 @@
 
 **Fix.** The missing beginning counts as lost records, unless the first that is left begins a snapshot.
 
-**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`. It was seen to fail with this fix taken out.

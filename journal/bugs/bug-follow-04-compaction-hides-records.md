@@ -8,4 +8,4 @@
 
 **Fix.** For any other table, a gap in a compacted topic is noted unless it holds only markers or aborted records.
 
-**Test.** `records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not` in `testing/program/cluster/kafka/history.rs`. It was seen to fail with this fix taken out.

@@ -8,4 +8,4 @@
 
 **Fix.** A file is read to its end before any of it is sent.
 
-**Test.** `nothing_of_a_damaged_or_garbled_file_is_loaded` in `testing/program/api/reloads.rs`.
+**Test.** `nothing_of_a_damaged_or_garbled_file_is_loaded` in `testing/program/api/reloads.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** `load` makes the column from that, if the table has it.
 
-**Test.** `an_index_fills_the_column_that_it_names` in `testing/program/drivers/values.py`.
+**Test.** `an_index_fills_the_column_that_it_names` in `testing/program/drivers/values.py`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

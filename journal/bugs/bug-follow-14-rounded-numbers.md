@@ -8,4 +8,4 @@
 
 **Fix.** `watch` shows the engine's text, and Python gives a `Decimal` where a float would round.
 
-**Test.** `numbers_in_documents_keep_their_kind_and_their_digits` in `testing/program/drivers/values.py`.
+**Test.** `numbers_in_documents_keep_their_kind_and_their_digits` in `testing/program/drivers/values.py`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,5 +8,5 @@
 
 **Fix.** Avro has its own, without those two guesses.
 
-**Test.** `plain_avro_is_read_by_its_aliases_and_without_debeziums_notations` in `crates/connectors/src/kafka/source/tests.rs`.
+**Test.** `plain_avro_is_read_by_its_aliases_and_without_debeziums_notations` in `crates/connectors/src/kafka/source/tests.rs`. It was seen to fail with this fix taken out.
 Also `a_source_reads_plain_avro_by_its_aliases_and_takes_no_string_for_base64` in `testing/program/cluster/kafka/formats.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Every name that a release may have given is looked up in the list of the table's loads.
 
-**Test.** `a_file_that_was_known_by_some_of_its_columns_is_never_loaded_twice` in `testing/program/api/files.rs`.
+**Test.** `a_file_that_was_known_by_some_of_its_columns_is_never_loaded_twice` in `testing/program/api/files.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,6 +8,6 @@
 
 **Fix.** A rule records its names. For one of an earlier release, the binder says which name it misses, and the stored form which column comes next, so the usual case takes one binding for each column.
 
-**Test.** `the_names_of_a_rule_from_an_earlier_release_are_inferred_however_many_have_changed` in `testing/crates/sql/statements.rs`.
+**Test.** `the_names_of_a_rule_from_an_earlier_release_are_inferred_however_many_have_changed` in `testing/crates/sql/statements.rs`. It was seen to fail with this fix taken out.
 
 **What remains.** A constraint that 0.3.0 has already condemned has lost its stored form, and must be stated again.

@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** `windows_over_a_plain_view_outlast_a_new_column` in `testing/engine/tests/writes/kept_meanings.rs`.
+**Test.** `windows_over_a_plain_view_outlast_a_new_column` in `testing/engine/tests/writes/kept_meanings.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** `definitions_keep_their_meanings_although_what_they_read_was_altered_before_the_upgrade` in `testing/program/api/releases.rs`.
+**Test.** `definitions_keep_their_meanings_although_what_they_read_was_altered_before_the_upgrade` in `testing/program/api/releases.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -10,3 +10,4 @@
 
 **Test.** `a_restored_sink_replaces_no_window_that_counts_rows_which_the_backup_lacks` and `a_sink_replaces_no_window_that_counts_rows_of_ticks_which_the_log_has_lost` in `testing/program/cluster/windows/absences.rs`.
 The log's memory is tested by `an_outage_is_remembered_until_every_sink_of_final_windows_has_passed_it` in `crates/log/src/tests/altered_limits.rs`.
+That was seen to fail with the fix taken out. A real sink that was paused for 100 s lost a window on release 0.4.0, and now stops.

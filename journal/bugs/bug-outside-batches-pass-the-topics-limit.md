@@ -8,4 +8,4 @@
 
 **Fix.** They are of at most half of `max.message.bytes`, or 16 KiB if the sink may not see that setting.
 
-**Test.** `records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not` in `testing/program/cluster/kafka/history.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** `a_rule_follows_the_new_labels_of_an_enum` in `testing/engine/tests/writes/kept_meanings.rs`.
+**Test.** `a_rule_follows_the_new_labels_of_an_enum` in `testing/engine/tests/writes/kept_meanings.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

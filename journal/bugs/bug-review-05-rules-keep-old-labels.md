@@ -8,4 +8,4 @@
 
 **Fix.** Rules record their names, and the statement binds again each one whose meaning the label changes. Those views are replaced too. See [the design](../a-definition-keeps-its-meaning.md).
 
-**Test.** `a_rule_follows_the_new_labels_of_an_enum` and `a_constant_of_an_enum_follows_its_labels_and_outlives_its_name` in `testing/engine/tests/writes/kept_meanings.rs`.
+**Test.** `a_rule_follows_the_new_labels_of_an_enum` and `a_constant_of_an_enum_follows_its_labels_and_outlives_its_name` in `testing/engine/tests/writes/kept_meanings.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

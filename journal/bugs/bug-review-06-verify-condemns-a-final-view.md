@@ -8,4 +8,4 @@
 
 **Fix.** The view records when its tables had its lateness. For a view of an earlier release, that is recovered from the stored form. See [the design](../a-definition-keeps-its-meaning.md).
 
-**Test.** `a_final_view_keeps_its_wait_until_it_is_itself_replaced` in `testing/engine/tests/writes/kept_meanings.rs`, and `definitions_keep_their_meanings_although_what_they_read_was_altered_before_the_upgrade` in `testing/program/api/releases.rs`.
+**Test.** `a_final_view_keeps_its_wait_until_it_is_itself_replaced` in `testing/engine/tests/writes/kept_meanings.rs`, and `definitions_keep_their_meanings_although_what_they_read_was_altered_before_the_upgrade` in `testing/program/api/releases.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

@@ -8,4 +8,4 @@
 
 **Fix.** The view stores its wait, and the sink gets the window from the log. See [the design](../final-windows-reach-every-sink.md).
 
-**Test.** `sinks_and_views_keep_their_meaning_through_every_alteration_and_outage` in `testing/program/cluster/windows/crossing.rs`.
+**Test.** `sinks_and_views_keep_their_meaning_through_every_alteration_and_outage` in `testing/program/cluster/windows/crossing.rs`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

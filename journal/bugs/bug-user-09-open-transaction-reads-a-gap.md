@@ -8,4 +8,4 @@
 
 **Fix.** A transaction does not fix the `now()` within an archive's view.
 
-**Test.** `a_transaction_that_began_before_a_window_expired_is_shown_no_part_of_it` in `testing/engine/tests/writes/whole_windows.rs`.
+**Test.** `a_transaction_that_began_before_a_window_expired_is_shown_no_part_of_it` in `testing/engine/tests/writes/whole_windows.rs`. It was seen to fail with this fix taken out.

@@ -8,4 +8,4 @@
 
 **Fix.** It has the check, which now also holds after `DROP SINK`, while the view exists.
 
-**Test.** `nothing_may_mislead_the_view_of_an_archive_even_once_its_sink_is_dropped` in `testing/engine/tests/writes/whole_windows.rs`.
+**Test.** `nothing_may_mislead_the_view_of_an_archive_even_once_its_sink_is_dropped` in `testing/engine/tests/writes/whole_windows.rs`. It was seen to fail with this fix taken out.

@@ -8,4 +8,4 @@
 
 **Fix.** All three use `have_same_columns`, which compares what clients are told.
 
-**Test.** `an_archived_view_may_round_in_another_way` in `testing/engine/tests/writes/kept_meanings.rs`, and the end of `changing_definitions.story`.
+**Test.** `an_archived_view_may_round_in_another_way` in `testing/engine/tests/writes/kept_meanings.rs`, and the end of `changing_definitions.story`. It [was seen to fail](../tests-seen-to-fail.md) on release 0.3.0.

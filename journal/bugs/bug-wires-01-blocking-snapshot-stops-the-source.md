@@ -10,4 +10,4 @@
 
 **Left.** The rows still go back until the stream has caught up. To pass over those events was considered and not built. PostgreSQL dates a commit before it becomes visible, and the reads do not say which transactions they saw, so a write could be lost for good.
 
-**Test.** `a_snapshot_deletes_rows_only_once_as_many_have_come_as_debezium_has_counted` in `testing/program/cluster/kafka/history.rs`. `testing/known_issues/sources/wires-01-rows-go-back-after-a-blocking-snapshot.py` is expected to fail.
+**Test.** `a_snapshot_deletes_rows_only_once_as_many_have_come_as_debezium_has_counted` in `testing/program/cluster/kafka/history.rs`. It was seen to fail with this fix taken out. `testing/known_issues/sources/wires-01-rows-go-back-after-a-blocking-snapshot.py` is expected to fail.

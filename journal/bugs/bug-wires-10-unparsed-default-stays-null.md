@@ -10,4 +10,4 @@
 
 **Left.** Until an older row is updated, the topic is the same as if the column had no default and each insert had given that value. The tester also saw no stop at a wider `char(n)`, or at a renamed label within an array or a domain. Those were not tried, and the guide lists them with follow-22.
 
-**Test.** `a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows` in `testing/program/cluster/kafka/history.rs`.
+**Test.** `a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows` in `testing/program/cluster/kafka/history.rs`. It was seen to fail with this fix taken out.
