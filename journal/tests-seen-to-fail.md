@@ -5,7 +5,7 @@
 **Method.** To take out each fix by hand needs a build for each. So two cheaper ways were used.
 
 - Tests that start the program were pointed at that of release 0.3.0, and the Python tests at its client too. The tests of `kept_meanings.rs` were connected to its server.
-- One build had 24 fixes behind an environment variable, and each test ran with one of them off. That covers the tests which run the engine in their own process.
+- Two builds had 27 fixes behind an environment variable, and each test ran with one of them off. That covers the tests which run the engine in their own process.
 
 A test that serves several bugs fails on release 0.3.0 at the first of them, so that shows less about the others. Their reproductions failed there one by one.
 

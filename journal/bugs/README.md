@@ -872,3 +872,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-secret-in-place-of-a-name](bug-keeper-secret-in-place-of-a-name.md): DROP TOKEN IF EXISTS of a whole token revoked nothing
 - [ops-05](bug-ops-05-upgrade-stops-some-definitions.md): An upgrade stopped some definitions, and the changelog had no step
 - [ops-06](bug-ops-06-old-key-ignores-its-name.md): A key from an earlier release does not know its name
+- [seam-01](bug-seam-01-upgrade-stops-paused-sinks-of-sessions.md): An upgrade stopped paused keyed sinks of sessions

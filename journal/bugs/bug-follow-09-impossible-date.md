@@ -8,4 +8,4 @@
 
 **Fix.** That order alone is not enough without `date_order`.
 
-**Test.** `a_time_is_read_only_if_it_has_one_meaning`, in `testing/program/api/files.rs`.
+**Test.** `a_time_is_read_only_if_it_has_one_meaning`, in `testing/program/api/files.rs`. It was seen to fail with this fix taken out.

@@ -75,7 +75,13 @@ impl Position {
 
     /// A start before which `sink` has said that it has delivered every window of `view`.
     pub fn delivered_before(&self, sink: ConnectorId, view: &str) -> Option<EventTime> {
-        self.expiry_holds.iter().find(|hold| hold.sink == sink && hold.view == view)?.next_window
+        let hold = self.expiry_holds.iter().find(|hold| hold.sink == sink && hold.view == view);
+        // A hold of release 0.4.0 has no next window, but the sink's record has a time.
+        let record = self.connector_records.get(ConnectorRecordId::offsets(sink));
+        let implied = record
+            .zip(self.windows_of(view))
+            .map(|((it, _), windows)| windows.first_open(SinkOffset::of(it).delivered));
+        hold.and_then(|hold| hold.next_window).max(implied)
     }
 
     /// The earliest time that the target of any sink of final windows may be at, if there is such a sink.

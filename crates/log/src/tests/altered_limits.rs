@@ -209,7 +209,9 @@ async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_aft
 
     let note = START.saturating_add(minute).to_string().into();
     let offset = ConnectorRecord { id: ConnectorRecordId::offsets(id), revision: 1, note, read_from: None };
-    server.writer.put_record(offset).await.unwrap().unwrap();
+    let head = server.writer.put_record(offset).await.unwrap().unwrap();
+    // The record alone says which windows the sink has, as it must after an upgrade.
+    assert!(crate::Position { expiry_holds: Arc::default(), ..head }.delivered_before(id, "v").is_some());
     sleep(58 * minute).await;
     assert_eq!(server.ids_in_files().await, [2]);
     sleep(2 * minute).await;
