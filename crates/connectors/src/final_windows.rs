@@ -64,11 +64,11 @@ pub(crate) async fn keep_releasing(
         let latest = context.writer.latest();
         let has_final_views = latest.catalog.final_views_of(sink).next().is_some();
         let Some(offset) = reporter.sink_offset().filter(|_| has_final_views) else { continue };
-        // A record renews the hold, which a sink that stands still must not do.
+        // A record renews the hold, which a sink that stands still must not do. An inherited report may be older than it.
         if latest
             .connector_records
             .get(id)
-            .is_none_or(|(record, _)| SinkOffset::of(record).delivered != offset.delivered)
+            .is_none_or(|(record, _)| SinkOffset::of(record).delivered < offset.delivered)
         {
             let note = offset.note().into();
             let revision = latest.connector_records.revision(id) + 1;
