@@ -149,7 +149,7 @@ async fn the_audit_log_has_logins_refusals_and_definitions_but_no_secret() {
     }
     connect(&depot, "wall~guess").await.unwrap_err();
     connect(&depot, &token).await.unwrap();
-    depot.owner.sql(&format!("DROP TOKEN IF EXISTS \"{token}\"")).await.expect(200);
+    depot.owner.sql(&format!("DROP ROLE IF EXISTS \"{token}\"")).await.expect(200);
     depot.owner.sql("BEGIN; DROP ROLE scanner; ROLLBACK").await.expect(200);
 
     let log = listed(&depot.owner, "SHOW AUDIT LOG LIMIT 1000").await;
@@ -168,7 +168,7 @@ async fn the_audit_log_has_logins_refusals_and_definitions_but_no_secret() {
 
     let definitions = listed(&depot.owner, "SHOW AUDIT LOG OF DEFINITIONS LIMIT 2").await;
     let texts = Vec::from_iter(definitions.iter().map(|it| it["detail"].clone()));
-    assert_eq!(texts, ["DROP TOKEN IF EXISTS \"wall~...\"", "CREATE OR REPLACE TOKEN wall FOR ROLE dashboard"]);
+    assert_eq!(texts, ["DROP ROLE IF EXISTS \"wall~...\"", "CREATE OR REPLACE TOKEN wall FOR ROLE dashboard"]);
     assert!(depot.owner.get("/metrics").await.text.contains("\ndeltaflow_refusals_total 33\n"));
 }
 

@@ -161,7 +161,7 @@ impl SqlSession {
                 self.transaction.note(Step::Define(call.clone()))?;
                 self.notices.extend(notices);
                 if let Some((purge, before)) = purge {
-                    self.finish().await?;
+                    self.commit_early().await?;
                     let notice = self.purge_notice(&purge, &before).await;
                     self.notices.extend(notice);
                 }
@@ -287,6 +287,14 @@ impl SqlSession {
         self.conclude().await.map(drop)
     }
 
+    /// Like [`Self::finish`], within a request. What `SET LOCAL` has set lasts to the request's end, as it does in PostgreSQL.
+    async fn commit_early(&mut self) -> Result<()> {
+        let local = self.settings.clone();
+        self.finish().await?;
+        self.settings = local;
+        Ok(())
+    }
+
     async fn conclude(&mut self) -> Result<Option<StatementOutcome>> {
         if self.block != Block::Outside {
             return Ok(None);
@@ -331,7 +339,7 @@ impl SqlSession {
                     return held;
                 }
                 Ok(Statement::Select { locks: false, .. } | Statement::Subscribe { .. } | Statement::Verify(_)) => {
-                    self.finish().await?
+                    self.commit_early().await?
                 }
                 _ => {}
             }

@@ -27,7 +27,7 @@ impl SqlSession {
         if self.block != Block::Outside {
             return Err(Error::new(Code::NotSupported, "CREATE TOKEN cannot run inside a transaction block"));
         }
-        self.finish().await?;
+        self.commit_early().await?;
         let mint = move |name: &String| {
             let (token, text) = secret::mint(name, &role, expires_at);
             (Arc::new(token), ([Value::from(name.as_str()), Value::from(text.as_str())], 1))

@@ -117,3 +117,12 @@ fn a_secret_in_place_of_a_tokens_name_is_never_passed_over() {
     assert_eq!(ask(client, r#"DROP TOKEN IF EXISTS "van~secret""#), Err("42704".into()));
     ask(client, "DROP TOKEN IF EXISTS van").unwrap();
 }
+
+#[test]
+fn a_local_setting_outlasts_the_early_commit_of_its_script() {
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    assert!(pair.run("CREATE SCHEMA staging; CREATE TABLE staging.t (n int); CREATE TABLE t AS SELECT 1 AS n"));
+    assert!(pair.run("SET LOCAL search_path = staging; INSERT INTO t VALUES (9); TABLE t; DELETE FROM t"));
+    assert!(pair.run("TABLE t"));
+}
