@@ -243,3 +243,27 @@ Two edits check less than before in some respect, and are marked below.
 | A new build must start 630 to 680 s back beside a much older pin, where it had to start at the latest base. The tests of slowed input follow the new throttle. | Yes, for the new rules. They inject no fault, and still bound each value on both sides. |
 | Tests of memory use the tree of reservations, those of key tables delete rows by their true values, that of admission has a remote shard, and that of slabs has two more seeds. | Yes. The old seeds and expected figures stay. |
 | The test of a missing witness restarts both others, where it restarted one, and one member of etcd is down. | Yes. A witness that keeps running now vouches at once. Both must say what they wait for. |
+
+## From c1780947 to f42a1b18
+
+This also covers b38c4360, 45324b0a, bd2dd6bf, 7d94b33c and 890dfeda, which had yet to be merged. A reviewer (a model) that wrote none of the edits read them, and did not run these tests.
+The fault suite, the history checker and the mutants have no changed case, and every mutant's patch applies. Three edits check less than before, and are marked below.
+
+| edit | is it as strict? |
+| --- | --- |
+| The model of compaction's lag, in `compaction_lag.rs`, measures stops only in its second half hour, and allows 10 s where it allowed 20. | **No.** It is stricter once input has settled, but nothing bounds the first stops, where a bulk load meets the limit. The test that input is never slowed uses the same figure, so it ignores the first half hour too. |
+| The reproductions in `known_issues/room` are deleted, and `filling_disk.py` and the log's `room.rs` take their place. | **Less in one respect.** Four of them failed at a tenth over the budget, as promise 7 requires. The new script prints its peak, and fails only at 384 MiB of 256. It does run in CI, on more statements, and checks the answers. |
+| The reproductions of found-382, found-671, found-752 and user-06 are deleted. | **Less for two.** Each has a test in its suite, but that of found-752 measures no peak. The README lists found-671 as open, and no test is expected to fail for it. |
+| `ScriptedClock` moves forward to a stamp that a transaction awaits ([ci-05](bugs/bug-ci-05-stamp-is-awaited-on-a-clock-that-stands.md)). | Yes. The old clock was wrong never to reach it. It moves only that far, real clocks ignore the call, and no assertion has changed. On this clock any wait is free, so these tests would not notice a stamp that is too far ahead by its delay. |
+| The fault suite has four more faults and five more cases, and its ports begin lower. | Yes. The faults have weight 0, so they are dealt only when asked for. |
+| The simulation has two more mishaps, and its etcd can begin a term twice. | It is stricter. `--mishaps` makes the same draw from the same six, and a term repeats only in the new case. |
+| The slow store of `failover/shortcut.rs` can be released. | Yes. The old test never releases it, so each read takes as long as before. |
+| The test of a missing witness kills all three and a member of etcd, and restarts two. | Yes, as the last section says. |
+| The test of etcd's terms requires all three members in one term, and then lets a majority vouch. | Yes, for the new rule. Two members used to suffice, and are now refused. A later term, and one member that answers twice, are still refused. |
+| The test that a purge reaches an outage's copy moved to `purged_copies.rs`, in `/dev/shm`. | It is stricter: it compares ids where it counted, and allows 5 minutes where it allowed 30. Its clock is paused, so syncs never took time. |
+| A third role's live query is admitted where it got 429. A bystander may gain 100,000 errors where 10,000 suspended it. Input stops at 7.5% over the budget where it stopped at a tenth. | Yes, for the new rules. Each still checks both sides of its limit. |
+| The sink that knows nothing of its windows first reads a final view without a bound, on a table without a retention. It read a view without `EMIT FINAL`. | Yes. The expected rows are the same. A view that becomes final has a new test, which expects its window to leave. |
+| `windows/crossing.rs` checks the sinks after each outage, `absences.rs` also alters `earliness`, and tests of leaps, zones, Debezium's defaults and stale pages gained steps. | Yes. Every old assertion stays. In the first, the next event no longer meets sinks that are still catching up from that outage. |
+| The audit's test names a secret in `DROP ROLE IF EXISTS`, where it used `DROP TOKEN IF EXISTS`. | Yes. The latter is now refused, which `writes/options.rs` checks, and the secret must be masked as before. |
+| The reproductions of found-313, K22, K24, K26 and K77 show narrower cases. That of K57 waits 2 s, and that of found-580 reads the kernel's peak. | Yes. They are expected to fail, and follow what is left of each bug. |
+| Backups from 0.4.0 on are restored with `--keep-tokens`, the console's tests expect new words and a question, dbt's test is no longer ignored, and fixtures fill new fields. | Yes. |

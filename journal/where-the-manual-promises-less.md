@@ -55,8 +55,8 @@ These promises are weaker than at d3a58c7e. Most are what a fix cost.
 
 | page | what is weaker | verdict |
 | --- | --- | --- |
-| contract, 7 | A budget under 256 MiB "counts as 256 MiB". That was a listed gap in the promise. | **Open:** [found-672](bugs/bug-found-672-budgets-below-256-mib.md). Its script still expects the bug, but the README no longer lists it. |
-| contract, 7 | The program's own file can take a small process over the tenth. | **Open:** K47. |
+| contract, 7 | A budget under 256 MiB "counts as 256 MiB". That was a listed gap in the promise. | **Open:** [found-672](bugs/bug-found-672-budgets-below-256-mib.md). Its script still expects the bug. |
+| contract, 7 | The program's own file can take a small process over the tenth. | **Open**, with no id of its own. |
 | contract, 7; security | A full process refuses new connections and long statements, and the shares of memory shrink. | **Unavoidable:** the shares added up to more than the budget ([stress-02](bugs/bug-stress-02-accounts-add-up.md)). |
 | contract, size limits | Definitions have a limit that follows the workers. Near it, reads wait for a replacement or a `PURGE`. A restart with more workers is not checked. | The limit is **unavoidable** ([stress-03](bugs/bug-stress-03-view-limit-ignores-workers.md)). The restart is **open**, with no id of its own. |
 | contract, reading | A restored engine never resumes after a bare time, and a live query or a signed token may not. | **Unavoidable:** a time does not say which engine declared it ([operator-01](bugs/bug-operator-01-resuming-across-a-restore.md)). Positions do. |
@@ -79,7 +79,7 @@ These limits were there before, and the manual now admits them.
 | contract, batches | `already_applied` does not vouch for the content. | **Unavoidable** with receipts of bounded size. |
 | contract, batches | An unanswered attempt may be applied after its resend was refused. | **Unavoidable**, since it may still be on its way. A mark settles it ([clients-14](bugs/bug-clients-14-refusal-was-not-final.md)). |
 | security | A restore keeps revoked grants, and an earlier release's backup keeps tokens. | **Open:** [K32](bugs/bug-K32-restore-brings-back-revoked-tokens.md). |
-| Kafka | Some migrations show in no event, and rows go back after a blocking snapshot. | **Open:** [follow-22](bugs/bug-follow-22-migrations-behind-debezium.md), which is **unavoidable** behind Debezium, and [wires-01](bugs/bug-wires-01-blocking-snapshot-stops-the-source.md), which the README does not list. |
+| Kafka | Some migrations show in no event, and rows go back after a blocking snapshot. | **Open:** [follow-22](bugs/bug-follow-22-migrations-behind-debezium.md), which is **unavoidable** behind Debezium, and [wires-01](bugs/bug-wires-01-blocking-snapshot-stops-the-source.md). |
 | PostgreSQL | A sink that stands still for longer than the retention and an hour lacks windows, and stops. | **Open:** [K9](bugs/bug-K9-absent-sink-misses-windows.md). Some limit is **unavoidable**, or the log would fill its disks. |
 
 ## The contradictions
