@@ -24,6 +24,7 @@ the project has since replaced: [this table](words.md) translates them.
 | **Clients** | [the cost of input](gateway-input-cost.md) · [the cost of decoding](the-cost-of-decoding.md) · [lookups](lookups.md) · [subscribers pull](subscribers-pull.md) · [openings in pieces](openings-in-pieces.md) · [live queries](live-queries.md) · [a position names its answer](a-position-names-its-answer.md) · [transactions beside expiry](transactions-beside-expiry.md) · [repeatable reads beside time](repeatable-reads-beside-time.md) · [signed tokens](signed-tokens.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [following Debezium](following-debezium.md) · [PostgreSQL in and out](postgres-connectors.md) · [archives](archives.md) · [final windows reach every sink](final-windows-reach-every-sink.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) · [refused rows fail views](refused-rows-fail-views.md) · [reading files](reading-other-peoples-files.md) · [knowing a file](knowing-a-file.md) · [clients leave a silent gateway early](hedging.md) |
 | **Shipping** | [packaging](packaging.md) · [a quick loop](a-quick-loop.md) · [tests of large state](tests-of-large-state.md) · [an operator's tools](operating-tools.md) |
 | **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [tests seen to fail](tests-seen-to-fail.md) · [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) · [breaking the key table](breaking-the-key-table.md) · [slabs and resting operators](breaking-slabs-and-pipelines.md) · [derived nodes, chains and walks](breaking-the-new-operators.md) |
+| **Finding bugs** | [checking the promises](checking-the-promises.md) · [where the manual promises less](where-the-manual-promises-less.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) · [breaking the key table](breaking-the-key-table.md) · [slabs and resting operators](breaking-slabs-and-pipelines.md) · [derived nodes, chains and walks](breaking-the-new-operators.md) |
 
 ## Bugs
 
