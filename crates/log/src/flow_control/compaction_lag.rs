@@ -75,8 +75,9 @@ mod tests {
     use super::*;
 
     /// Offers rows of this weight each second for an hour, to a log whose compaction takes `speed` a second and publishes
-    /// every 10 s of the log. Returns the weight admitted, the most that waited, and the longest stop in seconds once settled.
-    fn run(offered: usize, speed: usize) -> (usize, usize, usize) {
+    /// every 10 s of the log. Returns the weight admitted, the most that waited, and the longest stops in seconds,
+    /// of the whole hour and of its second half.
+    fn run(offered: usize, speed: usize) -> (usize, usize, [usize; 2]) {
         let mut lag = CompactionLag::default();
         let mut compaction = CompactionState::default();
         let mut log = Vec::new();
@@ -96,21 +97,21 @@ mod tests {
             lag.record(Duration::from_secs(second), log[second as usize], &compaction);
             max_waiting = max_waiting.max(lag.waiting_weight);
         }
-        let stops = log[1800..].split(|&weight| weight > 0).map(<[usize]>::len);
-        (log.iter().sum(), max_waiting, stops.max().unwrap())
+        let longest_stop = |from: usize| log[from..].split(|&weight| weight > 0).map(<[usize]>::len).max().unwrap();
+        (log.iter().sum(), max_waiting, [0, 1800].map(longest_stop))
     }
 
     #[test]
     fn input_follows_a_slow_compaction_in_short_stops_and_the_log_stays_bounded() {
-        let (admitted, max_waiting, longest_stop) = run(400_000, 200_000);
+        let (admitted, max_waiting, [longest_stop, later_stop]) = run(400_000, 200_000);
         assert!((720_000_000..850_000_000).contains(&admitted), "{admitted}");
         assert!(max_waiting <= 302 * 400_000, "{max_waiting}");
-        assert!(longest_stop <= 10, "{longest_stop}");
+        assert!(longest_stop <= 20 && later_stop <= 10, "{longest_stop}, {later_stop}");
     }
 
     #[test]
     fn input_is_not_slowed_while_compaction_keeps_up_or_few_rows_wait() {
-        assert_eq!(run(400_000, 500_000).2, 0);
-        assert_eq!(run(2000, 0).2, 0);
+        assert_eq!(run(400_000, 500_000).2, [0; 2]);
+        assert_eq!(run(2000, 0).2, [0; 2]);
     }
 }
