@@ -6,6 +6,6 @@
 
 **Cause.** The checkpoint was deleted for 16 MiB of dead state, which ordinary merges leave.
 
-**Fix.** It is deleted only if that makes room for another.
+**Fix.** It is deleted only if state has been dropped or has shrunk, and that makes room for another.
 
 **Test.** None in CI.

@@ -4,11 +4,11 @@
 //! is garbage all the same, its live data is written again. So the folder is little larger than the state.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{STATE_VERSION, SortedRun};
+use deltaflow_dataflow::{STATE_VERSION, SortedRun, TraceId};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{CommitTime, DiskSpace, ViewId, ranges_within};
 use deltaflow_state::{
@@ -34,6 +34,8 @@ pub(crate) struct CheckpointLedger {
     /// What each group of updates holds, by the address of its last.
     groups: HashMap<usize, SavedUpdates>,
     file_names: Vec<String>,
+    /// The size of each arrangement in the last part. It is empty if that part was loaded.
+    state_bytes: BTreeMap<TraceId, usize>,
     /// Whether the last part is a partial checkpoint, which is of use only beside a whole one.
     is_partial: bool,
     /// The time of the last part's checkpoint.
@@ -79,6 +81,10 @@ impl CheckpointLedger {
     /// saved, and the latest before it that is neither partial nor known to be an orphan, unless they are what keeps the disk full.
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
+        let images = part.workers.iter().flat_map(|state| &state.traces);
+        let mut state_bytes = BTreeMap::new();
+        images.for_each(|(trace, image)| *state_bytes.entry(*trace).or_default() += image.run_bytes());
+        let has_shrunk = self.has_shrunk_to(&state_bytes);
         let reusable = self.files_worth_keeping(folder);
         let files = OpenFiles { folder, by_class: HashMap::new() };
         let saving =
@@ -94,9 +100,10 @@ impl CheckpointLedger {
                 older =
                     Vec::from_iter(older.into_iter().rfind(|part| old.complete.is_none_or(|time| part.time <= time)));
             }
-            *self = Self { is_partial: id.is_partial(), older, ..new };
+            *self = Self { state_bytes, is_partial: id.is_partial(), older, ..new };
         });
-        if !id.is_partial()
+        if has_shrunk
+            && !id.is_partial()
             && saved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)
             && let Ok(disk) = rustix::fs::statvfs(&folder.path)
         {
@@ -109,6 +116,13 @@ impl CheckpointLedger {
             folder.erase_if_due(&kept);
         }
         saved
+    }
+
+    /// Whether state may have been dropped or have expired since the last part. What has only been merged is no reason to give that up.
+    fn has_shrunk_to(&self, state_bytes: &BTreeMap<TraceId, usize>) -> bool {
+        let lost = |(trace, &saved): (_, &usize)| Some(saved.saturating_sub(*state_bytes.get(trace)?) as u64);
+        let lost_bytes: Option<u64> = self.state_bytes.iter().map(lost).sum();
+        self.state_bytes.is_empty() || lost_bytes.is_none_or(|bytes| bytes > MIN_FREED_BYTES)
     }
 
     /// Gives up the saved parts, if they hold much that has since been dropped or has expired. Otherwise only a later part

@@ -57,6 +57,11 @@ impl StateImage {
         Self { table: Some(table), ..Self::default() }
     }
 
+    /// The size of the runs that have been made, which is zero for a key table.
+    pub fn run_bytes(&self) -> usize {
+        self.runs.iter().map(|run| run.bytes()).sum()
+    }
+
     /// The runs, oldest first. Only this crate and tests of the file format have a use for them.
     pub fn into_runs(mut self) -> Vec<Arc<Run>> {
         self.runs.extend(self.pending.and_then(|pending| pending.make()));
