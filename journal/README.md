@@ -22,7 +22,7 @@ the project has since replaced: [this table](words.md) translates them.
 | **Replicas and shards** | [twins](two-replicas.md) · [feeds](feeds.md) · [resharding](resharding.md) · [upgrades](upgrades.md) · [checkpoints](checkpoints.md) · [bounded history](bounded-history.md) · [catching up](catching-up.md) · [containing failures](containing-failures.md) · [when a view is suspended](when-a-view-is-suspended.md) · [leaving a poisoned log](leaving-a-poisoned-log.md) · [the cut](sharding-a-plan.md) · [squads](shards.md) · [a resize that lost its twin](a-resize-that-lost-a-replica.md) · [shares](a-share-for-each-shard.md) · [leaving old releases](leaving-old-releases-by-a-full-stop.md) · [zones](zones.md) · [a replica that does not gain](a-shortcut-to-the-other-replica.md) · [purging without a pause](purging-without-a-pause.md) · [what idle shards cost](empty-messages-between-shards.md) |
 | **Clients** | [the cost of input](gateway-input-cost.md) · [the cost of decoding](the-cost-of-decoding.md) · [lookups](lookups.md) · [subscribers pull](subscribers-pull.md) · [openings in pieces](openings-in-pieces.md) · [live queries](live-queries.md) · [a position names its answer](a-position-names-its-answer.md) · [transactions beside expiry](transactions-beside-expiry.md) · [repeatable reads beside time](repeatable-reads-beside-time.md) · [signed tokens](signed-tokens.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [following Debezium](following-debezium.md) · [PostgreSQL in and out](postgres-connectors.md) · [archives](archives.md) · [final windows reach every sink](final-windows-reach-every-sink.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) · [refused rows fail views](refused-rows-fail-views.md) · [reading files](reading-other-peoples-files.md) · [knowing a file](knowing-a-file.md) · [clients leave a silent gateway early](hedging.md) |
 | **Shipping** | [packaging](packaging.md) · [a quick loop](a-quick-loop.md) · [tests of large state](tests-of-large-state.md) · [an operator's tools](operating-tools.md) |
-| **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) · [breaking the key table](breaking-the-key-table.md) · [slabs and resting operators](breaking-slabs-and-pipelines.md) · [derived nodes, chains and walks](breaking-the-new-operators.md) |
+| **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [tests without their fixes](tests-without-their-fixes.md) · [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) · [breaking the key table](breaking-the-key-table.md) · [slabs and resting operators](breaking-slabs-and-pipelines.md) · [derived nodes, chains and walks](breaking-the-new-operators.md) |
 
 ## Bugs
 

@@ -870,3 +870,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [brim-01](bug-brim-01-copy-keeps-a-purged-value.md): `before-outage` kept a purged value whose key was still in use
 - [brim-02](bug-brim-02-purge-before-an-alter-misses-the-copy.md): A purge just before a table's end never reached `before-outage`
 - [keeper-secret-in-place-of-a-name](bug-keeper-secret-in-place-of-a-name.md): DROP TOKEN IF EXISTS of a whole token revoked nothing
+- [kin-03](bug-kin-03-local-setting-ends-early.md): A script's SET LOCAL ended at its first SELECT after a write
+- [kin-04](bug-kin-04-names-of-constraints.md): A constraint's generated name can differ from PostgreSQL's
+- [kin-05](bug-kin-05-whole-row-lacks-a-new-column.md): A whole row in a definition lacks a column that was added later
+- [kin-06](bug-kin-06-five-small-differences.md): Five small outcomes differ from PostgreSQL's
+- [kin-07](bug-kin-07-rerun-changes-an-earlier-insert.md): Running a transaction again changes what an earlier INSERT ... SELECT wrote

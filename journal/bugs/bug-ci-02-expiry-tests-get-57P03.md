@@ -9,3 +9,5 @@
 **Fix.** The changes for ci-03 cover both. The tests now print each error's message.
 
 **Test.** The same tests.
+
+The first test failed once more on an overloaded machine, with "this node has lost touch with the log". That cause is not found yet.
