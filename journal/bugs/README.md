@@ -879,3 +879,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ops-05](bug-ops-05-upgrade-stops-some-definitions.md): An upgrade stopped some definitions, and the changelog had no step
 - [ops-06](bug-ops-06-old-key-ignores-its-name.md): A key from an earlier release does not know its name
 - [seam-01](bug-seam-01-upgrade-stops-paused-sinks-of-sessions.md): An upgrade stopped paused keyed sinks of sessions
+- [kin-03](bug-kin-03-local-setting-ends-early.md): A script's SET LOCAL ended at its first SELECT after a write
+- [kin-04](bug-kin-04-names-of-constraints.md): A constraint's generated name can differ from PostgreSQL's
+- [kin-05](bug-kin-05-whole-row-lacks-a-new-column.md): A whole row in a definition lacks a column that was added later
+- [kin-06](bug-kin-06-five-small-differences.md): Five small outcomes differ from PostgreSQL's
+- [kin-07](bug-kin-07-rerun-changes-an-earlier-insert.md): Running a transaction again changes what an earlier INSERT ... SELECT wrote
