@@ -267,3 +267,5 @@ The fault suite, the history checker and the mutants have no changed case, and e
 | The audit's test names a secret in `DROP ROLE IF EXISTS`, where it used `DROP TOKEN IF EXISTS`. | Yes. The latter is now refused, which `writes/options.rs` checks, and the secret must be masked as before. |
 | The reproductions of found-313, K22, K24, K26 and K77 show narrower cases. That of K57 waits 2 s, and that of found-580 reads the kernel's peak. | Yes. They are expected to fail, and follow what is left of each bug. |
 | Backups from 0.4.0 on are restored with `--keep-tokens`, the console's tests expect new words and a question, dbt's test is no longer ignored, and fixtures fill new fields. | Yes. |
+
+After that reading, the model of compaction's lag got back its limits on the stops of the whole hour.

@@ -107,3 +107,26 @@ The ranges overlap, and we did not measure each change by itself. The cluster's 
 | 95f6441e | one process | median | 84 | 122 | 146 | 6.23 | 3,233 | |
 | d3a58c7e | cluster | median | 93 | 140 | 169 | 13.94 | 7,873 | |
 | 95f6441e | cluster | median | 96 | 145 | 178 | 14.63 | 7,938 | |
+
+## Room for copies, bundled histories and counted snapshots
+
+The same comparison, of d3a58c7e with 7a7f7ac3. No median passes the older build's range, which one round on a busy host may have widened. The host measured 3% more CPU over both modes.
+
+| commit | mode | round | p50 ms | p99 ms | worst ms | cores | peak MB | all answers right |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d3a58c7e | one process | 1 | 85 | 131 | 174 | 6.17 | 3,154 | yes |
+| d3a58c7e | one process | 2 | 86 | 125 | 160 | 6.16 | 3,294 | yes |
+| d3a58c7e | one process | 3 | 85 | 125 | 163 | 6.15 | 3,196 | yes |
+| 7a7f7ac3 | one process | 1 | 83 | 120 | 149 | 5.82 | 3,159 | yes |
+| 7a7f7ac3 | one process | 2 | 83 | 121 | 135 | 5.81 | 3,234 | yes |
+| 7a7f7ac3 | one process | 3 | 86 | 127 | 150 | 6.25 | 3,233 | yes |
+| d3a58c7e | cluster | 1 | 92 | 133 | 174 | 13.56 | 7,767 | yes |
+| d3a58c7e | cluster | 2 | 97 | 146 | 154 | 14.31 | 7,837 | yes |
+| d3a58c7e | cluster | 3 | 93 | 137 | 177 | 13.76 | 7,715 | yes |
+| 7a7f7ac3 | cluster | 1 | 91 | 133 | 175 | 13.56 | 7,753 | yes |
+| 7a7f7ac3 | cluster | 2 | 94 | 141 | 157 | 14.38 | 7,793 | yes |
+| 7a7f7ac3 | cluster | 3 | 93 | 134 | 156 | 14.24 | 7,921 | yes |
+| d3a58c7e | one process | median | 85 | 125 | 163 | 6.16 | 3,196 | |
+| 7a7f7ac3 | one process | median | 83 | 121 | 149 | 5.82 | 3,233 | |
+| d3a58c7e | cluster | median | 93 | 137 | 174 | 13.76 | 7,767 | |
+| 7a7f7ac3 | cluster | median | 93 | 134 | 157 | 14.24 | 7,793 | |

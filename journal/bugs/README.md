@@ -844,10 +844,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
 - [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)
 - [keeper-07](bug-keeper-07-one-file-blocks-a-purge.md): One file that did not fit kept a purge from freeing others
-- [K35](bug-K35-one-token-harms-others.md): A role or a token can harm others
-- [K43](bug-K43-start-after-an-outage.md): A start after an outage once passed 256 MiB
-- [K73](bug-K73-slow-views-hold-back-input.md): Two slow views held back the input of other tables for 10 s
-- [K74](bug-K74-flood-of-errors-suspends-a-bystander.md): One view's flood of errors got another suspended
 - [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
 - [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
 - [K78](bug-K78-longer-lateness-and-full-rooms.md): Timely rows can be refused
@@ -884,3 +880,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [kin-05](bug-kin-05-whole-row-lacks-a-new-column.md): A whole row in a definition lacks a column that was added later
 - [kin-06](bug-kin-06-five-small-differences.md): Five small outcomes differ from PostgreSQL's
 - [kin-07](bug-kin-07-rerun-changes-an-earlier-insert.md): Running a transaction again changes what an earlier INSERT ... SELECT wrote
+- [K59](bug-K59-poison-outside-views.md): A row that kills a worker does so at every restart
+- [brim-03](bug-brim-03-replay-overruns-another-process.md): A replay overran the memory of a second process
+- [brim-04](bug-brim-04-full-disk-costs-the-checkpoint.md): A full disk cost the only checkpoint
+- [brim-05](bug-brim-05-scan-on-a-full-disk.md): A scan on a full disk kept every page that it read
+- [follow-19](bug-follow-19-new-column-fills-memory.md): A new column copied the table into memory
+- [operator-04](bug-operator-04-shorter-retention-fills-memory.md): A shorter retention copied the table into memory
+- [stress-07](bug-stress-07-purge-in-place-ends-the-server.md): A purge in place ended the server at every start
+- [stress-08](bug-stress-08-index-fills-memory.md): An index without room stayed in memory
+- [stress-10](bug-stress-10-query-overruns-memory.md): A query that could not spill overran the budget
