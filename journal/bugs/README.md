@@ -889,3 +889,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stress-07](bug-stress-07-purge-in-place-ends-the-server.md): A purge in place ended the server at every start
 - [stress-08](bug-stress-08-index-fills-memory.md): An index without room stayed in memory
 - [stress-10](bug-stress-10-query-overruns-memory.md): A query that could not spill overran the budget
+- [ci-06](bug-ci-06-rebuild-crawls-on-a-full-disk.md): After a purge on a full disk, views may not answer until room is freed (open)
