@@ -890,3 +890,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stress-08](bug-stress-08-index-fills-memory.md): An index without room stayed in memory
 - [stress-10](bug-stress-10-query-overruns-memory.md): A query that could not spill overran the budget
 - [ci-06](bug-ci-06-rebuild-crawls-on-a-full-disk.md): After a purge on a full disk, views may not answer until room is freed (open)
+- [ci-07](bug-ci-07-large-definition-in-doubt.md): A definition of two megabytes was once in doubt (open)
+- [last-01](bug-last-01-slow-boot-leaves-no-record.md): After a boot with a slow clock, a restart believed a leap
+- [last-02](bug-last-02-now-moves-at-an-early-commit.md): `now()` moves at a script's early commit (open)
+- [last-03](bug-last-03-witnesses-skip-the-wait.md): Witnesses whose clocks were ahead before a reboot do not wait for them to be set (open)
+- [last-04](bug-last-04-short-leap-at-a-boot.md): A leap of under ten minutes at a boot is believed at once (open)

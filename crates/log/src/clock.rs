@@ -92,10 +92,9 @@ impl SteadyClock {
         Self(Mutex::new(StepFilter { reckoned, ..StepFilter::default() }))
     }
 
-    /// When the machine was booted, by this clock's own estimate of the time, unless that is known to be early.
+    /// When the machine was booted, by this clock's own estimate of the time.
     pub(crate) fn booted(&self) -> Option<CommitTime> {
-        let filter = self.0.lock().expect("nothing panics while holding this lock");
-        let (time, uptime) = filter.reckoned.filter(|_| !filter.awaits_correction)?;
+        let (time, uptime) = self.0.lock().expect("nothing panics while holding this lock").reckoned?;
         Some(CommitTime(0).saturating_add(time.checked_sub(uptime)?))
     }
 }
@@ -220,6 +219,13 @@ mod tests {
     fn a_large_step_forward_is_not_followed_nor_are_many_small_ones() {
         assert_eq!(times(0, [(NOON, 0), (NOON + DAY, 1), (NOON + 2, 2)]), [NOON, NOON + 1, NOON + 2]);
         assert_eq!(times(0, [(NOON, 0), (NOON + 5, 1), (NOON + 10, 2)]), [NOON, NOON + 5, NOON + 2]);
+    }
+
+    #[test]
+    fn a_clock_that_starts_behind_the_log_still_knows_when_the_machine_booted() {
+        let clock = SteadyClock::default();
+        clock.resume_after(SystemClock.now().unwrap().saturating_add(Duration::from_secs(DAY)));
+        assert!(clock.booted().is_some());
     }
 
     #[test]
