@@ -53,8 +53,8 @@ impl SqlSession {
     }
 
     /// Commits the transaction, and leaves it empty whether or not that succeeds. If the statements had to run again,
-    /// returns the new outcome of the last one, if it has a new one.
-    pub(super) async fn commit(&mut self) -> Result<Option<StatementOutcome>> {
+    /// returns the new outcome of the last one, if it has a new one. It `is_early` if its request goes on.
+    pub(super) async fn commit(&mut self, is_early: bool) -> Result<Option<StatementOutcome>> {
         let definitions = self.transaction.definitions();
         let texts = definitions.iter().map(|call| &**call.parsed.excerpt());
         let audited = (!definitions.is_empty()).then(|| self.gateway.audit.definitions(&self.activity, texts));
@@ -74,7 +74,10 @@ impl SqlSession {
                 self.committed.add(effect);
             }
         }
-        self.transaction.discard();
+        match is_early && outcome.is_ok() {
+            true => self.transaction.carry_on(),
+            false => self.transaction.discard(),
+        }
         outcome
     }
 
@@ -248,6 +251,7 @@ impl SqlSession {
         self.transaction.refresh().await?;
         self.transaction.read_set.rerun = Rerun { tables, stamp: lead.map(|lead| self.time().saturating_add(lead)) };
         let mut last = None;
+        let mut rewritten = Vec::new();
         for step in steps.iter().cloned() {
             last = match step {
                 Step::Define(call) => {
@@ -274,8 +278,17 @@ impl SqlSession {
                         }
                     }
                 }
-                Step::Read { call, invocation, told } => Some(self.repeat(call, invocation, told).await?),
+                Step::Read { call, invocation, told, written } => {
+                    let outcome = self.repeat(call, invocation, told).await?;
+                    let second = self.transaction.steps.last().and_then(Step::written);
+                    rewritten.extend(written.filter(|first| second.is_none_or(|second| second.digest != first.digest)));
+                    Some(outcome)
+                }
             };
+        }
+        // Only now is it known which tables the read set has.
+        for first in rewritten {
+            self.check_rewritten(&first).await?;
         }
         Ok(last)
     }
@@ -300,9 +313,10 @@ impl SqlSession {
         let outcome = self.touch_rows(&call, bound, told.is_some()).await;
         let outcome =
             outcome.map_err(|it| self.gateway.as_seen_by(&self.caller, self.transaction.catalog(), &mentions, it))?;
+        let written = self.transaction.steps.get(count).and_then(Step::written);
         // Savepoints count steps, so this statement must stay exactly one step, even if it would not be recorded now.
         self.transaction.steps.truncate(count);
-        self.transaction.steps.push(Step::Read { call, invocation, told });
+        self.transaction.steps.push(Step::Read { call, invocation, told, written });
         if told.is_some() && told != Some(outcome.digest().await?) { Err(differs()) } else { Ok(outcome) }
     }
 }

@@ -5,7 +5,7 @@
 use aws_lc_rs::digest::{Context, SHA256};
 use deltaflow_cluster::{RowSet, unreadable};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Diff, Result, ValueRef};
+use deltaflow_model::{Chunk, Diff, Result, ValueRef};
 
 use super::state::StatementOutcome;
 use crate::offload::{QUICK_ROWS, offload_if};
@@ -29,12 +29,20 @@ impl StatementOutcome {
             Self::Returned(answer, _) => (answer, false),
             _ => unreachable!("no other outcome depends on rows"),
         };
-        let rows = answer.rows.clone();
-        let width = answer.fields.len();
-        let is_long = rows.is_large() || rows.len() > QUICK_ROWS || rows.value_bytes() > QUICK_BYTES;
-        let digest = move || digest_rows(&if is_ordered { rows } else { rows.to_chunk().sort(&[]).into() }, width);
-        offload_if(is_long, || contain(digest)).await.map_err(unreadable)
+        digest(answer.rows.clone(), answer.fields.len(), is_ordered).await
     }
+}
+
+/// A hash that is equal for two statements' `changes` only if they are the same.
+pub(super) async fn digest_changes(changes: Chunk) -> Result<OutcomeDigest> {
+    let width = changes.width();
+    digest(changes.into(), width, true).await
+}
+
+async fn digest(rows: RowSet, width: usize, is_ordered: bool) -> Result<OutcomeDigest> {
+    let is_long = rows.is_large() || rows.len() > QUICK_ROWS || rows.value_bytes() > QUICK_BYTES;
+    let digest = move || digest_rows(&if is_ordered { rows } else { rows.to_chunk().sort(&[]).into() }, width);
+    offload_if(is_long, || contain(digest)).await.map_err(unreadable)
 }
 
 /// Hashes the first `width` columns of `rows`, in their order. It makes no difference whether the copies of a row are

@@ -16,6 +16,7 @@ use deltaflow_sql::{Invocation, SelectSource, Statement};
 use super::call::{BoundCall, CatalogLookups, StatementCall};
 use super::changes::RowOrigin;
 use super::state::{SqlSession, StatementOutcome};
+use super::written::WrittenRows;
 
 /// How long a copy waits for a sink of sessions, which needs about a second to take up a view that has been replaced.
 const SINK_TIMEOUT: Duration = Duration::from_secs(15);
@@ -28,7 +29,8 @@ impl SqlSession {
         tag: &'static str,
         edits: Vec<Edit>,
         invocation: Invocation,
-    ) -> Result<StatementOutcome> {
+        is_told: bool,
+    ) -> Result<(StatementOutcome, Option<Arc<WrittenRows>>)> {
         let (table, is_copy) = match edits.first() {
             Some(Edit::Create(Item::Table(table))) => (table.clone(), false),
             Some(Edit::Recreate(table)) => (table.clone(), true),
@@ -36,7 +38,7 @@ impl SqlSession {
             _ => {
                 let lookups = CatalogLookups { search_path: Vec::new(), types: Vec::new(), reads_catalog: true };
                 self.transaction.note_basis(BTreeSet::new(), &lookups);
-                return Ok(StatementOutcome::Done(tag.into()));
+                return Ok((StatementOutcome::Done(tag.into()), None));
             }
         };
         let query = call.parsed.initial_rows()?.expect("the statement fills a table");
@@ -75,10 +77,11 @@ impl SqlSession {
         self.transaction.define(call.clone(), edits)?;
         if is_copy {
             self.transaction.changes.add_copy(table, &rows, arrivals)?;
-            return Ok(StatementOutcome::Done(tag.into()));
+            return Ok((StatementOutcome::Done(tag.into()), None));
         }
         self.transaction.changes.add(table, &rows, RowOrigin::Computed)?;
-        Ok(StatementOutcome::Done(format!("SELECT {count}")))
+        let written = if is_told { self.written_rows(&mentions, rows).await? } else { None };
+        Ok((StatementOutcome::Done(format!("SELECT {count}")), written))
     }
 
     /// Fails if a sink may need rows of `table` that have expired at `time`.

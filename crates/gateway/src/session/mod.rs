@@ -28,6 +28,7 @@ mod snapshot;
 mod state;
 mod tokens;
 mod transaction;
+mod written;
 
 use std::sync::Arc;
 
@@ -82,7 +83,7 @@ impl SqlSession {
         let is_step = self.transaction.steps.len() > steps;
         let commits = self.block == Block::Outside && !self.transaction.is_empty();
         let room = if commits { self.reserve_before_commit(&outcome)? } else { None };
-        let mut outcome = self.conclude().await?.filter(|_| is_step).unwrap_or(outcome);
+        let mut outcome = self.conclude(false).await?.filter(|_| is_step).unwrap_or(outcome);
         self.has_committed |= commits;
         self.room_for_answer = room;
         if let StatementOutcome::Returned(answer, _) = &mut outcome {
@@ -284,23 +285,23 @@ impl SqlSession {
 
     /// Ends a client's request, and commits the transaction unless a transaction block is open.
     pub(crate) async fn finish(&mut self) -> Result<()> {
-        self.conclude().await.map(drop)
+        self.conclude(false).await.map(drop)
     }
 
-    /// Like [`Self::finish`], within a request. What `SET LOCAL` has set lasts to the request's end, as it does in PostgreSQL.
+    /// Like [`Self::finish`], within a request. `now()` and what `SET LOCAL` has set last to its end, as in PostgreSQL.
     async fn commit_early(&mut self) -> Result<()> {
         let local = self.settings.clone();
-        self.finish().await?;
+        self.conclude(true).await?;
         self.settings = local;
         Ok(())
     }
 
-    async fn conclude(&mut self) -> Result<Option<StatementOutcome>> {
+    async fn conclude(&mut self, is_early: bool) -> Result<Option<StatementOutcome>> {
         if self.block != Block::Outside {
             return Ok(None);
         }
         let has_changes = !self.transaction.is_empty();
-        let last = self.commit().await?;
+        let last = self.commit(is_early).await?;
         if has_changes {
             self.has_ever_committed = true;
             self.seen = self.seen.max(self.time());
@@ -354,7 +355,7 @@ impl SqlSession {
             }
         }
         self.refresh().await?;
-        self.transaction.bind(call, is_in_block || self.transaction.now.is_some()).await
+        self.transaction.bind(call, is_in_block).await
     }
 
     fn subscribe(&self, call: &StatementCall, to: Subscribed, resuming: Resuming, copy: bool) -> Result<Subscribe> {

@@ -65,6 +65,7 @@ impl SqlSession {
     ) -> Result<StatementOutcome> {
         let target = if let Statement::Write(write) = &statement { Some(write.table.name.clone()) } else { None };
         let began = Instant::now();
+        let mut written = None;
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks, assignments } => {
                 let matters = self.note_read(&source, &mentions, &lookups, locks, false);
@@ -94,10 +95,16 @@ impl SqlSession {
                 self.transaction.note_write_target(&write.table.name);
                 let matters = self.note_read(&write.source, &mentions, &lookups, write.locks, true);
                 let unseen = (!is_told).then(|| Box::new((call.clone(), invocation)));
-                (self.write(write, matters, unseen).await?, matters)
+                let (outcome, changes) = self.write(write, matters, unseen).await?;
+                if matters && is_told {
+                    written = self.written_rows(&mentions, changes).await?;
+                }
+                (outcome, matters)
             }
             Statement::Define { tag, edits } => {
-                (Box::pin(self.define_with_rows(call, tag, edits, invocation)).await?, true)
+                let outcome;
+                (outcome, written) = Box::pin(self.define_with_rows(call, tag, edits, invocation, is_told)).await?;
+                (outcome, true)
             }
             _ => unreachable!("the statement touches no rows"),
         };
@@ -106,7 +113,7 @@ impl SqlSession {
             self.transaction.note_basis(mentions.into_iter().chain(target).collect(), &lookups);
             let told = if is_told { Some(outcome.digest().await?) } else { None };
             self.transaction.running_time += began.elapsed();
-            self.transaction.note(Step::Read { call: call.clone(), invocation, told })?;
+            self.transaction.note(Step::Read { call: call.clone(), invocation, told, written })?;
         }
         Ok(outcome)
     }
@@ -213,12 +220,13 @@ impl SqlSession {
         }
     }
 
+    /// Adds the changes of a statement to the transaction, and returns them with its outcome.
     async fn write(
         &mut self,
         write: WriteStatement,
         has_read: bool,
         unseen: Option<Box<(StatementCall, Invocation)>>,
-    ) -> Result<StatementOutcome> {
+    ) -> Result<(StatementOutcome, Chunk)> {
         let (time, rows) = self.rows_to_write(&write.source, write.table.fields.len()).await?;
         let WriteEffect { changes, returned } = write.effect(&rows)?;
         self.check_constraints(&write.table, &changes).await?;
@@ -228,13 +236,14 @@ impl SqlSession {
                 self.transaction.relies_on(privileges(write.verb), &write.table);
                 self.transaction.changes.add(write.table, &changes, RowOrigin::Computed)?;
             }
-            false => self.transaction.insert(write.table, changes, unseen)?,
+            false => self.transaction.insert(write.table, changes.clone(), unseen)?,
         }
         let verb = write.verb.tag();
-        Ok(match write.returning {
+        let outcome = match write.returning {
             Some(fields) => StatementOutcome::Returned(Answer { time, fields, rows: returned.into() }, verb),
             None => StatementOutcome::Done(format!("{verb} {}", returned.diffs().iter().sum::<i64>())),
-        })
+        };
+        Ok((outcome, changes))
     }
 
     async fn read(&mut self, fields: Vec<Field>, source: SelectSource, matters: bool) -> Result<Answer> {

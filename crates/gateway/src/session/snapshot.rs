@@ -221,7 +221,7 @@ pub(super) fn items_behind(catalog: &Catalog, names: &BTreeSet<String>) -> Vec<I
 
 /// Whether two definitions give the same rows, provided that nothing behind them has changed. A view's id says nothing
 /// about that, since it changes whenever the view is planned again.
-fn means_the_same(earlier: &Item, later: &Item) -> bool {
+pub(super) fn means_the_same(earlier: &Item, later: &Item) -> bool {
     let is_same = match (earlier, later) {
         (Item::Table(earlier), Item::Table(later)) => (earlier.id, earlier.revision) == (later.id, later.revision),
         (Item::View(earlier), Item::View(later)) => {

@@ -25,6 +25,7 @@ use super::read_basis::{ReadBasis, define_the_same};
 use super::read_set::ReadSet;
 use super::shadow_lease::ShadowViews;
 use super::snapshot::items_behind;
+use super::written::WrittenRows;
 use crate::Gateway;
 use crate::access::{Principal, Rights};
 use crate::offload::offload;
@@ -64,6 +65,8 @@ pub(super) struct Transaction {
     pub now: Option<CommitTime>,
     /// When `now` was read from the head of the log, and whether the log was ticking then.
     now_read: (Instant, bool),
+    /// Whether the request has already committed rows with this `now`, which therefore may not move.
+    is_now_committed: bool,
     /// Under `REPEATABLE READ`, the time of the first read and the catalog that it was bound against. While nothing is
     /// changed, each later read is as of these.
     pub snapshot: Option<(CommitTime, Arc<Catalog>)>,
@@ -93,10 +96,15 @@ pub(super) enum Step {
         call: StatementCall,
         invocation: Invocation,
         told: Option<OutcomeDigest>,
+        written: Option<Arc<WrittenRows>>,
     },
 }
 
 impl Step {
+    pub(super) fn written(&self) -> Option<Arc<WrittenRows>> {
+        if let Self::Read { written, .. } = self { written.clone() } else { None }
+    }
+
     /// Whether the step can run again with another `now()`, because the client has seen nothing that depends on it.
     fn is_unseen(&self) -> bool {
         !matches!(self, Self::Insert { unseen: None, .. } | Self::Read { told: Some(_), .. })
@@ -129,6 +137,7 @@ impl Transaction {
             has_read: false,
             now: None,
             now_read: (Instant::now(), true),
+            is_now_committed: false,
             snapshot: None,
             shadow_views: None,
             statistics: None,
@@ -171,7 +180,7 @@ impl Transaction {
     pub(super) async fn bind(&self, call: &StatementCall, is_in_block: bool) -> Result<BoundCall> {
         let alone = Invocation::at(self.head.time);
         let now = self.now.unwrap_or(alone.now);
-        self.bind_invoked(call, Invocation { now, fixes_now: is_in_block, ..alone }).await
+        self.bind_invoked(call, Invocation { now, fixes_now: is_in_block || self.now.is_some(), ..alone }).await
     }
 
     /// Binds a statement that is known to be a definition, and returns its edits.
@@ -413,8 +422,8 @@ impl Transaction {
                     return Ok(true);
                 }
                 let definitions = self.read_set.definitions();
-                let as_of =
-                    self.now.filter(|_| self.steps.iter().all(Step::is_unseen)).map(|now| (now, self.now_read.0));
+                let may_move = !self.is_now_committed && self.steps.iter().all(Step::is_unseen);
+                let as_of = self.now.filter(|_| may_move).map(|now| (now, self.now_read.0));
                 let premises = Premises { as_of, ..self.read_basis.premises(&self.head.catalog) };
                 let stamp =
                     self.gateway.writer.transact_given(writes, definitions, reading, table_lease, premises).await?;
@@ -463,12 +472,20 @@ impl Transaction {
         *self = Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone());
     }
 
+    /// Empties a transaction that has committed, for the rest of its request, which has the same `now()`.
+    pub(super) fn carry_on(&mut self) {
+        let time = (self.now, self.now_read, self.is_now_committed || !self.changes.is_empty());
+        self.discard();
+        (self.now, self.now_read, self.is_now_committed) = time;
+    }
+
     /// Empties the transaction so that its steps can run again, as the same transaction.
     pub(super) fn restart(&mut self) {
         let earlier =
             std::mem::replace(self, Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone()));
         self.now = earlier.now;
         self.now_read = earlier.now_read;
+        self.is_now_committed = earlier.is_now_committed;
         self.snapshot = earlier.snapshot;
         self.shadow_views = earlier.shadow_views;
         self.statistics = earlier.statistics;
@@ -504,7 +521,7 @@ impl Transaction {
     /// the client has seen no result. Returns whether it did, and the steps must then run again. A row whose event time is
     /// `now()` would otherwise be backdated or refused for a delay of the log, such as a change of sequencer.
     pub(super) fn move_now_if_outdated(&mut self) -> bool {
-        let Some(then) = self.now else { return false };
+        let Some(then) = self.now.filter(|_| !self.is_now_committed) else { return false };
         let now = self.gateway.writer.latest().time;
         let has_turned_late =
             |(id, _, rows): &Write| self.catalog.table(*id).is_some_and(|table| table.has_turned_late(rows, then, now));
@@ -515,11 +532,12 @@ impl Transaction {
             call: call.clone(),
             invocation: Invocation { time: now, now, ..*invocation },
             told: None,
+            written: None,
         };
         let moved = self.steps.iter().map(|step| match step {
             Step::Define(_) => Some(step.clone()),
             Step::Insert { unseen, .. } => unseen.as_deref().map(|(call, invocation)| later(call, invocation)),
-            Step::Read { call, invocation, told } => told.is_none().then(|| later(call, invocation)),
+            Step::Read { call, invocation, told, .. } => told.is_none().then(|| later(call, invocation)),
         });
         let Some(moved) = moved.collect() else { return false };
         self.steps = moved;

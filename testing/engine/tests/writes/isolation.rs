@@ -119,3 +119,46 @@ fn a_block_keeps_its_modes_when_their_defaults_change() {
     assert_eq!(level[0], "serializable");
     assert_eq!(ask(&mut race.first, "BEGIN READ ONLY; RESET ALL; DELETE FROM stock"), Err("25006".into()));
 }
+
+const TARIFFS: &str =
+    "CREATE TABLE tariffs (id int PRIMARY KEY, price int); INSERT INTO tariffs VALUES (1, 10), (2, 0);
+    CREATE VIEW tariff AS SELECT price FROM tariffs WHERE id = 1; INSERT INTO stock VALUES (2, 0)";
+
+#[test]
+fn a_second_run_does_not_change_what_was_written_from_a_table_that_was_only_read() {
+    let mut race = Race::new();
+    ask(&mut race.second, TARIFFS).unwrap();
+    for write in [
+        "INSERT INTO orders SELECT price FROM tariffs",
+        "CREATE TABLE bills AS TABLE tariff",
+        "UPDATE stock SET n = (TABLE tariff) WHERE id = 1",
+        "INSERT INTO stock SELECT 1, price FROM tariff ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+        "DELETE FROM stock USING tariff WHERE id = 1 + price % 2",
+    ] {
+        for (rival, end) in [("", "SAVEPOINT s; ROLLBACK TO s"), ("INSERT INTO stock VALUES (3, 0)", "COMMIT")] {
+            ask(&mut race.first, &format!("BEGIN; {write}; DELETE FROM stock WHERE id = 9")).unwrap();
+            ask(&mut race.second, &format!("UPDATE tariffs SET price = price + 1; {rival}")).unwrap();
+            assert_eq!(ask(&mut race.first, end), Err(CONFLICT.into()), "{write}; {end}");
+            ask(&mut race.first, "ROLLBACK").unwrap();
+        }
+    }
+
+    // A change that has been rolled back does not put its table in the read set.
+    for rival in ["UPDATE tariffs SET price = 0", "CREATE OR REPLACE VIEW tariff AS SELECT 7 AS price"] {
+        ask(&mut race.first, "BEGIN; INSERT INTO orders SELECT * FROM tariff; SAVEPOINT s; DELETE FROM tariffs")
+            .unwrap();
+        ask(&mut race.second, rival).unwrap();
+        assert_eq!(ask(&mut race.first, "ROLLBACK TO s"), Err(CONFLICT.into()), "{rival}");
+        ask(&mut race.first, "ROLLBACK").unwrap();
+    }
+}
+
+#[test]
+fn a_second_run_commits_if_what_it_only_read_makes_no_difference() {
+    let mut race = Race::new();
+    ask(&mut race.second, TARIFFS).unwrap();
+    let open = "BEGIN; UPDATE stock SET n = n + (TABLE tariff) WHERE id = 1";
+    assert_eq!(race.commit(open, "UPDATE stock SET n = 100 WHERE id = 1"), Ok(()));
+    assert_eq!(race.commit(open, "DELETE FROM stock WHERE id = 2; DELETE FROM tariffs WHERE id = 2"), Ok(()));
+    race.holds("stock", &["1,120"]);
+}

@@ -87,3 +87,15 @@ fn no_row_is_dated_by_the_time_at_which_an_outage_began() {
     ask(&mut block, "ROLLBACK").unwrap();
     assert_eq!(ask(&mut block, "SELECT min(at) >= '2030-01-01 13:00' FROM t").unwrap()[0], "t");
 }
+
+#[test]
+fn now_is_one_time_for_a_request_that_commits_early() {
+    let server = crate::pair::server();
+    let mut client = server.connect().unwrap();
+    ask(&mut client, "CREATE TABLE hubs (id int, seen timestamptz); INSERT INTO hubs VALUES (1, '2020-01-01')")
+        .unwrap();
+    let script = "INSERT INTO hubs VALUES (2, now()); SELECT id FROM hubs WHERE seen = now();
+                  DELETE FROM hubs WHERE seen < now()";
+    assert_eq!(ask(&mut client, script).unwrap(), ["2", "~1", "~1", "~1"]);
+    assert_eq!(ask(&mut client, "SELECT id FROM hubs WHERE seen < now()").unwrap(), ["2", "~1"]);
+}
