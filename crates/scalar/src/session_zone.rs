@@ -28,21 +28,27 @@ pub fn is_in_cast(value: &Expr, to: Type) -> bool {
 
 /// Whether the overload of the function or operator `name` that has these `parameters` takes the zone.
 pub fn is_in_call(name: &str, arguments: &[Expr], parameters: &[Type]) -> bool {
+    // A comparison has overloads for both kinds of timestamp together, so its parameters say nothing of the zone.
+    if matches!(name, "=" | "<>" | "!=" | "<" | "<=" | ">" | ">=" | "is not distinct from" | "nullif" | "in")
+        && parameters.contains(&TimestampTz)
+    {
+        return arguments.iter().any(|value| value.ty() == TimestampTz)
+            && arguments.iter().any(|value| is_in_cast(value, TimestampTz));
+    }
     let unit = || arguments[0].as_text().and_then(Unit::parse);
     let by_itself = match (name, parameters) {
         ("+" | "-" | "generate_series", [TimestampTz, .., Type::Interval]) => {
             may_count_days(&arguments[arguments.len() - 1])
         }
         ("+", [Type::Interval, TimestampTz]) => may_count_days(&arguments[0]),
-        ("date_trunc" | "extract" | "date_part", [_, TimestampTz]) => {
-            unit().is_some_and(|unit| unit > Unit::Minute && unit != Unit::Epoch)
+        ("date_trunc", [_, TimestampTz]) => unit().is_some_and(|unit| unit > Unit::Minute),
+        ("extract" | "date_part", [_, TimestampTz]) => {
+            unit().is_none_or(|unit| unit >= Unit::Minute && unit != Unit::Epoch)
         }
         ("to_timestamp", [_, _]) => {
             arguments[1].as_text().is_none_or(|template| !template.to_lowercase().contains("tzh"))
         }
-        ("age" | "date" | "to_char", [TimestampTz, ..])
-        | ("nullif", [Date, TimestampTz])
-        | ("make_timestamptz", [.., Type::Float8]) => true,
+        ("age" | "date" | "to_char", [TimestampTz, ..]) | ("make_timestamptz", [.., Type::Float8]) => true,
         _ => false,
     };
     by_itself && !arguments.iter().any(is_null)

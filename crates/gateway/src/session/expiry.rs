@@ -15,6 +15,7 @@ use std::time::Duration;
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_cluster::Content;
 use deltaflow_ir::{JoinType, Operator, Relation, Window};
+use deltaflow_log::Reading;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Result, Table, TableId, Type, Value};
 use deltaflow_scalar::{Comparison, Expr, Function, work};
 
@@ -175,7 +176,10 @@ impl SqlSession {
         let earlier = self.transaction.snapshot.as_ref().and_then(|(_, catalog)| catalog.table(table.id));
         let Some(table) = current.filter(|_| current == earlier) else { return Ok(false) };
         let deadlines = &self.transaction.read_set.deadlines;
-        if deadlines.whole.contains(query) && deadlines.first_expiry(&[table.id]).is_none_or(|first| first > time) {
+        if deadlines.whole.contains(query)
+            && deadlines.first_expiry(&[table.id]).is_none_or(|first| first > time)
+            && self.searches_hold(table.id).await?
+        {
             return Ok(true);
         }
         let (event_time, last) = table.event_time.zip(table.expired_through(time)).expect("the table has a retention");
@@ -190,6 +194,14 @@ impl SqlSession {
             }
         };
         Ok(self.find_own_filter(query, table.id).await?.is_some_and(|it| it.conjuncts().iter().any(leaves_them_out)))
+    }
+
+    /// Whether nobody has written to `table` since the first read began. Its search came before the snapshot, and knows
+    /// nothing of a row that came in between.
+    async fn searches_hold(&self, table: TableId) -> Result<bool> {
+        let Some(Reading { time, .. }) = self.transaction.read_set.reading() else { return Ok(false) };
+        let reading = Some(Reading { tables: vec![table], time, expires: None });
+        Ok(self.gateway.writer.transact_if(Vec::new(), Vec::new(), reading, None).await?.is_some())
     }
 
     async fn find_own_filter(&self, query: &Relation, table: TableId) -> Result<Option<Expr>> {

@@ -2,7 +2,7 @@
 
 use deltaflow_ir::Edge;
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Coercion, Comparison, Expr};
+use deltaflow_scalar::{Coercion, Comparison, Expr, session_zone};
 use itertools::Itertools;
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};
 
@@ -104,6 +104,7 @@ impl Binder<'_> {
             return Err(unsupported("a frame of months or years over timestamps")
                 .with_hint("Give it in days, or order by a date."));
         }
+        self.check_zone(|| session_zone::is_in_call("+", &[value.clone(), offset.clone()], &[ty, offset_type]))?;
         let is_infinite = ty == Type::Float8 && offset == Expr::parse("Infinity", ty)?;
         let offset = if (side < 0) == key.descending { offset } else { Expr::call("-", vec![offset])?.fold() };
         let of = value.clone().cast(ty, Coercion::Implicit)?;

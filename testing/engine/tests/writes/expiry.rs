@@ -190,6 +190,39 @@ fn a_repeatable_read_is_repeated_or_refused_after_an_expiry() {
     assert_eq!(error.code().unwrap().code(), "40001");
 }
 
+/// A read searches its tables for rows that expire, one by one, before it takes the snapshot. The row comes while some of
+/// the readers are between their search of `t` and that.
+#[test]
+fn a_repeatable_read_notices_the_expiry_of_a_row_that_came_just_before_its_snapshot() {
+    let mut depot = Depot::with("VALUES (2, 0, now())");
+    let mut query = "SELECT (SELECT count(*) FROM t)".to_owned();
+    for n in 0..8 {
+        depot.run(&format!("CREATE TABLE t{n} (at timestamptz) WITH (event_time = 'at', retention = '1 hour')"));
+        query += &format!(" + (SELECT count(*) FROM t{n})");
+    }
+    let first_read = format!("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; {query}");
+    let (polled, polls) = std::sync::mpsc::channel();
+    let readers = [(); 4].map(|()| {
+        let mut reader = depot.server.connect().unwrap();
+        let first_read = first_read.clone();
+        let polled = polled.clone();
+        std::thread::spawn(move || {
+            while ask(&mut reader, &first_read).unwrap()[0] == "1" {
+                polled.send(()).unwrap();
+            }
+            reader
+        })
+    });
+    polls.recv_timeout(Duration::from_mins(5)).unwrap();
+    depot.run("SELECT count(*) FROM t0");
+    depot.run("INSERT INTO t VALUES (1, 0, '2030-01-01 11:00:30')");
+    let readers = readers.map(|reader| reader.join().unwrap());
+    depot.wait_a_minute();
+    for mut reader in readers {
+        assert_eq!(ask(&mut reader, &query), Err("40001".into()));
+    }
+}
+
 #[test]
 fn a_repeatable_read_outlasts_the_rows_that_it_leaves_out() {
     for from in ["t", "(VALUES (0)) v (n) JOIN t USING (n)", "(SELECT at, k FROM t) s LEFT JOIN u USING (k)"] {

@@ -171,13 +171,22 @@ fn a_driver_in_another_zone_gets_no_value_that_depends_on_it_until_it_accepts_ut
     let mut wire = Wire::connect(&race, in_tokyo).unwrap();
     let mut accepting = Wire::connect(&race, &format!("{in_tokyo}options\0-c TimeZone=UTC\0")).unwrap();
     let run = |wire: &mut Wire, sql: &str| wire.send(&[(b'Q', format!("{sql}\0").as_bytes())]).finish().map(drop);
-    run(&mut wire, "CREATE TABLE t (at timestamptz, day date, note text)").unwrap();
+    run(&mut wire, "CREATE TABLE t (at timestamptz, day date, note text, wall timestamp)").unwrap();
     let dependent = "at::date; date(at); current_date; localtime; localtimestamp; at > day; at > '2027-01-01'; note::timestamptz; \
         at IN ('2027-01-01 09:00Z', '2027-01-01 09:00'); '{2027-01-01}'::timestamptz[]; coalesce(at, day); date_trunc('day', at); \
         extract(hour FROM at); at - interval '1 day'; to_char(at, 'HH'); age(at); to_timestamp(note, 'YYYY'); \
-        make_timestamptz(2027, 1, 1, 0, 0, 0); generate_series(at, at, '1 month'); at FROM t UNION SELECT day";
+        make_timestamptz(2027, 1, 1, 0, 0, 0); generate_series(at, at, '1 month'); at FROM t UNION SELECT day; \
+        at < wall; wall = at; at BETWEEN wall AND wall; at IN (wall); wall IN (wall, at); nullif(wall, at); nullif(at, wall); \
+        at IS DISTINCT FROM wall; (at, 1) < (wall, 1); (at, 1) = (wall, 1); at = ANY (ARRAY[wall]); wall < ALL (ARRAY[at]); \
+        day = ANY (ARRAY[at]); at IN (SELECT wall FROM t); at > ALL (SELECT day FROM t); CASE at WHEN wall THEN 1 END; \
+        at - wall; greatest(at, wall); (at, at) OVERLAPS (wall, wall); array_position(ARRAY[at], wall); ARRAY[at] || wall; \
+        lag(at, 1, wall) OVER (); (SELECT 1 FROM t a JOIN (SELECT wall AS at FROM t) b USING (at)); \
+        (SELECT 1 FROM t a JOIN (SELECT day AS at FROM t) b USING (at)); extract(minute FROM at); \
+        count(*) OVER (ORDER BY at RANGE interval '1 day' PRECEDING); date_bin('1 hour', at, wall)";
     let independent = "at; now(); at::text; at > '2027-01-01T09:00:00.5Z'; at > '2027-01-01 +09'; at - interval '1 hour'; at - at; \
-        (at AT TIME ZONE 'Asia/Tokyo')::date; date_trunc('day', at, 'UTC'); extract(epoch FROM at); day + interval '1 day'";
+        (at AT TIME ZONE 'Asia/Tokyo')::date; date_trunc('day', at, 'UTC'); extract(epoch FROM at); day + interval '1 day'; \
+        wall > day; wall > '2027-01-01'; at < NULL::timestamp; concat(at, wall); date_trunc('minute', at); \
+        count(*) OVER (ORDER BY at RANGE interval '1 hour' PRECEDING)";
     for (values, expected) in [(dependent, Err("0A000".to_owned())), (independent, Ok(()))] {
         for sql in values.split("; ").map(|value| format!("SELECT {value} FROM t")) {
             assert_eq!([run(&mut wire, &sql), run(&mut accepting, &sql)], [expected.clone(), Ok(())], "{sql}");
