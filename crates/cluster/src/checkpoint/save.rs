@@ -4,9 +4,10 @@
 //! is garbage all the same, its live data is written again. So the folder is little larger than the state.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{STATE_VERSION, SortedRun, TraceId};
 use deltaflow_model::containment::contain;
@@ -25,6 +26,8 @@ use crate::feed::{History, Update};
 
 /// The last checkpoint is not given up to leave less than this beyond the reserve, which is a sixteenth of that reserve.
 const MIN_FREED_BYTES: u64 = 16 << 20;
+/// Once saves have failed for this long, the log of a single shard need no longer have the ticks that follow the last one.
+const USABLE_FOR: Duration = Duration::from_secs(120);
 
 /// Records where the contents of the last saved or loaded part are stored, so that the next save can reuse them.
 #[derive(Default)]
@@ -34,8 +37,10 @@ pub(crate) struct CheckpointLedger {
     /// What each group of updates holds, by the address of its last.
     groups: HashMap<usize, SavedUpdates>,
     file_names: Vec<String>,
-    /// The size of each arrangement in the last part. It is empty if that part was loaded.
-    state_bytes: BTreeMap<TraceId, usize>,
+    /// The size of each arrangement in the last part.
+    state_bytes: HashMap<TraceId, u64>,
+    /// When a save first found the disk full, if none has succeeded since.
+    full_since: Option<Instant>,
     /// Whether the last part is a partial checkpoint, which is of use only beside a whole one.
     is_partial: bool,
     /// The time of the last part's checkpoint.
@@ -81,10 +86,7 @@ impl CheckpointLedger {
     /// saved, and the latest before it that is neither partial nor known to be an orphan, unless they are what keeps the disk full.
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
-        let images = part.workers.iter().flat_map(|state| &state.traces);
-        let mut state_bytes = BTreeMap::new();
-        images.for_each(|(trace, image)| *state_bytes.entry(*trace).or_default() += image.run_bytes());
-        let has_shrunk = self.has_shrunk_to(&state_bytes);
+        let traces = part.workers.iter().flat_map(|state| &state.traces).map(|(trace, _)| *trace).collect();
         let reusable = self.files_worth_keeping(folder);
         let files = OpenFiles { folder, by_class: HashMap::new() };
         let saving =
@@ -100,15 +102,15 @@ impl CheckpointLedger {
                 older =
                     Vec::from_iter(older.into_iter().rfind(|part| old.complete.is_none_or(|time| part.time <= time)));
             }
-            *self = Self { state_bytes, is_partial: id.is_partial(), older, ..new };
+            *self = Self { is_partial: id.is_partial(), older, ..new };
         });
-        if has_shrunk
-            && !id.is_partial()
+        if !id.is_partial()
             && saved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)
             && let Ok(disk) = rustix::fs::statvfs(&folder.path)
         {
             let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-            self.give_up_dead_state(DiskSpace { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) });
+            let disk = DiskSpace { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) };
+            self.note_full_disk(disk, &traces, Instant::now());
         }
         let kept = self.file_names.iter().chain(self.older.iter().flat_map(|part| &part.file_names)).collect();
         folder.sweep(&kept);
@@ -118,18 +120,23 @@ impl CheckpointLedger {
         saved
     }
 
-    /// Whether state may have been dropped or have expired since the last part. What has only been merged is no reason to give that up.
-    fn has_shrunk_to(&self, state_bytes: &BTreeMap<TraceId, usize>) -> bool {
-        let lost = |(trace, &saved): (_, &usize)| Some(saved.saturating_sub(*state_bytes.get(trace)?) as u64);
-        let lost_bytes: Option<u64> = self.state_bytes.iter().map(lost).sum();
-        self.state_bytes.is_empty() || lost_bytes.is_none_or(|bytes| bytes > MIN_FREED_BYTES)
+    /// Notes that a part of these `traces` had no room on the `disk`.
+    ///
+    /// Another program may take whatever is freed. So while a restart could use the last part, that is put at risk only for
+    /// state that a statement has dropped, and not for what updates, merges and expiry leave behind all the time.
+    pub(super) fn note_full_disk(&mut self, disk: DiskSpace, traces: &HashSet<TraceId>, now: Instant) {
+        let dropped = self.state_bytes.iter().filter(|(trace, _)| !traces.contains(trace));
+        let dropped_bytes: u64 = dropped.map(|(_, bytes)| bytes).sum();
+        if now - *self.full_since.get_or_insert(now) > USABLE_FOR || dropped_bytes > MIN_FREED_BYTES {
+            self.give_up_dead_state(disk);
+        }
     }
 
     /// Gives up the saved parts, if they hold much that has since been dropped or has expired. Otherwise only a later part
     /// would free that, and the disk has no room for one. What is still live stays where it is, for the next part to reuse.
     ///
     /// The last part stays unless that makes room on the `disk` for the next, since a restart on a full disk needs one.
-    pub(super) fn give_up_dead_state(&mut self, disk: DiskSpace) {
+    fn give_up_dead_state(&mut self, disk: DiskSpace) {
         let missing_bytes = disk.reserve_bytes().saturating_sub(disk.free_bytes);
         let has_dead_state = self.pieces.dead_bytes() > missing_bytes + MIN_FREED_BYTES;
         if has_dead_state || !(self.is_partial || self.complete.is_some_and(|time| self.time > time)) {
@@ -170,6 +177,7 @@ impl CheckpointLedger {
 
     pub(super) fn note_files(&mut self, manifest: &CheckpointManifest) {
         self.file_names = manifest.file_names();
+        self.state_bytes = manifest.state.image_bytes().map(|(&trace, bytes)| (trace, bytes)).into_grouping_map().sum();
         self.time = manifest.part.checkpoint.time;
     }
 

@@ -5,11 +5,12 @@ use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use deltaflow_dataflow::{Command, Engine, EngineReport, Install, MemoryBudget, RowStore, Shape, TraceId};
 use deltaflow_ir::{Graph, Node};
-use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
+use deltaflow_model::{Chunk, DiskSpace, Field, Op, Table, TableId, Type};
 use deltaflow_state::{Page, PageBlock, Run, StateImage};
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
@@ -377,6 +378,28 @@ async fn pages_that_nobody_needs_are_punched_out_but_not_from_under_a_reader() {
     assert!((5..1000).any(is_punched));
 }
 
+const FULL_DISK: DiskSpace = DiskSpace { total_bytes: 1 << 40, free_bytes: 255 << 20 };
+
+#[tokio::test]
+async fn a_full_disk_costs_a_part_that_a_restart_could_use_only_if_state_was_dropped() {
+    for (is_loaded, is_dropped) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut bench = Bench::new();
+        let (trace, pages) = pages();
+        let id = bench.save_pages(1, trace, &pages);
+        if is_loaded {
+            bench.load_run(id, None, &MemoryBudget::unbounded()).await.unwrap();
+        }
+        drop(pages);
+        let traces = HashSet::from_iter((!is_dropped).then_some(trace));
+        let began = Instant::now();
+        let is_given_up_after = |seconds| {
+            bench.ledger.note_full_disk(FULL_DISK, &traces, began + Duration::from_secs(seconds));
+            bench.ledger.is_empty()
+        };
+        assert_eq!([0, 100, 130].map(is_given_up_after), [is_dropped, is_dropped, true]);
+    }
+}
+
 #[tokio::test]
 async fn a_part_that_follows_one_that_was_given_up_is_whole_and_frees_what_had_died() {
     let mut bench = Bench::new();
@@ -384,7 +407,7 @@ async fn a_part_that_follows_one_that_was_given_up_is_whole_and_frees_what_had_d
     bench.save_pages(1, trace, &pages);
     let whole_bytes = bench.data_bytes();
     pages.truncate(pages.len() / 5);
-    bench.ledger.give_up_dead_state(deltaflow_model::DiskSpace { total_bytes: 1 << 40, free_bytes: 255 << 20 });
+    bench.ledger.note_full_disk(FULL_DISK, &HashSet::new(), Instant::now());
     let next = bench.save_pages(2, trace, &pages);
     assert!(bench.data_bytes() < whole_bytes / 2);
     let loaded = bench.load_run(next, None, &MemoryBudget::unbounded()).await.unwrap();

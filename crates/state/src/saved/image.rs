@@ -57,11 +57,6 @@ impl StateImage {
         Self { table: Some(table), ..Self::default() }
     }
 
-    /// The size of the runs that have been made, which is zero for a key table.
-    pub fn run_bytes(&self) -> usize {
-        self.runs.iter().map(|run| run.bytes()).sum()
-    }
-
     /// The runs, oldest first. Only this crate and tests of the file format have a use for them.
     pub fn into_runs(mut self) -> Vec<Arc<Run>> {
         self.runs.extend(self.pending.and_then(|pending| pending.make()));
@@ -80,6 +75,12 @@ impl<Id> StoredState<Id> {
     pub fn extents(&self) -> impl Iterator<Item = &Extent> {
         let runs = self.workers.iter().flatten().flat_map(|(_, runs)| runs).flat_map(|run| [&run.pages, &run.indexes]);
         self.directories.iter().flatten().chain(runs).flatten()
+    }
+
+    /// The size of the pages of each image. An id comes once for each worker.
+    pub fn image_bytes(&self) -> impl Iterator<Item = (&Id, u64)> {
+        let bytes = |runs: &[StoredRun]| runs.iter().flat_map(|run| &run.pages).map(|it| it.bytes as u64).sum();
+        self.workers.iter().flatten().map(move |(id, runs)| (id, bytes(runs)))
     }
 }
 
