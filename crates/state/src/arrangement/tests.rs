@@ -9,6 +9,7 @@ use crate::{Groups, Lease, Page, PageBlock, PageFile, PageHeaders, RowMark, Run}
 
 mod erasure;
 mod expiry;
+mod full_disk;
 mod key_tables;
 mod slabs;
 

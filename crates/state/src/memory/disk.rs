@@ -42,6 +42,8 @@ pub(crate) struct SpillDisk {
     pub(crate) damaged_reads: AtomicU64,
     /// Whether the latest write failed.
     pub(crate) is_refusing: AtomicBool,
+    #[cfg(test)]
+    pub(crate) seems_full: AtomicBool,
     /// While anyone holds a clone, writes leave only an eighth of the disk's reserve, and not half.
     pub(crate) reserve_borrowers: Arc<()>,
 }
@@ -141,6 +143,8 @@ impl SpillDisk {
             unsynced_bytes: AtomicUsize::new(0),
             damaged_reads: AtomicU64::new(0),
             is_refusing: AtomicBool::new(false),
+            #[cfg(test)]
+            seems_full: AtomicBool::new(false),
             reserve_borrowers: Arc::default(),
         }
     }
@@ -166,6 +170,10 @@ impl SpillDisk {
     }
 
     pub(crate) fn space(&self) -> Option<DiskSpace> {
+        #[cfg(test)]
+        if self.seems_full.load(Relaxed) {
+            return Some(DiskSpace { total_bytes: 1 << 40, free_bytes: 0 });
+        }
         let disk = rustix::fs::statvfs(&self.folder).ok()?;
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
         Some(DiskSpace { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) })

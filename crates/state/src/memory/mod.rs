@@ -267,6 +267,13 @@ impl MemoryBudget {
         self.resident_bytes.store(bytes, Relaxed);
     }
 
+    /// Has the disk refuse all writes, the latest included, or take them again.
+    #[cfg(test)]
+    pub(crate) fn pretend_disk_full(&self, is_full: bool) {
+        self.disk.seems_full.store(is_full, Relaxed);
+        self.disk.is_refusing.store(is_full, Relaxed);
+    }
+
     /// Writes `bytes` that are no arrangement's to disk, unless the disk will not have them.
     pub fn spill(self: &Arc<Self>, bytes: Vec<u8>) -> Option<Spilled> {
         self.watch_process();

@@ -32,6 +32,8 @@ use crate::run::page::{PAGE_ROWS, Page};
 const PIECES_AHEAD: usize = 3;
 /// However many cursors are being read, a run may give this weight to a piece. Less would not pay for the search.
 const MIN_WEIGHT_PER_RUN: usize = 32;
+/// The weight of a piece for which a page of every run must be read from the disk. It is 8 MiB of wide rows.
+const MAX_UNCACHED_WEIGHT: usize = 4 * PIECE_WEIGHT;
 
 /// Yields pieces that follow each other in the runs' sort order. The rows within one piece are in no particular order.
 ///
@@ -79,10 +81,45 @@ impl MergeCursor {
     /// its rows all cancel. `None` means that no rows remain.
     pub fn next_piece(&mut self, weight: usize) -> Option<Chunk> {
         let boundaries = self.boundaries(|cursor| cursor.run.reach(cursor.passed, weight))?;
+        Some(self.piece_before(boundaries))
+    }
+
+    /// Yields the same rows as the cursor itself, in any order.
+    ///
+    /// A merge comes back to a page of every run for each piece. While the disk is full, memory is left to the pages that
+    /// cannot be written, so each of those visits reads the disk.
+    pub(crate) fn in_any_order(mut self) -> impl Iterator<Item = Chunk> {
+        std::iter::from_fn(move || {
+            if self.cursors.first()?.run.memory().is_disk_refusing() { self.next_with_few_reads() } else { self.next() }
+        })
+    }
+
+    /// Takes a piece of one run, unless rows may cancel. Then it takes the same fraction of each, as much as may be held.
+    fn next_with_few_reads(&mut self) -> Option<Chunk> {
+        let weight = self.fair_weight()?.min(MAX_UNCACHED_WEIGHT);
+        if self.cursors.iter().all(|cursor| cursor.run.size().undone_rows() == 0) {
+            let cursor = self.cursors.iter_mut().find(|cursor| cursor.passed < cursor.end)?;
+            cursor.passed = cursor.run.reach(cursor.passed, weight.min(PIECE_WEIGHT)).min(cursor.end);
+            return Some(self.take_passed().1);
+        }
+        let whole_weight: usize = self.cursors.iter().map(|cursor| cursor.run.weight()).sum();
+        let pieces = whole_weight.div_ceil(weight);
+        let boundaries = self.boundaries(|it| it.run.reach(it.passed, it.run.weight().div_ceil(pieces)))?;
+        Some(self.piece_before(boundaries))
+    }
+
+    /// This cursor's share of the memory for pieces, or `None` if it has no run.
+    fn fair_weight(&mut self) -> Option<usize> {
+        let memory = self.cursors.first()?.run.memory();
+        Some(self.read.get_or_insert_with(|| OpenRead::new(memory)).fair_weight())
+    }
+
+    /// Takes the rows before these `boundaries`, and applies the retractions among them.
+    fn piece_before(&mut self, boundaries: Vec<usize>) -> Chunk {
         self.pass(boundaries);
         let (ranks, piece) = self.take_passed();
         let has = |sign: i64| piece.diffs().iter().any(|diff| diff.signum() == sign);
-        Some(if self.format.is_unique() && (has(0) || has(-1)) {
+        if self.format.is_unique() && (has(0) || has(-1)) {
             // A key's diffs add up to its number of rows, unless the first of them has expired and so is missing.
             let latest = self.format.merge(&piece, &ranks).rows;
             let existing = latest.filter(|row| latest.diffs()[row] >= 0);
@@ -91,7 +128,7 @@ impl MergeCursor {
             piece.consolidate()
         } else {
             piece
-        })
+        }
     }
 
     /// Advances until the next piece has about this `weight`, or until it reaches a whole page that no other run
@@ -251,8 +288,7 @@ impl Iterator for MergeCursor {
     type Item = Chunk;
 
     fn next(&mut self) -> Option<Chunk> {
-        let memory = self.cursors.first()?.run.memory();
-        let fair_weight = self.read.get_or_insert_with(|| OpenRead::new(memory)).fair_weight();
+        let fair_weight = self.fair_weight()?;
         // Runs seldom all overlap, so a piece is mostly far less than the sum of their limits. Narrow rows also take
         // less than their weight allows for. Wide rows take all of it, so each such run counts in full.
         let wide_runs = self.cursors.iter().filter(|cursor| cursor.run.has_wide_rows()).count();

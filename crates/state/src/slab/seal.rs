@@ -57,6 +57,7 @@ impl Seal {
             output: Vec::new(),
         };
         Stepwise::of(seal, runs.iter().map(|run| run.weight()).sum(), format, memory)
+            .writing(runs.iter().map(|run| run.bytes()).sum())
     }
 
     /// Prepares to merge the plain and the coded `rows` of one slab, and to give them the ids of a new `coder`.
@@ -64,6 +65,7 @@ impl Seal {
         let format = Arc::clone(rows.format());
         let memory = Arc::clone(rows.runs_of_rows().next().expect("the slab has rows").memory());
         let weight = rows.runs_of_rows().map(|run| run.weight()).sum();
+        let bytes = rows.runs_of_rows().map(|run| run.bytes()).sum();
         let mut undecoded = DecodingCursors::new(rows, KeyRank::MIN..=KeyRank::MAX);
         let seal = Self {
             format: Arc::clone(&format),
@@ -76,7 +78,7 @@ impl Seal {
             merged: BTreeMap::new(),
             output: Vec::new(),
         };
-        Stepwise::of(seal, weight, &format, &memory)
+        Stepwise::of(seal, weight, &format, &memory).writing(bytes)
     }
 
     /// Takes a `page` that no other run overlaps, and passes it on unchanged if it can.
