@@ -46,6 +46,6 @@ So a fix must keep that tick from being made, and needs something that tells a w
 | Wait for the kernel to say that the clock is synchronised. | Rejected. Without NTP it never does, and the packaged unit may not ask. |
 | Let commit time leap, but expire rows only as real time passes. | Rejected. After every ordinary outage, views would count rows that the contract says are gone. |
 | Keep a copy of each store's folder, as `serve` does. | Not built. It prevents nothing, and a `PURGE` could not reach copies that only a whole cluster can open. |
-| **Wait 20 s before believing a long leap, if the machine booted in the last five minutes.** | Built, for `serve` and for witnesses. The wait ends as soon as the clock is set. |
+| **Wait 20 s before believing a leap, if the machine booted in the last five minutes.** | Built, for `serve` and for witnesses. |
 
-**Cost.** A start just after a reboot, and over ten minutes after the last tick, takes 20 s longer.
+**Cost.** A start just after a reboot takes 20 s longer. We first spared outages of under ten minutes, and [a short leap expired rows](bugs/bug-last-04-short-leap-at-a-boot.md).

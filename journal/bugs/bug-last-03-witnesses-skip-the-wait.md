@@ -1,11 +1,11 @@
-# Witnesses whose clocks were ahead before a reboot do not wait for them to be set (open)
+# Witnesses whose clocks were ahead before a reboot did not wait for them to be set
 
 **Found by** the tester of the fixes (a model).
 
 **How it showed.** Two such witnesses started at once, and rows expired.
 
-**Cause.** Read and not proved: the clock is compared with the time at which the ledger was modified, which the same clock wrote.
+**Cause.** The clock was compared with the time at which the ledger was modified, which the same clock wrote.
 
-**Fix.** None has been tried. The time of the last tick would serve.
+**Fix.** It is compared with the time of the ledger's last tick, as `serve` does.
 
-**Test.** None of its own.
+**Test.** `a_witness_measures_a_leap_from_its_last_tick_whatever_time_its_files_have` in `testing/program/cluster/clocks.rs`.

@@ -1,11 +1,15 @@
-# A leap of under ten minutes at a boot is believed at once (open)
+# A leap of under ten minutes at a boot was believed at once
 
 **Found by** the tester of the fixes (a model).
 
 **How it showed.** A leap of nine minutes expired rows early, with no wait and no copy.
 
-**Cause.** Both begin at ten minutes.
+**Cause.** Both began at ten minutes.
 
-**Fix.** None has been tried.
+**Fix.** `serve` and the witnesses wait for any leap of over 5 s. A clock that is still wrong after the wait is [K1](bug-K1-start-with-a-wrong-clock.md).
 
-**Test.** None of its own.
+The copy still begins at ten minutes. The rows that a shorter leap expires are truly due within ten minutes, so a copy that is served any later lacks them too.
+
+**Test.** `a_leap_after_a_boot_is_believed_only_once_the_clock_has_had_time_to_be_set` in `crates/log/src/local/boot_record.rs`.
+
+**Cost.** Nearly every reboot takes over 5 s, so a witness, or `serve` with a retention, now starts 20 s later after a short one too.

@@ -28,6 +28,11 @@ pub(crate) fn max_batch_bytes(record: Option<&ConnectorRecord>) -> usize {
     PASSED_OVER_BYTES + record.map_or(0, |record| record.note.len())
 }
 
+/// The time of a `tick` as a [`TickStore`](crate::TickStore) holds it, if it can be read.
+pub fn time_of_tick(tick: &[u8]) -> Option<CommitTime> {
+    TickEntry::FORMAT.decode(tick).ok().map(|entry: TickEntry| entry.time)
+}
+
 /// The stored form of one tick.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TickEntry {

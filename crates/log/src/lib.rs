@@ -53,6 +53,7 @@ pub use blob_store::{BlobName, BlobStore};
 pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
+pub use entry::time_of_tick;
 pub use expiry_holds::{ExpiryHold, SinkOffset};
 pub use history::{LogHistory, QueryOutline};
 pub use ledger::{LoadNote, RememberedLoad};

@@ -6,6 +6,7 @@ mod archives;
 mod backups;
 mod changes;
 mod clients;
+mod clocks;
 mod counters;
 mod drivers;
 mod engine;

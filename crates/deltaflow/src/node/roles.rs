@@ -278,8 +278,8 @@ impl NodeProcess {
         if role != self.cluster_config.witness_role() {
             return Ok(None);
         }
-        if let Some(last_write) = Witness::last_write_in(&self.data.join(WITNESS_FOLDER)) {
-            await_clock_after_boot(&self.data, last_write).await;
+        if let Some(last_tick) = Witness::last_time_in(&self.data.join(WITNESS_FOLDER)) {
+            await_clock_after_boot(&self.data, last_tick).await;
         }
         let witness = Witness::open(
             &self.data.join(WITNESS_FOLDER),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use deltaflow_model::{CommitTime, Result};
 
 use super::outage_copies::may_expire_rows;
-use crate::clock::{LONG_OUTAGE, MAX_STEP, uptime};
+use crate::clock::{MAX_STEP, uptime};
 use crate::tasks::offload;
 use crate::{Clock, Log, SteadyClock, SystemClock};
 
@@ -46,10 +46,10 @@ impl SteadyClock {
     }
 }
 
-/// Gives a machine that has just booted time to set its clock, if that is far beyond the `last_write` of the node in `folder`.
-pub async fn await_clock_after_boot(folder: &Path, last_write: CommitTime) {
+/// Gives a machine that has just booted time to set its clock, if that has leapt beyond the `last_tick` of the node in `folder`.
+pub async fn await_clock_after_boot(folder: &Path, last_tick: CommitTime) {
     if has_just_booted(folder) {
-        await_correction(&SystemClock, last_write).await;
+        await_correction(&SystemClock, last_tick).await;
     }
 }
 
@@ -57,14 +57,12 @@ fn has_just_booted(folder: &Path) -> bool {
     recorded_boot(folder).is_none() && uptime().is_some_and(|uptime| uptime < NEW_BOOT)
 }
 
-/// Waits while `clock` implies a long outage since `last_write`, but no longer than setting a clock takes.
-async fn await_correction(clock: &dyn Clock, last_write: CommitTime) {
+/// Waits while `clock` implies an outage since `last_tick`, but no longer than setting a clock takes.
+async fn await_correction(clock: &dyn Clock, last_tick: CommitTime) {
     const LOOK_EVERY: Duration = Duration::from_millis(250);
-    let has_leapt = || clock.now().is_some_and(|now| now.since(last_write) > LONG_OUTAGE);
+    let has_leapt = || clock.now().is_some_and(|now| now.since(last_tick) > MAX_STEP);
     if has_leapt() {
-        tracing::warn!(
-            "the clock implies a long outage. Waiting up to {CLOCK_SET_WITHIN:?}, in case it has yet to be set"
-        );
+        tracing::warn!("the clock implies an outage. Waiting up to {CLOCK_SET_WITHIN:?}, in case it has yet to be set");
     }
     let began = tokio::time::Instant::now();
     while has_leapt() && began.elapsed() < CLOCK_SET_WITHIN {
@@ -121,12 +119,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_leap_after_a_boot_is_believed_only_once_the_clock_has_had_time_to_be_set() {
-        let last_write = CommitTime(1_800_000_000_000);
-        let clock = ScriptedClock::new(last_write.saturating_add(Duration::from_hours(24)));
-        let mut wait = Box::pin(await_correction(&clock, last_write));
-        timeout(CLOCK_SET_WITHIN / 2, &mut wait).await.expect_err("the clock may yet be set");
-        timeout(CLOCK_SET_WITHIN, wait).await.expect("a long outage needs nobody");
-        clock.set(last_write.saturating_add(Duration::from_mins(2)));
-        timeout(Duration::ZERO, await_correction(&clock, last_write)).await.expect("a short outage costs nothing");
+        let last_tick = CommitTime(1_800_000_000_000);
+        for leap in [Duration::from_hours(24), Duration::from_mins(9), Duration::from_secs(6)] {
+            let clock = ScriptedClock::new(last_tick.saturating_add(leap));
+            let mut wait = Box::pin(await_correction(&clock, last_tick));
+            timeout(CLOCK_SET_WITHIN / 2, &mut wait).await.expect_err("the clock may yet be set");
+            timeout(CLOCK_SET_WITHIN, wait).await.expect("an outage needs nobody");
+            clock.set(last_tick.saturating_add(MAX_STEP));
+            timeout(Duration::ZERO, await_correction(&clock, last_tick)).await.expect("a small step costs nothing");
+        }
     }
 }

@@ -151,7 +151,7 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
                 self.layout.adopt(&recorded);
                 *standing = Some(recorded);
             }
-            Ok(chain::split(&content).map_or(content, |(_, tick)| tick))
+            Ok(chain::without_link(content))
         };
         let stored = self.ticks.read(from).await?;
         let seen = self.latest.lock().clone();

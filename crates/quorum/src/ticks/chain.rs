@@ -47,6 +47,11 @@ pub(crate) fn split(content: &[u8]) -> Option<(ChainLink, Bytes)> {
     FORMAT.decode(content).ok()
 }
 
+/// The tick in a stored tick's `content`.
+pub(crate) fn without_link(content: Bytes) -> Bytes {
+    split(&content).map_or(content, |(_, tick)| tick)
+}
+
 /// Whether `next` may directly follow `previous`.
 pub(crate) fn may_follow(previous: &[u8], next: &[u8]) -> bool {
     match ChainLink::of(next) {

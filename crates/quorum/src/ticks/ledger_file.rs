@@ -6,9 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
-use deltaflow_model::CommitTime;
 use deltaflow_wire::{Format, FormatError};
 
 use super::ledger::{LedgerEntry, TickLedger};
@@ -87,12 +85,6 @@ impl LedgerFile {
 /// The ledger in `folder`, if there is one that can be read. This changes nothing, so its witness may be running.
 pub(super) fn peek(folder: &Path) -> Option<TickLedger> {
     replay(&fs::read(folder.join(FILE_NAME)).ok()?).ok()
-}
-
-/// When the ledger in `folder` was last written.
-pub(super) fn last_write(folder: &Path) -> Option<CommitTime> {
-    let modified = fs::metadata(folder.join(FILE_NAME)).ok()?.modified().ok()?;
-    Some(CommitTime(0).saturating_add(modified.duration_since(UNIX_EPOCH).ok()?))
 }
 
 /// Rebuilds a ledger from a file's bytes, up to the first damaged entry. It fails only on another kind or version of

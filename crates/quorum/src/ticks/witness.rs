@@ -19,21 +19,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_log::local::{check_history_not_lost, mark_history_lost};
-use deltaflow_log::{Clock, TickIndex, offload};
+use deltaflow_log::{Clock, TickIndex, offload, time_of_tick};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_wire::{Accept, ClusterId, Replies};
 use futures::future::join_all;
 use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Witnesses;
 use super::kept_time::KeptTime;
 use super::ledger::{LedgerEntry, TickLedger};
 use super::ledger_file::{self, LedgerFile};
 use super::protocol::{WitnessProtocol, WitnessRequest, WitnessStatus};
 use super::voucher::WitnessVoucher;
+use super::{Witnesses, chain};
 use crate::clock::since_epoch;
 use crate::etcd::Etcd;
+use crate::layout::content_of_tick;
 use crate::{ClusterLayout, unavailable};
 
 const MAX_TICKS_PER_READ: usize = 1024;
@@ -119,9 +120,9 @@ impl Witness {
         ClusterLayout::of_tick(ledger_file::peek(folder)?.last()?)
     }
 
-    /// When the ledger in a witness's `folder` was last written, by its machine's clock.
-    pub fn last_write_in(folder: &Path) -> Option<CommitTime> {
-        ledger_file::last_write(folder)
+    /// The time of the latest tick in a witness's `folder`. Unlike a file's time, it owes nothing to that machine's clock.
+    pub fn last_time_in(folder: &Path) -> Option<CommitTime> {
+        time_of_tick(&chain::without_link(content_of_tick(ledger_file::peek(folder)?.last()?)?))
     }
 
     /// Lets this witness catch up without the one at `address`. That is safe only if the other two have their own disks,
