@@ -84,6 +84,7 @@ need_test_servers() {
     local oracle=(postgresql)
     local clients=(openssl postgresql-client python3-psycopg chromium prometheus pgbouncer)
     need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"
+    need_postgres_18
     need_s3_server
     need_drivers
     need_kafka
@@ -91,6 +92,14 @@ need_test_servers() {
     need_packages curl dnsmasq-base systemd
     need_tool manifests install_from_pypi kubernetes-validate==1.37.0 check-jsonschema==0.40.0 podman-compose==1.6.0
     need_known_issue_tools
+}
+
+# Debian's is older. Root runs the server as nobody, who cannot enter root's home.
+need_postgres_18() {
+    local TOOLS=$TOOLS
+    [ "$(id -u)" != 0 ] || TOOLS=/var/cache/deltaflow/tools
+    (umask 022 && need_tool postgres-18 install_from_conda_forge postgresql=18.6)
+    export POSTGRES_18=$TOOLS/postgres-18/env/bin
 }
 
 # What the scripts in testing/known_issues use.

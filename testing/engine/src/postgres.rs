@@ -23,18 +23,25 @@ pub struct Postgres {
     /// If it reads a line, it kills the server and leaves the data.
     keeper: Child,
     databases: AtomicUsize,
+    programs: PathBuf,
     flags: String,
 }
 
 impl Postgres {
     /// Starts a server that listens only on a socket in its temporary folder.
     pub fn start() -> Self {
-        Self::start_with("")
+        Self::start_with(programs(), "")
     }
 
     /// One that listens on loopback too, and has a user and a database of this `name`.
     pub fn serve(port: u16, name: &str) -> Self {
-        let postgres = Self::start_with(&format!("-c listen_addresses=127.0.0.1 -c wal_level=logical -p {port}"));
+        Self::serve_with(programs(), port, name)
+    }
+
+    /// The same, of the version whose `programs` are in this folder.
+    pub fn serve_with(programs: PathBuf, port: u16, name: &str) -> Self {
+        let postgres =
+            Self::start_with(programs, &format!("-c listen_addresses=127.0.0.1 -c wal_level=logical -p {port}"));
         let mut config = Config::new();
         let mut client = config.host_path(&postgres.folder).port(port).user("oracle").dbname("postgres").connect(NoTls);
         for statement in [format!("CREATE USER {name}"), format!("CREATE DATABASE {name} OWNER {name}")] {
@@ -43,19 +50,18 @@ impl Postgres {
         postgres
     }
 
-    fn start_with(flags: &str) -> Self {
+    fn start_with(programs: PathBuf, flags: &str) -> Self {
         let folder = tempfile::tempdir().expect("a temporary folder");
         if rustix::process::getuid().is_root() {
             std::os::unix::fs::chown(&folder, Some(NOBODY), Some(NOBODY)).expect("root may give a folder away");
         }
-        let programs = programs();
         let options = ["--no-sync", "--auth=trust", "--username=oracle", "--locale=C", "--encoding=UTF8", "data"];
         let made = command(programs.join("initdb"), &folder).args(options).output().expect("initdb runs");
         assert!(made.status.success(), "initdb failed: {}", String::from_utf8_lossy(&made.stderr));
 
-        let keeper =
-            launch(&folder, flags).unwrap_or_else(|said| panic!("PostgreSQL stopped before it was ready: {said:#?}"));
-        Self { folder, keeper, databases: 0.into(), flags: flags.into() }
+        let keeper = launch(&programs, &folder, flags)
+            .unwrap_or_else(|said| panic!("PostgreSQL stopped before it was ready: {said:#?}"));
+        Self { folder, keeper, databases: 0.into(), programs, flags: flags.into() }
     }
 
     /// Kills the server's processes with `SIGKILL`, and starts it again, so that it recovers from its WAL.
@@ -69,7 +75,7 @@ impl Postgres {
         self.keeper.wait().expect("the shell is our child");
         assert!(command("sh".into(), &self.folder).args(["-c", script]).status().expect("a shell runs").success());
         // The server does not start while a process of the old one is left.
-        let mut attempts = (0..100).map(|_| launch(&self.folder, &self.flags));
+        let mut attempts = (0..100).map(|_| launch(&self.programs, &self.folder, &self.flags));
         self.keeper = attempts.find_map(Result::ok).expect("PostgreSQL starts again");
     }
 
@@ -103,13 +109,13 @@ impl Drop for Postgres {
 }
 
 /// Starts the server and its keeper, and waits until it is ready. If it stops instead, returns what it has logged.
-fn launch(folder: &TempDir, flags: &str) -> Result<Child, Vec<String>> {
+fn launch(programs: &Path, folder: &TempDir, flags: &str) -> Result<Child, Vec<String>> {
     let script = format!(
         r#""$0" -D data -k "$PWD" {SETTINGS} {flags} & exec 2>&-
         if read _; then kill -KILL $(cat /proc/$!/task/$!/children) $!; wait; else kill -QUIT $!; wait; rm -r data; fi"#
     );
     let mut keeper = command("sh".into(), folder);
-    keeper.arg("-c").arg(script).arg(programs().join("postgres")).stdin(Stdio::piped()).stderr(Stdio::piped());
+    keeper.arg("-c").arg(script).arg(programs.join("postgres")).stdin(Stdio::piped()).stderr(Stdio::piped());
     let mut keeper = keeper.spawn().expect("a shell runs");
     let mut log = BufReader::new(keeper.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
     let mut said = Vec::new();

@@ -12,6 +12,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::commands::deltaflow;
 use crate::files::{Landing, parquet};
 
 /// A file of numbered rows, one of which may be malformed.
@@ -126,6 +127,26 @@ async fn a_file_is_known_although_every_row_of_it_is_read_differently() {
     landing.put("b.csv", "n,kg\n4,1.50\n5,2.00\n");
     landing.load(&["b.csv"]).await.unwrap();
     assert_eq!(landing.engine.rows("SELECT n FROM t ORDER BY n").await, json!([[1], [2], [4], [5]]));
+}
+
+#[tokio::test]
+async fn a_stream_is_known_although_every_row_of_it_is_read_differently() {
+    let landing = Landing::new("n int, note text").await;
+    landing.put("a.csv", "n,note\n1,NA\n2,NA\n");
+    for null in ["--null=none", "--null=NA"] {
+        let mut command = deltaflow(&landing.engine, &["load", "t", "-", "--format=csv", null]);
+        command.stdin(fs::File::open(landing.folder.path().join("a.csv")).unwrap()).output().await.unwrap();
+        assert_eq!(landing.rows().await, json!([[1, "NA"], [2, "NA"]]));
+    }
+}
+
+#[tokio::test]
+async fn a_month_in_place_of_thirty_days_is_an_edit() {
+    let landing = Landing::new("n int, term interval").await;
+    landing.put("a.csv", "n,term\n1,1 day\n2,30 days\n");
+    landing.load(&["a.csv"]).await.unwrap();
+    landing.put("a.csv", "n,term\n1,1 day\n2,1 month\n3,1 day\n");
+    landing.refuses(&["a.csv"], "may repeat").await;
 }
 
 #[tokio::test]

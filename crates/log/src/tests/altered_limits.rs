@@ -3,8 +3,7 @@
 use deltaflow_catalog::{
     Archive, ArchivedWindows, Connector, ConnectorId, FinalWindows, Flow, KeptWindows, PostgresOutflow, View,
 };
-use deltaflow_ir::Operator;
-use deltaflow_model::{EventTime, ViewId};
+use deltaflow_model::EventTime;
 use tokio::time::sleep;
 
 use super::*;
@@ -120,19 +119,9 @@ async fn cleared_rows_leave_the_files_and_older_ones_that_arrive_later_stay() {
 /// Starts a log whose `scans` are kept for a minute, and have a view of final windows with a sink.
 async fn with_final_sink() -> (Server, ConnectorId) {
     let minute = Duration::from_secs(60);
-    let table = Arc::new(Table { retention: Some(minute), ..scans() });
-    let server = Server::with(Table::clone(&table)).await;
+    let table = Table { retention: Some(minute), ..scans() };
+    let server = Server::with(table.clone()).await;
     let view = View {
-        id: ViewId(1),
-        name: "v".into(),
-        materialized: true,
-        sql: String::new(),
-        relation: Operator::Table(table.clone()).into(),
-        fields: table.fields.clone(),
-        order: Vec::new(),
-        dependencies: [table.name.clone()].into(),
-        table_widths: Default::default(),
-        resolution: Default::default(),
         emits_final: true,
         windows: Some(FinalWindows {
             start_column: Some(0),
@@ -142,8 +131,7 @@ async fn with_final_sink() -> (Server, ConnectorId) {
             gap: Duration::ZERO,
             wait: minute / 6,
         }),
-        bound_by: deltaflow_model::BinderVersion::CURRENT,
-        doubt: None,
+        ..view_of(table, 1, "v")
     };
     server.edit(Edit::Create(Item::View(Arc::new(view)))).await;
     let id = ConnectorId(2);

@@ -1,7 +1,6 @@
 //! Rows that are committed together with a connector's note of where they came from.
 
-use deltaflow_catalog::{Connector, ConnectorEndpoint, ConnectorId, Flow, Outflow, Purge, View};
-use deltaflow_ir::Operator;
+use deltaflow_catalog::{Connector, ConnectorEndpoint, ConnectorId, Flow, Outflow, Purge};
 use deltaflow_model::{Error, ViewId};
 use deltaflow_scalar::Expr;
 use futures::future::join_all;
@@ -70,23 +69,7 @@ async fn a_connector_record_outlives_its_tick_but_not_its_connector() {
 async fn rows_that_were_read_from_a_view_before_a_purge_are_passed_over() {
     let server = Server::with_connector().await;
     let table = Arc::new(scans());
-    let view = View {
-        id: ViewId(2),
-        name: "v".into(),
-        materialized: true,
-        sql: String::new(),
-        relation: Operator::Table(table.clone()).into(),
-        fields: table.fields.clone(),
-        order: Vec::new(),
-        dependencies: [table.name.clone()].into(),
-        table_widths: Default::default(),
-        resolution: Default::default(),
-        emits_final: false,
-        windows: None,
-        bound_by: deltaflow_model::BinderVersion::CURRENT,
-        doubt: None,
-    };
-    server.edit(Edit::Create(Item::View(Arc::new(view)))).await;
+    server.edit(Edit::Create(Item::View(Arc::new(view_of(scans(), 2, "v"))))).await;
     let commit = async |revision, view| {
         let record = ConnectorRecord { id: RECORD, revision, note: "note".into(), read_from: Some(ViewId(view)) };
         let writes = vec![(SCANS, Op::Upsert, rows([(view as i64, START)]))];

@@ -26,9 +26,9 @@ mod wide_rows;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{CatalogChange, Edit, Item};
-use deltaflow_ir::Place;
-use deltaflow_model::{Chunk, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
+use deltaflow_catalog::{CatalogChange, Edit, Item, View};
+use deltaflow_ir::{Operator, Place};
+use deltaflow_model::{Chunk, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value, ViewId};
 use tokio::time::Instant;
 
 use self::memory::Memory;
@@ -108,6 +108,26 @@ fn scans() -> Table {
         event_time: Some(1),
         lateness: Some(LATENESS),
         ..Table::new(SCANS, "scans", vec![field("id", Type::Int8), field("at", Type::TimestampTz)])
+    }
+}
+
+/// A materialized view of all of a `table`.
+fn view_of(table: Table, id: u64, name: &str) -> View {
+    View {
+        id: ViewId(id),
+        name: name.into(),
+        materialized: true,
+        sql: String::new(),
+        fields: table.fields.clone(),
+        order: Vec::new(),
+        dependencies: [table.name.clone()].into(),
+        relation: Operator::Table(Arc::new(table)).into(),
+        table_widths: Default::default(),
+        resolution: Default::default(),
+        emits_final: false,
+        windows: None,
+        bound_by: deltaflow_model::BinderVersion::CURRENT,
+        doubt: None,
     }
 }
 

@@ -1,7 +1,6 @@
 //! A batch is applied only under the definition by which it was decoded.
 
-use deltaflow_catalog::{NameEdit, View};
-use deltaflow_ir::Operator;
+use deltaflow_catalog::NameEdit;
 use deltaflow_model::{Code, ViewId};
 use tokio::time::sleep;
 
@@ -18,22 +17,7 @@ fn rename(from: &str, to: &str) -> Edit {
 
 /// A materialized view of all of `scans`.
 fn view(id: u64, name: &str) -> Item {
-    Item::View(Arc::new(View {
-        id: ViewId(id),
-        name: name.into(),
-        materialized: true,
-        sql: String::new(),
-        relation: Operator::Table(Arc::new(scans())).into(),
-        fields: scans().fields,
-        order: Vec::new(),
-        dependencies: [scans().name].into(),
-        table_widths: Default::default(),
-        resolution: Default::default(),
-        emits_final: false,
-        windows: None,
-        bound_by: deltaflow_model::BinderVersion::CURRENT,
-        doubt: None,
-    }))
+    Item::View(Arc::new(view_of(scans(), id, name)))
 }
 
 /// Starts a server that has `scans` and two views of it, and a writer that hears of each change a second late.

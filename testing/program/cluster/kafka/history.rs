@@ -225,11 +225,17 @@ async fn a_source_recalls_what_it_did_not_see_and_its_readers_are_told_what_they
 async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows() {
     let field = |name: &str, kind: &str, optional: bool| json!({"field": name, "type": kind, "optional": optional});
     let labels = |allowed: &str| json!({"field": "v", "type": "string", "parameters": {"allowed": allowed}});
+    let padded = |length: &str| {
+        let parameters = json!({"__debezium.source.column.type": "BPCHAR", "__debezium.source.column.length": length});
+        json!({"field": "v", "type": "string", "parameters": parameters})
+    };
     let cases = [
         ("renamed", field("v", "int32", true), field("w", "int32", true), Some("dropped or renamed")),
         ("retyped", field("v", "int32", true), field("v", "int64", true), Some("another type")),
         ("filled", field("w", "int32", true), field("v", "int32", false), Some("added upstream with values")),
         ("relabelled", labels("a,b"), labels("a,c"), Some("label renamed")),
+        ("widened", padded("3"), padded("5"), Some("another type")),
+        ("padded", padded("3"), padded("3"), None),
         ("labelled", labels("a,b"), labels("a,c,b"), None),
         ("added", field("w", "int32", true), field("v", "int32", true), None),
         ("loosened", field("v", "int32", false), field("v", "int32", true), None),

@@ -1,6 +1,6 @@
 //! What a source does when its tables change, on either side, in a way that the stream says nothing about.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -433,6 +433,16 @@ async fn a_commit_that_awaits_a_standby_is_not_applied_in_part() {
     name_standbys("*").await;
     let insert = database.run("SET synchronous_commit = on; INSERT INTO t VALUES (3, 3)");
     timeout(crate::rig::TIMEOUT, insert).await.unwrap();
+    // Three commits that each awaited its report of every second could never pass this.
+    let writer = database.connect_as("erp").await;
+    let outpaces_reports = async || {
+        let began = Instant::now();
+        for _ in 0..3 {
+            writer.batch_execute("SET synchronous_commit = on; UPDATE t SET n = n + 1").await.unwrap();
+        }
+        (began.elapsed() < Duration::from_millis(1900)).then_some(())
+    };
+    until("commits are confirmed between reports", outpaces_reports).await;
     database.is_replicated(sql, "t", "id n").await;
 }
 

@@ -7,8 +7,11 @@ mod refused;
 mod sinks;
 mod sources;
 mod targets;
+mod versions;
 
-use deltaflow_tests::postgres::Postgres;
+use std::path::PathBuf;
+
+use deltaflow_tests::postgres::{Postgres, programs};
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
@@ -29,8 +32,12 @@ pub(crate) struct Database {
 
 impl Database {
     pub(crate) async fn start() -> Self {
+        Self::start_with(programs()).await
+    }
+
+    async fn start_with(programs: PathBuf) -> Self {
         let ports = Ports::reserve();
-        let database = Self { server: block_in_place(|| Postgres::serve(ports.first, "erp")), ports };
+        let database = Self { server: block_in_place(|| Postgres::serve_with(programs, ports.first, "erp")), ports };
         database.connect_as("oracle").await.batch_execute("ALTER USER erp REPLICATION").await.unwrap();
         database
     }

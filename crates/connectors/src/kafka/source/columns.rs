@@ -18,6 +18,9 @@ pub(super) struct EventColumn {
     pub name: String,
     /// Its type in the event's schema, and its type in the database, if the event gives them.
     pub types: [Option<u32>; 2],
+    /// The length to which the database pads its values, if the event gives one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub padded_to: Option<u32>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub labels: Vec<u32>,
     pub is_key: bool,
@@ -114,7 +117,8 @@ impl KnownColumns {
             return (new.fills_rows || had_value).then_some(ADDED_WITH_VALUES);
         };
         let old = &self.columns[at];
-        if old.types.iter().zip(new.types).any(|(old, new)| old.zip(new).is_some_and(|(old, new)| old != new)) {
+        let facets = |column: &EventColumn| column.types.into_iter().chain([column.padded_to]);
+        if facets(old).zip(facets(new)).any(|(old, new)| old.zip(new).is_some_and(|(old, new)| old != new)) {
             Some("has been given another type upstream, which may have changed the existing rows")
         } else if !new.labels.is_empty()
             && old.labels != new.labels

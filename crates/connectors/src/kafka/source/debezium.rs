@@ -283,6 +283,7 @@ pub(super) fn avro_columns(schema: &AvroSchema) -> Arc<[EventColumn]> {
     let column = |field: &AvroField| EventColumn {
         name: field.name.clone(),
         types: [Some(hash([&*field.kind]) as u32), source_type_hash(field.source_type.each_ref())],
+        padded_to: padded_length(field.source_type.each_ref()),
         labels: label_hashes(field.labels.as_deref()),
         is_key: false,
         fills_rows: !field.defaults_to_null,
@@ -303,6 +304,11 @@ fn source_type_hash([name, length, scale]: [&Option<String>; 3]) -> Option<u32> 
         _ => return None,
     };
     Some(hash(described) as u32)
+}
+
+/// The `n` of a `char(n)` in the database, or of an array of those.
+fn padded_length([name, length, _]: [&Option<String>; 3]) -> Option<u32> {
+    length.as_ref().filter(|_| matches!(name.as_deref(), Some("BPCHAR" | "_BPCHAR")))?.parse().ok()
 }
 
 fn label_hashes(labels: Option<&str>) -> Vec<u32> {
@@ -367,6 +373,7 @@ impl Schema {
         EventColumn {
             name: self.field.clone(),
             types: [Some(kind as u32), in_database.and_then(source_type_hash)],
+            padded_to: in_database.and_then(padded_length),
             labels: label_hashes(parameters.and_then(|it| it.allowed.as_deref())),
             is_key: false,
             fills_rows: !self.optional || self.default.is_some(),
