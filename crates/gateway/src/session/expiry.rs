@@ -33,6 +33,8 @@ pub(super) struct ReadDeadlines {
     expiries: BTreeMap<TableId, CommitTime>,
     /// The tables for which `expiries` covers every row.
     searched: BTreeSet<TableId>,
+    /// The time of the latest search. A view that answered from before it could show a row that the search did not find.
+    pub searched_at: Option<CommitTime>,
     /// The tables from which rows were read whose expiry is not known.
     unsearched: BTreeSet<TableId>,
     /// The tables that were read through something that may change at every tick, or `None` for such a thing that matters
@@ -229,7 +231,7 @@ impl SqlSession {
     }
 
     /// A time before which no row expires that `table` has now, and that passes the `filter`.
-    async fn search_first_expiry(&self, table: &Arc<Table>, filter: Option<Expr>) -> Result<CommitTime> {
+    async fn search_first_expiry(&mut self, table: &Arc<Table>, filter: Option<Expr>) -> Result<CommitTime> {
         let horizon = self.time().saturating_add(SEARCHED_SPAN);
         let (column, last) = table.event_time.zip(table.expired_through(horizon)).expect("the table has a retention");
         let rows = Relation::from(Operator::Table(table.clone()));
@@ -238,7 +240,9 @@ impl SqlSession {
         let window = Window::extreme(Vec::new(), 0, false);
         let oldest = Operator::Top { input, window, offset: 0, limit: Some(1) }.into();
         let rights = self.gateway.rights(&self.caller)?;
-        let Content { rows, .. } = self.interruptible(self.gateway.query(oldest, self.freshness(), &rights)).await?;
+        let Content { time, rows, .. } =
+            self.interruptible(self.gateway.query(oldest, self.freshness(), &rights)).await?;
+        self.transaction.read_set.deadlines.searched_at = Some(time);
         let oldest = rows.to_chunk().column(0).words().first().copied();
         Ok(oldest.map_or(horizon, |time| table.expires_at(EventTime(time))))
     }

@@ -165,7 +165,10 @@ impl SqlSession {
     pub(super) fn freshness(&self) -> Freshness {
         match self.transaction.stale_from() {
             Some(earliest) => Freshness { at_least: earliest.max(self.seen), may_be_stale: true },
-            None => Freshness { at_least: self.time(), may_be_stale: false },
+            None => {
+                let searched_at = self.transaction.read_set.deadlines.searched_at;
+                Freshness { at_least: self.time().max(searched_at.unwrap_or(self.time())), may_be_stale: false }
+            }
         }
     }
 

@@ -1,6 +1,8 @@
 //! Transactions whose rows expire while they are open.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use deltaflow_log::ScriptedClock;
@@ -220,6 +222,43 @@ fn a_repeatable_read_notices_the_expiry_of_a_row_that_came_just_before_its_snaps
     depot.wait_a_minute();
     for mut reader in readers {
         assert_eq!(ask(&mut reader, &query), Err("40001".into()));
+    }
+}
+
+/// Row 1 expires while some of the readers search the view's tables, and the view takes a while to retract it.
+#[test]
+fn a_transaction_does_not_commit_on_an_expired_row_that_a_lagging_view_still_has() {
+    let mut depot = Depot::with(SPARSE);
+    let mut parts = Vec::from_iter((0..8).map(|n| {
+        depot.run(&format!("CREATE TABLE t{n} (at timestamptz) WITH (event_time = 'at', retention = '1 hour')"));
+        format!("(SELECT count(*) FROM t{n})")
+    }));
+    let costly = "(SELECT count(DISTINCT md5(concat(k, a, '-', b))) FROM t, generate_series(1, 500) a, generate_series(1, 1000) b WHERE k = 1)";
+    parts.insert(4, costly.into());
+    depot.run(&format!("CREATE MATERIALIZED VIEW slow AS SELECT {} > 0", parts.join(" + ")));
+    depot.run("TABLE slow");
+    let has_expired = AtomicBool::new(false);
+    let readers = std::thread::scope(|scope| {
+        let readers = [(); 6].map(|()| {
+            let mut reader = depot.server.connect().unwrap();
+            depot.run("SELECT count(*) FROM t0");
+            let has_expired = &has_expired;
+            scope.spawn(move || {
+                loop {
+                    let seen = ask(&mut reader, "ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE slow").unwrap();
+                    if has_expired.load(SeqCst) {
+                        return (reader, seen[0] == "t");
+                    }
+                }
+            })
+        });
+        has_expired.store(true, SeqCst);
+        depot.wait_a_minute();
+        readers.map(|reader| reader.join().unwrap())
+    });
+    for (mut reader, has_seen_row) in readers {
+        let outcome = ask(&mut reader, &format!("INSERT INTO u VALUES ({}); COMMIT", i32::from(has_seen_row)));
+        assert_eq!(outcome.err().as_deref(), has_seen_row.then_some("40001"));
     }
 }
 
