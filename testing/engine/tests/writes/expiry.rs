@@ -225,9 +225,13 @@ fn a_repeatable_read_notices_the_expiry_of_a_row_that_came_just_before_its_snaps
     }
 }
 
-/// Row 1 expires while some of the readers search the view's tables, and the view takes a while to retract it.
 #[test]
 fn a_transaction_does_not_commit_on_an_expired_row_that_a_lagging_view_still_has() {
+    (0..8).for_each(|_| expire_beneath_a_lagging_view());
+}
+
+/// Row 1 expires while some of the readers search the view's tables, and the view takes a while to retract it.
+fn expire_beneath_a_lagging_view() {
     let mut depot = Depot::with(SPARSE);
     let mut parts = Vec::from_iter((0..8).map(|n| {
         depot.run(&format!("CREATE TABLE t{n} (at timestamptz) WITH (event_time = 'at', retention = '1 hour')"));
