@@ -8,4 +8,6 @@
 
 **Fix.** None is possible in the source. A table that was truncated gives the same records as one that was not, and a `NaN` the same as a null, and no member of an event states either setting. The shipped configuration prevents both, and [what an event does show is refused](bug-debezium-defaults-lose-values.md).
 
+**Shown.** With Debezium 3.7, one table was truncated and given a `NaN`, and its twin was only given a null. Each topic had two records, which differed only in the table's name, the mark of the snapshot, the positions and the times.
+
 **Test.** `testing/known_issues/limits/entry-12-debeziums-defaults-lose-a-truncate.py`, which is expected to fail.

@@ -10,4 +10,6 @@
 
 **Left.** A keyed topic cannot say it. Its consumers take every record for a row, and a header would need a row to change, which none does while the source is stopped.
 
+**Attempts.** Four kinds of sign were sent to a compacted topic on a real broker. It refused a record without a key. A consumer saw nothing of an empty transaction or of an aborted one. A tombstone under a reserved key stopped our own source. `testing/known_issues/limits/entry-14-keyed-topic-passes-for-fresh.py` is expected to fail.
+
 **Test.** `a_table_follows_the_snapshots_and_the_order_of_its_events` in `testing/program/cluster/kafka/history.rs`, and `a_sink_says_while_a_source_of_its_view_is_stopped` in `testing/program/cluster/windows/absences.rs`. It was seen to fail with this fix taken out.

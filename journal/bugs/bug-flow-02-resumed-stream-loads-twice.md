@@ -8,4 +8,4 @@
 
 **Fix.** A stream's note has one too.
 
-**Test.** There is none yet besides the reproduction.
+**Test.** `a_stream_is_known_although_every_row_of_it_is_read_differently` in `testing/program/api/reloads.rs`. It [was seen to fail](../tests-seen-to-fail.md) without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** They are hashed as they are.
 
-**Test.** There is none yet besides the reproduction.
+**Test.** `a_month_in_place_of_thirty_days_is_an_edit` in `testing/program/api/reloads.rs`. It [was seen to fail](../tests-seen-to-fail.md) without the fix.

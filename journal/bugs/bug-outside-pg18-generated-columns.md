@@ -8,4 +8,4 @@
 
 **Fix.** From version 18 on, a generated column is replicated if it is published.
 
-**Test.** None in the suite, whose PostgreSQL is older. The reproduction was run against version 18.
+**Test.** `a_published_generated_column_is_streamed_without_another_snapshot` in `testing/program/cluster/postgres/versions.rs`. It [was seen to fail](../tests-seen-to-fail.md) without the fix.

@@ -6,8 +6,8 @@
 
 **Cause.** Debezium leaves a default that it cannot parse out of its schema, and few types had their scales compared.
 
-**Fix.** The source stops when an update's `before` has a value in a new column and the table has none. The scales of times, intervals and arrays are compared, since Debezium 3.7 gave the same for 15 such types in a snapshot and in the stream.
+**Fix.** The source stops when an update's `before` has a value in a new column and the table has none. The scales of times, intervals and arrays are compared, since Debezium 3.7 gave the same for 15 such types in a snapshot and in the stream. So are the lengths of `char(n)` and its arrays.
 
-**Left.** Until an older row is updated, the topic is the same as if the column had no default and each insert had given that value. The tester also saw no stop at a wider `char(n)`, or at a renamed label within an array or a domain. Those were not tried, and the guide lists them with follow-22.
+**Left.** Until an older row is updated, the topic is the same as if the column had no default and each insert had given that value. Debezium 3.7 also goes on listing an enum's old labels after a rename: until an event has the new label, and within an array or a domain even then. Those events are what a label that was added would give.
 
 **Test.** `a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows` in `testing/program/cluster/kafka/history.rs`. It was seen to fail with this fix taken out.

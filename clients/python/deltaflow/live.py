@@ -60,6 +60,8 @@ class LiveQuery:
                 raise self._failure
             if self._errors:
                 raise Failure({"code": "broken_query", "message": next(iter(self._errors))}, 409)
+            if len(set(self._columns)) < len(self._columns):
+                raise ValueError("two columns of the query have the same name; give one another with AS")
             return [dict(zip(self._columns, from_json(row))) for row in self._rows.elements()]
 
     @property

@@ -64,6 +64,9 @@ export class LiveQuery<T = Record<string, unknown>> {
 
   /** The rows of the answer, in no particular order. They are not the whole answer while there are `errors`. */
   get rows(): T[] {
+    if (new Set(this.columns.map(({ name }) => name)).size < this.columns.length) {
+      throw new TypeError("two columns of the query have the same name; give one another with AS");
+    }
     const named = (row: Row) => Object.fromEntries(this.columns.map(({ name }, at) => [name, row[at]]));
     return this.copy.rows().map((row) => named(row) as T);
   }

@@ -297,6 +297,19 @@ async fn a_file_that_was_known_by_some_of_its_columns_is_never_loaded_twice() {
 }
 
 #[tokio::test]
+async fn a_period_of_pandas_is_not_taken_for_its_count() {
+    let landing = Landing::new("n int, year int").await;
+    let period = [("ARROW:extension:name".to_owned(), "pandas.period".to_owned())];
+    let (mut schema, columns, _) = ones(&["year"]).into_parts();
+    Arc::make_mut(&mut schema).fields =
+        vec![schema.field(0).clone().with_metadata(std::collections::HashMap::from(period))].into();
+    let rows = RecordBatch::try_new(schema, columns).unwrap();
+    assert!(post(&landing.engine, "t", ARROW, arrow_stream(&rows)).await.text.contains("periods of pandas"));
+    landing.put("t.parquet", parquet(&rows, Compression::UNCOMPRESSED));
+    landing.refuses(&["t.parquet"], "periods of pandas").await;
+}
+
+#[tokio::test]
 async fn the_folders_above_a_file_fill_the_columns_that_it_lacks() {
     let landing = Landing::new("region text DEFAULT 'none', n int, day date").await;
     let file = parquet(&ones(&["n"]), Compression::UNCOMPRESSED);

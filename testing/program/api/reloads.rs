@@ -233,6 +233,18 @@ async fn a_table_with_a_key_takes_the_whole_of_an_export_that_has_grown() {
 }
 
 #[tokio::test]
+async fn a_file_that_has_grown_does_not_undo_the_later_files_of_its_folder() {
+    let landing = Landing::new("id int PRIMARY KEY, status text").await;
+    landing.put("1.csv", "id,status\n1,shipped\n");
+    landing.put("2.csv", "id,status\n1,delivered\n");
+    landing.load(&["."]).await.unwrap();
+    landing.put("1.csv", "id,status\n1,shipped\n2,shipped\n");
+    landing.refuses(&["."], "could replace those of later files").await;
+    landing.load(&[".", "--skip-copies"]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([[1, "delivered"], [2, "shipped"]]));
+}
+
+#[tokio::test]
 async fn an_option_that_changes_the_rows_that_are_loaded_is_refused() {
     let landing = Landing::new("n int, note text").await;
     landing.put("t.csv", format!("n,note\n{}NA,NA\n", "1,NA\n".repeat(20_000)));

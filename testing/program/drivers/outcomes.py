@@ -4,9 +4,10 @@ import os
 import socket
 import sys
 from datetime import datetime, timedelta, timezone
+from unittest import TestCase
 
 import pyarrow
-from deltaflow import Client, Failure, Producer
+from deltaflow import Client, Failure, LiveQuery, Producer
 
 client = Client(sys.argv[1])
 
@@ -123,6 +124,16 @@ def late_rows_of_a_frame_keep_no_others_out():
     assert [refusal["row"] for receipt in receipts for refusal in receipt.refused] == list(range(60_000))
     refusal = failure_of(Producer(client).insert_frame, "scans", pyarrow.table({"at": late * 110_000}))
     assert (refusal.status, len(refusal.problem["rows"]), count("scans")) == (422, 110_000, 50_000)
+
+
+def a_live_query_drops_no_offset_and_no_column():
+    client.sql("CREATE TABLE visits (id int, at timestamp)")
+    at = datetime(2027, 1, 3, 10, tzinfo=timezone(timedelta(hours=2)))
+    receipt = Producer(client).insert("visits", [{"id": 1, "at": at}])
+    with LiveQuery(client, "SELECT id FROM visits WHERE at = $1", [at]) as live:
+        assert live.rows(receipt.time, 120) == [{"id": 1}]
+    with LiveQuery(client, "SELECT id, at AS id FROM visits") as live, TestCase().assertRaises(ValueError):
+        live.rows(receipt.time, 120)
 
 
 for check in sys.argv[2:]:

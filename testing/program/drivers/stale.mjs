@@ -7,3 +7,7 @@ const client = new Client({ urls: process.argv.slice(2) });
 const live = new LiveQuery(client, { query: "SELECT count(*) FROM scans" }, () => live.close());
 await live.ended;
 assert.ok(live.isStale && live.stalenessMs === Infinity);
+
+const namesakes = new LiveQuery(client, { query: "SELECT count(*), count(NULL) FROM scans" }, () => namesakes.close());
+await namesakes.ended;
+assert.throws(() => namesakes.rows, /the same name/);

@@ -39,6 +39,9 @@ use self::sender::FileSender;
 use self::tally::LoadTally;
 use crate::{ConnectOptions, percent_encoded};
 
+const WOULD_UNDO: &str = "nothing was loaded, because its old rows could replace those of later files. If it has only \
+    grown, add --skip-copies. To let them, load it by itself. To load all the files in their order, add --again";
+
 /// The arguments of `deltaflow load`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoadOptions {
@@ -158,8 +161,9 @@ impl Loader {
             widths.push(self.sender.fields.len());
         }
         let surveys = block_in_place(|| inputs.iter().map(|input| self.survey(input, &widths)).collect_vec());
+        let last_known = surveys.iter().rposition(|it| it.as_ref().is_ok_and(|(survey, _)| self.records.claim(survey)));
         let mut total = LoadTally::default();
-        for (input, survey) in inputs.iter().zip(surveys) {
+        for (at, (input, survey)) in inputs.iter().zip(surveys).enumerate() {
             if survey.is_err()
                 && matches!(block_in_place(|| self.earlier.adopt_marked(input, &self.sender)), Ok(Some(_)))
             {
@@ -170,6 +174,9 @@ impl Loader {
                 survey.with_context(|| format!("in {input}: nothing was loaded, because it cannot be read"))?;
             self.sender.enter(input)?;
             match self.find_start(input, &survey, marked).await {
+                Ok(record) if Some(at) < last_known && self.records.sends_again(&survey, &record) => {
+                    self.doubts.push(format!("in {input}: {WOULD_UNDO}"));
+                }
                 Ok(record) => {
                     let tally =
                         self.sender.send(input, &survey, record).await.with_context(|| format!("in {input}"))?;

@@ -290,6 +290,12 @@ impl FileRecords {
         Ok(None)
     }
 
+    /// Whether going on from `record` would send a `file` from its start, with rows that were sent from its place before.
+    pub(super) fn sends_again(&self, file: &FileSurvey, record: &FileRecord) -> bool {
+        let has_rows_of = |at: usize| self.records[at].note.traces().any(|trace| file.traces.contains(&trace));
+        self.replaces_rows && record.note.sent.rows == 0 && self.latest_at(file).is_some_and(has_rows_of)
+    }
+
     /// Begins the record of a new file. Two commands that do so at once for one `source` choose the same name.
     pub(super) fn begin(&mut self, source: &str, width: usize) -> FileRecord {
         self.last_written = None;

@@ -88,6 +88,8 @@ pub(super) fn values(parameters: &[Box<RawValue>], query: &LiveQuery) -> Result<
             raw if raw.starts_with('[') => Some(array_literal(from_json(raw.as_bytes(), "an array")?)?),
             _ => Some(scalar_text(json)?),
         };
+        // As in a batch, a time that has an offset is converted to UTC.
+        let ty = if ty == Type::Timestamp { Type::TimestampTz } else { ty };
         parse_parameter(text.as_ref().map(String::as_bytes), ty, false, &mut quota)
     };
     parameters.iter().map(AsRef::as_ref).zip(query.parameters()).map(parse).collect()

@@ -275,6 +275,38 @@ async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows()
 }
 
 #[tokio::test]
+async fn a_source_stops_if_an_update_changes_its_key_or_a_column_takes_anothers_name() {
+    let broker = Broker::with(&["rekeyed", "replaced", "dropped"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    let producer = broker.producer(&[]);
+    let send = |topic: &str, [old, id]: [u32; 2], names: &[&str]| {
+        let fields = Value::from_iter(names.iter().map(|name| json!({"field": name, "type": "int32"})));
+        let row = |id: u32| Value::from_iter(names.iter().map(|&name| (name, id)));
+        let mut update = event("u", id, row(id));
+        update["before"] = row(old);
+        let schema = json!({"fields": [{"field": "after", "fields": fields}]});
+        producer.send(topic, 0, "", json!({"schema": schema, "payload": update}).to_string());
+    };
+    let cases = [
+        ("rekeyed", 1, &["id", "v", "w", "x"][..]),
+        ("replaced", 2, &["id", "w", "v"]),
+        ("dropped", 2, &["id", "v", "x"]),
+    ];
+    for (topic, old, names) in cases {
+        send(topic, [1, 1], &["id", "v", "w", "x"]);
+        send(topic, [old, 2], names);
+        follow(&broker, sql, topic, "").await;
+    }
+    sql.comes_to("SELECT max(id) FROM dropped", json!([[2]])).await;
+    for (name, fault) in
+        [("rekeyed", "primary key here but not upstream"), ("replaced", "replaced with another column")]
+    {
+        let line = sql.shows(name, |line| line["error"].to_string().contains(fault) || line["offsets"][0] == 2).await;
+        assert_ne!(line["offsets"][0], 2, "{name}");
+    }
+}
+
+#[tokio::test]
 async fn records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not() {
     let broker = Broker::with(&["scans", "marked", "aborted", "undone", "narrow"]).await;
     let eager = [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];

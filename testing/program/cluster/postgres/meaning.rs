@@ -143,6 +143,20 @@ async fn a_column_fills_one_whose_name_differs_only_by_case() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_default_that_a_source_would_not_apply_is_refused() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE TABLE t AS SELECT 1 AS n; CREATE PUBLICATION erp FOR TABLE t").await;
+    sql.run(&format!("CREATE TABLE t (n int DEFAULT 0, origin text DEFAULT 'erp'); {}", database.source())).await;
+    let line = sql
+        .shows("erp", |line| line["status"] == "running" || line["error"].to_string().contains("drop its default"))
+        .await;
+    assert_ne!(line["status"], "running");
+    sql.run("ALTER TABLE t ALTER origin DROP DEFAULT").await;
+    database.is_replicated(sql, "t", "n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_snapshot_needs_rights_on_only_the_published_columns() {
     let schema = "
         CREATE TABLE t (id int PRIMARY KEY, pay int); INSERT INTO t VALUES (1, 100);

@@ -105,6 +105,19 @@ async fn a_table_that_would_not_hold_what_is_written_stops_its_sink() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_does_not_take_anothers_table_under_another_name_of_its_server() {
+    let (database, Engine { sql, .. }) = &start("").await;
+    database.is_delivered(sql, "routes", "hub route").await;
+    let options = database.options().replace("localhost", "127.0.0.1");
+    sql.run("CREATE SCHEMA south; CREATE MATERIALIZED VIEW south.routes AS SELECT * FROM scans WHERE hub = 2").await;
+    sql.run(&format!("CREATE SINK second FROM south.routes INTO POSTGRES ({options}, schema = 'live')")).await;
+    let is_refused = |line: &serde_json::Value| line["error"].to_string().contains("already writes");
+    assert!(is_refused(&sql.shows("second", |line| line["status"] == "running" || is_refused(line)).await));
+    sql.run("DROP SINK boards").await;
+    database.comes_to("SELECT hub FROM live.routes", &json!([["2"]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_text_is_not_written_to_a_column_that_would_spell_it_otherwise() {
     let (database, Engine { sql, .. }) = &start("").await;
     database.is_delivered(sql, "routes", "hub route").await;

@@ -65,6 +65,14 @@ impl ArrowReader {
             return Err(convert::mismatch(field.name(), field.data_type(), "any SQL type"));
         }
         let columns = builder.match_names(schema.fields().iter().map(|field| field.name()))?;
+        // A period is stored as its count since 1970.
+        let is_period = |field: &Field| field.extension_type_name() == Some("pandas.period");
+        if let Some((field, _)) =
+            schema.fields().iter().zip(&columns).find(|(it, column)| column.is_some() && is_period(it))
+        {
+            let message = format!("column \"{}\" has periods of pandas; convert them to times or texts", field.name());
+            return Err(Error::new(Code::BadRow, message));
+        }
         let fields = schema.fields().iter().map(|field| unvalidated_field(field));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
         Ok(Self { schema, columns, dictionaries: HashMap::new(), dictionary_bytes: 0 })

@@ -23,6 +23,9 @@ pub(super) struct EventColumn {
     pub padded_to: Option<u32>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub labels: Vec<u32>,
+    /// Its position in the event's schema, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub place: Option<usize>,
     pub is_key: bool,
     /// Whether it has a default or cannot be null, so that adding it gives every row a value.
     #[serde(skip)]
@@ -36,6 +39,22 @@ pub(super) struct EventColumns {
     pub declared: Arc<[EventColumn]>,
     /// Whether each column has a value before the change, and after it.
     pub has_values: Vec<[bool; 2]>,
+    /// The positions of the columns in which an update has replaced a value with another.
+    pub replaced: Vec<usize>,
+}
+
+impl EventColumns {
+    /// What is wrong if the event gives its row another key in `table`. Only for its own key does Debezium send a delete.
+    pub(super) fn moved_key(&self, table: &Table) -> Option<String> {
+        let is_key_here =
+            |name: &str| table.key.iter().any(|&at| folded_name(&table.fields[at].name) == folded_name(name));
+        let moved = self
+            .replaced
+            .iter()
+            .filter_map(|&at| self.declared.get(at))
+            .find(|it| !it.is_key && is_key_here(&it.name))?;
+        Some(format!("column \"{}\" has been updated, and is in the primary key here but not upstream", moved.name))
+    }
 }
 
 /// The columns that the events of one upstream table have had so far.
@@ -77,6 +96,8 @@ impl KnownColumns {
         let unkeyed = key.iter().find(|column| !is_key_here(column) && (is_wider || has_joined(column)));
         let unkeyed = unkeyed.map(|&column| (column, "is in the key upstream, and not in the primary key here"));
 
+        let replaced = self.moved_columns(&event.declared).into_iter().find(|column| is_stored(column));
+        let changed = changed.or(replaced.map(|column| (column, "has been replaced with another column upstream")));
         let fault = gone.or(changed.filter(|_| is_compared)).or(unkeyed);
         let fault = fault.map(|(column, what)| format!("column \"{}\" {what}", column.name));
 
@@ -110,6 +131,21 @@ impl KnownColumns {
         // Under the default replica identity, an update has no `before`.
         let had_value = || event.declared.iter().zip(&event.has_values).filter(|(_, has)| has[0]).map(|(it, _)| it);
         self.added.retain(|name| had_value().any(|it| it.name == *name) || had_value().next().is_none());
+    }
+
+    /// The columns of `declared` that have moved behind one which they preceded, while another is gone. That one has been
+    /// given the name of one of them.
+    fn moved_columns<'a>(&self, declared: &'a [EventColumn]) -> Vec<&'a EventColumn> {
+        let mut kept = Vec::from_iter(
+            self.columns.iter().filter_map(|old| Some((old.place?, &declared[position(declared, old)?]))),
+        );
+        if kept.len() == self.columns.len() {
+            return Vec::new();
+        }
+        kept.sort_by_key(|&(place, _)| place);
+        let is_swapped =
+            |pair: &&[(usize, &EventColumn)]| pair[1].1.place.is_some_and(|next| pair[0].1.place > Some(next));
+        kept.windows(2).filter(is_swapped).map(|pair| pair[0].1).collect()
     }
 
     fn change_to(&self, new: &EventColumn, had_value: bool) -> Option<&'static str> {

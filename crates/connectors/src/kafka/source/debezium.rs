@@ -11,6 +11,7 @@ use deltaflow_catalog::Inflow;
 use deltaflow_codec::avro::{AvroField, AvroSchema, sends_text_as_bytes};
 use deltaflow_codec::decode::{DeclaredMember, EventEvidence, Notation, NotationAmbiguity, Notations};
 use deltaflow_model::{Code, Error, Op, Result};
+use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -210,11 +211,12 @@ impl<'a> DebeziumEvents<'a> {
                 && last.iter().zip(names()).all(|(it, (name, is_key))| it.name == name && it.is_key == is_key)
         });
         let declared = last.unwrap_or_else(|| {
-            let by_name = BTreeMap::from_iter(self.declared.iter().map(|column| (&*column.name, column)));
+            let by_name = BTreeMap::from_iter(self.declared.iter().enumerate().map(|(at, column)| (&*column.name, at)));
             let column = |(name, is_key): (&str, bool)| EventColumn {
                 name: name.into(),
                 is_key,
-                ..by_name.get(name).copied().cloned().unwrap_or_default()
+                place: by_name.get(name).copied(),
+                ..by_name.get(name).map(|&at| self.declared[at].clone()).unwrap_or_default()
             };
             names().take(MAX_COLUMNS).map(column).collect()
         });
@@ -222,7 +224,10 @@ impl<'a> DebeziumEvents<'a> {
         let has_value =
             |row: &Members<'_>, name: &MemberName<'_>| row.get(name).is_some_and(|json| json.get() != "null");
         let has_values = after.keys().map(|name| [has_value(&before, name), has_value(&after, name)]).collect();
-        Some(EventColumns { declared, has_values })
+        let is_replaced = |(name, new): (&MemberName<'_>, &&RawValue)| {
+            has_value(&before, name) && before.get(name).is_some_and(|old| old.get() != new.get())
+        };
+        Some(EventColumns { declared, has_values, replaced: after.iter().positions(is_replaced).collect() })
     }
 
     /// Reads a delete from a record's key. A tombstone counts as a delete, because compaction may have removed the
@@ -285,6 +290,7 @@ pub(super) fn avro_columns(schema: &AvroSchema) -> Arc<[EventColumn]> {
         types: [Some(hash([&*field.kind]) as u32), source_type_hash(field.source_type.each_ref())],
         padded_to: padded_length(field.source_type.each_ref()),
         labels: label_hashes(field.labels.as_deref()),
+        place: None,
         is_key: false,
         fills_rows: !field.defaults_to_null,
     };
@@ -375,6 +381,7 @@ impl Schema {
             types: [Some(kind as u32), in_database.and_then(source_type_hash)],
             padded_to: in_database.and_then(padded_length),
             labels: label_hashes(parameters.and_then(|it| it.allowed.as_deref())),
+            place: None,
             is_key: false,
             fills_rows: !self.optional || self.default.is_some(),
         }

@@ -125,6 +125,8 @@ impl EventHistory {
                         self.latest_version = self.latest_version.join(version);
                     }
 
+                    let moved_key = facts.columns.as_ref().and_then(|event| event.moved_key(table));
+                    findings.faults.extend(moved_key.map(|fault| ((index, at), bad(fault))));
                     let has_room = self.columns.len() < MAX_COMPARED_TABLES || self.columns.contains_key(&facts.table);
                     if let Some(event) = facts.columns.as_ref().filter(|_| has_room) {
                         let known = self.columns.entry(facts.table).or_default();

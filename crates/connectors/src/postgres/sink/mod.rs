@@ -78,8 +78,14 @@ pub(crate) async fn run(
             let application = format!("deltaflow sink {:016x}", xxh3_64(tables.as_bytes()));
             let mut connection = connect(connector, ConnectionMode::Ordinary, &application, reporter.stalls()).await?;
             let is_new = reporter.read().delivered.is_none();
-            let (progress, tables, delivered) =
-                ProgressTable::acquire(&mut connection, &outflow.schema, &views, is_new).await?;
+            let (progress, tables, delivered) = ProgressTable::acquire(
+                &mut connection,
+                &outflow.schema,
+                &views,
+                &context.writer.latest().catalog,
+                is_new,
+            )
+            .await?;
             let order = SinkTable::referenced_first(&mut connection, &tables).await?;
             let checksums = Vec::new();
             PostgresSink { context, reporter, connection, progress, tables, order, windows, feeds, checksums }

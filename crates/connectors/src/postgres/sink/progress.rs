@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{View, split_name};
+use deltaflow_catalog::{Catalog, Flow, View, split_name};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use itertools::{Itertools, izip};
@@ -45,6 +45,7 @@ impl ProgressTable {
         connection: &mut PostgresConnection,
         schema: &str,
         views: &[Arc<View>],
+        catalog: &Catalog,
         is_new: bool,
     ) -> Result<(Self, Vec<SinkTable>, Option<DeliveredContent>)> {
         let relation = format!("{}.{NAME}", identifier(schema));
@@ -67,6 +68,7 @@ impl ProgressTable {
         let note_snapshot = if has_snapshots { ", snapshot = pg_current_snapshot()" } else { "" };
         let has_stale = provide_column(connection, &relation, "stale", "boolean").await?;
         let note_stale = if has_stale { ", stale = new.stale" } else { "" };
+        let has_views = provide_column(connection, &relation, "view_name", "text").await?;
 
         let mut sink_tables = Vec::new();
         let mut delivered = Vec::new();
@@ -77,11 +79,21 @@ impl ProgressTable {
             );
             let last_transaction =
                 connection.query(&last_transaction).await?.rows.into_iter().flatten().collect_tuple();
+            let former = format!(
+                "SELECT to_jsonb(progress) ->> 'view_name' FROM {relation} AS progress WHERE table_name = {name}"
+            );
+            if let Some(former) = connection.query_value(&former).await?.filter(|former| *former != view.name) {
+                check_is_abandoned(catalog, schema, &former)?;
+            }
+            let own = if has_views { format!(", view_name = {}", literal(&view.name)) } else { String::new() };
             let claim = format!(
                 "INSERT INTO {relation} VALUES ({name}, {instance}) \
                  ON CONFLICT (table_name) DO UPDATE SET instance = {instance}{note_snapshot} RETURNING complete, checksum"
             );
             let recorded = Vec::from_iter(connection.query(&claim).await?.rows.into_iter().flatten().flatten());
+            connection
+                .query(&format!("UPDATE {relation} SET instance = {instance}{own} WHERE table_name = {name}"))
+                .await?;
             // The checksum stays while the time is null, which it is until a table with a new column has been loaded.
             let authorship = match last_transaction {
                 _ if recorded.is_empty() => Authorship::Nobody,
@@ -136,6 +148,18 @@ impl ProgressTable {
         }
         Ok(())
     }
+}
+
+/// Fails if a sink still writes the `view` that a table of `schema` holds. Two sinks may name one server in two ways.
+fn check_is_abandoned(catalog: &Catalog, schema: &str, view: &str) -> Result<()> {
+    let writes = |flow: &Flow| matches!(flow, Flow::PostgresSink(it) if it.schema == schema && it.views.iter().any(|it| it == view));
+    let Some(other) = catalog.connectors().find(|it| writes(&it.flow)) else { return Ok(()) };
+    let message = format!(
+        "sink \"{}\" already writes \"{view}\" to that table; give this sink another schema. If that one writes to another \
+         database, set view_name to null in {NAME}",
+        other.name
+    );
+    Err(Error::new(Code::InvalidDefinition, message))
 }
 
 /// Adds a column to the progress table if it is missing and the table is this user's, and returns whether it

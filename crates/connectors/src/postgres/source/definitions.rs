@@ -212,6 +212,11 @@ impl CatalogDraft {
         }
         let (mut table, targets) = with_new_columns(&self.catalog, table, known, upstream)?;
         check_fit(&table, upstream, &targets)?;
+        if let Some(&at) = table.defaults.keys().find(|&&at| known.is_none() && !targets.contains(&Some(at))) {
+            let why =
+                format!("column \"{}\" is not published, and would be null; drop its default", table.fields[at].name);
+            return Err(unfit(upstream, &name, &why));
+        }
         // The staging table is a new one, so no cutoff of a lateness that has been reset applies to it.
         for limits in &mut table.former_limits {
             limits.lateness = None;

@@ -1,0 +1,13 @@
+# A PostgreSQL source ignored the default of a column that it does not fill
+
+**Who found it.** The tester of the connectors (a model).
+
+**How it showed.** `origin text DEFAULT 'erp'` was null in every row.
+
+**Cause.** The source gives null to each column that is not published.
+
+**Fix.** A source refuses to begin such a table. To apply the default would change a `now()` at each update, and a delete without a key would then miss its row.
+
+**Left.** A table that is being replicated already goes on as before, so that no upgrade stops its source.
+
+**Test.** `a_default_that_a_source_would_not_apply_is_refused` in `testing/program/cluster/postgres/meaning.rs`. It [was seen to fail](../tests-seen-to-fail.md) without the fix.
