@@ -130,3 +130,13 @@ The same comparison, of d3a58c7e with 7a7f7ac3. No median passes the older build
 | 7a7f7ac3 | one process | median | 83 | 121 | 149 | 5.82 | 3,233 | |
 | d3a58c7e | cluster | median | 93 | 137 | 174 | 13.76 | 7,767 | |
 | 7a7f7ac3 | cluster | median | 93 | 134 | 157 | 14.24 | 7,793 | |
+
+## Marrow in 1 GiB
+
+`deltaflow bench --rate 50000 --seconds 120 --warmup 5 -- --memory 1GiB` ran alternately on d3a58c7e and 0b52961b, on an idle machine with 32 cores. All six runs took the full rate, and all 600 views were right.
+Deferred batches are those that `/metrics` counted as answered with 429. Each run also had 115 to 117 refused rows, since the load includes some that are too late.
+
+| | deferred batches | p99, ms | worst, ms | cores | peak, MB |
+| --- | --- | --- | --- | --- | --- |
+| d3a58c7e | 4,111, 0, 0 | 10,890, 96, 99 | 12,070, 118, 190 | 1.91, 2.05, 2.08 | 1,136, 1,117, 1,123 |
+| 0b52961b | 0, 0, 0 | 97, 96, 95 | 116, 135, 110 | 2.16, 2.09, 2.00 | 1,024, 1,016, 1,017 |

@@ -893,5 +893,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ci-07](bug-ci-07-large-definition-in-doubt.md): A definition of two megabytes was once in doubt (open)
 - [last-01](bug-last-01-slow-boot-leaves-no-record.md): After a boot with a slow clock, a restart believed a leap
 - [last-02](bug-last-02-now-moves-at-an-early-commit.md): `now()` moves at a script's early commit (open)
-- [last-03](bug-last-03-witnesses-skip-the-wait.md): Witnesses whose clocks were ahead before a reboot do not wait for them to be set (open)
-- [last-04](bug-last-04-short-leap-at-a-boot.md): A leap of under ten minutes at a boot is believed at once (open)
+- [last-03](bug-last-03-witnesses-skip-the-wait.md): Witnesses whose clocks were ahead before a reboot did not wait for them to be set
+- [last-04](bug-last-04-short-leap-at-a-boot.md): A leap of under ten minutes at a boot was believed at once
+- [audit-01](bug-audit-01-repeatable-read-loses-an-expired-row.md): A repeatable read lost a row that came just before its snapshot
+- [audit-02](bug-audit-02-commit-on-a-row-of-a-lagging-view.md): A serializable transaction committed on an expired row that a view still showed
+- [pipes-01](bug-pipes-01-local-times-are-compared-in-utc.md): A Java program outside UTC compared its local times in UTC
+- [pipes-02](bug-pipes-02-updated-key-leaves-the-old-row.md): An update of a key that only this table has left the old row
+- [pipes-03](bug-pipes-03-source-ignores-a-default.md): A PostgreSQL source ignored the default of a column that it does not fill
+- [pipes-04](bug-pipes-04-grown-file-undoes-later-files.md): A file that had grown undid the later files of its folder
+- [pipes-05](bug-pipes-05-parameter-drops-its-offset.md): A live query dropped the offset of a parameter
+- [pipes-06](bug-pipes-06-live-query-loses-a-namesake.md): The libraries' live queries lost one of two columns of one name
+- [pipes-07](bug-pipes-07-period-is-stored-as-its-count.md): A period of pandas was stored as its count since 1970
+- [pipes-08](bug-pipes-08-two-sinks-share-a-table.md): Two sinks wrote one table in turns
