@@ -12,6 +12,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::commands::deltaflow;
 use crate::files::{Landing, parquet};
 
 /// A file of numbered rows, one of which may be malformed.
@@ -129,6 +130,26 @@ async fn a_file_is_known_although_every_row_of_it_is_read_differently() {
 }
 
 #[tokio::test]
+async fn a_stream_is_known_although_every_row_of_it_is_read_differently() {
+    let landing = Landing::new("n int, note text").await;
+    landing.put("a.csv", "n,note\n1,NA\n2,NA\n");
+    for null in ["--null=none", "--null=NA"] {
+        let mut command = deltaflow(&landing.engine, &["load", "t", "-", "--format=csv", null]);
+        command.stdin(fs::File::open(landing.folder.path().join("a.csv")).unwrap()).output().await.unwrap();
+        assert_eq!(landing.rows().await, json!([[1, "NA"], [2, "NA"]]));
+    }
+}
+
+#[tokio::test]
+async fn a_month_in_place_of_thirty_days_is_an_edit() {
+    let landing = Landing::new("n int, term interval").await;
+    landing.put("a.csv", "n,term\n1,1 day\n2,30 days\n");
+    landing.load(&["a.csv"]).await.unwrap();
+    landing.put("a.csv", "n,term\n1,1 day\n2,1 month\n3,1 day\n");
+    landing.refuses(&["a.csv"], "may repeat").await;
+}
+
+#[tokio::test]
 async fn a_line_that_has_only_a_byte_order_mark_is_no_row() {
     let landing = Landing::new("n int").await;
     landing.put("t.ndjson", "\u{feff}\r\n{\"n\": 1}\r\n");
@@ -209,6 +230,18 @@ async fn a_table_with_a_key_takes_the_whole_of_an_export_that_has_grown() {
         landing.load(&["hubs.csv"]).await.unwrap();
     }
     assert_eq!(landing.engine.rows("SELECT id FROM t ORDER BY id").await, json!([[1], [2], [3]]));
+}
+
+#[tokio::test]
+async fn a_file_that_has_grown_does_not_undo_the_later_files_of_its_folder() {
+    let landing = Landing::new("id int PRIMARY KEY, status text").await;
+    landing.put("1.csv", "id,status\n1,shipped\n");
+    landing.put("2.csv", "id,status\n1,delivered\n");
+    landing.load(&["."]).await.unwrap();
+    landing.put("1.csv", "id,status\n1,shipped\n2,shipped\n");
+    landing.refuses(&["."], "could replace those of later files").await;
+    landing.load(&[".", "--skip-copies"]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([[1, "delivered"], [2, "shipped"]]));
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ use std::time::Duration;
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_cluster::Content;
 use deltaflow_ir::{JoinType, Operator, Relation, Window};
+use deltaflow_log::Reading;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Result, Table, TableId, Type, Value};
 use deltaflow_scalar::{Comparison, Expr, Function, work};
 
@@ -32,6 +33,8 @@ pub(super) struct ReadDeadlines {
     expiries: BTreeMap<TableId, CommitTime>,
     /// The tables for which `expiries` covers every row.
     searched: BTreeSet<TableId>,
+    /// The time of the latest search. A view that answered from before it could show a row that the search did not find.
+    pub searched_at: Option<CommitTime>,
     /// The tables from which rows were read whose expiry is not known.
     unsearched: BTreeSet<TableId>,
     /// The tables that were read through something that may change at every tick, or `None` for such a thing that matters
@@ -175,7 +178,10 @@ impl SqlSession {
         let earlier = self.transaction.snapshot.as_ref().and_then(|(_, catalog)| catalog.table(table.id));
         let Some(table) = current.filter(|_| current == earlier) else { return Ok(false) };
         let deadlines = &self.transaction.read_set.deadlines;
-        if deadlines.whole.contains(query) && deadlines.first_expiry(&[table.id]).is_none_or(|first| first > time) {
+        if deadlines.whole.contains(query)
+            && deadlines.first_expiry(&[table.id]).is_none_or(|first| first > time)
+            && self.searches_hold(table.id).await?
+        {
             return Ok(true);
         }
         let (event_time, last) = table.event_time.zip(table.expired_through(time)).expect("the table has a retention");
@@ -190,6 +196,14 @@ impl SqlSession {
             }
         };
         Ok(self.find_own_filter(query, table.id).await?.is_some_and(|it| it.conjuncts().iter().any(leaves_them_out)))
+    }
+
+    /// Whether nobody has written to `table` since the first read began. Its search came before the snapshot, and knows
+    /// nothing of a row that came in between.
+    async fn searches_hold(&self, table: TableId) -> Result<bool> {
+        let Some(Reading { time, .. }) = self.transaction.read_set.reading() else { return Ok(false) };
+        let reading = Some(Reading { tables: vec![table], time, expires: None });
+        Ok(self.gateway.writer.transact_if(Vec::new(), Vec::new(), reading, None).await?.is_some())
     }
 
     async fn find_own_filter(&self, query: &Relation, table: TableId) -> Result<Option<Expr>> {
@@ -217,7 +231,7 @@ impl SqlSession {
     }
 
     /// A time before which no row expires that `table` has now, and that passes the `filter`.
-    async fn search_first_expiry(&self, table: &Arc<Table>, filter: Option<Expr>) -> Result<CommitTime> {
+    async fn search_first_expiry(&mut self, table: &Arc<Table>, filter: Option<Expr>) -> Result<CommitTime> {
         let horizon = self.time().saturating_add(SEARCHED_SPAN);
         let (column, last) = table.event_time.zip(table.expired_through(horizon)).expect("the table has a retention");
         let rows = Relation::from(Operator::Table(table.clone()));
@@ -226,7 +240,9 @@ impl SqlSession {
         let window = Window::extreme(Vec::new(), 0, false);
         let oldest = Operator::Top { input, window, offset: 0, limit: Some(1) }.into();
         let rights = self.gateway.rights(&self.caller)?;
-        let Content { rows, .. } = self.interruptible(self.gateway.query(oldest, self.freshness(), &rights)).await?;
+        let Content { time, rows, .. } =
+            self.interruptible(self.gateway.query(oldest, self.freshness(), &rights)).await?;
+        self.transaction.read_set.deadlines.searched_at = Some(time);
         let oldest = rows.to_chunk().column(0).words().first().copied();
         Ok(oldest.map_or(horizon, |time| table.expires_at(EventTime(time))))
     }

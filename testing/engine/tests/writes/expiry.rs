@@ -1,6 +1,8 @@
 //! Transactions whose rows expire while they are open.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use deltaflow_log::ScriptedClock;
@@ -188,6 +190,80 @@ fn a_repeatable_read_is_repeated_or_refused_after_an_expiry() {
     assert_eq!(depot.run("TABLE total")[0], "2");
     let error = depot.client.batch_execute("SELECT count(*) FROM t").unwrap_err();
     assert_eq!(error.code().unwrap().code(), "40001");
+}
+
+/// A read searches its tables for rows that expire, one by one, before it takes the snapshot. The row comes while some of
+/// the readers are between their search of `t` and that.
+#[test]
+fn a_repeatable_read_notices_the_expiry_of_a_row_that_came_just_before_its_snapshot() {
+    let mut depot = Depot::with("VALUES (2, 0, now())");
+    let mut query = "SELECT (SELECT count(*) FROM t)".to_owned();
+    for n in 0..8 {
+        depot.run(&format!("CREATE TABLE t{n} (at timestamptz) WITH (event_time = 'at', retention = '1 hour')"));
+        query += &format!(" + (SELECT count(*) FROM t{n})");
+    }
+    let first_read = format!("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; {query}");
+    let (polled, polls) = std::sync::mpsc::channel();
+    let readers = [(); 4].map(|()| {
+        let mut reader = depot.server.connect().unwrap();
+        let first_read = first_read.clone();
+        let polled = polled.clone();
+        std::thread::spawn(move || {
+            while ask(&mut reader, &first_read).unwrap()[0] == "1" {
+                polled.send(()).unwrap();
+            }
+            reader
+        })
+    });
+    polls.recv_timeout(Duration::from_mins(5)).unwrap();
+    depot.run("SELECT count(*) FROM t0");
+    depot.run("INSERT INTO t VALUES (1, 0, '2030-01-01 11:00:30')");
+    let readers = readers.map(|reader| reader.join().unwrap());
+    depot.wait_a_minute();
+    for mut reader in readers {
+        assert_eq!(ask(&mut reader, &query), Err("40001".into()));
+    }
+}
+
+#[test]
+fn a_transaction_does_not_commit_on_an_expired_row_that_a_lagging_view_still_has() {
+    (0..8).for_each(|_| expire_beneath_a_lagging_view());
+}
+
+/// Row 1 expires while some of the readers search the view's tables, and the view takes a while to retract it.
+fn expire_beneath_a_lagging_view() {
+    let mut depot = Depot::with(SPARSE);
+    let mut parts = Vec::from_iter((0..8).map(|n| {
+        depot.run(&format!("CREATE TABLE t{n} (at timestamptz) WITH (event_time = 'at', retention = '1 hour')"));
+        format!("(SELECT count(*) FROM t{n})")
+    }));
+    let costly = "(SELECT count(DISTINCT md5(concat(k, a, '-', b))) FROM t, generate_series(1, 500) a, generate_series(1, 1000) b WHERE k = 1)";
+    parts.insert(4, costly.into());
+    depot.run(&format!("CREATE MATERIALIZED VIEW slow AS SELECT {} > 0", parts.join(" + ")));
+    depot.run("TABLE slow");
+    let has_expired = AtomicBool::new(false);
+    let readers = std::thread::scope(|scope| {
+        let readers = [(); 6].map(|()| {
+            let mut reader = depot.server.connect().unwrap();
+            depot.run("SELECT count(*) FROM t0");
+            let has_expired = &has_expired;
+            scope.spawn(move || {
+                loop {
+                    let seen = ask(&mut reader, "ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE slow").unwrap();
+                    if has_expired.load(SeqCst) {
+                        return (reader, seen[0] == "t");
+                    }
+                }
+            })
+        });
+        has_expired.store(true, SeqCst);
+        depot.wait_a_minute();
+        readers.map(|reader| reader.join().unwrap())
+    });
+    for (mut reader, has_seen_row) in readers {
+        let outcome = ask(&mut reader, &format!("INSERT INTO u VALUES ({}); COMMIT", i32::from(has_seen_row)));
+        assert_eq!(outcome.err().as_deref(), has_seen_row.then_some("40001"));
+    }
 }
 
 #[test]

@@ -225,11 +225,17 @@ async fn a_source_recalls_what_it_did_not_see_and_its_readers_are_told_what_they
 async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows() {
     let field = |name: &str, kind: &str, optional: bool| json!({"field": name, "type": kind, "optional": optional});
     let labels = |allowed: &str| json!({"field": "v", "type": "string", "parameters": {"allowed": allowed}});
+    let padded = |length: &str| {
+        let parameters = json!({"__debezium.source.column.type": "BPCHAR", "__debezium.source.column.length": length});
+        json!({"field": "v", "type": "string", "parameters": parameters})
+    };
     let cases = [
         ("renamed", field("v", "int32", true), field("w", "int32", true), Some("dropped or renamed")),
         ("retyped", field("v", "int32", true), field("v", "int64", true), Some("another type")),
         ("filled", field("w", "int32", true), field("v", "int32", false), Some("added upstream with values")),
         ("relabelled", labels("a,b"), labels("a,c"), Some("label renamed")),
+        ("widened", padded("3"), padded("5"), Some("another type")),
+        ("padded", padded("3"), padded("3"), None),
         ("labelled", labels("a,b"), labels("a,c,b"), None),
         ("added", field("w", "int32", true), field("v", "int32", true), None),
         ("loosened", field("v", "int32", false), field("v", "int32", true), None),
@@ -266,6 +272,38 @@ async fn a_source_stops_at_a_change_of_schema_that_may_have_changed_other_rows()
         engine.sql.shows("added", |line| line["offsets"][0] == 3).await;
     }
     engine.sql.fails_with("added", "added upstream with values").await;
+}
+
+#[tokio::test]
+async fn a_source_stops_if_an_update_changes_its_key_or_a_column_takes_anothers_name() {
+    let broker = Broker::with(&["rekeyed", "replaced", "dropped"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    let producer = broker.producer(&[]);
+    let send = |topic: &str, [old, id]: [u32; 2], names: &[&str]| {
+        let fields = Value::from_iter(names.iter().map(|name| json!({"field": name, "type": "int32"})));
+        let row = |id: u32| Value::from_iter(names.iter().map(|&name| (name, id)));
+        let mut update = event("u", id, row(id));
+        update["before"] = row(old);
+        let schema = json!({"fields": [{"field": "after", "fields": fields}]});
+        producer.send(topic, 0, "", json!({"schema": schema, "payload": update}).to_string());
+    };
+    let cases = [
+        ("rekeyed", 1, &["id", "v", "w", "x"][..]),
+        ("replaced", 2, &["id", "w", "v"]),
+        ("dropped", 2, &["id", "v", "x"]),
+    ];
+    for (topic, old, names) in cases {
+        send(topic, [1, 1], &["id", "v", "w", "x"]);
+        send(topic, [old, 2], names);
+        follow(&broker, sql, topic, "").await;
+    }
+    sql.comes_to("SELECT max(id) FROM dropped", json!([[2]])).await;
+    for (name, fault) in
+        [("rekeyed", "primary key here but not upstream"), ("replaced", "replaced with another column")]
+    {
+        let line = sql.shows(name, |line| line["error"].to_string().contains(fault) || line["offsets"][0] == 2).await;
+        assert_ne!(line["offsets"][0], 2, "{name}");
+    }
 }
 
 #[tokio::test]
