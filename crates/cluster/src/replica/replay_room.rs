@@ -54,7 +54,7 @@ impl ReplayRoom {
         if self.period.0.elapsed() > STATS_EVERY {
             self.period = (Instant::now(), 0);
         }
-        let allowed_bytes = process.health.lock().members.values().map(allowance_bytes).min().unwrap_or(u64::MAX);
+        let allowed_bytes = least_allowance_bytes(process.health.lock().members.values());
         let is_full = self.memory.is_out_of_room() && shortage(MemoryUse::of(&self.memory)).is_some();
         if !is_full && allowed_bytes > 0 {
             return Ok(self.period.1 < allowed_bytes);
@@ -71,6 +71,10 @@ impl ReplayRoom {
     }
 }
 
+fn least_allowance_bytes<'a>(members: impl IntoIterator<Item = &'a Usage>) -> u64 {
+    members.into_iter().map(allowance_bytes).min().unwrap_or(u64::MAX)
+}
+
 /// The rows that another process of the replica surely has room for until its next report, after this `usage`.
 fn allowance_bytes(usage: &Usage) -> u64 {
     /// A row may be held by its table, a schedule of expiry, an index and a merge.
@@ -81,4 +85,18 @@ fn allowance_bytes(usage: &Usage) -> u64 {
     }
     let slack_bytes = usage.memory().budget_bytes.max(MIN_BLAMED_BYTES) / 10;
     disk.free_bytes.saturating_sub(disk.reserve_bytes() / 2).saturating_add(slack_bytes) / COPIES
+}
+
+#[test]
+fn a_replay_goes_by_the_process_that_has_the_least_room() {
+    let usage = |&(free_mib, resident_mib): &(u64, u64)| {
+        let memory =
+            MemoryUse { budget_bytes: 256 << 20, resident_bytes: resident_mib << 20, unspillable_bytes: 150 << 20 };
+        let disk = deltaflow_model::DiskSpace { total_bytes: 1 << 40, free_bytes: free_mib << 20 };
+        Usage::new(Vec::new(), memory, Some(disk))
+    };
+    let allowed_mib = |members: &[_]| least_allowance_bytes(&Vec::from_iter(members.iter().map(usage))) >> 20;
+    assert!(allowed_mib(&[(10_000, 270)]) > 1000, "a process that can spill holds nothing up");
+    assert_eq!(allowed_mib(&[(10_000, 200), (100, 200)]), 6, "all copies must fit in a tenth of the budget");
+    assert_eq!(allowed_mib(&[(10_000, 200), (100, 270)]), 0);
 }

@@ -102,9 +102,11 @@ impl MergeCursor {
             cursor.passed = cursor.run.reach(cursor.passed, weight.min(PIECE_WEIGHT)).min(cursor.end);
             return Some(self.take_passed().1);
         }
+        let usual_weight = self.weight_per_run()?;
         let whole_weight: usize = self.cursors.iter().map(|cursor| cursor.run.weight()).sum();
         let pieces = whole_weight.div_ceil(weight);
-        let boundaries = self.boundaries(|it| it.run.reach(it.passed, it.run.weight().div_ceil(pieces)))?;
+        let boundaries =
+            self.boundaries(|it| it.run.reach(it.passed, it.run.weight().div_ceil(pieces).max(usual_weight)))?;
         Some(self.piece_before(boundaries))
     }
 
@@ -112,6 +114,16 @@ impl MergeCursor {
     fn fair_weight(&mut self) -> Option<usize> {
         let memory = self.cursors.first()?.run.memory();
         Some(self.read.get_or_insert_with(|| OpenRead::new(memory)).fair_weight())
+    }
+
+    /// What each run usually gives to a piece, or `None` if there is no run.
+    fn weight_per_run(&mut self) -> Option<usize> {
+        let fair_weight = self.fair_weight()?;
+        // Runs seldom all overlap, so a piece is mostly far less than the sum of their limits. Narrow rows also take
+        // less than their weight allows for. Wide rows take all of it, so each such run counts in full.
+        let wide_runs = self.cursors.iter().filter(|cursor| cursor.run.has_wide_rows()).count();
+        let overlapping_runs = self.cursors.len().isqrt().max(wide_runs);
+        Some((fair_weight / overlapping_runs).clamp(MIN_WEIGHT_PER_RUN, PIECE_WEIGHT / 2))
     }
 
     /// Takes the rows before these `boundaries`, and applies the retractions among them.
@@ -288,11 +300,7 @@ impl Iterator for MergeCursor {
     type Item = Chunk;
 
     fn next(&mut self) -> Option<Chunk> {
-        let fair_weight = self.fair_weight()?;
-        // Runs seldom all overlap, so a piece is mostly far less than the sum of their limits. Narrow rows also take
-        // less than their weight allows for. Wide rows take all of it, so each such run counts in full.
-        let wide_runs = self.cursors.iter().filter(|cursor| cursor.run.has_wide_rows()).count();
-        let overlapping_runs = self.cursors.len().isqrt().max(wide_runs);
-        self.next_piece((fair_weight / overlapping_runs).clamp(MIN_WEIGHT_PER_RUN, PIECE_WEIGHT / 2))
+        let weight = self.weight_per_run()?;
+        self.next_piece(weight)
     }
 }

@@ -137,3 +137,23 @@ impl Steps for Seal {
         true
     }
 }
+
+#[test]
+fn a_large_seal_waits_while_the_disk_is_full() {
+    use deltaflow_model::{Chunk, Layout, Value};
+
+    use crate::trace::merge_thread::BackgroundJob;
+
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(8 << 20, folder.path().into());
+    let layouts = [Layout::Word, Layout::Bytes];
+    let expiry = deltaflow_ir::Expiry { column: 0, retention: std::time::Duration::from_hours(1) };
+    let format = Arc::new(StateFormat::stream(&layouts, &[1], expiry));
+    let rows = (0..2000).map(|id| ([Value::Word(id), Value::Bytes(format!("{id:x<4000}").into())], 1));
+    let mut run = Run::new(&memory);
+    run.push_rows(&format, &format.sort(&Chunk::from_rows(&layouts, rows)));
+    let seal = Seal::job(&format, &[Arc::new(run)], CommitTime(0), SlabCut::new(expiry), None);
+    assert!(seal.has_room());
+    memory.pretend_disk_full(true);
+    assert!(!seal.has_room());
+}

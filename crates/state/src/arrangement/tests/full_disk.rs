@@ -10,7 +10,9 @@ const SMALL_RUN_ROWS: i64 = 100;
 const ROWS: i64 = 2 * SMALL_RUNS * SMALL_RUN_ROWS;
 
 fn labels(ids: std::ops::Range<i64>) -> Chunk {
-    Chunk::from_rows(&LABELS, ids.map(|id| ([Value::Word(id), Value::Bytes(format!("{id:04000}").into())], 1)))
+    // The keys are scattered, so that all runs overlap.
+    let key = |id: i64| Value::Word(id.wrapping_mul(0x5851_f42d_4c95_7f2d));
+    Chunk::from_rows(&LABELS, ids.map(|id| ([key(id), Value::Bytes(format!("{id:x<4000}").into())], 1)))
 }
 
 /// Scans one large run, many small ones and the retractions of so many `deleted` rows. The disk refuses writes before
