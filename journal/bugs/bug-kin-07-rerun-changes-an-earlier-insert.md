@@ -6,6 +6,8 @@
 
 **Cause.** A second run compares only what the client was told, and not the rows that were written.
 
-**Fix.** None was tried yet. It could compare those rows too, at the cost of more `40001`.
+**Fix.** If the client has the outcome of a statement that read a table outside the read set, its rows are compared too. If they differ, and such a table may have changed, the answer is `40001`. Comparing all rows would fail `SET n = n + 1` under contention.
 
-**Test.** `testing/known_issues/found/kin-07-second-run-rewrites-an-earlier-statement.py`, which is expected to fail.
+**Cost.** A hash of those rows, and more `40001` for copies of busy tables.
+
+**Test.** `a_second_run_does_not_change_what_was_written_from_a_table_that_was_only_read` in `testing/engine/tests/writes/isolation.rs`.
