@@ -20,6 +20,9 @@ So a file whose first batch overflows is begun only under a label that `--again`
 A second version began the file without a label, after it had asked the engine about every other name that the file could have, as is done for [found-660](bug-found-660-file-with-an-unreadable-column.md).
 That missed a load that starts at the same moment from before an `ALTER TABLE`, and the numbered names of a folder's files that begin alike. It was withdrawn, since repeated rows are worse than a refusal.
 
+**Left.** A wide file with an ignored column in Brotli is refused likewise. A build without the limit of 255 combinations loaded one row of 9 columns in 0.05 s and of 16 in 1.4 s, and at 20 met the limit on bytes.
+The work doubles with each column, so that only moves the refusal. `testing/known_issues/limits/entry-64-wide-parquet-file-is-refused.py` is expected to fail.
+
 **Tests.** `parquet_files_with_two_gibibytes_in_a_column_are_loaded_once` in `testing/program/api/commands.rs`,
 and `a_batch_that_is_read_in_slices_has_the_same_rows_but_never_the_same_first_part` in `crates/client/src/load/parts.rs`.
 The first runs one load at a time. It took at most 2.3 GiB with its server, and 94 seconds of processor time, which was four minutes on an overloaded machine.

@@ -8,4 +8,4 @@
 
 **Fix.** The record's own time counts too. Two of eight still stopped, since a new instance wrote its older report over the record. A record now only moves forward.
 
-**Test.** `a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_after_it_last_delivered` in `crates/log/src/tests/altered_limits.rs`, which was not run without the fix.
+**Test.** `a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_after_it_last_delivered` in `crates/log/src/tests/altered_limits.rs`, which fails without the first part of the fix. The second has no test.

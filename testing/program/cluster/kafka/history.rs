@@ -280,8 +280,8 @@ async fn a_source_stops_if_an_update_changes_its_key_or_a_column_takes_anothers_
     let Engine { sql, .. } = &broker.engine();
     let producer = broker.producer(&[]);
     let send = |topic: &str, [old, id]: [u32; 2], names: &[&str]| {
-        let fields = Value::from_iter(names.iter().map(|name| json!({"field": name, "type": "int32"})));
-        let row = |id: u32| Value::from_iter(names.iter().map(|&name| (name, id)));
+        let fields = Value::from_iter(names.iter().map(|name| json!({"field": name, "type": "string"})));
+        let row = |id: u32| Value::from_iter(names.iter().map(|&name| (name, id.to_string())));
         let mut update = event("u", id, row(id));
         update["before"] = row(old);
         let schema = json!({"fields": [{"field": "after", "fields": fields}]});
@@ -297,12 +297,14 @@ async fn a_source_stops_if_an_update_changes_its_key_or_a_column_takes_anothers_
         send(topic, [old, 2], names);
         follow(&broker, sql, topic, "").await;
     }
-    sql.comes_to("SELECT max(id) FROM dropped", json!([[2]])).await;
+    let has_ended = |line: &Value| line["error"].to_string().contains("may become wrong") || line["offsets"][0] == 2;
+    let line = sql.shows("dropped", has_ended).await;
+    assert_eq!(line["offsets"][0], 2, "{line}");
     for (name, fault) in
         [("rekeyed", "primary key here but not upstream"), ("replaced", "replaced with another column")]
     {
-        let line = sql.shows(name, |line| line["error"].to_string().contains(fault) || line["offsets"][0] == 2).await;
-        assert_ne!(line["offsets"][0], 2, "{name}");
+        let line = sql.shows(name, has_ended).await;
+        assert!(line["error"].to_string().contains(fault), "{line}");
     }
 }
 
