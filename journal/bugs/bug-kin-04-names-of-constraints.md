@@ -4,8 +4,8 @@
 
 **How it showed.** After a table was renamed and made again, `DROP CONSTRAINT` by PostgreSQL's name dropped another check, or left a key that then replaced rows.
 
-**Cause.** Inferred: a generated name is unique only within its table.
+**Cause.** A generated name was unique only within its table, and a key's followed its table's. Besides, long names were not cut, and the columns' checks were named before the table's.
 
-**Fix.** None was tried yet. Name constraints yourself meanwhile.
+**Fix.** Names are unique in their schema, cut to 63 bytes and given in the order of the text. A key keeps its name. Stored constraints keep theirs, so dropping a key by any generated name is refused.
 
-**Test.** `testing/known_issues/found/kin-04-constraint-names-after-a-swap.py`, which is expected to fail.
+**Test.** `a_constraint_without_a_name_gets_the_one_that_postgresql_gives_it` in `testing/engine/tests/writes/constraint_names.rs`.

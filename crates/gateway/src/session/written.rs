@@ -58,8 +58,10 @@ impl SqlSession {
             return Ok(());
         }
         let tables = Vec::from_iter(sources.iter().filter_map(Item::as_table).map(|table| table.id));
+        let expiring = sources.iter().filter_map(Item::as_table).filter(|table| table.retention.is_some());
+        let expiring = Vec::from_iter(expiring.map(|table| table.id));
         let may_have_aged = first.is_clocked && !tables.is_empty()
-            || sources.iter().filter_map(Item::as_table).any(|table| table.retention.is_some());
+            || !self.gateway.replicas.have_kept_rows(&expiring, first.began, self.seen).await;
         // A view of checked tables is built again with them, which does not change what it means.
         let committed = &self.transaction.head().catalog;
         let is_defined = |item: &Item| committed.get(item.name()).is_some_and(|later| means_the_same(item, later));

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::Binder;
-use crate::algebra::Variable;
+use crate::algebra::{LogicalRows, Variable};
 use crate::types;
 
 /// A type as it was written.
@@ -70,6 +70,13 @@ impl Binder<'_> {
                     .map(|input| (column < input.width()).then(|| self.declared_type(input, column))?),
             ),
         }
+    }
+
+    /// The type of a `value` of `rows`, without any length or scale that was only inferred.
+    pub(super) fn type_as_declared(&self, rows: &LogicalRows, value: &Expr) -> Type {
+        let plain = unconstrained(value.ty());
+        let declared = (value.ty() != plain).then(|| self.declared_type_of(&rows.relation, &rows.place(value.clone())));
+        declared.flatten().map_or(plain, |declared| declared.ty)
     }
 
     fn declared_type_of(&self, input: &Relation, expr: &Expr) -> Option<DeclaredType> {

@@ -71,7 +71,7 @@ impl Binder<'_> {
             let (mut right, mut names) = self.factor(&step.relation, &[before, &[&scope]].concat())?;
             let right_order = take(&mut names.order);
             let left_ranges = scope.ranges.len();
-            let mut on = self.constraint(&mut scope, names, kind, constraint)?;
+            let mut on = self.constraint(&mut scope, names, [&rows, &right], kind, constraint)?;
             if let JoinOperator::AsOf { match_condition, .. } = &step.join_operator {
                 let bind = |binder: &mut Self| binder.condition(match_condition, "MATCH_CONDITION");
                 let condition = self.in_scope(scope.clone(), bind)?;
@@ -176,6 +176,7 @@ impl Binder<'_> {
         &mut self,
         scope: &mut Scope,
         right: Scope,
+        rows: [&LogicalRows; 2],
         kind: FromJoinKind,
         constraint: &JoinConstraint,
     ) -> Result<Expr> {
@@ -196,11 +197,13 @@ impl Binder<'_> {
         let mut merged = Vec::new();
         let mut equalities = Vec::new();
         for name in &shared {
-            let sides = vec![shared_column(scope, name, "left")?, shared_column(&right, name, "right")?];
+            let columns = [shared_column(scope, name, "left")?, shared_column(&right, name, "right")?];
+            let sides = Vec::from(columns.clone().map(BoundOperand::from));
             let copies = self.copy_row(&sides)?;
             let mut values = self.unify("JOIN/USING", copies)?;
             // An inner join shows the right value if only the left one has to be converted.
-            let is_converted = [0, 1].map(|side| sides[side].ty() != Some(unconstrained(values[side].ty())));
+            let is_converted = [0, 1]
+                .map(|side| self.type_as_declared(rows[side], &columns[side]) != unconstrained(values[side].ty()));
             equalities.push(self.apply("=", sides)?);
             let expr = match kind {
                 FromJoinKind::Inner if is_converted == [true, false] => values.remove(1),
@@ -318,8 +321,8 @@ fn kind_of(operator: &JoinOperator) -> Result<(FromJoinKind, &JoinConstraint)> {
     }
 }
 
-fn shared_column(scope: &Scope, name: &str, side: &str) -> Result<BoundOperand> {
-    find(&scope.columns, name)?.map(|column| column.expr.clone().into()).ok_or_else(|| {
+fn shared_column(scope: &Scope, name: &str, side: &str) -> Result<Expr> {
+    find(&scope.columns, name)?.map(|column| column.expr.clone()).ok_or_else(|| {
         let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
         Error::new(Code::UndefinedColumn, message)
     })

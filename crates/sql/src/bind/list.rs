@@ -46,6 +46,7 @@ impl Binder<'_> {
         let text = |expr: Expr| expr.cast(Type::Text, Coercion::Explicit);
         let literal = |text| Expr::parse(text, Type::Text);
         let json_type = if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
+        let mut has_lines = false;
         let (value, written, separator) = match (name, &arguments.values[..]) {
             ("string_agg", [value, separator]) => {
                 let value = self.expr(value)?;
@@ -61,13 +62,16 @@ impl Binder<'_> {
                 let row = self.written_row(value)?;
                 let is_row = row.is_some();
                 let value = row.map_or_else(|| self.expr(value), |row| row.into_json(json_type))?;
-                let json = text(Expr::call(
+                let mut json = text(Expr::call(
                     if json_type == Type::Json { "to_json" } else { "to_jsonb" },
                     vec![value.clone()],
                 )?)?;
-                // PostgreSQL begins a new line for each row or array.
-                let separator = if is_row || value.ty().element().is_some() { ", \n " } else { ", " };
-                (value, Expr::Coalesce(vec![json, literal("null")?]), literal(separator)?)
+                // PostgreSQL begins a new line for each row or array that is neither null nor the first.
+                has_lines = json_type == Type::Json && (is_row || value.ty().element().is_some());
+                if has_lines {
+                    json = Expr::call("||", vec![literal("\n ")?, json])?;
+                }
+                (value, Expr::Coalesce(vec![json, literal("null")?]), literal(", ")?)
             }
             ("json_object_agg" | "jsonb_object_agg", [key, value]) => {
                 let key = self.expr(key)?;
@@ -134,6 +138,7 @@ impl Binder<'_> {
         } else if name == "array_agg" {
             return array::read(joined, value.ty());
         }
+        let joined = if has_lines { Expr::call("ltrim", vec![joined, literal("\n ")?])? } else { joined };
         let [open, close] = if name.ends_with("object_agg") { ["{ ", " }"] } else { ["[", "]"] };
         Expr::call("||", vec![Expr::call("||", vec![literal(open)?, joined])?, literal(close)?])?
             .cast(json_type, Coercion::Explicit)

@@ -4,6 +4,7 @@ mod access;
 mod alter;
 mod archive;
 mod connector;
+mod constraint_names;
 mod drop;
 mod index;
 mod objects;

@@ -193,7 +193,11 @@ fn rename(catalog: &Catalog, item: &Item, change: &NameChange) -> Result<Vec<Edi
         return Err(Error::new(Code::DuplicateTable, format!("relation \"{to}\" already exists")));
     }
     let moves = move_indexes(catalog, item, split_name(&to).0)?;
-    Ok([vec![Edit::Names(NameEdit::Rename { from: item.name().into(), to })], moves].concat())
+    // A key keeps its name, also one that an earlier release did not store.
+    let unnamed = item.as_table().filter(|table| table.key_name != names::of_key(table));
+    let kept =
+        unnamed.map(|table| Edit::SetRules(Arc::new(Table { key_name: names::of_key(table), ..Table::clone(table) })));
+    Ok(kept.into_iter().chain([Edit::Names(NameEdit::Rename { from: item.name().into(), to })]).chain(moves).collect())
 }
 
 /// Puts an empty table in the place of each, which takes the same time whatever the number of rows.

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Item, split_name};
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type, Value};
 use deltaflow_scalar::Expr;
 use deltaflow_scalar::postgres::unconstrained;
 use itertools::Itertools;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
-use sqlparser::ast::{self, ColumnOption, TableConstraint};
+use sqlparser::ast::{self, ColumnOption, Spanned, TableConstraint};
 
 use super::rules::RulePlace;
-use super::{create, invalid, options};
+use super::{constraint_names, create, invalid, options};
 use crate::algebra::equality::is_canonical;
 use crate::bind::Binder;
 use crate::errors::{no_sequences, refuse_any, unsupported};
@@ -59,21 +59,32 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
             return Err(invalid(format!("a table must have between 1 and {MAX_COLUMNS} columns")));
         }
         names::check_distinct(table.fields.iter().map(|field| &field.name))?;
-        for column in &syntax.columns {
-            for ast::ColumnOptionDef { name, option } in &column.options {
-                match option {
-                    ColumnOption::PrimaryKey(key) => {
-                        set_key(&mut table, key, name.as_ref(), &[names::folded(&column.name)])?
-                    }
-                    ColumnOption::Check(check) => add_check(catalog, &mut table, name.as_ref(), check)?,
-                    _ => {}
-                }
-            }
-        }
-        syntax.constraints.iter().try_for_each(|constraint| add_constraint(catalog, &mut table, constraint))?;
+        add_constraints(catalog, &mut table, syntax)?;
         options::apply(&mut table, &syntax.table_options)?;
         Ok(Item::Table(Arc::new(table)))
     })
+}
+
+/// Adds the checks in the order in which they are written, and then the key. PostgreSQL names them in that order.
+fn add_constraints(catalog: &Catalog, table: &mut Table, syntax: &ast::CreateTable) -> Result<()> {
+    let (checks, others): (Vec<_>, Vec<_>) =
+        syntax.constraints.iter().partition(|it| matches!(it, TableConstraint::Check(_)));
+    let mut checks = checks.into_iter().map(|check| (check.span().start, check)).peekable();
+    let mut keys = Vec::new();
+    for column in &syntax.columns {
+        while let Some((_, check)) = checks.next_if(|(start, _)| start.line > 0 && *start < column.name.span.start) {
+            add_constraint(catalog, table, check)?;
+        }
+        for ast::ColumnOptionDef { name, option } in &column.options {
+            match option {
+                ColumnOption::PrimaryKey(key) => keys.push((key, name.as_ref(), names::folded(&column.name))),
+                ColumnOption::Check(check) => add_check(catalog, table, name.as_ref(), check)?,
+                _ => {}
+            }
+        }
+    }
+    checks.map(|(_, check)| check).chain(others).try_for_each(|it| add_constraint(catalog, table, it))?;
+    keys.into_iter().try_for_each(|(key, name, column)| set_key(catalog, table, key, name, &[column]))
 }
 
 /// The column that holds a column of a query's result. A scale that was only inferred would round later values.
@@ -119,7 +130,7 @@ pub(super) fn add_constraint(catalog: &Catalog, table: &mut Table, constraint: &
     };
     match constraint {
         TableConstraint::PrimaryKey(key) => {
-            set_key(table, key, key.name.as_ref(), &key.columns.iter().map(name).collect::<Result<Vec<_>>>()?)
+            set_key(catalog, table, key, key.name.as_ref(), &key.columns.iter().map(name).collect::<Result<Vec<_>>>()?)
         }
         TableConstraint::Check(check) => add_check(catalog, table, check.name.as_ref(), check),
         other => Err(unenforced(other)),
@@ -137,9 +148,7 @@ fn add_check(
     let condition = RulePlace::Check("").bind(catalog, table, &check.expr)?;
     let name = name.map(names::folded).unwrap_or_else(|| {
         let column = condition.expr.columns().into_iter().exactly_one().ok().map(|at| &*table.fields[at].name);
-        let stem = [split_name(&table.name).1].into_iter().chain(column).chain(["check"]).join("_");
-        let mut candidates = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
-        candidates.find(|name| !table.checks.contains_key(name)).expect("the candidates never end")
+        constraint_names::for_check(catalog, table, column)
     });
     if table.checks.len() == MAX_CHECKS {
         return Err(invalid(format!("a table can have at most {MAX_CHECKS} CHECK constraints")));
@@ -161,12 +170,14 @@ pub(super) fn drop_constraint(table: &mut Table, name: &str) -> Result<bool> {
     if table.checks.remove(name).is_some() {
         return Ok(true);
     }
-    // In PostgreSQL a key that was given no name keeps the one that it took from its table, whatever that is called now.
-    let may_be_key = table.key_name.as_ref().map_or(name.ends_with("_pkey"), |given| given == name);
-    refuse_any(&[(may_be_key && !table.key.is_empty(), "dropping a primary key")]).map(|()| false)
+    // An earlier release did not store a generated name, so PostgreSQL's for the same key may be any other such name.
+    let is_generated = |name: &str| name.trim_end_matches(|sign: char| sign.is_ascii_digit()).ends_with("_pkey");
+    let may_be_key = names::of_key(table).is_some_and(|key| key == name || is_generated(&key) && is_generated(name));
+    refuse_any(&[(may_be_key, "dropping a primary key")]).map(|()| false)
 }
 
 fn set_key(
+    catalog: &Catalog,
     table: &mut Table,
     syntax: &ast::PrimaryKeyConstraint,
     name: Option<&ast::Ident>,
@@ -180,7 +191,7 @@ fn set_key(
     if !table.key.is_empty() {
         return Err(invalid(format!("multiple primary keys for table \"{}\" are not allowed", table.name)));
     }
-    table.key_name = name.map(names::folded);
+    table.key_name = Some(name.map_or_else(|| constraint_names::for_key(catalog, table), names::folded));
     table.key_name.iter().try_for_each(|name| check_name_is_free(table, name))?;
     table.key = names::columns_of(table, columns)?;
     for &column in &table.key {

@@ -162,3 +162,14 @@ fn a_second_run_commits_if_what_it_only_read_makes_no_difference() {
     assert_eq!(race.commit(open, "DELETE FROM stock WHERE id = 2; DELETE FROM tariffs WHERE id = 2"), Ok(()));
     race.holds("stock", &["1,120"]);
 }
+
+#[test]
+fn a_second_run_commits_beside_a_retention_that_has_expired_nothing() {
+    let mut race = Race::new();
+    let rates = "CREATE TABLE rates (n int, at timestamptz) WITH (event_time = 'at', retention = '1 day');
+        INSERT INTO rates VALUES (5, now())";
+    ask(&mut race.second, rates).unwrap();
+    let open = "BEGIN; UPDATE stock SET n = n + (SELECT n FROM rates)";
+    assert_eq!(race.commit(open, "UPDATE stock SET n = 100"), Ok(()));
+    race.holds("stock", &["1,105"]);
+}

@@ -411,3 +411,24 @@ fn a_copied_column_keeps_its_length_through_nullif_a_subquery_or_a_subscript() {
          INSERT INTO u VALUES ('1', '1', 1, '1', 1, '1', '1', '{1}')
          TABLE u");
 }
+
+#[test]
+fn using_shows_the_side_that_needs_no_conversion() {
+    let sides = ["(SELECT 1 id)", "(SELECT 1.0 id)", "(SELECT 1::numeric(9, 2) id)", "fixed", "free"];
+    let joins = sides.map(|a| sides.map(|b| format!("SELECT id::text FROM {a} a JOIN {b} b USING (id)")).join("\n"));
+    crate::schemas::play(&format!(
+        "CREATE TABLE fixed (id numeric(9, 3)); CREATE TABLE free (id numeric)
+        INSERT INTO fixed VALUES (1); INSERT INTO free VALUES (1.0000)
+        {}",
+        joins.join("\n")
+    ));
+}
+
+#[test]
+fn json_agg_begins_no_line_for_a_null() {
+    crate::schemas::play(
+        "CREATE TABLE t (n int, a int[]); INSERT INTO t VALUES (1, '{1}'), (2, NULL), (3, '{}'), (4, NULL)
+        SELECT json_agg(a ORDER BY n)::text, json_agg(a ORDER BY -n)::text, jsonb_agg(a ORDER BY n)::text FROM t
+        SELECT json_agg(u ORDER BY t.n)::text FROM t LEFT JOIN t u ON u.n = t.n + 2",
+    );
+}
