@@ -25,6 +25,6 @@ and a source's new columns bypass it. The waiting and the reload cover those cas
 - Two alterations in a row left the version between them waiting, and nothing owned that. Every version now counts as its table's.
 
 **A checkpoint holds what was dropped** until the next one is saved, which a full disk prevents. So it is deleted if that makes room for the next.
-At first 16 MiB of dead state sufficed, which cost a server its only checkpoint for nothing.
+At first 16 MiB of dead state sufficed, which [cost a server its only checkpoint](bugs/bug-brim-04-full-disk-costs-the-checkpoint.md) for nothing.
 
 **Costs.** A reload pauses every view for as long as a rebuild takes. Large merges wait while they have no room, so reads search more runs. Speed was not measured.

@@ -8,4 +8,4 @@
 
 **Fix.** It is paced by every process's last report.
 
-**Test.** None in CI.
+**Test.** `a_replay_goes_by_the_process_that_has_the_least_room`, which fails if only the first process counts. It tests the rule, and starts no second process.

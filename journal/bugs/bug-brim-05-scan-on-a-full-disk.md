@@ -8,4 +8,4 @@
 
 **Fix.** While the disk refuses writes, pages that it already has go first.
 
-**Test.** `testing/known_issues/filling_disk.py`.
+**Test.** `a_scan_on_a_full_disk_does_not_keep_the_pages_that_it_reads`, which keeps 17 MB without the fix, and `testing/known_issues/filling_disk.py`.

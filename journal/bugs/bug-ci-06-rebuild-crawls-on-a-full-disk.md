@@ -1,11 +1,18 @@
-# After a purge on a full disk, views may not answer until room is freed (open)
+# After a purge on a full disk, views did not answer until room was freed
 
 **Found by** CI.
 
-**How it showed.** `filling-disk-1` waited 200 s for its view, once in CI and in about half of nine runs by hand, on a build of 7a7f7ac3. The process lived, at 296 MiB under a budget of 256, and its backfill stood at 1% with both workers busy.
+**How it showed.** `filling-disk-1` waited 200 s for its view. The backfill stood at 1% with both workers busy.
 
-**Cause.** Read and not proved: pages that cannot spill fill the memory, and the fix of brim-05 evicts the others first, so the scan reads each page again and again.
+**Cause.** Merges wait on a full disk, so a worker had 79 runs. A scan merged them in small pieces, and came back to a page of each run up to three times for a piece.
+Pages that could not be written took up the memory, so every visit read the disk: 11 GB in 21 s, for a table of 400 MB. Stack traces showed both workers there.
 
-**Fix.** None yet. Sparing the few pages that a scan is reading is the next thing to try.
+**What failed.** Sparing the last 16 MiB of pages that were read changed nothing. One page of each run is about 100 MB.
 
-**Test.** `filling-disk-1` and `filling-disk-2` run only on request, since the bug does not always show. The second also rebuilds, but has not shown it. CI runs the same statements as `freed-disk-1` and `freed-disk-2`, which check less: the process must live, and every answer must be right once room is freed. A tester (a model) read that edit and confirms that it is less strict, as was 57d146e6, which accepts a replica that waits and gives the final `TRUNCATE` 200 MiB instead of 100.
+**Fix.** While the disk refuses writes, a scan reads one run after another. If rows may cancel, it merges pieces of up to 8 MiB, which still reads each page several times.
+
+The merges of slabs did not wait for room as others do, and took a table without a key to 703 MiB of 256. They wait now.
+A start on each of five sizes of disk then answered within 4 s and 231 MiB.
+
+**Test.** `a_scan_on_a_full_disk_reads_each_page_about_once_if_no_rows_cancel` and `a_scan_on_a_full_disk_merges_rows_that_cancel_in_few_pieces` read their runs 14 times without the fix.
+`a_large_seal_waits_while_the_disk_is_full` fails without its own. `filling-disk-1` passed 14 times of 14.
