@@ -716,7 +716,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [record-06](bug-record-06-slow-clock-renews-a-certificate.md): A clock that is over a year behind replaces a sound certificate
 - [windows-01](bug-windows-01-order-of-a-sinks-writes.md): A sink failed on valid changes to a table that a foreign key refers to
 - [windows-02](bug-windows-02-upgrade-deletes-delivered-windows.md): The upgrade deleted final windows that a sink had kept
-- [windows-03](bug-windows-03-new-sink-of-sessions-stops.md): A sink of final sessions that is created again stops needlessly
+- [windows-03](bug-windows-03-new-sink-of-sessions-stops.md): A sink of final sessions that was created again stopped needlessly
 - [query-04](bug-query-04-where-no-longer-guards-a-left-join.md): `WHERE` no longer guarded an outer join's condition
 - [query-05](bug-query-05-grouped-extract-is-not-found.md): A grouped `extract` is not found beneath a cast
 - [ci-01](bug-ci-01-dropped-source-leaves-its-slot.md): A source that was dropped just after its first snapshot left its slot behind
@@ -889,10 +889,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stress-07](bug-stress-07-purge-in-place-ends-the-server.md): A purge in place ended the server at every start
 - [stress-08](bug-stress-08-index-fills-memory.md): An index without room stayed in memory
 - [stress-10](bug-stress-10-query-overruns-memory.md): A query that could not spill overran the budget
-- [ci-06](bug-ci-06-rebuild-crawls-on-a-full-disk.md): After a purge on a full disk, views may not answer until room is freed (open)
+- [ci-06](bug-ci-06-rebuild-crawls-on-a-full-disk.md): After a purge on a full disk, views did not answer until room was freed
 - [ci-07](bug-ci-07-large-definition-in-doubt.md): A definition of two megabytes was once in doubt (open)
 - [last-01](bug-last-01-slow-boot-leaves-no-record.md): After a boot with a slow clock, a restart believed a leap
-- [last-02](bug-last-02-now-moves-at-an-early-commit.md): `now()` moves at a script's early commit (open)
+- [last-02](bug-last-02-now-moves-at-an-early-commit.md): `now()` moves at a script's early commit
 - [last-03](bug-last-03-witnesses-skip-the-wait.md): Witnesses whose clocks were ahead before a reboot did not wait for them to be set
 - [last-04](bug-last-04-short-leap-at-a-boot.md): A leap of under ten minutes at a boot was believed at once
 - [audit-01](bug-audit-01-repeatable-read-loses-an-expired-row.md): A repeatable read lost a row that came just before its snapshot
@@ -905,3 +905,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [pipes-06](bug-pipes-06-live-query-loses-a-namesake.md): The libraries' live queries lost one of two columns of one name
 - [pipes-07](bug-pipes-07-period-is-stored-as-its-count.md): A period of pandas was stored as its count since 1970
 - [pipes-08](bug-pipes-08-two-sinks-share-a-table.md): Two sinks wrote one table in turns
+- [ci-08](bug-ci-08-endless-view-queued-too-much.md): An endless view once had 18 MiB queued (open)
+- [disk-01](bug-disk-01-disk-fills-during-a-rebuild.md): A disk that fills during a rebuild takes a process over its budget (open)
+- [pipes-09](bug-pipes-09-column-is-replaced-with-another.md): A column that was replaced with another kept its old values
+- [probe-01](bug-probe-01-retention-fails-a-second-run.md): A second run failed because a table that it read had a retention

@@ -6,6 +6,6 @@
 
 **Cause.** A definition is bound to the columns that it was written for.
 
-**Fix.** None was tried yet. Replace the view or the check meanwhile.
+**Fix.** An attempt bound such views and checks again at `ADD COLUMN`, and passed the reproduction. It was left out: a view of `t = (1, 2)` then became empty in silence, it replaces views that the contract says a new column does not disturb, and nobody else had time to test it. Replace the view or the check meanwhile.
 
 **Test.** `testing/known_issues/found/kin-05-whole-row-misses-a-new-column.py`, which is expected to fail.
