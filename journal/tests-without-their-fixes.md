@@ -9,6 +9,7 @@ That shows that a test notices the old behaviour, but not that it would notice e
 | `stories` | Nine fail, among them `old_and_early_rows.story`. |
 | `oracle` | The test of restated and guarded queries fails, with wrong rows. |
 | `api` | The tests in `positions.rs`, `steady_expiry.rs` and `disclosure.rs` fail, as do those of user-01, user-04, K11 and K25. |
+| `cluster` | The five tests in `lost_history.rs` (disks-04 and K5) fail, as does that of K10. |
 
 The history checker ran as `--shape serve --seed 1 --seconds 90 --rate 3000`.
 
@@ -18,4 +19,4 @@ The history checker ran as `--shape serve --seed 1 --seconds 90 --rate 3000`.
 | `resumed-query` | 3 of 7 wrong | 0 of 9 |
 | `restored-gone` | 1 of 2 wrong | 0 of 3 |
 
-**Not shown here.** Those eight tests, and the tests of clients-07, 14, 15 and 19, follow-05 and 06, operator-02, disks-04, K1, K3, K5 and K10.
+**Not shown here.** Those eight tests, and the tests of clients-07, 14, 15 and 19, follow-05 and 06, operator-02, K1 and K3.
