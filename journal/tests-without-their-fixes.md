@@ -19,4 +19,4 @@ The history checker ran as `--shape serve --seed 1 --seconds 90 --rate 3000`.
 | `resumed-query` | 3 of 7 wrong | 0 of 9 |
 | `restored-gone` | 1 of 2 wrong | 0 of 3 |
 
-**Not shown here.** Those eight tests, and the tests of clients-07, 14, 15 and 19, follow-05 and 06, operator-02, K1 and K3.
+**Not shown here.** Those eight tests, and the tests of clients-07, 14, 15 and 19, follow-05, operator-02, K1 and K3.

@@ -8,4 +8,4 @@
 
 **Fix.** A seed marks its table with the constraint `dbt_seed`, and fails at a table without it. Marking input tables instead would have spared no table that was made by hand or by a source. Tables of earlier seeds must be marked once, and the error gives the statement.
 
-**Test.** `testing/program/tools/rows_in_dbt.py`.
+**Test.** `testing/program/tools/rows_in_dbt.py`. It fails with the check of the mark taken out.
