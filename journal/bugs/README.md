@@ -909,3 +909,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [disk-01](bug-disk-01-disk-fills-during-a-rebuild.md): A disk that fills during a rebuild takes a process over its budget (open)
 - [pipes-09](bug-pipes-09-column-is-replaced-with-another.md): A column that was replaced with another kept its old values
 - [probe-01](bug-probe-01-retention-fails-a-second-run.md): A second run failed because a table that it read had a retention
+- [K2](bug-K2-clock-that-gains.md): A clock that gains little by little expires rows early

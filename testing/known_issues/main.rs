@@ -22,7 +22,7 @@ const CORES_PER_SCRIPT: usize = 3;
 const MEMORY_BYTES_PER_SCRIPT: u64 = 8 << 30;
 /// The test of a filling disk is divided into this many parts, which run side by side.
 const FILLING_DISK_PARTS: usize = 4;
-/// These parts rebuild a table on a full disk, and can then fail by the open bug ci-06. They run in full only when asked for.
+/// These parts rebuild a table on a full disk, and can then fail by the open bug disk-01. They run in full only on request.
 const REBUILDING_PARTS: [usize; 2] = [1, 2];
 const TIMEOUT_SECONDS: &str = "420";
 /// Gives a script a network with no route out, in which every port is free, and ends its processes when it ends.
