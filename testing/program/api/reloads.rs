@@ -239,9 +239,77 @@ async fn a_file_that_has_grown_does_not_undo_the_later_files_of_its_folder() {
     landing.put("2.csv", "id,status\n1,delivered\n");
     landing.load(&["."]).await.unwrap();
     landing.put("1.csv", "id,status\n1,shipped\n2,shipped\n");
-    landing.refuses(&["."], "could replace those of later files").await;
+    landing.refuses(&["."], "add --skip-copies").await;
     landing.load(&[".", "--skip-copies"]).await.unwrap();
     assert_eq!(landing.rows().await, json!([[1, "delivered"], [2, "shipped"]]));
+    landing.put("1.csv", "id,status\n1,shipped\n2,lost\n");
+    landing.refuses(&["."], "could replace those of later files").await;
+}
+
+#[tokio::test]
+async fn a_file_that_has_grown_does_not_undo_a_later_one_wherever_either_is_now() {
+    for (name, later) in [("old/1.csv", None), ("new/1.csv", Some("new/2.csv")), ("old/1b.csv", Some("old/2.csv"))] {
+        let landing = Landing::new("id int PRIMARY KEY, status text").await;
+        landing.put("old/1.csv", "id,status\n1,shipped\n");
+        landing.put("old/2.csv", "id,status\n1,delivered\n");
+        landing.load(&["."]).await.unwrap();
+        landing.remove("old/1.csv");
+        landing.put(name, "id,status\n1,shipped\n2,shipped\n");
+        let place = landing.folder.path().join(later.unwrap_or(".archived"));
+        fs::rename(landing.folder.path().join("old/2.csv"), place).unwrap();
+        landing.refuses(&["."], "add --skip-copies").await;
+        landing.load(&[".", "--skip-copies"]).await.unwrap();
+        assert_eq!(landing.rows().await, json!([[1, "delivered"], [2, "shipped"]]), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn files_that_have_all_grown_are_loaded_in_their_order_without_a_question() {
+    let landing = Landing::new("id int PRIMARY KEY, status text").await;
+    for (first, second) in [("", ""), ("2,shipped\n", "3,lost\n"), ("2,shipped\n4,lost\n", "3,lost\n4,found\n")] {
+        landing.put("1.csv", format!("id,status\n1,shipped\n{first}"));
+        landing.put("2.csv", format!("id,status\n1,delivered\n{second}"));
+        landing.load(&["."]).await.unwrap();
+    }
+    println!("the last file goes on growing after the first has left");
+    landing.remove("1.csv");
+    landing.put("2.csv", "id,status\n1,delivered\n3,lost\n4,found\n3,found\n");
+    landing.load(&["."]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([[1, "delivered"], [2, "shipped"], [3, "found"], [4, "found"]]));
+}
+
+#[tokio::test]
+async fn a_line_that_is_being_written_while_its_file_is_loaded_is_not_stored_in_part() {
+    let landing = Landing::new("n int, status text").await;
+    landing.put("t.csv", "n,status\n1,shipped\n2,ship");
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    command.args(["load", "t", ".", "--http", &relay.local_addr().unwrap().to_string()]).env_remove("DELTAFLOW_TOKEN");
+    // The batch of an earlier file is sent between the two readings of this one.
+    landing.put("a.csv", "n,status\n0,lost\n");
+    let (server, path) = (landing.engine.server.http, landing.folder.path().join("t.csv"));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = relay.accept().await {
+            let (mut from_client, mut to_client) = client.into_split();
+            let (mut from_server, mut to_server) = TcpStream::connect(server).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_client).await });
+            let path = path.clone();
+            tokio::spawn(async move {
+                let (mut request, mut bytes) = (Vec::new(), [0; 4096]);
+                while let Ok(length @ 1..) = from_client.read(&mut bytes).await {
+                    request.extend(&bytes[..length]);
+                    if request.ends_with(b"0,lost\n") {
+                        fs::write(&path, "n,status\n1,shipped\n2,shipped\n3,deliv").unwrap();
+                    }
+                    to_server.write_all(&bytes[..length]).await.unwrap();
+                }
+            });
+        }
+    });
+    let output = command.current_dir(&landing.folder).output().await.unwrap();
+    assert_eq!(landing.rows().await, json!([[0, "lost"], [1, "shipped"], [2, "shipped"]]), "{output:?}");
+    landing.put("t.csv", "n,status\n1,shipped\n2,shipped\n3,delivered\n");
+    assert!(landing.load(&["t.csv"]).await.unwrap().contains("1 rows loaded, 2 loaded before"));
 }
 
 #[tokio::test]

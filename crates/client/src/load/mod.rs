@@ -161,7 +161,9 @@ impl Loader {
             widths.push(self.sender.fields.len());
         }
         let surveys = block_in_place(|| inputs.iter().map(|input| self.survey(input, &widths)).collect_vec());
-        let last_known = surveys.iter().rposition(|it| it.as_ref().is_ok_and(|(survey, _)| self.records.claim(survey)));
+        let unread = FileSurvey::default();
+        let files = surveys.iter().map(|it| it.as_ref().map_or(&unread, |(survey, _)| survey)).collect_vec();
+        let last_known = self.records.compare(&files);
         let mut total = LoadTally::default();
         for (at, (input, survey)) in inputs.iter().zip(surveys).enumerate() {
             if survey.is_err()

@@ -127,6 +127,8 @@ pub(super) struct FileRecords {
     pub lengths: BTreeSet<u64>,
     /// The record that the table's last batch belongs to, until this command takes up another file.
     last_written: Option<usize>,
+    /// The latest record whose rows this command leaves as they are. No older file is sent again for having grown.
+    last_standing: Option<usize>,
     by_trace: HashMap<u64, Vec<usize>>,
     /// The records that files of this command have turned out to be.
     claimed: HashSet<usize>,
@@ -232,6 +234,24 @@ impl FileRecords {
         own.is_some()
     }
 
+    /// Notes which records the command's `files` leave standing, before any is [looked up](Self::find). Returns the position
+    /// of the last file that is known and will not be sent from its start.
+    pub(super) fn compare(&mut self, files: &[&FileSurvey]) -> Option<usize> {
+        let may_start_over = |file: &FileSurvey, note: &FileNote| {
+            note.is_finished && file.rows > note.sent.rows && !self.skips_copies && self.label.is_none()
+        };
+        let is_renewed =
+            |file: &FileSurvey| self.own(file).is_none_or(|at| may_start_over(file, &self.records[at].note));
+        let renewed: HashSet<u64> =
+            files.iter().filter(|file| is_renewed(file)).filter_map(|file| Some(file.place?.location)).collect();
+        let stands = |record: &FileRecord| !record.note.places.iter().any(|place| renewed.contains(&place.location));
+        let last_standing = self.records.iter().rposition(stands);
+        let is_overtaken = |file: &FileSurvey| self.own(file).is_some_and(|at| Some(at) < last_standing);
+        let last_known = files.iter().rposition(|file| !is_renewed(file) || is_overtaken(file));
+        self.last_standing = last_standing;
+        last_known
+    }
+
     /// The record from which a file goes on, or `None` if it is new. Fails if it is not clear which of its rows are new.
     pub(super) fn find(&mut self, file: &FileSurvey) -> Result<Option<FileRecord>> {
         let own = self.own(file);
@@ -260,9 +280,9 @@ impl FileRecords {
                 return Ok(Some(self.records[at].clone()));
             }
             ensure!(
-                has_grown && self.replaces_rows,
+                has_grown && self.replaces_rows && Some(at) >= self.last_standing,
                 "nothing was loaded, because it {} the {} rows that were loaded from {}. If they are new rows, load it by \
-                 itself with --again. If it is that file, moved or written anew, add --skip-copies",
+                 itself with --again. If it is that file, grown, moved or written anew, add --skip-copies",
                 if has_grown { "begins with" } else { "has just" },
                 note.sent.rows,
                 note.title

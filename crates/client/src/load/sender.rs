@@ -168,12 +168,19 @@ impl FileTransfer<'_> {
         self.record.note.sent = RowsSummary::new(before.width);
         let mut reading = self.sender.read_ahead(input, before.width)?;
         while let Some(rows) = reading.recv().await {
-            let (rows, hashes) = rows.with_context(|| {
+            let (mut rows, mut hashes) = rows.with_context(|| {
                 format!("{}, and the batch from row {} cannot be read", self.tally.so_far(), self.tally.passed + 1)
             })?;
             self.tally.empty += rows.empty_rows as u64;
 
             let sent = &mut self.record.note.sent;
+            // Rows that have come since the survey are left for the next run, since the last may be half written.
+            let surveyed_rows = (self.length_rows - sent.rows) as usize;
+            let is_growing = rows.rows > surveyed_rows;
+            if is_growing {
+                hashes.truncate(surveyed_rows);
+                (rows.rows, rows.whole) = (surveyed_rows, None);
+            }
             let mut start = before.rows.saturating_sub(sent.rows).min(rows.rows as u64) as usize;
             hashes[..start].iter().for_each(|&hash| sent.add(hash));
             ensure!(!has_digest || sent.rows != before.rows || sent.digest == before.digest, CHANGED);
@@ -189,6 +196,9 @@ impl FileTransfer<'_> {
             }
             self.bar.set_message(format!("{} rows", HumanCount(self.tally.passed)));
             self.bar.set_position((1000.0 * rows.progress) as u64);
+            if is_growing {
+                break;
+            }
         }
         ensure!(self.record.note.sent.rows >= self.length_rows, CHANGED);
         Ok(())
