@@ -22,4 +22,4 @@ That hid the lost windows, which were compared only at the end. The test now als
 | One line was taken out of a copy of a library. | clients-14, 15, 19 in TypeScript; clients-15 and pipes-06 in Python |
 | The program was built without the fix. | pipes-02 to 05, and 07 to 09 |
 
-**What is not shown.** The test of windows-03 passes without its fix. No test shows that a sink's record only moves forward (seam-01).
+**What is not shown.** No test shows that a sink's record only moves forward (seam-01).

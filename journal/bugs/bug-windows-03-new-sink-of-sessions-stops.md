@@ -8,4 +8,4 @@
 
 **Fix.** Such a session is nearly as long as the retention, so its later rows are still there. Before it stops, the sink asks for the earliest start of the sessions that were unsealed when it last wrote, and goes on if that has not expired.
 
-**Test.** `a_sink_that_knows_nothing_of_its_tables_windows_keeps_them_and_goes_on` in `testing/program/cluster/windows/absences.rs`. It now passes without this fix too, for a reason that was not found.
+**Test.** `a_sink_of_sessions_whose_table_is_set_back_goes_on_if_no_session_has_lost_a_row` in `testing/program/cluster/windows/absences.rs`. It fails with the fix taken out. The case of a new sink no longer needs the fix, since the log now counts a sink as having delivered the windows that expired before its creation. A table that has been set back still does.

@@ -125,6 +125,7 @@ async fn the_python_producer_reports_only_outcomes_that_are_true() {
         "a_frame_that_is_applied_in_part_says_which_rows_were",
         "late_rows_of_a_frame_keep_no_others_out",
         "a_live_query_drops_no_offset_and_no_column",
+        "a_live_query_takes_the_strings_in_a_list_of_json_for_strings",
     ]);
     let output = timeout(TIMEOUT, python.output()).await.expect("the program ends").unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -132,8 +132,17 @@ def a_live_query_drops_no_offset_and_no_column():
     receipt = Producer(client).insert("visits", [{"id": 1, "at": at}])
     with LiveQuery(client, "SELECT id FROM visits WHERE at = $1", [at]) as live:
         assert live.rows(receipt.time, 120) == [{"id": 1}]
+    with LiveQuery(client, "SELECT id FROM visits WHERE at = ANY($1)", [[at]]) as live:
+        assert live.rows(receipt.time, 120) == [{"id": 1}]
     with LiveQuery(client, "SELECT id, at AS id FROM visits") as live, TestCase().assertRaises(ValueError):
         live.rows(receipt.time, 120)
+
+
+def a_live_query_takes_the_strings_in_a_list_of_json_for_strings():
+    client.sql("CREATE TABLE tags (id int, v jsonb)")
+    receipt = Producer(client).insert("tags", [{"id": 1, "v": "17"}, {"id": 2, "v": 17}])
+    with LiveQuery(client, "SELECT id FROM tags WHERE v = ANY($1)", [["17", {"a": "b"}]]) as live:
+        assert live.rows(receipt.time, 120) == [{"id": 1}]
 
 
 for check in sys.argv[2:]:

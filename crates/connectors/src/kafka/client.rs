@@ -161,6 +161,12 @@ impl Consumer {
         })
     }
 
+    /// Returns the hosts and ports that the brokers give as their own.
+    pub(super) fn brokers(&self) -> Result<Vec<(String, i32)>> {
+        let metadata = self.client.fetch_metadata(Some(&self.topic), BROKER_TIMEOUT).map_err(|it| self.failure(it))?;
+        Ok(metadata.brokers().iter().map(|broker| (broker.host().into(), broker.port())).collect())
+    }
+
     /// Returns the offset after the last readable record of each partition, with one request to each broker.
     pub(super) fn fetch_ends(&self) -> Result<Vec<i64>> {
         let ask = |count| {

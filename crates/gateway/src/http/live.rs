@@ -7,7 +7,7 @@ use axum::extract::{Request, State};
 use axum::{Extension, Json};
 use deltaflow_catalog::LiveQuery;
 use deltaflow_codec::decode::Quota;
-use deltaflow_model::{Code, Error, Result, Type, Value};
+use deltaflow_model::{Code, Element, Error, Result, Type, Value};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -85,11 +85,15 @@ pub(super) fn values(parameters: &[Box<RawValue>], query: &LiveQuery) -> Result<
         let text = match json.get() {
             "null" => None,
             raw if ty == Type::Jsonb => Some(raw.to_owned()),
-            raw if raw.starts_with('[') => Some(array_literal(from_json(raw.as_bytes(), "an array")?)?),
+            raw if raw.starts_with('[') => Some(array_literal(from_json(raw.as_bytes(), "an array")?, ty)?),
             _ => Some(scalar_text(json)?),
         };
         // As in a batch, a time that has an offset is converted to UTC.
-        let ty = if ty == Type::Timestamp { Type::TimestampTz } else { ty };
+        let ty = match ty {
+            Type::Timestamp => Type::TimestampTz,
+            Type::Array(Element::Timestamp) => Type::Array(Element::TimestampTz),
+            ty => ty,
+        };
         parse_parameter(text.as_ref().map(String::as_bytes), ty, false, &mut quota)
     };
     parameters.iter().map(AsRef::as_ref).zip(query.parameters()).map(parse).collect()
@@ -101,9 +105,11 @@ fn scalar_text(json: &RawValue) -> Result<String> {
 }
 
 /// Writes the elements of an array as PostgreSQL does, so that `["a\"", null]` becomes `{"a\"",NULL}`.
-fn array_literal(elements: Vec<Option<&RawValue>>) -> Result<String> {
+fn array_literal(elements: Vec<Option<&RawValue>>, ty: Type) -> Result<String> {
+    let text =
+        |json: &RawValue| if ty.element() == Some(Type::Jsonb) { Ok(json.get().into()) } else { scalar_text(json) };
     let quoted = |element: Option<&RawValue>| match element {
-        Some(element) => Ok(format!("\"{}\"", scalar_text(element)?.replace('\\', "\\\\").replace('"', "\\\""))),
+        Some(element) => Ok(format!("\"{}\"", text(element)?.replace('\\', "\\\\").replace('"', "\\\""))),
         None => Ok("NULL".to_owned()),
     };
     Ok(format!("{{{}}}", elements.into_iter().map(quoted).collect::<Result<Vec<_>>>()?.iter().join(",")))

@@ -309,6 +309,70 @@ async fn a_source_stops_if_an_update_changes_its_key_or_a_column_takes_anothers_
 }
 
 #[tokio::test]
+async fn a_source_stops_if_a_column_has_moved_or_keeps_less_of_its_texts() {
+    // Each field is a name, and perhaps a type and a length in the database. The table here has only `id` and `v`.
+    let (moved, retyped) = (Some("replaced with another column"), Some("another type"));
+    let cases = [
+        ("readded", "id v", "id old v", moved),
+        ("swapped", "id w v", "id v w", moved),
+        ("promoted", "id v new", "id old v", moved),
+        ("neighboured", "id w v", "id renamed v", None),
+        ("advanced", "id w v", "id v x", None),
+        ("bounded", "id v:TEXT:2147483647", "id v:VARCHAR:3", retyped),
+        ("shortened", "id v:VARCHAR:10", "id v:VARCHAR:3", retyped),
+        ("unpadded", "id v:_BPCHAR:5", "id v:_TEXT:2147483647", retyped),
+        ("lengthened", "id v:VARCHAR:3", "id v:VARCHAR:10", None),
+    ];
+    let broker = Broker::with(&cases.map(|case| case.0)).await;
+    let Engine { sql, .. } = &broker.engine();
+    let producer = broker.producer(&[]);
+    let field = |field: &str| {
+        let mut parts = field.split(':');
+        json!({"field": parts.next(), "type": "string", "optional": true, "parameters":
+            {"__debezium.source.column.type": parts.next(), "__debezium.source.column.length": parts.next()}})
+    };
+    for (topic, before, after, _) in cases {
+        for (id, fields) in [(1, before), (2, after)] {
+            let fields = Vec::from_iter(fields.split(' ').map(field));
+            let row = Value::from_iter(fields.iter().map(|it| (it["field"].as_str().unwrap(), id.to_string())));
+            let schema = json!({"fields": [{"field": "after", "fields": fields}]});
+            producer.send(topic, 0, "", json!({"schema": schema, "payload": event("c", id, row)}).to_string());
+        }
+        follow(&broker, sql, topic, "").await;
+    }
+    let has_ended = |line: &Value| line["error"].to_string().contains("may become wrong") || line["offsets"][0] == 2;
+    for (name, .., fault) in cases {
+        let line = sql.shows(name, has_ended).await;
+        assert!(fault.map_or(line["offsets"][0] == 2, |fault| line["error"].to_string().contains(fault)), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn two_rows_of_a_snapshot_may_not_share_a_key_though_a_restart_lies_between_them() {
+    // The key of each of two records, the value of the second, and whether they are two rows.
+    let cases = [
+        ("keyed", [r#"{"id": "1"}"#, r#"{"id": "01"}"#], "b", true),
+        ("keyless", ["", ""], "b", true),
+        ("resent", ["", ""], "a", false),
+    ];
+    let broker = Broker::with(&cases.map(|case| case.0)).await;
+    let mut engine = broker.engine();
+    let producer = broker.producer(&[]);
+    for (topic, [key, _], ..) in cases {
+        producer.send(topic, 0, key, event("first", 1, json!({"id": 1, "v": "a"})).to_string());
+        follow(&broker, &engine.sql, topic, "").await;
+        engine.sql.comes_to(&format!("SELECT v FROM {topic}"), json!([["a"]])).await;
+    }
+    engine.crash_and_restart().await;
+    let is_stopped = |line: &Value| line["error"].to_string().contains("two rows upstream have one key");
+    for (topic, [_, key], v, stops) in cases {
+        producer.send(topic, 0, key, event("true", 1, json!({"id": 1, "v": v})).to_string());
+        let line = engine.sql.shows(topic, |line| is_stopped(line) || line["offsets"][0] == 2).await;
+        assert_eq!(is_stopped(&line), stops, "{line}");
+    }
+}
+
+#[tokio::test]
 async fn records_that_compaction_has_removed_are_noted_and_those_of_transactions_are_not() {
     let broker = Broker::with(&["scans", "marked", "aborted", "undone", "narrow"]).await;
     let eager = [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];

@@ -281,3 +281,16 @@ async fn a_sink_reads_back_a_topic_that_is_larger_than_its_memory() {
     println!("the peak went from {before_mib} MiB to {peak_mib} MiB");
     assert!(peak_mib < before_mib + 256);
 }
+
+#[tokio::test]
+async fn a_sink_does_not_take_anothers_topic_under_another_name_of_its_brokers() {
+    let broker = Broker::with(&["loads"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    sql.run(&format!("{SCHEMA}; CREATE MATERIALIZED VIEW other AS SELECT * FROM loads WHERE hub = 7")).await;
+    let options = broker.topic("loads");
+    sql.has_delivered("k", sql.run(&format!("CREATE SINK k FROM loads INTO KAFKA ({options})")).await).await;
+    sql.run(&format!("CREATE SINK rival FROM other INTO KAFKA ({})", options.replace("127.0.0.1", "localhost"))).await;
+    let is_refused = |line: &serde_json::Value| line["error"].to_string().contains("already writes");
+    assert!(is_refused(&sql.shows("rival", |line| line["complete"].is_u64() || is_refused(line)).await));
+    sql.has_delivered("rival", sql.run("DROP SINK k").await).await;
+}

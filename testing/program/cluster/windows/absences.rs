@@ -206,6 +206,26 @@ async fn a_sink_that_knows_nothing_of_its_tables_windows_keeps_them_and_goes_on(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_of_sessions_whose_table_is_set_back_goes_on_if_no_session_has_lost_a_row() {
+    let sales = SALES.replace("16 seconds", "1 day");
+    let sinks = Sinks::start(&[&sales, &final_view("sessions", START, SESSIONS)], &["sessions"]).await;
+    let sql = sinks.sql();
+    sinks.sell("sales", 1).await;
+    sql.comes_to("SELECT count(*) FROM sessions", json!([[1]])).await;
+    sinks.catch_up().await;
+
+    // The table is as a standby that lags would have it. The other instance makes the sink start again.
+    let set_back =
+        "UPDATE deltaflow_sink_progress SET complete = complete - 600000, instance = 0; DELETE FROM sessions";
+    sinks.database.run(set_back).await;
+    let now = sql.run("TABLE sales").await;
+    let is_stopped = |line: &serde_json::Value| line["error"].to_string().contains("lacks any final windows");
+    let line = sql.shows("sessions_table", |line| is_stopped(line) || line["complete"].as_u64() > Some(now)).await;
+    assert!(!is_stopped(&line), "{line}");
+    sinks.check("sessions", &KINDS[..1], &[1], &[3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_window_that_had_lost_rows_before_its_view_became_final_leaves_the_sinks() {
     let sales = SALES.replace("lateness = '2 seconds', ", "").replace("16 seconds", "30 days");
     // Some of the three windows of this sale began before the oldest time that is kept.

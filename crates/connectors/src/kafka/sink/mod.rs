@@ -15,7 +15,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, KeptWindows, Outflow, SinkFormat};
+use deltaflow_catalog::{Connector, Flow, KeptWindows, Outflow, SinkFormat};
 use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, ViewFeed};
 use deltaflow_log::Watermark;
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result};
@@ -26,9 +26,10 @@ use self::records::{Encoder, KafkaMark, SinkTransaction};
 use self::topic_producer::TopicProducer;
 use crate::context::ConnectorContext;
 use crate::final_windows::{DepartedWindows, SinkWindows};
+use crate::kafka::client::Consumer;
 use crate::report::StatusReporter;
 use crate::status::is_stale;
-use crate::thread::DedicatedThread;
+use crate::thread::{DedicatedThread, offload};
 
 /// How often a mark is sent while the view does not change. Changes are sent at once, together with their mark.
 const IDLE_MARK_EVERY: Duration = Duration::from_secs(1);
@@ -54,6 +55,7 @@ pub(crate) async fn run(
     outflow: &Outflow,
     reporter: &StatusReporter,
 ) -> Result<Infallible> {
+    check_topic_is_free(context, sink).await?;
     if outflow.format != SinkFormat::Changes {
         return keyed::run(context, sink, outflow, reporter).await;
     }
@@ -97,6 +99,31 @@ pub(crate) async fn run(
         }
     };
     sink.follow(subscription, mark, progress, reporter).await
+}
+
+/// Fails if an older sink writes the topic of `sink`. The two may name the same brokers in different ways.
+async fn check_topic_is_free(context: &ConnectorContext, sink: &Connector) -> Result<()> {
+    let catalog = context.writer.head().await?.catalog;
+    let is_namesake = |other: &Connector| {
+        matches!(other.flow, Flow::KafkaSink(_)) && other.resource == sink.resource && other.id < sink.id
+    };
+    for other in catalog.connectors().filter(|other| is_namesake(other)) {
+        let pair = [Connector::clone(sink), Connector::clone(other)];
+        let share_a_broker = move || {
+            let [own, others] = pair.map(|it| Consumer::new(&it, &[])?.brokers());
+            // The loss of another cluster must not stop this sink.
+            let others = others.unwrap_or_default();
+            own.map(|own| own.iter().any(|broker| others.contains(broker)))
+        };
+        if offload(share_a_broker).await?? {
+            let message = format!(
+                "sink \"{}\" already writes to topic \"{}\"; give each sink a topic of its own",
+                other.name, other.resource
+            );
+            return Err(Error::new(Code::InvalidDefinition, message));
+        }
+    }
+    Ok(())
 }
 
 impl KafkaSink<'_> {

@@ -21,6 +21,9 @@ pub(super) struct EventColumn {
     /// The length to which the database pads its values, if the event gives one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub padded_to: Option<u32>,
+    /// The most characters that the database keeps of its values, if the event shows that they are texts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cut_at: Option<u32>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub labels: Vec<u32>,
     /// Its position in the event's schema, if there is one.
@@ -41,6 +44,8 @@ pub(super) struct EventColumns {
     pub has_values: Vec<[bool; 2]>,
     /// The positions of the columns in which an update has replaced a value with another.
     pub replaced: Vec<usize>,
+    /// Whether the event is from PostgreSQL's stream, where a column moves only when an earlier one is dropped.
+    pub has_fixed_order: bool,
 }
 
 impl EventColumns {
@@ -96,7 +101,9 @@ impl KnownColumns {
         let unkeyed = key.iter().find(|column| !is_key_here(column) && (is_wider || has_joined(column)));
         let unkeyed = unkeyed.map(|&column| (column, "is in the key upstream, and not in the primary key here"));
 
-        let replaced = self.moved_columns(&event.declared).into_iter().find(|column| is_stored(column));
+        let displaced = self.displaced_columns(&event.declared).filter(|_| event.has_fixed_order);
+        let replaced =
+            self.moved_columns(&event.declared).into_iter().chain(displaced).find(|column| is_stored(column));
         let changed = changed.or(replaced.map(|column| (column, "has been replaced with another column upstream")));
         let fault = gone.or(changed.filter(|_| is_compared)).or(unkeyed);
         let fault = fault.map(|(column, what)| format!("column \"{}\" {what}", column.name));
@@ -111,7 +118,7 @@ impl KnownColumns {
         if !is_compared {
             self.added.clear();
             self.changed_ms = 0;
-        } else if self.columns.len() != event.declared.len() {
+        } else if self.columns.iter().map(layout).ne(event.declared.iter().map(layout)) {
             self.changed_ms = committed_ms.unwrap_or(0);
         }
         self.columns = event.declared.to_vec();
@@ -148,13 +155,26 @@ impl KnownColumns {
         kept.windows(2).filter(is_swapped).map(|pair| pair[0].1).collect()
     }
 
+    /// The columns of `declared` whose places the dropping of earlier columns does not explain.
+    fn displaced_columns<'a>(&'a self, declared: &'a [EventColumn]) -> impl Iterator<Item = &'a EventColumn> {
+        let gone = self.columns.iter().filter(|old| position(declared, old).is_none());
+        let gone = Vec::from_iter(gone.filter_map(|old| old.place));
+        self.columns.iter().filter_map(move |old| {
+            let new = &declared[position(declared, old)?];
+            let former = old.place?;
+            let least = former.saturating_sub(gone.iter().filter(|&&place| place < former).count());
+            (!(least..=former).contains(&new.place?)).then_some(new)
+        })
+    }
+
     fn change_to(&self, new: &EventColumn, had_value: bool) -> Option<&'static str> {
         let Some(at) = position(&self.columns, new) else {
             return (new.fills_rows || had_value).then_some(ADDED_WITH_VALUES);
         };
         let old = &self.columns[at];
         let facets = |column: &EventColumn| column.types.into_iter().chain([column.padded_to]);
-        if facets(old).zip(facets(new)).any(|(old, new)| old.zip(new).is_some_and(|(old, new)| old != new)) {
+        let is_cut = old.cut_at.zip(new.cut_at).is_some_and(|(old, new)| new < old);
+        if is_cut || facets(old).zip(facets(new)).any(|(old, new)| old.zip(new).is_some_and(|(old, new)| old != new)) {
             Some("has been given another type upstream, which may have changed the existing rows")
         } else if !new.labels.is_empty()
             && old.labels != new.labels
@@ -165,6 +185,10 @@ impl KnownColumns {
             (self.left_out[at] == Some(true)).then_some("was added here after events had given it values")
         }
     }
+}
+
+fn layout(column: &EventColumn) -> (&str, Option<usize>) {
+    (&column.name, column.place)
 }
 
 fn position(columns: &[EventColumn], wanted: &EventColumn) -> Option<usize> {

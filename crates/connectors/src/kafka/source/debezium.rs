@@ -26,6 +26,9 @@ use crate::refused::bad;
 /// The most columns of an event that are compared, which bounds the time for that. MySQL allows this many.
 const MAX_COLUMNS: usize = 4_096;
 
+/// The longest `varchar` that PostgreSQL can declare. Debezium gives a higher length for one that has no limit.
+const MAX_VARCHAR_LENGTH: u32 = 10 << 20;
+
 /// The types in the database whose values a smaller scale rounds.
 const TYPES_WITH_SCALE: [&str; 6] = ["NUMERIC", "TIMESTAMP", "TIMESTAMPTZ", "TIME", "TIMETZ", "INTERVAL"];
 
@@ -195,9 +198,12 @@ impl<'a> DebeziumEvents<'a> {
         // An event that a program of the user's own has written may leave out its nulls, and may have any key.
         let has_all_columns = op == Op::Upsert && (evidence.is_from_connector || !evidence.lacks_schema);
         let key = key.filter(|_| evidence.is_from_connector);
+        let is_read = event.op == Some("r");
         let columns = if has_all_columns { self.columns(key, event.before, row) } else { None };
+        let columns = columns.map(|it| EventColumns { has_fixed_order: is_from_postgres && !is_read, ..it });
+        let keyless_row = (is_read && key.is_none()).then(|| hash([row.get()]));
         let sent_ms = event.ts_ms.and_then(parsed);
-        self.facts.insert(at, EventFacts { columns, sent_ms, ..source.facts(event.op == Some("r")) });
+        self.facts.insert(at, EventFacts { columns, sent_ms, keyless_row, ..source.facts(is_read) });
         Ok((op, row.get().as_bytes(), &self.known[1].1))
     }
 
@@ -227,7 +233,8 @@ impl<'a> DebeziumEvents<'a> {
         let is_replaced = |(name, new): (&MemberName<'_>, &&RawValue)| {
             has_value(&before, name) && before.get(name).is_some_and(|old| old.get() != new.get())
         };
-        Some(EventColumns { declared, has_values, replaced: after.iter().positions(is_replaced).collect() })
+        let replaced = after.iter().positions(is_replaced).collect();
+        Some(EventColumns { declared, has_values, replaced, has_fixed_order: false })
     }
 
     /// Reads a delete from a record's key. A tombstone counts as a delete, because compaction may have removed the
@@ -289,6 +296,7 @@ pub(super) fn avro_columns(schema: &AvroSchema) -> Arc<[EventColumn]> {
         name: field.name.clone(),
         types: [Some(hash([&*field.kind]) as u32), source_type_hash(field.source_type.each_ref())],
         padded_to: padded_length(field.source_type.each_ref()),
+        cut_at: text_length(field.source_type.each_ref()),
         labels: label_hashes(field.labels.as_deref()),
         place: None,
         is_key: false,
@@ -302,11 +310,12 @@ pub(super) fn avro_columns(schema: &AvroSchema) -> Arc<[EventColumn]> {
 fn source_type_hash([name, length, scale]: [&Option<String>; 3]) -> Option<u32> {
     let described = match name.as_deref()? {
         "TEXT" | "VARCHAR" => ["TEXT", ""],
+        "_TEXT" | "_VARCHAR" => ["_TEXT", ""],
         // These are the lengths of a `numeric` that has no precision.
         "NUMERIC" if matches!(length.as_deref(), None | Some("0" | "131089")) => ["NUMERIC", ""],
         // An array's name has an underscore before that of its elements.
         name if TYPES_WITH_SCALE.contains(&name.trim_start_matches('_')) => [name, scale.as_deref()?],
-        name @ ("BPCHAR" | "MONEY" | "JSON" | "JSONB") => [name, ""],
+        name @ ("BPCHAR" | "_BPCHAR" | "MONEY" | "JSON" | "JSONB") => [name, ""],
         _ => return None,
     };
     Some(hash(described) as u32)
@@ -315,6 +324,16 @@ fn source_type_hash([name, length, scale]: [&Option<String>; 3]) -> Option<u32> 
 /// The `n` of a `char(n)` in the database, or of an array of those.
 fn padded_length([name, length, _]: [&Option<String>; 3]) -> Option<u32> {
     length.as_ref().filter(|_| matches!(name.as_deref(), Some("BPCHAR" | "_BPCHAR")))?.parse().ok()
+}
+
+/// The `n` of a `varchar(n)` in the database, or of an array of those. For a text of any length it is the highest number.
+fn text_length([name, length, _]: [&Option<String>; 3]) -> Option<u32> {
+    let limit = || length.as_ref()?.parse().ok().filter(|length| (1..=MAX_VARCHAR_LENGTH).contains(length));
+    match name.as_deref()?.trim_start_matches('_') {
+        "TEXT" => Some(u32::MAX),
+        "VARCHAR" => Some(limit().unwrap_or(u32::MAX)),
+        _ => None,
+    }
 }
 
 fn label_hashes(labels: Option<&str>) -> Vec<u32> {
@@ -357,6 +376,7 @@ impl EventSource<'_> {
             version: position.zip(committed_ms).map(version),
             read,
             columns: None,
+            keyless_row: None,
         }
     }
 
@@ -380,6 +400,7 @@ impl Schema {
             name: self.field.clone(),
             types: [Some(kind as u32), in_database.and_then(source_type_hash)],
             padded_to: in_database.and_then(padded_length),
+            cut_at: in_database.and_then(text_length),
             labels: label_hashes(parameters.and_then(|it| it.allowed.as_deref())),
             place: None,
             is_key: false,

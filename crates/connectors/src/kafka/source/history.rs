@@ -10,7 +10,7 @@ use deltaflow_model::{Code, Error, Table};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::batch::SourceBatch;
+use super::batch::{SourceBatch, SourceRecord};
 use super::columns::{EventColumn, EventColumns, KnownColumns};
 use super::debezium::table_named_by;
 use super::replacement::RowReplacement;
@@ -20,6 +20,8 @@ use crate::refused::bad;
 
 /// The most upstream tables of one topic whose columns are compared. Each adds a kilobyte or two to every commit.
 const MAX_COMPARED_TABLES: usize = 64;
+/// Stands for the key of a change that has none, and so may be a change of any row.
+const UNKNOWN_ROW: u64 = 0;
 
 /// What one change event says of where it comes from.
 #[derive(Clone)]
@@ -32,6 +34,8 @@ pub(super) struct EventFacts {
     pub version: Option<EventVersion>,
     pub read: Option<SnapshotRead>,
     pub columns: Option<EventColumns>,
+    /// A hash of the row that it has read, if no key tells that row from others.
+    pub keyless_row: Option<u64>,
 }
 
 /// The place of an event in a snapshot of its whole table.
@@ -71,10 +75,12 @@ pub(super) struct RowMemory {
     pub versions: RecentVersions,
     /// The latest version that earlier instances have applied, for as long as `versions` lacks theirs.
     pub forgotten_through: Option<EventVersion>,
-    /// The rows that have been written since the snapshot that is under way began, each with a hash of its record's key.
+    /// The rows that have been written since the snapshot that is under way began, each with its [`upstream_row`].
     pub written: HashMap<u64, u64>,
-    /// Whether this instance saw that snapshot begin.
+    /// Whether `written` reaches back to the beginning of that snapshot.
     pub is_whole: bool,
+    /// Whether the topic has been searched for what it lacks.
+    pub has_recalled: bool,
 }
 
 /// What was found in the batches of one commit.
@@ -144,10 +150,10 @@ impl EventHistory {
                 }
                 findings.outdated.extend(is_outdated.then_some((index, at)));
                 if let Some(replacement) = &mut self.replacement {
-                    let record_key = xxh3_64(record.key.unwrap_or_default());
+                    let record_key = upstream_row(record, batch.facts.get(&at));
                     let other = key.and_then(|key| memory.written.insert(key, record_key));
                     replacement.follow(record, batch.facts.get(&at), other.is_none());
-                    if other.is_some_and(|it| it != record_key)
+                    if other.is_some_and(|it| it != record_key && it != UNKNOWN_ROW)
                         && batch.facts.get(&at).is_some_and(|it| it.read.is_some())
                     {
                         let why =
@@ -236,6 +242,11 @@ impl EventHistory {
         self.read_ms = facts.committed_ms.max(self.read_ms.filter(|_| !begins || self.snapshots.len() > 1));
         begins
     }
+}
+
+/// A hash that tells the row of a `record` from the other rows upstream.
+pub(super) fn upstream_row(record: SourceRecord<'_>, facts: Option<&EventFacts>) -> u64 {
+    record.key.map(xxh3_64).or(facts.and_then(|it| it.keyless_row)).unwrap_or(UNKNOWN_ROW)
 }
 
 /// Why a table that others fill too cannot follow a second snapshot.

@@ -8,7 +8,7 @@ use deltaflow_catalog::{Connector, Inflow};
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 
 use super::batch::{SourceBatch, SourceRecord};
-use super::history::{EventFacts, EventHistory, RowMemory};
+use super::history::{EventFacts, EventHistory, RowMemory, upstream_row};
 use super::offsets::Offsets;
 use super::open_reader;
 use super::versions::{KEYS_PER_GENERATION, RecentVersions};
@@ -67,7 +67,26 @@ impl TopicPast<'_> {
         if has_snapshot {
             self.list_tables(history).await?;
         }
+        if history.replacement.is_some() && has_event(&|facts| facts.read.is_some()) {
+            self.recall_written(history, memory).await?;
+        }
         Ok(())
+    }
+
+    /// Adds to `memory` the rows that earlier instances have written since the snapshot that is under way began. Returns
+    /// whether it has them all, which it does unless the topic has lost some.
+    pub(super) async fn recall_written(&self, history: &EventHistory, memory: &mut RowMemory) -> Result<bool> {
+        if !memory.is_whole && !memory.has_recalled {
+            let mut from = self.next.to_vec();
+            let beginning = history.replacement.iter().flat_map(|replacement| &replacement.from);
+            beginning.for_each(|(&partition, &offset)| from[partition] = offset);
+            let written = &mut memory.written;
+            let read =
+                self.read(from, |record, key, facts| written.extend(key.map(|key| (key, upstream_row(record, facts)))));
+            memory.is_whole = read.await?;
+            memory.has_recalled = true;
+        }
+        Ok(memory.is_whole)
     }
 
     /// Tells `history` which upstream tables have had events here.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Connector, Inflow};
 use deltaflow_log::{Divert, Position};
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, Value};
+use deltaflow_model::{Chunk, Code, Error, Op, Result, Table, Value};
 
 use super::batch::SourceRecord;
 use super::held_rows::{key_hash, select, sql_name};
@@ -90,7 +90,8 @@ async fn delete_unwritten(
     let table = &tables.rows;
     let head = context.writer.head().await?;
     let mut prefixes = vec![String::new()];
-    if !memory.is_whole && !recall(source, inflow, table, offsets, memory, head.time).await? {
+    let past = TopicPast { source, inflow, table, next: &offsets.next, now: head.time };
+    if !past.recall_written(&offsets.history, memory).await? {
         if !inflow.may_diverge {
             let message = format!("a snapshot left the topic before it had replaced the table's rows; {NEW_SNAPSHOT}");
             return Err(Error::new(Code::HistoryGone, message));
@@ -142,23 +143,6 @@ async fn delete_unwritten(
         }
     }
     Ok(())
-}
-
-/// Adds to `memory` the rows that were written from the snapshot's beginning up to `offsets`. Returns whether the topic
-/// still had them all.
-async fn recall(
-    source: &Connector,
-    inflow: &Inflow,
-    table: &Arc<Table>,
-    offsets: &Offsets,
-    memory: &mut RowMemory,
-    now: CommitTime,
-) -> Result<bool> {
-    let mut from = offsets.next.clone();
-    let beginning = offsets.history.replacement.iter().flat_map(|replacement| &replacement.from);
-    beginning.for_each(|(&partition, &offset)| from[partition] = offset);
-    let past = TopicPast { source, inflow, table, next: &offsets.next, now };
-    past.read(from, |_, key, _| memory.written.extend(key.map(|key| (key, 0)))).await
 }
 
 /// The keys of `table` at `head` whose hashes begin with `prefix`.
