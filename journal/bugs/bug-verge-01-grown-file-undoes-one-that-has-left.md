@@ -6,12 +6,14 @@
 
 **Cause.** The fix of [pipes-04](bug-pipes-04-grown-file-undoes-later-files.md) looked for later files only among those of the command, and not among the table's records.
 
-**Fix.** A grown file is sent from its start only if each record that is later than its own belongs to a place whose file this command sends anew too. Otherwise `load` asks.
+**Fix.** In a folder, a grown file is sent from its start only if each known file that follows it is sent anew too, and no file that was loaded after it has gone or been replaced. Otherwise `load` asks.
+
+**A wrong guess.** The first version asked whenever any record was later, even for a file that was named by itself. Another tester (a model) showed that this refused nightly jobs which load one export after another (crux-04), and that it overlooked a later file whose path held other rows by now (crux-03). Both are mended.
 
 **Rejected.** A grown file could always go on where it stopped. But a job that empties its table with `DELETE` and loads a longer export would then get only the last rows, in silence. It worked in release 0.3.0, and its files are the same as those of a log that has grown.
 
 **Not changed.** The reproduction's case `early` adds a new file whose name sorts first, and its rows replace the older ones. A new file is a new write: Spark's random names and a folder for each region put newer rows before older ones every day, and release 0.3.0 promises to load such files. The files do not show which is meant. The guide now says that new files load last.
 
-**Left.** A file that was edited, and not just extended, counts as a new export and is loaded whole, unless a later file of the same command is passed over. A file that has gone on under `--skip-copies` has the latest record, so if it grows again after the later files have left, it needs that option again and `load` does not ask.
+**Left.** A file that is named by itself is loaded whole, as documented. If two files have grown and the second has a malformed row, the command fails with the table as a first load of that folder would leave it, until the row is mended. A file that was edited, and not just extended, counts as a new export and is loaded whole, unless a later file of the same command is passed over. A file that has gone on under `--skip-copies` has the latest record, so if it grows again after the later files have left, it needs that option again and `load` does not ask.
 
-**Tests.** `a_file_that_has_grown_does_not_undo_a_later_one_wherever_either_is_now` and `files_that_have_all_grown_are_loaded_in_their_order_without_a_question` in `testing/program/api/reloads.rs`. Both fail with the program as it was before the fix.
+**Tests.** `a_file_that_has_grown_does_not_undo_a_later_one_wherever_either_is_now` and `files_that_have_all_grown_are_loaded_in_their_order_without_a_question` in `testing/program/api/reloads.rs`. Both fail with the program as it was before the fix. `a_grown_file_that_is_loaded_by_itself_is_taken_whole_after_another` guards against the wrong guess.

@@ -239,9 +239,13 @@ async fn a_file_that_has_grown_does_not_undo_the_later_files_of_its_folder() {
     landing.put("2.csv", "id,status\n1,delivered\n");
     landing.load(&["."]).await.unwrap();
     landing.put("1.csv", "id,status\n1,shipped\n2,shipped\n");
-    landing.refuses(&["."], "add --skip-copies").await;
+    landing.refuses(&["."], "could replace those of later files").await;
     landing.load(&[".", "--skip-copies"]).await.unwrap();
     assert_eq!(landing.rows().await, json!([[1, "delivered"], [2, "shipped"]]));
+
+    println!("the last file still grows without a question");
+    landing.put("2.csv", "id,status\n1,delivered\n3,shipped\n");
+    landing.load(&["."]).await.unwrap();
     landing.put("1.csv", "id,status\n1,shipped\n2,lost\n");
     landing.refuses(&["."], "could replace those of later files").await;
 }
@@ -256,8 +260,10 @@ async fn a_file_that_has_grown_does_not_undo_a_later_one_wherever_either_is_now(
         landing.remove("old/1.csv");
         landing.put(name, "id,status\n1,shipped\n2,shipped\n");
         let place = landing.folder.path().join(later.unwrap_or(".archived"));
-        fs::rename(landing.folder.path().join("old/2.csv"), place).unwrap();
-        landing.refuses(&["."], "add --skip-copies").await;
+        fs::rename(landing.folder.path().join("old/2.csv"), landing.folder.path().join(".later")).unwrap();
+        landing.put("old/2.csv", "id,status\n");
+        fs::rename(landing.folder.path().join(".later"), place).unwrap();
+        landing.refuses(&["."], "could replace those of later files").await;
         landing.load(&[".", "--skip-copies"]).await.unwrap();
         assert_eq!(landing.rows().await, json!([[1, "delivered"], [2, "shipped"]]), "{name}");
     }
@@ -279,9 +285,18 @@ async fn files_that_have_all_grown_are_loaded_in_their_order_without_a_question(
 }
 
 #[tokio::test]
-async fn a_line_that_is_being_written_while_its_file_is_loaded_is_not_stored_in_part() {
-    let landing = Landing::new("n int, status text").await;
-    landing.put("t.csv", "n,status\n1,shipped\n2,ship");
+async fn a_grown_file_that_is_loaded_by_itself_is_taken_whole_after_another() {
+    let landing = Landing::new("id int PRIMARY KEY").await;
+    for (name, export) in [("north.csv", "id\n1\n"), ("south.csv", "id\n9\n"), ("north.csv", "id\n1\n2\n")] {
+        landing.engine.sql("DELETE FROM t WHERE true").await.expect(200);
+        landing.put(name, export);
+        landing.load(&[name]).await.unwrap();
+    }
+    assert_eq!(landing.engine.rows("SELECT id FROM t ORDER BY id").await, json!([[1], [2]]));
+}
+
+/// Loads the folder, and gives `t.csv` this `content` between its two readings.
+async fn load_while_rewriting(landing: &Landing, content: &'static str) -> std::process::Output {
     let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
     command.args(["load", "t", ".", "--http", &relay.local_addr().unwrap().to_string()]).env_remove("DELTAFLOW_TOKEN");
@@ -299,17 +314,34 @@ async fn a_line_that_is_being_written_while_its_file_is_loaded_is_not_stored_in_
                 while let Ok(length @ 1..) = from_client.read(&mut bytes).await {
                     request.extend(&bytes[..length]);
                     if request.ends_with(b"0,lost\n") {
-                        fs::write(&path, "n,status\n1,shipped\n2,shipped\n3,deliv").unwrap();
+                        fs::write(&path, content).unwrap();
                     }
                     to_server.write_all(&bytes[..length]).await.unwrap();
                 }
             });
         }
     });
-    let output = command.current_dir(&landing.folder).output().await.unwrap();
+    command.current_dir(&landing.folder).output().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_line_that_is_being_written_while_its_file_is_loaded_is_not_stored_in_part() {
+    let landing = Landing::new("n int, status text").await;
+    landing.put("t.csv", "n,status\n1,shipped\n2,ship");
+    let output = load_while_rewriting(&landing, "n,status\n1,shipped\n2,shipped\n3,deliv").await;
     assert_eq!(landing.rows().await, json!([[0, "lost"], [1, "shipped"], [2, "shipped"]]), "{output:?}");
     landing.put("t.csv", "n,status\n1,shipped\n2,shipped\n3,delivered\n");
     assert!(landing.load(&["t.csv"]).await.unwrap().contains("1 rows loaded, 2 loaded before"));
+}
+
+#[tokio::test]
+async fn a_longer_file_that_replaces_one_while_it_is_loaded_is_not_taken_for_that_one_grown() {
+    let landing = Landing::new("n int, status text").await;
+    landing.put("t.csv", "n,status\n1,shipped\n");
+    let output = load_while_rewriting(&landing, "n,status\n2,lost\n3,lost\n").await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("changed while it was read"), "{output:?}");
+    landing.load(&["."]).await.unwrap();
+    assert_eq!(landing.rows().await, json!([[0, "lost"], [2, "lost"], [3, "lost"]]));
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@ mod suggest;
 mod summary;
 mod tally;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anstream::println;
@@ -142,7 +142,9 @@ pub async fn run(options: LoadOptions) -> Result<()> {
         doubts: Vec::new(),
     };
 
-    let total = loader.load_all(&inputs).await;
+    let is_folder =
+        inputs.len() > 1 || Path::new(&inputs[0].to_string()).parent().is_some_and(|it| it.starts_with(&file));
+    let total = loader.load_all(&inputs, is_folder).await;
     if let Some(label) = label.filter(|_| total.is_err() && again == Some(None)) {
         eprintln!("To carry on, use --again={label} in place of --again, which would begin once more.");
     }
@@ -153,7 +155,7 @@ pub async fn run(options: LoadOptions) -> Result<()> {
 
 impl Loader {
     /// Loads one file after another, up to the first that cannot be read or has a malformed row.
-    async fn load_all(&mut self, inputs: &[LoadInput]) -> Result<LoadTally> {
+    async fn load_all(&mut self, inputs: &[LoadInput], is_folder: bool) -> Result<LoadTally> {
         // A file counts as moved only if it is not at its old place too, so all are read before any is judged.
         let mut widths = self.records.widths();
         // A marked file must be decoded in order to get a record, and its survey shows whether it can be.
@@ -163,7 +165,7 @@ impl Loader {
         let surveys = block_in_place(|| inputs.iter().map(|input| self.survey(input, &widths)).collect_vec());
         let unread = FileSurvey::default();
         let files = surveys.iter().map(|it| it.as_ref().map_or(&unread, |(survey, _)| survey)).collect_vec();
-        let last_known = self.records.compare(&files);
+        let overtaken = if is_folder { self.records.overtaken(&files) } else { vec![false] };
         let mut total = LoadTally::default();
         for (at, (input, survey)) in inputs.iter().zip(surveys).enumerate() {
             if survey.is_err()
@@ -176,7 +178,7 @@ impl Loader {
                 survey.with_context(|| format!("in {input}: nothing was loaded, because it cannot be read"))?;
             self.sender.enter(input)?;
             match self.find_start(input, &survey, marked).await {
-                Ok(record) if Some(at) < last_known && self.records.sends_again(&survey, &record) => {
+                Ok(record) if overtaken[at] && self.records.sends_again(&survey, &record) => {
                     self.doubts.push(format!("in {input}: {WOULD_UNDO}"));
                 }
                 Ok(record) => {

@@ -127,8 +127,6 @@ pub(super) struct FileRecords {
     pub lengths: BTreeSet<u64>,
     /// The record that the table's last batch belongs to, until this command takes up another file.
     last_written: Option<usize>,
-    /// The latest record whose rows this command leaves as they are. No older file is sent again for having grown.
-    last_standing: Option<usize>,
     by_trace: HashMap<u64, Vec<usize>>,
     /// The records that files of this command have turned out to be.
     claimed: HashSet<usize>,
@@ -234,28 +232,32 @@ impl FileRecords {
         own.is_some()
     }
 
-    /// Notes which records the command's `files` leave standing, before any is [looked up](Self::find). Returns the position
-    /// of the last file that is known and will not be sent from its start.
-    pub(super) fn compare(&mut self, files: &[&FileSurvey]) -> Option<usize> {
-        let may_start_over = |file: &FileSurvey, note: &FileNote| {
-            note.is_finished && file.rows > note.sent.rows && !self.skips_copies && self.label.is_none()
+    /// For each of a folder's `files`, whether rows of a later file stay as they are, so that its own old rows could replace
+    /// them. That file follows it and is passed over, or was loaded after it and has gone.
+    pub(super) fn overtaken(&self, files: &[&FileSurvey]) -> Vec<bool> {
+        let is_at_place = |file: &FileSurvey, at: usize| {
+            self.records[at].note.places.iter().any(|known| file.place.is_some_and(|it| it.location == known.location))
         };
-        let is_renewed =
-            |file: &FileSurvey| self.own(file).is_none_or(|at| may_start_over(file, &self.records[at].note));
-        let renewed: HashSet<u64> =
-            files.iter().filter(|file| is_renewed(file)).filter_map(|file| Some(file.place?.location)).collect();
-        let stands = |record: &FileRecord| !record.note.places.iter().any(|place| renewed.contains(&place.location));
-        let last_standing = self.records.iter().rposition(stands);
-        let is_overtaken = |file: &FileSurvey| self.own(file).is_some_and(|at| Some(at) < last_standing);
-        let last_known = files.iter().rposition(|file| !is_renewed(file) || is_overtaken(file));
-        self.last_standing = last_standing;
-        last_known
+        let found = files.iter().flat_map(|&file| self.sharing_with(file).filter(move |&at| is_at_place(file, at)));
+        let found: HashSet<usize> = found.collect();
+        let last_gone = (0..self.records.len()).rfind(|at| !found.contains(at));
+        let may_start_over = !self.skips_copies && self.label.is_none();
+        let mut is_followed = false;
+        let judge = |file: &&FileSurvey| {
+            let grown_from = self.grown_from(file);
+            let is_overtaken = is_followed || grown_from.is_some_and(|at| Some(at) < last_gone);
+            is_followed |= self.own(file).is_some() && (grown_from.is_none() || is_overtaken || !may_start_over);
+            is_overtaken
+        };
+        let mut overtaken = files.iter().rev().map(judge).collect_vec();
+        overtaken.reverse();
+        overtaken
     }
 
     /// The record from which a file goes on, or `None` if it is new. Fails if it is not clear which of its rows are new.
     pub(super) fn find(&mut self, file: &FileSurvey) -> Result<Option<FileRecord>> {
         let own = self.own(file);
-        let others = file.traces.iter().filter(|_| own.is_none()).flat_map(|trace| &self.by_trace[trace]).copied();
+        let others = self.sharing_with(file).filter(|_| own.is_none());
         let related = others.chain(self.latest_at(file)).sorted().dedup().collect_vec();
         let note = |at: usize| &self.records[at].note;
         let beginnings = || related.iter().copied().filter(|&at| file.begins_with(note(at)));
@@ -280,9 +282,9 @@ impl FileRecords {
                 return Ok(Some(self.records[at].clone()));
             }
             ensure!(
-                has_grown && self.replaces_rows && Some(at) >= self.last_standing,
+                has_grown && self.replaces_rows,
                 "nothing was loaded, because it {} the {} rows that were loaded from {}. If they are new rows, load it by \
-                 itself with --again. If it is that file, grown, moved or written anew, add --skip-copies",
+                 itself with --again. If it is that file, moved or written anew, add --skip-copies",
                 if has_grown { "begins with" } else { "has just" },
                 note.sent.rows,
                 note.title
@@ -310,10 +312,11 @@ impl FileRecords {
         Ok(None)
     }
 
-    /// Whether going on from `record` would send a `file` from its start, with rows that were sent from its place before.
+    /// Whether going on from `record` would send a `file` from its start, with rows that it has sent before.
     pub(super) fn sends_again(&self, file: &FileSurvey, record: &FileRecord) -> bool {
         let has_rows_of = |at: usize| self.records[at].note.traces().any(|trace| file.traces.contains(&trace));
-        self.replaces_rows && record.note.sent.rows == 0 && self.latest_at(file).is_some_and(has_rows_of)
+        let has_old_rows = self.latest_at(file).is_some_and(has_rows_of) || self.grown_from(file).is_some();
+        self.replaces_rows && record.note.sent.rows == 0 && has_old_rows
     }
 
     /// Begins the record of a new file. Two commands that do so at once for one `source` choose the same name.
@@ -322,6 +325,19 @@ impl FileRecords {
         let mut names = (0_u64..).map(|number| name_from(&format!("{source} {number}")));
         let name = names.find(|name| self.names.insert(name.clone())).expect("the numbers never end");
         FileRecord::new(name, self.label, width, 0)
+    }
+
+    /// The records of which a `file` has a trace, some of them several times.
+    fn sharing_with(&self, file: &FileSurvey) -> impl Iterator<Item = usize> {
+        file.traces.iter().flat_map(|trace| &self.by_trace[trace]).copied()
+    }
+
+    /// The record of the finished file that a `file` was before it grew, here or in a place that no file has claimed.
+    fn grown_from(&self, file: &FileSurvey) -> Option<usize> {
+        let note = |at: usize| &self.records[at].note;
+        let moved =
+            || self.sharing_with(file).filter(|at| !self.claimed.contains(at) && file.begins_with(note(*at))).max();
+        self.own(file).or_else(moved).filter(|&at| note(at).is_finished && file.rows > note(at).sent.rows)
     }
 
     fn latest_at(&self, file: &FileSurvey) -> Option<usize> {

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::batches::NDJSON;
 use super::inputs::LoadInput;
 use super::queries::BatchQuery;
-use super::records::{FileNote, FileOrigin, FileRecord, FileRecords, FileSurvey, HEAD_BYTES};
+use super::records::{FileNote, FileOrigin, FilePlace, FileRecord, FileRecords, FileSurvey, HEAD_BYTES};
 use super::rows::{FileReading, FileRows};
 use super::summary::{RowsSummary, ValueHasher};
 use super::tally::LoadTally;
@@ -133,7 +133,7 @@ impl FileSender {
             FileTransfer { sender: self, record, length_rows: survey.rows, recorded, tally, bar: progress_bar()? };
         if transfer.record.sequence == 0 || survey.rows > transfer.recorded.sent.rows {
             transfer.record.note.origin = survey.origin;
-            transfer.send_rest(input).await?;
+            transfer.send_rest(input, survey.place).await?;
         }
         transfer.record.note.is_finished = true;
         // A file of which no row is stored needs no record.
@@ -160,7 +160,7 @@ impl FileSender {
 }
 
 impl FileTransfer<'_> {
-    async fn send_rest(&mut self, input: &LoadInput) -> Result<()> {
+    async fn send_rest(&mut self, input: &LoadInput, place: Option<FilePlace>) -> Result<()> {
         let title = input.to_string();
         self.record.note.title = title[title.ceil_char_boundary(title.len().saturating_sub(TITLE_BYTES))..].into();
         let before = self.recorded.sent.clone();
@@ -178,6 +178,7 @@ impl FileTransfer<'_> {
             let surveyed_rows = (self.length_rows - sent.rows) as usize;
             let is_growing = rows.rows > surveyed_rows;
             if is_growing {
+                ensure!(block_in_place(|| has_only_grown(input, place))?, CHANGED);
                 hashes.truncate(surveyed_rows);
                 (rows.rows, rows.whole) = (surveyed_rows, None);
             }
@@ -243,6 +244,12 @@ impl FileTransfer<'_> {
         record.note = note;
         Ok(Ok(()))
     }
+}
+
+/// Whether `input` still begins with the bytes that it had when it was seen at `place`.
+fn has_only_grown(input: &LoadInput, place: Option<FilePlace>) -> Result<bool> {
+    let Some(FilePlace { length_bytes, version, .. }) = place else { return Ok(false) };
+    Ok(input.place(&[length_bytes].into())?.1.get(&length_bytes) == Some(&version))
 }
 
 fn progress_bar() -> Result<ProgressBar> {
