@@ -6,8 +6,8 @@
 
 **Cause.** The source gives null to each column that is not published.
 
-**Fix.** A source refuses to begin such a table. To apply the default would change a `now()` at each update, and a delete without a key would then miss its row.
+**Fix.** A source refuses to begin such a table, and `SET DEFAULT` is refused for such a column afterwards. To apply the default would change a `now()` at each update, and a delete without a key would then miss its row.
 
-**Left.** A table that is being replicated already goes on as before, so that no upgrade stops its source.
+**Left.** A table that had such a default under an earlier release goes on as before, so that no upgrade stops its source. This release cannot make one, so no test shows it.
 
 **Test.** `a_default_that_a_source_would_not_apply_is_refused` in `testing/program/cluster/postgres/meaning.rs`. It [was seen to fail](../tests-seen-to-fail.md) without the fix.

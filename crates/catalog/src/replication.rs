@@ -126,7 +126,8 @@ impl Connector {
         self.replicated_tables().iter().filter_map(|table| table.staging.as_deref())
     }
 
-    pub(crate) fn replicated_tables(&self) -> &[ReplicatedTable] {
+    /// The tables that it replicates, if it is a PostgreSQL source.
+    pub fn replicated_tables(&self) -> &[ReplicatedTable] {
         if let Flow::PostgresSource(inflow) = &self.flow { &inflow.state.tables } else { &[] }
     }
 }

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import time
 
-from rig import SCRATCH, background, must, sql, until
+from rig import SCRATCH, Postgres, Serve, background, must, sql, until, verdict
 
 CONTROL = bool(os.environ.get("CONTROL"))
 TOOLS = os.path.join(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "deltaflow/tools")
@@ -228,3 +228,33 @@ def follow_events(addr: str) -> None:
     """Creates the table `t`, and the source `s` that fills it from those events."""
     options = f"brokers = '{BROKERS}', topic = 't', format = 'debezium'"
     must(addr, f"CREATE TABLE t (id int PRIMARY KEY, v int); CREATE SOURCE s INTO t FROM KAFKA ({options})")
+
+
+def check_migrations(cases: dict[str, tuple[str, str, str]], value: str) -> None:
+    """Gives the verdict on some tables behind Debezium, each with its definitions upstream and here, and a migration.
+
+    After that each gains a row with the `id` 9, whose `v` is this `value`.
+    """
+    postgres, kafka, addr = Postgres(), Kafka(), Serve().addr
+    db = session(postgres)
+    for table, (upstream, here, _) in cases.items():
+        db.execute(f"CREATE TABLE {table} {upstream}")
+        kafka.create("erp.public." + table)
+        options = f"brokers = '{BROKERS}', topic = 'erp.public.{table}', format = 'debezium'"
+        must(addr, f"CREATE TABLE {table} {here}; CREATE SOURCE {table}_in INTO {table} FROM KAFKA ({options})")
+    debezium = Debezium(postgres)
+
+    def has_stopped(table: str) -> bool:
+        return "may become wrong" in str(connector(addr, table + "_in")["error"])
+
+    def all_reach(row: int) -> bool:
+        return all(rows_or_none(addr, f"SELECT 1 FROM {it} WHERE id = {row}") or has_stopped(it) for it in cases)
+
+    assert until(lambda: all_reach(1) and "Processing messages" in debezium.log(), 180)
+    for table, (*_, migration) in cases.items():
+        db.execute(migration)
+        db.execute(f"INSERT INTO {table} (id, v) VALUES (9, {value})")
+    assert until(lambda: all_reach(9), 180)
+    queries = {table: f"SELECT id, v::text FROM {table} ORDER BY 1, 2" for table in cases if not has_stopped(table)}
+    wrong = [it for it, query in queries.items() if must(addr, query)["rows"] != list(map(list, db.execute(query)))]
+    verdict(bool(wrong), f"tables that differ while their source runs: {wrong}")

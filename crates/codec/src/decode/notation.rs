@@ -94,6 +94,8 @@ pub struct EventEvidence {
     pub may_omit_values: bool,
     /// It changes a row and keeps its key, so the earlier row of that key has the values that it leaves out.
     pub is_update: bool,
+    /// A sink wrote it in JSON, so a `jsonb` is the value itself, and not a string that holds it.
+    pub has_plain_json: bool,
 }
 
 /// Says which notation each member of an object is in.
@@ -187,7 +189,7 @@ impl Notations {
             _ if !self.is_converted => None,
             (None, b'0'..=b'9', Time) => self.epoch_unit.map(TimeOfDay),
             (None, b'-' | b'0'..=b'9', Date) if self.is_debezium => Some(Days),
-            (None, b'"', Json | Jsonb) => Some(QuotedJson),
+            (None, b'"', Json | Jsonb) if !self.evidence.has_plain_json => Some(QuotedJson),
             // Avro's bytes have become hexadecimal after `\x`, which is never Base64.
             (None, b'"', Bytea) if self.is_debezium && !json.starts_with(r#""\\x"#) => {
                 let may_be_hexadecimal = member.is_some_and(|member| member.is_string) && is_hexadecimal(json);

@@ -9,6 +9,9 @@ use rdkafka::bindings::{rd_kafka_header_get_last, rd_kafka_message_headers};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::types::RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR as NO_ERROR;
 
+/// The commit time of a change, which each record of a keyed sink has.
+pub(super) const TIME_HEADER: &CStr = c"deltaflow-time";
+
 /// Returns the value of the record's last header with this `name`, unless it has none or the value is null.
 #[expect(unsafe_code, reason = "the client has no other way to look up a header by name")]
 pub(super) fn header<'a>(record: &'a BorrowedMessage<'_>, name: &CStr) -> Option<&'a [u8]> {

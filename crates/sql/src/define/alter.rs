@@ -97,7 +97,10 @@ fn apply(catalog: &Catalog, table: &mut Table, operation: &AlterTableOperation) 
         AlterTableOperation::AlterColumn { column_name, op } => {
             let column = names::columns_of(table, &[names::folded(column_name)])?[0];
             match op {
-                AlterColumnOperation::SetDefault { value } => set_default(catalog, table, column, value)?,
+                AlterColumnOperation::SetDefault { value } => {
+                    set_default(catalog, table, column, value)?;
+                    check_default_applies(catalog, table, column)?;
+                }
                 AlterColumnOperation::DropDefault => drop(table.defaults.remove(&column)),
                 AlterColumnOperation::SetNotNull => table.fields[column].nullable = false,
                 AlterColumnOperation::AddGenerated { .. } => return Err(no_sequences()),
@@ -115,6 +118,18 @@ fn apply(catalog: &Catalog, table: &mut Table, operation: &AlterTableOperation) 
             }
         }
         _ => return Err(lacking()),
+    }
+    Ok(())
+}
+
+/// Fails if `column` has a default, and a PostgreSQL source would leave it null all the same.
+fn check_default_applies(catalog: &Catalog, table: &Table, column: usize) -> Result<()> {
+    let mut replicated = catalog.connectors().flat_map(|source| source.replicated_tables());
+    if table.defaults.contains_key(&column)
+        && replicated.any(|it| it.name == table.name && !it.targets.contains(&Some(column)))
+    {
+        let name = &table.fields[column].name;
+        return Err(invalid(format!("column \"{name}\" is not published, so its source would not apply a default")));
     }
     Ok(())
 }

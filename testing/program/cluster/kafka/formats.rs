@@ -388,6 +388,22 @@ async fn a_keyed_sink_sends_again_the_rows_that_a_former_one_wrote_in_the_other_
 }
 
 #[tokio::test]
+async fn a_string_in_json_stays_a_string_through_a_sink_and_a_source_of_change_events() {
+    let broker = Broker::with(&["tags"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    let topic = broker.topic("tags");
+    let script = format!(
+        r#"CREATE TABLE t (id int, tag jsonb); CREATE TABLE copied (id int PRIMARY KEY, tag jsonb);
+           INSERT INTO t VALUES (1, '"17"'), (2, '17'); CREATE MATERIALIZED VIEW tags AS TABLE t;
+           CREATE SINK k FROM tags INTO KAFKA ({topic}, format = 'debezium', key = 'id');
+           CREATE SOURCE s INTO copied FROM KAFKA ({topic}, format = 'debezium')"#
+    );
+    sql.run(&script).await;
+    sql.comes_to("SELECT count(*) FROM copied", json!([[2]])).await;
+    assert_eq!(sql.rows("SELECT tag FROM copied ORDER BY id").await, json!([["17"], [17]]));
+}
+
+#[tokio::test]
 async fn a_source_reads_plain_avro_by_its_aliases_and_takes_no_string_for_base64() {
     let broker = Broker::with(&["prices"]).await;
     let registry = Registry::start(broker.ports.first + 4).await;

@@ -154,6 +154,8 @@ async fn a_default_that_a_source_would_not_apply_is_refused() {
     assert_ne!(line["status"], "running");
     sql.run("ALTER TABLE t ALTER origin DROP DEFAULT").await;
     database.is_replicated(sql, "t", "n").await;
+    let refusal = sql.0.sql("ALTER TABLE t ALTER origin SET DEFAULT 'erp'").await.err().unwrap().to_string();
+    assert!(refusal.contains("is not published"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

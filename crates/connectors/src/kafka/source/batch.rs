@@ -84,6 +84,8 @@ pub(super) struct RecordContext {
     pub keeps_nulls: bool,
     /// Whether it has the header which says that Debezium [counts](super::notifications) the rows of its snapshots.
     pub is_counted: bool,
+    /// Whether it has the header that a keyed sink gives to its records.
+    pub is_from_sink: bool,
     /// Whether it is in Avro, and its row has a field that may be null and has another default.
     pub has_nullable_default: bool,
     /// Whether compaction may have removed earlier records of its key before they were read.

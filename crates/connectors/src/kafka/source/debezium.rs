@@ -193,6 +193,7 @@ impl<'a> DebeziumEvents<'a> {
             replaces_nulls,
             may_omit_values: may_lack_identity && (is_from_postgres || event.source.is_none()),
             is_update: event.op == Some("u"),
+            has_plain_json: context.is_from_sink && !self.were_avro,
         };
         self.notations(1, schema)?.evidence = evidence;
         // An event that a program of the user's own has written may leave out its nulls, and may have any key.

@@ -25,7 +25,7 @@ use super::merge::{PartitionMerge, PolledRecord};
 use super::offsets::{Offsets, PartitionOffset, RecordDigest};
 use super::{restored, unreadable};
 use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Polled, describe_cleanup};
-use crate::kafka::headers::header;
+use crate::kafka::headers::{TIME_HEADER, header};
 use crate::kafka::registry::{AvroTranscoder, RecordPart};
 
 const MAX_BATCH_RECORDS: usize = 5_000;
@@ -289,6 +289,7 @@ impl TopicReader {
                 has_old_key: has(OLD_KEY_HEADER),
                 keeps_nulls: has(NULLS_KEPT_HEADER),
                 is_counted: has(COUNTED_HEADER),
+                is_from_sink: has(TIME_HEADER),
                 ..RecordContext::default()
             },
         }

@@ -23,11 +23,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::difference::{KeyedChange, KeyedRows, ViewScope, WindowId};
 use super::format::{KeyedEncoder, RowPlace};
 use crate::kafka::client::{Consumer, describe_cleanup};
-use crate::kafka::headers::header;
+use crate::kafka::headers::{TIME_HEADER, header};
 use crate::kafka::sink::replay;
 use crate::kafka::sink::topic_producer::TopicProducer;
 
-const TIME_HEADER: &CStr = c"deltaflow-time";
 const STATE_HEADER: &CStr = c"deltaflow-state";
 const WINDOW_HEADER: &CStr = c"deltaflow-window";
 const START_HEADER: &CStr = c"deltaflow-window-start";
