@@ -366,3 +366,18 @@ fn spilling_leaves_half_of_the_reserve_but_may_use_its_own_blocks_again() {
     drop(first);
     assert!(write(0).is_some());
 }
+
+#[test]
+fn the_process_is_measured_while_the_disk_is_busy() {
+    let folder = tempfile::tempdir().unwrap();
+    let memory = super::MemoryBudget::new(1 << 40, folder.path().into());
+    let _busy = memory.disk.cleanup.lock();
+    memory.watch_process();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    for _ in 0..3 {
+        while memory.resident_bytes.swap(0, Relaxed) == 0 {
+            assert!(Instant::now() < deadline, "the process is no longer measured");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! Keeps a process's arrangements within a budget, by leaving to the disk the pages that have gone longest unused.
 //!
 //! A thread of its own keeps some room free. If it falls behind, whoever needs room makes it, so merges and restores
-//! keep the budget too. The budget is for the whole process: the thread sees how much else is resident, and leaves the
+//! keep the budget too. The budget is for the whole process: another thread sees how much else is resident, and leaves the
 //! arrangements what remains. See `journal/spilling.md`.
 
 pub(crate) mod disk;
@@ -68,7 +68,7 @@ pub struct MemoryBudget {
     buffers: AtomicUsize,
     open_reads: AtomicUsize,
     pub(crate) key_tables: TableAccounts,
-    /// The resident size of the process when the eviction thread last looked.
+    /// The resident size of the process when it was last measured.
     resident_bytes: AtomicUsize,
     /// What `used_bytes` was at that moment.
     measured_used_bytes: AtomicUsize,
@@ -145,7 +145,7 @@ impl MemoryBudget {
     /// Starts the eviction thread, unless it is running. It otherwise starts when something must first be spilled,
     /// which is too late for a process's own budget: freed memory that the allocator keeps can fill that sooner.
     pub fn watch_process(self: &Arc<Self>) {
-        self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
+        self.eviction_thread.call_once(|| start_threads(self));
     }
 
     /// The limit on the memory of the whole process, not only of its arrangements.
@@ -210,7 +210,7 @@ impl MemoryBudget {
         let bytes = bytes.max(self.expected_input_bytes().unwrap_or(0));
         *self.large_input.lock() = Some((Instant::now(), bytes));
         self.share_bytes.fetch_min(self.max_share_bytes(), Relaxed);
-        // Each copy must be given back as it is freed. The next review may be seconds away, behind a sync of the disk.
+        // Each copy must be given back as it is freed, and the next review would be too late.
         mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
         mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, 0);
     }
@@ -580,22 +580,26 @@ fn resident_and_program_bytes() -> Option<(usize, usize)> {
     Some((bytes("VmRSS:")?, bytes("RssFile:").unwrap_or(0)))
 }
 
+/// Starts one thread that measures the process and one that evicts. A write, a sync or the closing of a large file can
+/// take seconds, and a process that went unmeasured for so long would grow far past its budget.
+fn start_threads(memory: &Arc<MemoryBudget>) {
+    let mut last_burst = None;
+    let mut overrun = 0;
+    repeat("measure", Arc::downgrade(memory), move |memory| {
+        memory.review_share(&mut last_burst, &mut overrun);
+        false
+    });
+    repeat("spill", Arc::downgrade(memory), MemoryBudget::keep);
+}
+
+/// Takes `step` on a thread of its own for as long as the budget exists, and rests unless it says that there is more to do.
 /// If no thread can be had, the budget is still kept, by those who need the room.
-fn start_eviction_thread(memory: Weak<MemoryBudget>) {
-    let keep = move || {
-        let mut next_review = Instant::now();
-        let mut last_burst = None;
-        let mut overrun = 0;
-        while let Some(memory) = memory.upgrade() {
-            if Instant::now() >= next_review {
-                next_review = Instant::now() + EVICTION_INTERVAL;
-                memory.review_share(&mut last_burst, &mut overrun);
-            }
-            if !memory.keep() {
-                drop(memory);
+fn repeat(name: &str, memory: Weak<MemoryBudget>, mut step: impl FnMut(&MemoryBudget) -> bool + Send + 'static) {
+    let _ = std::thread::Builder::new().name(name.into()).spawn(move || {
+        while let Some(has_more) = memory.upgrade().map(|memory| step(&memory)) {
+            if !has_more {
                 std::thread::sleep(EVICTION_INTERVAL);
             }
         }
-    };
-    let _ = std::thread::Builder::new().name("spill".into()).spawn(keep);
+    });
 }
