@@ -48,6 +48,11 @@ impl Allowance {
         self.0.set(0);
     }
 
+    /// Gives back what it holds beyond `bytes`.
+    pub(crate) fn shrink_to(&mut self, bytes: usize) {
+        self.0.set(self.bytes().min(bytes));
+    }
+
     /// Takes `bytes` more even if the budget lacks them, for what cannot be refused. Later requests find less room.
     pub(crate) fn overdraw(&mut self, bytes: usize) {
         self.0.set(self.bytes() + bytes);

@@ -185,13 +185,22 @@ impl Gateway {
         Ok(())
     }
 
-    /// Whether a read may have failed only because a view was replaced or a table was replaced or revised after `head`, and so is
-    /// worth making again. It fails if the log cannot say, since the `error` may then be untrue.
+    /// Whether a read may have failed only because a table or a view was replaced, revised or dropped after `head`, and so is
+    /// worth making again, with what its names mean now. It fails if the log cannot say, since the `error` may then be untrue.
     pub(crate) async fn was_overtaken(&self, head: &Position, error: &Error) -> Result<bool> {
+        let has_dropped = |later: Position| {
+            head.catalog.materialized_views().any(|view| later.catalog.view(view.id).is_none())
+                || head.catalog.tables().any(|table| later.catalog.table(table.id).is_none())
+        };
+        Ok(self.was_replaced(head, error).await? || is_of_lost_input(error) && has_dropped(self.writer.head().await?))
+    }
+
+    /// Like [`Self::was_overtaken`], but what has been dropped does not count.
+    pub(crate) async fn was_replaced(&self, head: &Position, error: &Error) -> Result<bool> {
         if *error == name_has_passed() {
             return Ok(true);
         }
-        if !matches!(error.code, Code::UndefinedTable | Code::ViewSuspended) {
+        if !is_of_lost_input(error) {
             return Ok(false);
         }
         let is_replaced = |later: &Catalog| {
@@ -212,6 +221,10 @@ impl Answer {
         let rows = Chunk::from_rows(&[Layout::Bytes], text.split('\n').map(|line| ([Value::from(line)], 1)));
         Self { time, fields: vec![Field { name: name.into(), ty: Type::Text, nullable: false }], rows: rows.into() }
     }
+}
+
+fn is_of_lost_input(error: &Error) -> bool {
+    matches!(error.code, Code::UndefinedTable | Code::ViewSuspended)
 }
 
 fn name_has_passed() -> Error {

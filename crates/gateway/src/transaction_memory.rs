@@ -44,6 +44,11 @@ impl TransactionAllowance {
         let grown = self.allowance.check_within_half(bytes).and_then(|()| self.allowance.grow(bytes));
         grown.map_err(|error| if is_within_limit { error } else { too_large(self.max_bytes) })
     }
+
+    /// Gives back what it holds beyond `bytes`.
+    pub(crate) fn shrink_to(&mut self, bytes: usize) {
+        self.allowance.shrink_to(bytes);
+    }
 }
 
 /// The error for a transaction that has too many rows, or more than `max_bytes`.

@@ -91,13 +91,13 @@ impl Parsed {
 
     /// Binds a query for any values of its parameters, which have these `types`, by putting
     /// [placeholders](Expr::parameter) for them. Returns `None` if the statement is [not a query](Self::is_query), and
-    /// fails if binding it takes one of the values.
+    /// fails if binding it takes one of the values. The names are those of the tables and views that it mentions.
     pub fn bind_generically(
         &self,
         settings: &Settings,
         catalog: &Catalog,
         types: &[Type],
-    ) -> Result<Option<Statement>> {
+    ) -> Result<Option<(Statement, BTreeSet<String>)>> {
         let catalog = &catalog.searching(settings.search_path());
         self.with_syntax(0, |syntax| {
             let Syntax::Standard(statement) = syntax else { return Ok(None) };
@@ -109,7 +109,8 @@ impl Parsed {
             let relation = limit_drift(catalog, &relation);
             check_cost(catalog, &relation, None)?;
             let source = SelectSource::Query { relation, order };
-            Ok(Some(Statement::Select { fields, source, locks: binder.locks, assignments: binder.assignments }))
+            let statement = Statement::Select { fields, source, locks: binder.locks, assignments: binder.assignments };
+            Ok(Some((statement, binder.mentions.into_values().collect())))
         })
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: a setting that is accepted is honoured. One that would change how values are read or printed can only be
 //! set to its current value, which drivers do when they connect.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +43,8 @@ pub struct Settings {
     changed: Arc<BTreeMap<String, String>>,
     /// The values that the client gave when it connected, which `RESET` returns to.
     initial: Arc<BTreeMap<String, String>>,
+    /// The first names that the session has invented. As in PostgreSQL, one that has lost its value is empty.
+    invented: Arc<BTreeSet<String>>,
     /// The role of the session's token, which `current_user` gives. The server's own token has none.
     pub role: Option<String>,
     /// What that role has been granted, or `None` for an administrator.
@@ -130,7 +132,8 @@ impl Settings {
             _ => None,
         };
         let changed = self.changed.get(name).or_else(inherited).map(String::as_str);
-        changed.or_else(|| find(name).map(|setting| setting.default)).ok_or_else(|| unrecognized(name))
+        let default = || find(name).map(|setting| setting.default).or(self.invented.contains(name).then_some(""));
+        changed.or_else(default).ok_or_else(|| unrecognized(name))
     }
 
     /// Changes a setting, or restores its default if `value` is `None`. As in PostgreSQL, an application may invent
@@ -189,7 +192,19 @@ impl Settings {
             _ if self.changed.len() >= MAX_SETTINGS => return Err(Error::new(Code::TooLarge, "too many settings")),
             (_, Some(value)) => _ = Arc::make_mut(&mut self.changed).insert(name.into(), value.into()),
         }
+        if name.contains('.')
+            && !self.invented.contains(name)
+            && self.invented.len() < MAX_SETTINGS
+            && self.invented.iter().map(String::len).sum::<usize>() + name.len() <= MAX_BYTES
+        {
+            Arc::make_mut(&mut self.invented).insert(name.into());
+        }
         Ok(())
+    }
+
+    /// Takes the values of `earlier`, as a rollback does. The names that have been invented since stay known.
+    pub fn go_back_to(&mut self, earlier: &Self) {
+        *self = Self { invented: self.invented.clone(), ..earlier.clone() };
     }
 
     /// The schemas in which to look for a name that has none, unless the setting is the default. A name is folded to

@@ -128,6 +128,36 @@ async fn a_prepared_lookup_follows_the_catalog_and_the_grants() {
 }
 
 #[tokio::test]
+async fn a_cursor_gives_no_more_rows_once_its_grant_is_revoked() {
+    let engine = Engine::with_token(Some("sesame")).await;
+    let admin = engine.bearing("sesame");
+    admin.sql(SCHEMA).await.expect(200);
+    let token = admin.rows("CREATE ROLE app LOGIN; CREATE TOKEN app FOR ROLE app").await[0][1].clone();
+    let mut client = connect(&engine, "app", token.as_str().unwrap()).await;
+    let run = async |sql: &str| drop(admin.sql(sql).await.expect(200));
+    let code = |error: tokio_postgres::Error| error.code().unwrap().code().to_owned();
+
+    run("GRANT SELECT ON status, routes TO app").await;
+    client.batch_execute("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM status").await.unwrap();
+    run("REVOKE SELECT ON routes FROM app; ALTER MATERIALIZED VIEW status RENAME TO state").await;
+    assert_eq!(client.query("FETCH 2 FROM c", &[]).await.unwrap().len(), 2);
+    run("REVOKE SELECT ON state FROM app").await;
+    assert_eq!(code(client.query("FETCH 2 FROM c", &[]).await.unwrap_err()), "42501");
+
+    // A prepared lookup keeps its plan from its second run on.
+    run("GRANT SELECT ON scans TO app").await;
+    let lookup = client.prepare("SELECT hub FROM scans WHERE parcel = $1").await.unwrap();
+    for _ in 0..3 {
+        let transaction = client.transaction().await.unwrap();
+        let portal = transaction.bind(&lookup, &[&1_i64]).await.unwrap();
+        assert_eq!(transaction.query_portal(&portal, 1).await.unwrap().len(), 1);
+        run("REVOKE SELECT ON scans FROM app").await;
+        assert_eq!(code(transaction.query_portal(&portal, 1).await.unwrap_err()), "42501");
+        run("GRANT SELECT ON scans TO app").await;
+    }
+}
+
+#[tokio::test]
 async fn a_stale_read_sees_its_own_sessions_writes_and_never_goes_back() {
     let engine = Engine::with(SCHEMA).await;
     let client = connect(&engine, "deltaflow", "").await;

@@ -123,13 +123,29 @@ class Transactions(Case):
         self.connection.commit()
         self.assertRows(self.other, "SELECT * FROM total", [(114,)])
 
-    def test_a_savepoint_is_not_returned_to_if_what_came_before_it_would_now_differ(self):
+    def test_what_came_before_a_savepoint_is_checked_at_the_commit(self):
         self.connection.execute("SAVEPOINT a; UPDATE t SET n = n + 1 RETURNING n; SAVEPOINT b")
         self.other.execute("UPDATE t SET n = 20")
-        self.assertRaises(errors.SerializationFailure, self.connection.execute, "ROLLBACK TO b")
-        self.assertRaises(errors.UndefinedObject, self.connection.execute, "ROLLBACK TO a")
-        self.assertEqual(self.connection.execute("COMMIT").statusmessage, "ROLLBACK")
+        self.connection.execute("ROLLBACK TO b")
+        self.assertRaises(errors.SerializationFailure, self.connection.commit)
         self.assertRows(self.other, "SELECT * FROM total", [(20,)])
+
+    def test_a_nested_rollback_does_not_lose_the_outer_rows(self):
+        for key, level in enumerate(psycopg.IsolationLevel, 2):
+            self.connection.isolation_level = level
+            with self.connection.transaction():
+                self.connection.execute("INSERT INTO t VALUES (%s, 1)", [key])
+                with self.connection.transaction():
+                    self.connection.execute("DELETE FROM t")
+                    raise psycopg.Rollback
+        self.assertRows(self.other, "SELECT * FROM total", [(14,)])
+
+    def test_a_conflict_is_not_left_to_a_rollback_whose_errors_are_ignored(self):
+        with self.assertRaises(errors.SerializationFailure), self.connection.transaction():
+            self.connection.execute("UPDATE t SET n = n + 1 RETURNING n")
+            with self.connection.transaction():
+                self.other.execute("TRUNCATE t")
+                raise psycopg.Rollback
 
     def test_a_failed_block_with_a_savepoint_commits_nothing(self):
         self.connection.execute("INSERT INTO t VALUES (2, 2); SAVEPOINT a")

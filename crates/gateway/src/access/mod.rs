@@ -33,6 +33,7 @@ pub(crate) use self::rates::RateUnit;
 pub(crate) use self::rights::Rights;
 pub(crate) use self::row_errors::{as_seen_in_query, is_row_error, without_values};
 pub(crate) use self::signed::{MAX_SIGNED_LIFETIME, SignedClaims, SignedToken, signed_token_expired};
+pub(crate) use self::stale_reads::ReadGrants;
 pub(crate) use self::statements::privileges;
 use crate::Gateway;
 

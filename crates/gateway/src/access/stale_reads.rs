@@ -25,7 +25,34 @@ use crate::recent_heads::too_stale;
 /// A gateway trusts a token for this long after it has last asked for the head of the log. That outlasts a failover of the log.
 const RIGHTS_HOLD_FOR: Duration = Duration::from_secs(5);
 
+/// The name and id of each table or view whose grant of `SELECT` a read has used.
+#[derive(Default)]
+pub(crate) struct ReadGrants(Vec<(String, u64)>);
+
+impl ReadGrants {
+    /// The grants that a read of the `names` uses, if it is authorized in `catalog`.
+    pub(crate) fn of(caller: &Principal, catalog: &Catalog, names: &BTreeSet<String>) -> Self {
+        let Some(role) = caller.limited().and_then(|token| catalog.access().roles().get(&token.role)) else {
+            return Self::default();
+        };
+        let granted = names.iter().filter(|name| role.may(Privilege::Select, name));
+        Self(granted.filter_map(|name| Some((name.clone(), catalog.get(name)?.id()))).collect())
+    }
+}
+
 impl Gateway {
+    /// Fails if the caller's role has lost one of these `grants`, as far as this gateway has read the log.
+    pub(crate) fn check_grants(&self, caller: &Principal, grants: &ReadGrants) -> Result<()> {
+        let Some(token) = caller.limited() else { return Ok(()) };
+        let latest = self.writer.latest().catalog;
+        // A role that has been dropped has no tokens left, and that ends its reads.
+        let Some(role) = latest.access().roles().get(&token.role) else { return Ok(()) };
+        match grants.0.iter().find(|(name, id)| has_lost(role, &latest, name, *id)) {
+            Some((name, _)) => Err(Error::new(Code::Forbidden, format!("SELECT on \"{name}\" has been revoked"))),
+            None => Ok(()),
+        }
+    }
+
     /// Returns once no gateway can answer a read by the rights from before the commit at `time`.
     pub(crate) async fn spread_rights(&self, time: CommitTime) {
         let all_know = async {
@@ -47,19 +74,11 @@ impl Gateway {
         names: &BTreeSet<String>,
         read: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let Some(token) = caller.limited() else { return read.await };
-        let check = || {
-            let latest = self.writer.latest().catalog;
-            let [before, now] = [catalog, &latest].map(|catalog| catalog.access().roles().get(&token.role));
-            // A role that has been dropped has no tokens left, and that ends its reads.
-            let Some((before, now)) = before.zip(now).filter(|(before, now)| !Arc::ptr_eq(before, now)) else {
-                return Ok(());
-            };
-            match names.iter().find(|name| is_revoked(name, (before, catalog), (now, &latest))) {
-                Some(name) => Err(Error::new(Code::Forbidden, format!("SELECT on \"{name}\" has been revoked"))),
-                None => Ok(()),
-            }
-        };
+        if caller.limited().is_none() {
+            return read.await;
+        }
+        let grants = ReadGrants::of(caller, catalog, names);
+        let check = || self.check_grants(caller, &grants);
         let mut changes = self.access_changes();
         let revoked = async {
             loop {
@@ -108,15 +127,15 @@ impl Gateway {
     }
 }
 
-/// Whether a role could read what had this `name` in the `earlier` catalog, and cannot in the `later` one. What has been
-/// dropped does not count, since it has no later rows.
+/// Whether a role could read what had this `name` in the `earlier` catalog, and cannot in the `later` one.
 fn is_revoked(name: &str, (before, earlier): (&Role, &Catalog), (now, later): (&Role, &Catalog)) -> bool {
-    before.may(Privilege::Select, name)
-        && present_name(earlier, name, later).is_some_and(|name| !now.may(Privilege::Select, name))
+    before.may(Privilege::Select, name) && earlier.get(name).is_some_and(|item| has_lost(now, later, name, item.id()))
 }
 
-/// The name in the `later` catalog of what has this `name` in the `earlier` one, unless it has been dropped.
-fn present_name<'a>(earlier: &Catalog, name: &str, later: &'a Catalog) -> Option<&'a str> {
-    let id = earlier.get(name)?.id();
-    later.items().find(|item| item.id() == id).or(later.get(name)).map(|item| item.name())
+/// Whether `role` may not read what once had this `name` and `id`, whatever `catalog` calls it. What has been dropped does
+/// not count, since it has no later rows.
+fn has_lost(role: &Role, catalog: &Catalog, name: &str, id: u64) -> bool {
+    let named = catalog.get(name);
+    let present = named.filter(|item| item.id() == id).or_else(|| catalog.items().find(|item| item.id() == id));
+    present.or(named).is_some_and(|item| !role.may(Privilege::Select, item.name()))
 }

@@ -37,7 +37,8 @@ impl Connection {
         let formats = Formats::All { is_binary: cursor.is_binary };
         let rows = RowCursor::new(answer, formats.clone(), "SELECT", &mut self.session)?;
         let room = self.gateway.keep(&self.session.caller, rows.heap_bytes())?;
-        let portal = Portal { columns, formats, stage: Stage::Listing(rows), room, lifetime };
+        let (savepoints_made, grants) = (self.session.savepoints_made, std::mem::take(&mut self.session.read_grants));
+        let portal = Portal { columns, formats, stage: Stage::Listing(rows), room, lifetime, savepoints_made, grants };
         keep(&mut self.portals, Some(cursor.name.clone()), portal)
     }
 
@@ -61,6 +62,7 @@ impl Connection {
             }
             CursorCommand::Fetch { name, count, skips } => {
                 let portal = find(&mut self.portals, "cursor", Some(&name))?;
+                self.gateway.check_grants(&self.session.caller, &portal.grants)?;
                 let mut stage = std::mem::replace(&mut portal.stage, Stage::Done);
                 let Stage::Listing(RowCursor::Rows { answer, listing, .. }) = &mut stage else {
                     portal.stage = stage;
@@ -81,6 +83,12 @@ impl Connection {
             }
         };
         self.complete(tag).await
+    }
+
+    /// Closes the cursors that were opened after the savepoint to which the transaction has just been rolled back.
+    pub(super) fn undo_cursors(&mut self) {
+        let Some(savepoint) = self.session.last_savepoint() else { return };
+        self.portals.retain(|_, it| it.savepoints_made <= savepoint || !matches!(it.stage, Stage::Listing(_)));
     }
 
     /// Closes the portals of a transaction block that has ended, but for the cursors `WITH HOLD` if it `has_committed`.

@@ -23,6 +23,7 @@ use super::rows::Formats;
 use super::socket::Stop;
 use super::{subscribe, types};
 use crate::Gateway;
+use crate::access::ReadGrants;
 use crate::session::{Block, SqlSession, StatementCall, aborted, check_name};
 
 /// The most prepared statements that one connection may hold, and also the most portals.
@@ -95,7 +96,9 @@ impl Connection {
         let stage = call.transpose()?.map_or(Stage::Empty, Stage::Bound);
         let columns = statement.columns.clone();
         let formats = Formats::new(&message.result_column_format_codes, columns.as_deref().map_or(0, <[_]>::len))?;
-        let portal = Portal { columns, formats, stage, room: None, lifetime: PortalLifetime::Transaction };
+        let (lifetime, savepoints_made) = (PortalLifetime::Transaction, self.session.savepoints_made);
+        let portal =
+            Portal { columns, formats, stage, room: None, lifetime, savepoints_made, grants: ReadGrants::default() };
         // A named portal of a query is a cursor, which must not see the statements that come before its first fetch.
         let is_cursor = matches!(&portal.stage, Stage::Bound(call) if call.parsed.is_query() && call.parsed.declared_cursor().is_none());
         keep(&mut self.portals, message.portal_name.clone(), portal)?;
@@ -127,7 +130,7 @@ impl Connection {
         match portal.stage {
             Stage::Empty => return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await,
             Stage::Done => return Err(Error::new(Code::BadRequest, "the portal has been run already").into()),
-            Stage::Listing(_) => {}
+            Stage::Listing(_) => self.gateway.check_grants(&self.session.caller, &portal.grants)?,
             Stage::Bound(_) => self.start(message.name.as_deref()).await?,
         }
         // A statement that has no rows may have closed its own portal, as `COMMIT` does.
@@ -162,6 +165,7 @@ impl Connection {
                 portal.room = self.gateway.keep(&self.session.caller, cursor.heap_bytes())?;
             }
             portal.stage = Stage::Listing(cursor);
+            portal.grants = std::mem::take(&mut self.session.read_grants);
         }
         Ok(())
     }

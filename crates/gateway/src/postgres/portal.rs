@@ -6,6 +6,7 @@ use bytes::Bytes;
 use deltaflow_model::{Field, Result, Type};
 
 use super::rows::Formats;
+use crate::access::ReadGrants;
 use crate::budget::AccountCharge;
 use crate::follow::{self, ReaderRoom, ViewFollower};
 use crate::listing::RowListing;
@@ -29,6 +30,10 @@ pub(super) struct Portal {
     /// The charge for the portal's answer against its role's memory limit.
     pub(super) room: Option<AccountCharge>,
     pub(super) lifetime: PortalLifetime,
+    /// How many savepoints the session had made when the portal was created.
+    pub(super) savepoints_made: u64,
+    /// The grants that the caller must keep to fetch the rest of the answer.
+    pub(super) grants: ReadGrants,
 }
 
 /// How long a portal lasts, unless it is closed.

@@ -42,6 +42,8 @@ impl Connection {
         self.send_notices().await?;
         if was_in_block && self.session.block() == Block::Outside {
             self.end_portals(matches!(&outcome, StatementOutcome::Done(tag) if tag == "COMMIT"));
+        } else if matches!(&outcome, StatementOutcome::Done(tag) if tag == "ROLLBACK") {
+            self.undo_cursors();
         }
         let copy = match (outcome, call.parsed.declared_cursor()) {
             (StatementOutcome::CopyIn(copy), _) => copy,

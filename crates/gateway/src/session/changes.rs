@@ -8,7 +8,9 @@ use deltaflow_cluster::RowSet;
 use deltaflow_codec::decode::variable_bytes;
 use deltaflow_log::Write;
 use deltaflow_model::{Chunk, Code, Column, Error, Field, Op, Result, Table, ValueRef};
+use parking_lot::Mutex;
 
+use super::trail::Trail;
 use crate::budget::Allowance;
 use crate::transaction_memory::{MAX_ROWS, TransactionAllowance, too_large};
 
@@ -17,22 +19,25 @@ use crate::transaction_memory::{MAX_ROWS, TransactionAllowance, too_large};
 const MAX_FOUND_FACTOR: usize = 4;
 
 /// The uncommitted row changes of one transaction, within the limits on its size.
+#[derive(Clone)]
 pub(super) struct TransactionChanges {
     /// The changes by table name, since an uncommitted table's id may still change.
     tables: BTreeMap<String, Pending>,
     /// For each table that has been created anew with a copy of its rows, the changes other than that copy. Only these
     /// arrive at the table, and so can be late.
-    arrivals: BTreeMap<String, Vec<Chunk>>,
+    arrivals: BTreeMap<String, Trail<Chunk>>,
     rows: usize,
-    /// The size of the changes, as a part of all the gateway's input and of its uncommitted rows.
-    allowance: Allowance,
-    room: TransactionAllowance,
+    bytes: usize,
+    /// The size of the changes, as a part of all the gateway's input and of its uncommitted rows. The copies in
+    /// savepoints share this, as they share the rows.
+    charges: Arc<Mutex<(Allowance, TransactionAllowance)>>,
 }
 
+#[derive(Clone)]
 struct Pending {
     table: Arc<Table>,
     /// The changes, in the order of their statements. A negative diff is a delete.
-    chunks: Vec<Chunk>,
+    chunks: Trail<Chunk>,
     /// Whether any of the changes could differ if the transaction ran again.
     is_computed: bool,
 }
@@ -48,11 +53,19 @@ pub(super) enum RowOrigin {
 
 impl TransactionChanges {
     pub(super) fn new(allowance: Allowance, room: TransactionAllowance) -> Self {
-        Self { tables: BTreeMap::new(), arrivals: BTreeMap::new(), rows: 0, allowance, room }
+        let charges = Arc::new(Mutex::new((allowance, room)));
+        Self { tables: BTreeMap::new(), arrivals: BTreeMap::new(), rows: 0, bytes: 0, charges }
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.allowance.bytes()
+        self.bytes
+    }
+
+    /// Gives back the memory of the changes that were made after this copy, and have been rolled back.
+    pub(super) fn release_later(&self) {
+        let (allowance, room) = &mut *self.charges.lock();
+        allowance.shrink_to(self.bytes);
+        room.shrink_to(self.bytes);
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -78,19 +91,22 @@ impl TransactionChanges {
             self.rows = self.rows.saturating_add(copies);
             bytes = bytes.saturating_add(size.saturating_mul(copies));
         }
-        let max_bytes = self.room.max_bytes();
-        if self.rows > MAX_ROWS || bytes > max_bytes - self.bytes() {
+        let (allowance, room) = &mut *self.charges.lock();
+        let max_bytes = room.max_bytes();
+        if self.rows > MAX_ROWS || bytes > max_bytes - self.bytes {
             return Err(too_large(max_bytes));
         }
-        self.room.grow(bytes)?;
-        self.allowance.grow(bytes)?;
+        room.grow(bytes)?;
+        allowance.grow(bytes)?;
+        self.bytes += bytes;
         refuse_nulls(&table, changes)?;
         if !changes.is_empty() {
             if let Some(arrivals) = self.arrivals.get_mut(&table.name) {
                 arrivals.push(changes.clone());
             }
             let name = table.name.clone();
-            let pending = self.tables.entry(name).or_insert(Pending { table, chunks: Vec::new(), is_computed: false });
+            let pending =
+                self.tables.entry(name).or_insert(Pending { table, chunks: Trail::default(), is_computed: false });
             pending.chunks.push(changes.clone());
             pending.is_computed |= origin == RowOrigin::Computed;
         }
@@ -98,18 +114,19 @@ impl TransactionChanges {
     }
 
     /// The changes to `table` so far, apart from any copy of its rows.
-    pub(super) fn arrivals_at(&self, table: &str) -> Vec<Chunk> {
+    pub(super) fn arrivals_at(&self, table: &str) -> Trail<Chunk> {
         let all = || self.tables.get(table).map(|pending| &pending.chunks);
         self.arrivals.get(table).or_else(all).cloned().unwrap_or_default()
     }
 
     /// Fills a table that has been created anew with a copy of its `rows`, which include the effect of `arrivals`.
-    pub(super) fn add_copy(&mut self, table: Arc<Table>, rows: &Chunk, arrivals: Vec<Chunk>) -> Result<()> {
+    pub(super) fn add_copy(&mut self, table: Arc<Table>, rows: &Chunk, arrivals: Trail<Chunk>) -> Result<()> {
         let name = table.name.clone();
         self.add(table.clone(), rows, RowOrigin::Computed)?;
         // The arrivals must be judged even if they have deleted every row.
         if !arrivals.is_empty() {
-            self.tables.entry(name.clone()).or_insert(Pending { table, chunks: vec![rows.clone()], is_computed: true });
+            let chunks = Trail::from_iter([rows.clone()]);
+            self.tables.entry(name.clone()).or_insert(Pending { table, chunks, is_computed: true });
         }
         self.arrivals.insert(name, arrivals);
         Ok(())
@@ -159,7 +176,7 @@ impl TransactionChanges {
     }
 }
 
-fn net(table: &Table, chunks: &[Chunk]) -> Chunk {
+fn net(table: &Table, chunks: &Trail<Chunk>) -> Chunk {
     let all = Chunk::concat(&Vec::from_iter(chunks.iter().map(|rows| table.fit(rows.clone()))));
     if table.key.is_empty() {
         return all.consolidate();
@@ -169,7 +186,7 @@ fn net(table: &Table, chunks: &[Chunk]) -> Chunk {
     all.gather(&lasts)
 }
 
-fn writes(table: &Table, chunks: &[Chunk]) -> Vec<Write> {
+fn writes(table: &Table, chunks: &Trail<Chunk>) -> Vec<Write> {
     if chunks.is_empty() {
         return Vec::new();
     }

@@ -25,6 +25,7 @@ use super::rerun::Rerun;
 use super::shadow_lease::ShadowViews;
 use super::shadow_view::ShadowPlan;
 use super::state::{SqlSession, StatementOutcome};
+use super::trail::Trail;
 use super::transaction::{MAX_RACES, Step};
 use crate::access::RateUnit;
 use crate::operations::ClientProtocol;
@@ -163,7 +164,8 @@ impl SqlSession {
             let version = draft.version();
             let sliceable = draft.unplanned_views().map(|view| view.id).collect();
             let plans = self.transaction.choose_plans(draft, sliceable).await?;
-            let held = self.transaction.shadow_views.get_or_insert_with(|| ShadowViews::hold(&self.gateway.writer));
+            let held =
+                self.transaction.shadow_views.get_or_insert_with(|| ShadowViews::hold(&self.gateway.writer).into());
             let edits = [vec![held.begin(views)], edits, plans].concat();
             // Without shadow views, readers wait for the backfill, but no view is held twice.
             if self.gateway.check_memory_for(&self.transaction.head().catalog, &edits).await.is_err() {
@@ -173,7 +175,7 @@ impl SqlSession {
                 match self.interruptible(self.gateway.catch_up_shadows(&awaited, &self.activity)).await {
                     Ok(true) => break,
                     Ok(false) => builds += 1,
-                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await? => builds += 1,
+                    Err(error) if self.gateway.was_replaced(self.transaction.head(), &error).await? => builds += 1,
                     // There may be no room for two of each view, which is no reason to keep the rows.
                     Err(error) if is_revision && error.code == Code::ViewSuspended => break,
                     Err(error) => return Err(error),
@@ -223,6 +225,11 @@ impl SqlSession {
         tables: BTreeMap<TableId, Arc<Table>>,
         lead: Option<Duration>,
     ) -> Result<Option<StatementOutcome>> {
+        // A serializable transaction keeps its read set when it goes back to a savepoint, so that set must cover the steps.
+        if self.transaction.read_set.has_undone_reads || self.savepoints.iter().any(|it| it.settings.is_serializable())
+        {
+            return Err(conflict().with_detail("What it read or changed may have been changed by others."));
+        }
         tracing::debug!(?lead, "a transaction runs again");
         let steps = std::mem::take(&mut self.transaction.steps);
         // A query may change settings, which later statements may have changed again.
@@ -237,13 +244,12 @@ impl SqlSession {
             }
         };
         (self.settings, self.settings_on_commit) = settings;
-        // After a failure the transaction lacks some of its steps, so no savepoint is valid any more.
-        outcome.inspect_err(|_| self.savepoints.clear())
+        outcome
     }
 
     async fn replay(
         &mut self,
-        steps: &[Step],
+        steps: &Trail<Step>,
         tables: BTreeMap<TableId, Arc<Table>>,
         lead: Option<Duration>,
     ) -> Result<Option<StatementOutcome>> {
@@ -313,8 +319,9 @@ impl SqlSession {
         let outcome = self.touch_rows(&call, bound, told.is_some()).await;
         let outcome =
             outcome.map_err(|it| self.gateway.as_seen_by(&self.caller, self.transaction.catalog(), &mentions, it))?;
-        let written = self.transaction.steps.get(count).and_then(Step::written);
-        // Savepoints count steps, so this statement must stay exactly one step, even if it would not be recorded now.
+        let written =
+            self.transaction.steps.last().filter(|_| self.transaction.steps.len() > count).and_then(Step::written);
+        // This statement must stay exactly one step, even if it would not be recorded now.
         self.transaction.steps.truncate(count);
         self.transaction.steps.push(Step::Read { call, invocation, told, written });
         if told.is_some() && told != Some(outcome.digest().await?) { Err(differs()) } else { Ok(outcome) }

@@ -45,7 +45,9 @@ impl SqlSession {
             }
             Control::Savepoint(name) => self.save(name).map(|()| "SAVEPOINT")?,
             Control::Release(name) => self.release(&name).map(|()| "RELEASE")?,
-            Control::RollbackTo(name) => self.roll_back_to(&name).await.map(|()| "ROLLBACK")?,
+            Control::RollbackTo(name) => {
+                return self.roll_back_to(&name).map(|()| StatementOutcome::Done("ROLLBACK".into()));
+            }
             Control::Commit if self.block != Block::Failed => {
                 self.block = Block::Outside;
                 self.savepoints = Vec::new();
@@ -82,8 +84,8 @@ impl SqlSession {
 
     /// Makes `settings` the session's settings at the end of a transaction.
     pub(super) fn settle(&mut self, settings: Settings) {
+        self.settings.go_back_to(&settings);
         self.settings_on_commit = settings.clone();
-        self.settings_on_rollback = settings.clone();
-        self.settings = settings;
+        self.settings_on_rollback = settings;
     }
 }

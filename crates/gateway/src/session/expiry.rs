@@ -27,7 +27,7 @@ use crate::lookup::within_planning_limits;
 const SEARCHED_SPAN: Duration = Duration::from_mins(30);
 
 /// When the passing of time may change what a transaction has read. The commit decides which tables matter.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct ReadDeadlines {
     /// When each table loses the first of the rows that were read from it.
     expiries: BTreeMap<TableId, CommitTime>,

@@ -27,6 +27,7 @@ mod shadow_view;
 mod snapshot;
 mod state;
 mod tokens;
+mod trail;
 mod transaction;
 mod written;
 
@@ -40,7 +41,7 @@ use prometheus::HistogramTimer;
 
 use self::call::BoundCall;
 use self::transaction::Step;
-use crate::access::RateUnit;
+use crate::access::{RateUnit, ReadGrants};
 use crate::follow::suspended_views;
 use crate::live::QueryText;
 use crate::operations::ClientProtocol;
@@ -115,6 +116,7 @@ impl SqlSession {
         let call = &StatementCall { settings: self.settings.clone(), ..call.clone() };
         let was_ticking = self.gateway.writer.is_ticking();
         let bound = self.bind(call).await?;
+        self.read_grants = ReadGrants::of(&self.caller, &self.transaction.head().catalog, &bound.mentions);
         // The head can be read while nobody ticks, and its time is then that at which the outage began.
         if matches!(bound.statement, Statement::Write(_) | Statement::CopyIn(_) | Statement::Define { .. }) {
             if !was_ticking && self.transaction.now.is_none() {
@@ -262,7 +264,8 @@ impl SqlSession {
 
     /// Returns the types of a statement's parameters and result. The protocol decides the columns of a subscription.
     pub(crate) async fn describe(&mut self, parsed: Arc<Parsed>, declared: Vec<Option<Type>>) -> Result<Description> {
-        if self.block != Block::Failed {
+        // A refresh may fail, and drivers ignore the errors of statements that clean up, such as `ROLLBACK TO` and `RELEASE`.
+        if self.block != Block::Failed && !parsed.controls_session() {
             self.refresh().await?;
         }
         let catalog = self.gateway.rights(&self.caller)?.visible(self.transaction.catalog());

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::call::StatementCall;
 use super::state::{Block, SqlSession};
+use crate::access::ReadGrants;
 use crate::lookup::plan_lookup;
 use crate::read::Answer;
 
@@ -47,6 +48,8 @@ struct PreparedLookup {
     reads_clock: bool,
     /// The names of the tables that it reads, directly or through views.
     tables: BTreeSet<String>,
+    /// The names of the tables and views that the query itself has.
+    mentions: BTreeSet<String>,
 }
 
 impl SqlSession {
@@ -75,7 +78,7 @@ impl SqlSession {
             None => Arc::new(self.plan_generically(call).await?),
         };
         *cache.0.lock() = CachedPlan::Planned(generic.clone());
-        let Some(PreparedLookup { plan, fields, order, reads_clock, tables }) = &generic.lookup else {
+        let Some(PreparedLookup { plan, fields, order, reads_clock, tables, mentions }) = &generic.lookup else {
             return Ok(None);
         };
         // The usual way of running a statement gives the notices, since it knows the names that the caller may see.
@@ -89,7 +92,7 @@ impl SqlSession {
         let outcome = tokio::select! {
             biased;
             outcome = self.interruptible(self.gateway.lookup(plan, &parameters, self.freshness())) => outcome,
-            // The usual way of running a statement knows its names, and so whether the caller may still read them.
+            // The usual way of running a statement checks whether the caller may still read its names.
             _ = access_changes.changed(), if self.caller.limited().is_some() => return Ok(None),
         };
         let content = match outcome {
@@ -102,11 +105,12 @@ impl SqlSession {
             Err(error) => Err(error),
         };
         let content = self.unless_revoked(content, |content| content.time).await?;
-        // The plan does not know its names, so any change of the catalog leaves them for the usual way to check.
+        // Any change of the catalog leaves the names for the usual way to check.
         if self.gateway.catalog_at(self.freshness(), content.time).await?.version() > generic.catalog_version {
             return Ok(None);
         }
         self.seen = self.seen.max(content.time);
+        self.read_grants = ReadGrants::of(&self.caller, &self.transaction.head().catalog, mentions);
         self.gateway.sorted(content, fields.clone(), order.clone()).await.map(Some)
     }
 
@@ -125,7 +129,7 @@ impl SqlSession {
         let types = Vec::from_iter(call.parameters.iter().map(|&(_, ty)| ty));
         let plan = move || {
             let visible = rights.visible(&catalog);
-            let statement = parsed.bind_generically(&settings, &visible, &types).ok()??;
+            let (statement, mentions) = parsed.bind_generically(&settings, &visible, &types).ok()??;
             rights.check_statement(&statement, &visible).ok()?;
             let Statement::Select {
                 fields,
@@ -143,7 +147,8 @@ impl SqlSession {
                 |part: &Relation| part.operator().clone().exprs_mut().iter().any(|expr| expr.mentions_now());
             let reads_clock = relation.parts().into_iter().any(reads_clock);
             let tables = catalog.tables_under(&relation);
-            Some(PreparedLookup { plan: plan_lookup(&catalog, &relation, &[])?, fields, order, reads_clock, tables })
+            let plan = plan_lookup(&catalog, &relation, &[])?;
+            Some(PreparedLookup { plan, fields, order, reads_clock, tables, mentions })
         };
         let lookup = self.gateway.interpret(&self.caller, move || Ok(contain(plan).ok().flatten())).await?;
         Ok(GenericPlan { catalog_version, settings: self.settings.clone(), lookup })

@@ -16,7 +16,7 @@ use deltaflow_model::Table;
 const MAX_FREE_NAMES: usize = 256;
 
 /// The parts of the committed catalog that a transaction's reads depend on.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct ReadBasis {
     /// The committed catalog at the first read.
     catalog: Option<Arc<Catalog>>,

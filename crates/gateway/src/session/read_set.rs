@@ -18,11 +18,13 @@ use super::expiry::ReadDeadlines;
 use super::rerun::Rerun;
 
 /// What a transaction has read and written.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct ReadSet {
     /// The head of the log at the first read, and the version of its catalog.
     began: Option<(CommitTime, u64)>,
     reads: usize,
+    /// Whether a read must hold although its step has been rolled back, so that no second run can check it.
+    pub has_undone_reads: bool,
     /// The tables that were read without a lock.
     consulted: BTreeMap<TableId, Arc<Table>>,
     /// The tables that statements may have changed. They are known both by id and by name, since others may rename a
@@ -50,6 +52,11 @@ impl ReadSet {
         }
     }
 
+    /// Notes that the steps which came after the `earlier` copy of this set have been rolled back.
+    pub(super) fn note_undone_since(&mut self, earlier: &Self) {
+        self.has_undone_reads |= self.reads > earlier.reads;
+    }
+
     /// Notes a statement that may change this table, whether or not it finds any rows.
     pub(super) fn note_write_target(&mut self, table: &Table) {
         if self.target_ids.insert(table.id) {
@@ -72,6 +79,11 @@ impl ReadSet {
     /// The definitions that the log must check at the commit.
     pub(super) fn definitions(&self) -> Vec<Item> {
         self.definitions.values().flatten().cloned().collect()
+    }
+
+    /// The number of tables and names in the set.
+    pub(super) fn names(&self) -> usize {
+        self.consulted.len() + self.definitions.len()
     }
 
     /// Whether any statement may have changed a committed table.

@@ -1,8 +1,10 @@
 //! `SAVEPOINT`, `RELEASE` and `ROLLBACK TO`.
 //!
-//! A savepoint is a count of the transaction's steps, and rolling back to it runs those steps again. As in a commit,
-//! that is refused if a step would now give the client another result. Under `SERIALIZABLE` it is always refused, since
-//! the reads after the savepoint would still have to be checked.
+//! A savepoint is a copy of the transaction, and rolling back to it is as if the client had been idle since. Under
+//! `SERIALIZABLE`, the reads after the savepoint are still checked at the commit.
+//!
+//! Invariant: nothing that others do makes `ROLLBACK TO` or `RELEASE` fail. Drivers ignore their errors, and the program
+//! would not learn that its transaction is lost.
 
 use deltaflow_model::{Code, Error, Result};
 
@@ -21,8 +23,11 @@ impl SqlSession {
         check_name(&name)?;
         let settings = self.settings.clone();
         let settings_on_commit = self.settings_on_commit.clone();
-        let steps = (!self.settings.is_serializable()).then_some(self.transaction.steps.len());
-        self.savepoints.push(Savepoint { name, steps, settings, settings_on_commit });
+        let bytes = self.transaction.copy_bytes(self.savepoints.last().map(|it| &it.transaction));
+        let _room = (self.gateway.keep(&self.caller, bytes)?, self.gateway.charge_statement(&self.caller, bytes)?);
+        let (number, transaction) = (self.savepoints_made, self.transaction.clone());
+        self.savepoints.push(Savepoint { name, number, transaction, _room, settings, settings_on_commit });
+        self.savepoints_made += 1;
         Ok(())
     }
 
@@ -31,20 +36,20 @@ impl SqlSession {
         Ok(())
     }
 
-    pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {
+    pub(super) fn roll_back_to(&mut self, name: &str) -> Result<()> {
         let position = self.position_of(name)?;
-        let Savepoint { steps, settings, settings_on_commit, .. } = &self.savepoints[position];
-        let Some(steps) = *steps else {
-            return Err(Error::new(Code::NotSupported, "cannot roll back only a part of a serializable transaction")
-                .with_hint("Send ROLLBACK, and begin again."));
-        };
-        self.settings = settings.clone();
-        self.settings_on_commit = settings_on_commit.clone();
         self.savepoints.truncate(position + 1);
-        self.transaction.steps.truncate(steps);
-        self.run_again().await?;
+        let Savepoint { transaction, settings, settings_on_commit, .. } = &self.savepoints[position];
+        self.transaction.roll_back_to(transaction.clone(), settings.is_serializable());
+        self.settings.go_back_to(settings);
+        self.settings_on_commit = settings_on_commit.clone();
         self.block = Block::Open;
         Ok(())
+    }
+
+    /// How many savepoints the session had made before the latest that is still open.
+    pub(crate) fn last_savepoint(&self) -> Option<u64> {
+        self.savepoints.last().map(|savepoint| savepoint.number)
     }
 
     fn position_of(&self, name: &str) -> Result<usize> {

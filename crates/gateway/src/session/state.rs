@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::View;
 use deltaflow_log::Position;
+use deltaflow_memory::Reservation;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result, Value, ViewId};
 use deltaflow_sql::{CopyIn, CursorCommand, Resuming, Settings, Spelling};
 use serde::Serialize;
@@ -13,7 +14,8 @@ use serde::Serialize;
 use super::committed::CommittedWork;
 use super::transaction::Transaction;
 use crate::Gateway;
-use crate::access::Principal;
+use crate::access::{Principal, ReadGrants};
+use crate::budget::AccountCharge;
 use crate::follow::ReaderRoom;
 use crate::live::QueryText;
 use crate::operations::SessionActivity;
@@ -32,6 +34,8 @@ pub(crate) struct SqlSession {
     pub(super) settings_on_rollback: Settings,
     /// The savepoints of the open transaction, oldest first.
     pub(super) savepoints: Vec<Savepoint>,
+    /// How many savepoints the session has ever made.
+    pub savepoints_made: u64,
     /// The latest time at which the session has read rows or committed. No later read is answered at an earlier one.
     pub(super) seen: CommitTime,
     /// Whether the last statement has committed changes, so that it must not be answered with an error. The protocol
@@ -43,6 +47,8 @@ pub(crate) struct SqlSession {
     pub committed: CommittedWork,
     /// The room that was reserved before the last statement committed, until the protocol takes it to send the answer.
     pub(super) room_for_answer: Option<ReaderRoom>,
+    /// The grants that the last statement has read by, until the protocol takes them to keep with its answer.
+    pub read_grants: ReadGrants,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
     /// Why the log has not recorded the script's [identity](crate::single_runs).
@@ -104,9 +110,10 @@ pub(crate) enum Block {
 /// A point in a transaction to which it can be rolled back.
 pub(super) struct Savepoint {
     pub(super) name: String,
-    /// The number of steps before the savepoint, or `None` in a serializable transaction, which cannot be rolled back
-    /// in part.
-    pub(super) steps: Option<usize>,
+    /// How many savepoints the session had made before this one.
+    pub(super) number: u64,
+    pub(super) transaction: Transaction,
+    pub(super) _room: (Option<AccountCharge>, Reservation),
     pub(super) settings: Settings,
     pub(super) settings_on_commit: Settings,
 }
@@ -132,11 +139,13 @@ impl SqlSession {
             settings_on_rollback: settings.clone(),
             settings,
             savepoints: Vec::new(),
+            savepoints_made: 0,
             seen: CommitTime::default(),
             has_committed: false,
             room_for_answer: None,
             has_ever_committed: false,
             committed: CommittedWork::default(),
+            read_grants: ReadGrants::default(),
             notices: Vec::new(),
             refused_claim: None,
             activity,

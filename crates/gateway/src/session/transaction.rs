@@ -25,6 +25,7 @@ use super::read_basis::{ReadBasis, define_the_same};
 use super::read_set::ReadSet;
 use super::shadow_lease::ShadowViews;
 use super::snapshot::items_behind;
+use super::trail::Trail;
 use super::written::WrittenRows;
 use crate::Gateway;
 use crate::access::{Principal, Rights};
@@ -38,8 +39,11 @@ pub(super) const MAX_RACES: usize = 100;
 const MAX_TURN_WAIT: Duration = Duration::from_secs(5);
 /// The most steps in a transaction that keep their statement's syntax tree, which is all steps but plain inserts.
 const MAX_CALLS: usize = 100_000;
+/// About what one table, view or edit takes in a copy of a transaction, which shares their definitions.
+const COPIED_ENTRY_BYTES: usize = 128;
 
 /// The uncommitted definitions and row changes of a session, with the steps that can reproduce them.
+#[derive(Clone)]
 pub(super) struct Transaction {
     gateway: Gateway,
     caller: Principal,
@@ -47,14 +51,14 @@ pub(super) struct Transaction {
     /// If `head` is only the latest position that the gateway knows, the earliest time at which a read may be answered.
     stale_from: Option<CommitTime>,
     catalog: Catalog,
-    edits: Vec<Edit>,
-    definitions: Vec<StatementCall>,
+    edits: Arc<Vec<Edit>>,
+    definitions: Trail<StatementCall>,
     pub changes: TransactionChanges,
     /// The privileges that the changes required, each with its table. They are checked again at the commit.
     privileges: BTreeSet<(Privilege, String)>,
     pub read_set: ReadSet,
     read_basis: ReadBasis,
-    pub steps: Vec<Step>,
+    pub steps: Trail<Step>,
     /// The number of steps that count towards [`MAX_CALLS`].
     calls: usize,
     /// How long the steps took that would have to run again.
@@ -70,7 +74,7 @@ pub(super) struct Transaction {
     /// Under `REPEATABLE READ`, the time of the first read and the catalog that it was bound against. While nothing is
     /// changed, each later read is as of these.
     pub snapshot: Option<(CommitTime, Arc<Catalog>)>,
-    pub shadow_views: Option<ShadowViews>,
+    pub shadow_views: Option<Arc<ShadowViews>>,
     /// The figures from which new views are planned. They are measured once, so that a view and its shadow view get the
     /// same plan.
     pub statistics: Option<Statistics>,
@@ -125,13 +129,13 @@ impl Transaction {
             head,
             stale_from: None,
             catalog,
-            edits: Vec::new(),
-            definitions: Vec::new(),
+            edits: Arc::default(),
+            definitions: Trail::default(),
             changes,
             privileges: BTreeSet::new(),
             read_set: ReadSet::default(),
             read_basis: ReadBasis::default(),
-            steps: Vec::new(),
+            steps: Trail::default(),
             calls: 0,
             running_time: Duration::ZERO,
             has_read: false,
@@ -163,7 +167,7 @@ impl Transaction {
         &self.catalog
     }
 
-    pub(super) fn definitions(&self) -> &[StatementCall] {
+    pub(super) fn definitions(&self) -> &Trail<StatementCall> {
         &self.definitions
     }
 
@@ -278,8 +282,8 @@ impl Transaction {
         }
         self.catalog = Catalog::clone(&self.head.catalog);
         let earlier = std::mem::take(&mut self.edits);
-        for definition in self.definitions.clone() {
-            let edits = self.bind_definition(&definition).await?;
+        for definition in self.definitions.clone().iter() {
+            let edits = self.bind_definition(definition).await?;
             self.edit(edits)?;
         }
         if !define_the_same(&earlier, &self.edits) {
@@ -481,8 +485,34 @@ impl Transaction {
 
     /// Empties the transaction so that its steps can run again, as the same transaction.
     pub(super) fn restart(&mut self) {
-        let earlier =
-            std::mem::replace(self, Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone()));
+        self.go_back_to(Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone()));
+    }
+
+    /// Undoes all that has happened since the `saved` copy was made. If it `keeps_reads`, the commit still checks those.
+    pub(super) fn roll_back_to(&mut self, mut saved: Self, keeps_reads: bool) {
+        if keeps_reads {
+            self.read_set.note_undone_since(&saved.read_set);
+            saved.read_set = std::mem::take(&mut self.read_set);
+            saved.read_basis = std::mem::take(&mut self.read_basis);
+            saved.has_read = self.has_read;
+        }
+        self.go_back_to(saved);
+        self.changes.release_later();
+    }
+
+    /// Estimates the memory that a copy takes beyond what it shares with the `earlier` one.
+    pub(super) fn copy_bytes(&self, earlier: Option<&Self>) -> usize {
+        let shares_catalog = |earlier: &Self| {
+            Arc::ptr_eq(&earlier.edits, &self.edits) && Arc::ptr_eq(&earlier.head.catalog, &self.head.catalog)
+        };
+        let items =
+            if earlier.is_none_or(shares_catalog) { 0 } else { self.catalog.items().count() + self.edits.len() };
+        (items + self.read_set.names()) * COPIED_ENTRY_BYTES
+    }
+
+    /// Takes a former `state`, and keeps what holds for the whole transaction.
+    fn go_back_to(&mut self, state: Self) {
+        let earlier = std::mem::replace(self, state);
         self.now = earlier.now;
         self.now_read = earlier.now_read;
         self.is_now_committed = earlier.is_now_committed;
@@ -556,7 +586,7 @@ impl Transaction {
             }
             self.catalog.edit(edit)?;
         }
-        self.edits.extend(edits);
+        Arc::make_mut(&mut self.edits).extend(edits);
         self.catalog.check_shadows_are_unused()
     }
 
@@ -578,7 +608,7 @@ impl Transaction {
         deltaflow_connectors::check_dropped_sources(&self.head, &self.edits, &self.catalog)?;
         let mut draft = self.catalog.clone();
         let reloads = self.gateway.make_room_for(&self.edits, &self.head.catalog, &draft).await?;
-        let drop_edits = Vec::from_iter(self.shadow_views.iter().map(ShadowViews::end).chain(reloads));
+        let drop_edits = Vec::from_iter(self.shadow_views.iter().map(|views| views.end()).chain(reloads));
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
         self.gateway.check_room_for_views(&self.head.catalog, &draft)?;
         // A view that replaces a running one must begin at the very tick at which the other ends.
@@ -590,7 +620,7 @@ impl Transaction {
         let sliceable =
             draft.unplanned_views().map(|view| view.id).filter(|&id| !origins.contains(&draft.origin(id))).collect();
         let plans = self.choose_plans(draft, sliceable).await?;
-        let mut edits = [self.edits.clone(), drop_edits, plans].concat();
+        let mut edits = [self.edits.to_vec(), drop_edits, plans].concat();
         edits.extend(self.gateway.base_of_rebuild(&edits).await);
         self.gateway.check_memory_for(&self.head.catalog, &edits).await?;
         Ok(CatalogChange { version: self.catalog.version(), edits })

@@ -241,6 +241,11 @@ impl Parsed {
         matches!(self.syntax, Syntax::Subscribe { .. } | Syntax::SubscribeToQuery { .. })
     }
 
+    /// Whether the statement binds to a [`Statement::Session`](crate::Statement::Session), which it does in any catalog.
+    pub fn controls_session(&self) -> bool {
+        matches!(self.syntax, Syntax::Session(_))
+    }
+
     /// Whether the statement is a query that changes no rows, though it may lock some.
     pub fn is_query(&self) -> bool {
         matches!(&self.syntax, Syntax::Standard(statement) if matches!(**statement, ast::Statement::Query(_)))

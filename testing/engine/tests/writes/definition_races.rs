@@ -114,6 +114,35 @@ fn a_write_that_races_a_truncate_is_not_told_that_the_table_is_gone() {
 }
 
 #[test]
+fn a_read_that_waits_for_a_view_is_answered_by_the_one_that_is_created_in_its_place() {
+    let mut race = Race::new();
+    race.post("INSERT INTO orders SELECT generate_series(1, 120000)").unwrap();
+    let slow = "CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM orders WHERE md5(repeat(n::text, 300)) <> ''";
+    race.post(slow).unwrap();
+    let again = "DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW v AS SELECT 120000::bigint AS n";
+    std::thread::scope(|scope| {
+        let read = scope.spawn(|| ask(&mut race.first, "TABLE v"));
+        let is_sent = |rows: Vec<String>| rows.iter().any(|row| row.contains("TABLE v"));
+        while !read.is_finished() && !is_sent(ask(&mut race.second, "SHOW SESSIONS").unwrap()) {}
+        ask(&mut race.second, "INSERT INTO stock VALUES (2, 0)").unwrap();
+        ask(&mut race.second, again).unwrap();
+        assert_eq!(read.join().unwrap().unwrap(), ["120000", "~1"]);
+    });
+}
+
+#[test]
+fn a_query_that_races_a_view_being_dropped_and_created_again_is_answered() {
+    let race = Race::new();
+    let create = "CREATE MATERIALIZED VIEW v AS TABLE stock";
+    race.post(create).unwrap();
+    let errors = race.beside(
+        |_| "SELECT count(*) FROM v".into(),
+        || (0..60).for_each(|_| drop(race.post(&format!("DROP MATERIALIZED VIEW v; {create}")).unwrap())),
+    );
+    assert_eq!(errors, [""; 0]);
+}
+
+#[test]
 fn an_update_does_not_bring_back_rows_that_a_shorter_retention_removed() {
     let mut race = Race::new();
     let schema = "CREATE TABLE t (k int PRIMARY KEY, at timestamptz) WITH (event_time = 'at', retention = '1 day');

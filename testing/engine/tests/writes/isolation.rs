@@ -135,22 +135,17 @@ fn a_second_run_does_not_change_what_was_written_from_a_table_that_was_only_read
         "INSERT INTO stock SELECT 1, price FROM tariff ON CONFLICT (id) DO UPDATE SET n = excluded.n",
         "DELETE FROM stock USING tariff WHERE id = 1 + price % 2",
     ] {
-        for (rival, end) in [("", "SAVEPOINT s; ROLLBACK TO s"), ("INSERT INTO stock VALUES (3, 0)", "COMMIT")] {
-            ask(&mut race.first, &format!("BEGIN; {write}; DELETE FROM stock WHERE id = 9")).unwrap();
-            ask(&mut race.second, &format!("UPDATE tariffs SET price = price + 1; {rival}")).unwrap();
-            assert_eq!(ask(&mut race.first, end), Err(CONFLICT.into()), "{write}; {end}");
-            ask(&mut race.first, "ROLLBACK").unwrap();
+        // A change that has been rolled back does not put its table in the read set.
+        for undone in ["", "SAVEPOINT s; DELETE FROM tariffs; ROLLBACK TO s"] {
+            let open = format!("BEGIN; {write}; DELETE FROM stock WHERE id = 9; {undone}");
+            let rival = "UPDATE tariffs SET price = price + 1; INSERT INTO stock VALUES (3, 0)";
+            assert_eq!(race.commit(&open, rival), Err(CONFLICT.into()), "{open}");
         }
     }
 
-    // A change that has been rolled back does not put its table in the read set.
-    for rival in ["UPDATE tariffs SET price = 0", "CREATE OR REPLACE VIEW tariff AS SELECT 7 AS price"] {
-        ask(&mut race.first, "BEGIN; INSERT INTO orders SELECT * FROM tariff; SAVEPOINT s; DELETE FROM tariffs")
-            .unwrap();
-        ask(&mut race.second, rival).unwrap();
-        assert_eq!(ask(&mut race.first, "ROLLBACK TO s"), Err(CONFLICT.into()), "{rival}");
-        ask(&mut race.first, "ROLLBACK").unwrap();
-    }
+    let open = "BEGIN; INSERT INTO orders SELECT * FROM tariff; DELETE FROM stock WHERE id = 9";
+    let rival = "CREATE OR REPLACE VIEW tariff AS SELECT 7 AS price; INSERT INTO stock VALUES (3, 0)";
+    assert_eq!(race.commit(open, rival), Err(CONFLICT.into()));
 }
 
 #[test]

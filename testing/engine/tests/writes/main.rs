@@ -21,6 +21,7 @@ mod races;
 mod random;
 mod random_alterations;
 mod rewritten;
+mod savepoints;
 mod schemas;
 mod stored_forms;
 mod transaction_time;
