@@ -453,7 +453,8 @@ impl Harness {
             (None, None) => CommitTime::default(),
         };
         let room_bytes = (turn.pool.queue_bytes() + 1).saturating_sub(self.queue.bytes());
-        self.inlets.iter().for_each(|inlet| inlet.subscription.set_demand(ReaderDemand { needed_before, room_bytes }));
+        let demand = ReaderDemand { needed_before, room_bytes, lapses_after_bytes: turn.pool.queue_bytes() };
+        self.inlets.iter().for_each(|inlet| inlet.subscription.set_demand(demand));
     }
 
     /// Tells the operator and its readers of the times that are now done.

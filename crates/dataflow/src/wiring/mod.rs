@@ -27,7 +27,8 @@
 //! Backpressure cannot deadlock, because a full queue still takes the changes that its operator needs in order to go
 //! on: those of any time before the one that it has work at, and those of a time that it cannot begin without them.
 //! Take the earliest time at which any operator has work, and of those operators the one furthest downstream. None of
-//! its readers has work at that time or before, so each of them takes what it sends, and it can run.
+//! its readers has work at that time or before, so each of them takes what it sends, and it can run. A reader is asked
+//! again after each queue's worth, so that it is not sent a whole turn's output when it lacked only a few rows.
 
 mod backfill;
 mod channel;

@@ -48,6 +48,9 @@ pub(super) struct ReaderDemand {
     pub(super) needed_before: CommitTime,
     /// The room that is left in the queue.
     pub(super) room_bytes: usize,
+    /// How much may be sent before the demand lapses, since by then the reader may have what it needed. The changes wake
+    /// the reader, which states its demand again within the sweep.
+    pub(super) lapses_after_bytes: usize,
 }
 
 impl Outlet {
@@ -154,8 +157,7 @@ impl Subscription {
 
     fn push(&self, time: CommitTime, changes: &Arc<Buffer>) {
         self.changes.borrow_mut().push((time, Arc::clone(changes)));
-        let less = |demand: ReaderDemand| demand.room_bytes.saturating_sub(changes.bytes());
-        self.demand.update(|demand| ReaderDemand { room_bytes: less(demand), ..demand });
+        self.demand.update(|demand| demand.less(changes.bytes()));
         self.wake_reader();
     }
 
@@ -200,7 +202,14 @@ impl Subscription {
 
 impl ReaderDemand {
     /// The demand of a reader that has not had its first turn.
-    const UNLIMITED: Self = Self { needed_before: CommitTime::END, room_bytes: usize::MAX };
-    /// The demand of a reader that has failed. A writer that has no other reader stops.
-    pub(super) const NONE: Self = Self { needed_before: CommitTime(0), room_bytes: 0 };
+    const UNLIMITED: Self =
+        Self { needed_before: CommitTime::END, room_bytes: usize::MAX, lapses_after_bytes: usize::MAX };
+    /// The demand of a reader that has failed, or one that has lapsed. A writer that has no other reader stops.
+    pub(super) const NONE: Self = Self { needed_before: CommitTime(0), room_bytes: 0, lapses_after_bytes: 0 };
+
+    /// What is left of the demand once `bytes` have been sent.
+    fn less(self, bytes: usize) -> Self {
+        let Some(lapses_after_bytes) = self.lapses_after_bytes.checked_sub(bytes) else { return Self::NONE };
+        Self { room_bytes: self.room_bytes.saturating_sub(bytes), lapses_after_bytes, ..self }
+    }
 }

@@ -195,3 +195,65 @@ fn rows_go_to_exactly_the_assigned_workers_since_no_others_have_receivers() {
         }
     }
 }
+
+/// Counts the rows that it is given.
+struct Counter(Intake, Rc<Cell<usize>>);
+
+impl PhysicalOperator for Counter {
+    fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        self.1.update(|rows| rows + changes[0].iter().map(Chunk::len).sum::<usize>());
+        Box::new(std::iter::empty())
+    }
+
+    fn intake(&self) -> Intake {
+        self.0
+    }
+}
+
+#[test]
+fn a_reader_that_waits_for_more_of_a_time_is_sent_a_queue_at_a_time_until_it_has_it_all() {
+    const ROWS: usize = 1000;
+    const COPIES: usize = 400;
+    let folder = tempfile::tempdir().unwrap();
+    let pool = BufferPool::for_worker(&MemoryBudget::new(64 << 20, folder.path().into()), 1);
+    let rows = pool.hold(Chunk::new(vec![vec![0; ROWS].into()], vec![1; ROWS]));
+    let recorder = StepRecorder::new(None, 0);
+    let now = CommitTime(1);
+    // No turn ends by the clock.
+    let slice = Duration::from_secs(3600);
+    let turn = harness::TimeSlice {
+        now,
+        slice,
+        sweep: 0,
+        depth: 0,
+        fair_weight: usize::MAX,
+        pool: &pool,
+        recorder: &recorder,
+        scrambler: None,
+    };
+    let reading = |operator: Box<dyn PhysicalOperator>, input: &Outlet| {
+        Harness::new(operator, vec![Inlet::new(0, input.subscribe(now), None)], CommitTime(0), Rc::default())
+    };
+
+    for intake in [Intake::InParts, Intake::WholeTimes] {
+        let (table, counted) = (Outlet::default(), Rc::new(Cell::new(0)));
+        let copier = Copier { copies: COPIES, hook: Rc::new(|| {}), frontiers: Rc::default() };
+        let mut writer = reading(Box::new(copier), &table);
+        let mut reader = reading(Box::new(Counter(intake, Rc::clone(&counted))), &writer.outlet);
+        table.send(now, &rows);
+        table.advance_to(now.next());
+        // The reader has one chunk, which is too little to begin on.
+        writer.outlet.send(now, &rows);
+        writer.outlet.advance_to(now);
+        reader.work(turn);
+        for _ in 0..COPIES {
+            let queued_before = reader.meter.queued_bytes.get();
+            writer.work(turn);
+            reader.work(harness::TimeSlice { slice: Duration::ZERO, ..turn });
+            let sent = reader.meter.queued_bytes.get() - queued_before;
+            assert!(sent <= pool.queue_bytes() + rows.bytes(), "one turn sent {sent} bytes");
+            reader.work(turn);
+        }
+        assert_eq!((counted.get(), reader.outlet.frontier()), ((COPIES + 1) * ROWS, now.next()));
+    }
+}
