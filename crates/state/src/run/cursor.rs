@@ -84,24 +84,19 @@ impl MergeCursor {
         Some(self.piece_before(boundaries))
     }
 
-    /// Yields the same rows as the cursor itself, in any order.
+    /// Yields the same rows as the cursor itself, in larger pieces while the disk is full.
     ///
     /// A merge comes back to a page of every run for each piece. While the disk is full, memory is left to the pages that
     /// cannot be written, so each of those visits reads the disk.
-    pub(crate) fn in_any_order(mut self) -> impl Iterator<Item = Chunk> {
+    pub(crate) fn with_few_reads(mut self) -> impl Iterator<Item = Chunk> {
         std::iter::from_fn(move || {
             if self.cursors.first()?.run.memory().is_disk_refusing() { self.next_with_few_reads() } else { self.next() }
         })
     }
 
-    /// Takes a piece of one run, unless rows may cancel. Then it takes the same fraction of each, as much as may be held.
+    /// Takes the same fraction of each run, as much as may be held.
     fn next_with_few_reads(&mut self) -> Option<Chunk> {
         let weight = self.fair_weight()?.min(MAX_UNCACHED_WEIGHT);
-        if self.cursors.iter().all(|cursor| cursor.run.size().undone_rows() == 0) {
-            let cursor = self.cursors.iter_mut().find(|cursor| cursor.passed < cursor.end)?;
-            cursor.passed = cursor.run.reach(cursor.passed, weight.min(PIECE_WEIGHT)).min(cursor.end);
-            return Some(self.take_passed().1);
-        }
         let usual_weight = self.weight_per_run()?;
         let whole_weight: usize = self.cursors.iter().map(|cursor| cursor.run.weight()).sum();
         let pieces = whole_weight.div_ceil(weight);

@@ -196,7 +196,7 @@ impl Snapshot {
     ) -> impl Iterator<Item = Chunk> + use<> {
         if self.plain_runs().iter().all(|run| run.size().retractions == 0) {
             let plain = Self { coded: None, ..self.clone() };
-            let plain = plain.cursor(|run| plain.positions_in(run, &ranks)).in_any_order();
+            let plain = plain.cursor(|run| plain.positions_in(run, &ranks)).with_few_reads();
             return Either::Left(plain.chain(in_pieces(Arc::clone(coded).scan(&ranks))));
         }
         // A retraction may undo a coded row, so both kinds are read in order.

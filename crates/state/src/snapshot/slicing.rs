@@ -22,7 +22,7 @@ impl Snapshot {
             Some(table) => Either::Left(table.whole().scan_ranks(ranks)),
             None => Either::Right(match &self.coded {
                 Some(coded) => Either::Left(Box::new(self.scan_with(coded, ranks))),
-                None => Either::Right(self.cursor(|run| self.positions_in(run, &ranks)).in_any_order()),
+                None => Either::Right(self.cursor(|run| self.positions_in(run, &ranks)).with_few_reads()),
             }),
         }
     }

@@ -15,6 +15,12 @@ fn labels(ids: std::ops::Range<i64>) -> Chunk {
     Chunk::from_rows(&LABELS, ids.map(|id| ([key(id), Value::Bytes(format!("{id:x<4000}").into())], 1)))
 }
 
+fn run_of(rows: &Chunk, format: &StateFormat, memory: &Arc<MemoryBudget>) -> Arc<Run> {
+    let mut run = Run::new(memory);
+    run.push_rows(format, &format.sort(rows));
+    Arc::new(run)
+}
+
 /// Scans one large run, many small ones and the retractions of so many `deleted` rows. The disk refuses writes before
 /// each piece for which it `is_full`. Returns how many times the runs were read, and the memory that the scan left in use.
 fn scan(deleted: i64, is_full: fn(usize) -> bool) -> (u64, usize) {
@@ -23,11 +29,7 @@ fn scan(deleted: i64, is_full: fn(usize) -> bool) -> (u64, usize) {
     // No eviction thread runs.
     memory.pretend_resident(0);
     let format = StateFormat::multiset(&LABELS, &[0]);
-    let run_of = |rows: Chunk| {
-        let mut run = Run::new(&memory);
-        run.push_rows(&format, &format.sort(&rows));
-        Arc::new(run)
-    };
+    let run_of = |rows: Chunk| run_of(&rows, &format, &memory);
     let mut runs = vec![run_of(labels(ROWS / 2..ROWS))];
     runs.extend((0..SMALL_RUNS).map(|run| run_of(labels(run * SMALL_RUN_ROWS..(run + 1) * SMALL_RUN_ROWS))));
     runs.extend((deleted > 0).then(|| run_of(labels(0..deleted).negate())));
@@ -49,15 +51,22 @@ fn scan(deleted: i64, is_full: fn(usize) -> bool) -> (u64, usize) {
 }
 
 #[test]
-fn a_scan_on_a_full_disk_reads_each_page_about_once_if_no_rows_cancel() {
-    let (reads, _) = scan(0, |_| true);
-    assert!(reads < 2, "the runs were read {reads} times");
+fn a_scan_on_a_full_disk_merges_its_runs_in_few_pieces() {
+    for deleted in [0, 150] {
+        let (reads, _) = scan(deleted, |_| true);
+        assert!(reads < 10, "the runs were read {reads} times");
+    }
 }
 
 #[test]
-fn a_scan_on_a_full_disk_merges_rows_that_cancel_in_few_pieces() {
-    let (reads, _) = scan(150, |_| true);
-    assert!(reads < 10, "the runs were read {reads} times");
+fn a_scan_on_a_full_disk_gives_all_the_copies_of_a_row_in_one_piece() {
+    let memory = MemoryBudget::unbounded();
+    let format = StateFormat::multiset(&LABELS, &[0]);
+    let runs = Vec::from_iter([0..ROWS, 0..ROWS / 2, 7..9].map(|ids| run_of(&labels(ids), &format, &memory)));
+    memory.pretend_disk_full(true);
+    let pieces = Vec::from_iter(Snapshot::new(format, StateImage::from(runs), CommitTime(0)).scan());
+    assert!(pieces.len() > 1);
+    assert_eq!(pieces.iter().map(|piece| piece.consolidate().len()).sum::<usize>(), ROWS as usize);
 }
 
 #[test]
