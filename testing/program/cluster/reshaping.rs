@@ -123,7 +123,10 @@ async fn the_log_takes_up_a_layout_from_any_nodes_file_and_a_gateway_says_if_it_
 #[tokio::test]
 async fn a_command_starts_the_nodes_that_it_needs_after_a_power_cut() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
-    for (verb, arguments) in [("upgrade", &[][..]), ("reshard", &["--shards", "2"]), ("add-store", &["store-3"])] {
+    let resize = ("resize", &["--nodes", "12"][..]);
+    for (verb, arguments) in
+        [("upgrade", &[][..]), resize, ("reshard", &["--shards", "2"]), ("add-store", &["store-3"])]
+    {
         cluster.run("down", &[]).await;
         cluster.run(verb, arguments).await;
     }

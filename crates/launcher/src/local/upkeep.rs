@@ -23,6 +23,7 @@ impl LocalCluster {
         write_config(&self.folder, &self.config)?;
         let workers = Vec::from_iter(self.config.serving_pool().names());
         let (staying, draining) = workers.split_at(workers.len() - self.config.draining.unwrap_or(0));
+        self.start_dead(|name| !draining.contains(&name))?;
 
         // The workers that stay say when every replica has the new shape, so a draining one may hang or die meanwhile.
         self.keep_running_until_caught_up(staying).await?;
