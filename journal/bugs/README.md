@@ -910,3 +910,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [pipes-09](bug-pipes-09-column-is-replaced-with-another.md): A column that was replaced with another kept its old values
 - [probe-01](bug-probe-01-retention-fails-a-second-run.md): A second run failed because a table that it read had a retention
 - [K2](bug-K2-clock-that-gains.md): A clock that gains little by little expires rows early
+- [disk-01](bug-disk-01-unmeasured-during-a-rebuild.md): A rebuild took a process over its budget while its old state was being freed
+- [feeds-01](bug-feeds-01-half-written-line-is-loaded.md): `load` stored the half-written last line of a file
+- [verge-01](bug-verge-01-grown-file-undoes-one-that-has-left.md): A file that had grown undid a later one that had left its folder
+- [warden-01](bug-warden-01-full-disk-repeats-rows-of-a-window.md): On a full disk, a scan of `lag` counted rows twice
+- [warden-02](bug-warden-02-resize-after-a-power-cut.md): `cluster resize` waited for ever after a power cut
