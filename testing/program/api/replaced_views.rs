@@ -34,9 +34,26 @@ async fn a_subscriber_resumes_across_a_replacement_and_misses_no_change() {
 }
 
 #[tokio::test]
+async fn a_purge_of_another_table_keeps_nobody_from_resuming_across_a_replacement() {
+    for statements in [["TRUNCATE t", "PURGE FROM u WHERE n = 7"], ["PURGE FROM u WHERE n = 7", "TRUNCATE t"]] {
+        let engine = Engine::with(SCHEMA).await;
+        let place = read_after(&engine, "INSERT INTO u VALUES (7)").await;
+        read_after(&engine, statements[0]).await;
+        let end = read_after(&engine, statements[1]).await;
+        let lines = engine.subscribe(&format!("views=v&after={place}")).await.changes_through(end).await;
+        let changes = Value::from_iter(lines.as_array().unwrap().iter().map(|line| line["changes"].clone()));
+        assert_eq!(changes, json!([[[-1, [1]]]]));
+    }
+}
+
+#[tokio::test]
 async fn nobody_resumes_across_a_purge_other_columns_or_two_replacements() {
     for statements in [
         &["PURGE FROM t WHERE n = 1"][..],
+        &["TRUNCATE t", "PURGE FROM t WHERE n = 1"],
+        &["CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE u", "PURGE FROM t WHERE n = 1"],
+        &["CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE u", "TRUNCATE t", "PURGE FROM t WHERE n = 1"],
+        &["CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE u", "PURGE FROM u WHERE n = 7"],
         &["TRUNCATE t", "INSERT INTO t VALUES (2)", "TRUNCATE t"],
         &["CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n, n AS m FROM t"],
         &["DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW v AS TABLE t"],

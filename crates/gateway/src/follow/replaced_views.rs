@@ -1,17 +1,17 @@
 //! Keeps the history of views that have been replaced, so that a subscriber can resume from just before that.
 //!
 //! Invariant: such a subscriber gets every change of the former view, the difference between the two, and every change of the
-//! new view. It gets nothing from before a purge, nor from before its role could read the view.
+//! new view. It gets nothing from before a purge that may concern it, nor from before its role could read the view.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Catalog, Item, Privilege, View};
+use deltaflow_catalog::{Catalog, Item, Privilege, Purge, PurgeMethod, View};
 use deltaflow_cluster::{Advance, FeedSubscription, ViewFeed};
 use deltaflow_log::{Position, Watermark};
-use deltaflow_model::{CommitTime, Result, ViewId};
+use deltaflow_model::{CommitTime, Result, TableId, ViewId};
 use itertools::Itertools;
 
 use super::have_same_columns;
@@ -43,6 +43,25 @@ struct ReplacedView {
     version: u64,
     replaced_at: Instant,
     bytes: usize,
+    tables: ViewTables,
+}
+
+/// Where a view's rows came from.
+struct ViewTables {
+    read: Vec<TableId>,
+    /// A table with this id or a higher one is younger than the view's catalog, and may have taken the place of one that it read.
+    next_id: u64,
+}
+
+impl ViewTables {
+    fn of(view: &View, catalog: &Catalog) -> Self {
+        Self { read: catalog.tables_read_by(view).iter().map(|table| table.id).collect(), next_id: catalog.next_id() }
+    }
+
+    /// Whether `purge` may be meant for rows that the view has had.
+    fn are_concerned_by(&self, purge: &Purge) -> bool {
+        purge.method() != PurgeMethod::Revise || purge.table.id.0 >= self.next_id || self.read.contains(&purge.table.id)
+    }
 }
 
 impl ReplacedViews {
@@ -62,16 +81,18 @@ impl ReplacedViews {
     fn adopt(&mut self, catalog: Arc<Catalog>, limit_bytes: usize) {
         let earlier = std::mem::replace(&mut self.catalog, catalog.clone());
         for (id, feed) in self.current.extract_if(.., |&id, _| catalog.view(id).is_none()) {
-            if let Some(next) = earlier.view(id).and_then(|view| catalog.successor(&view.name, earlier.origin(id)))
+            if let Some(view) = earlier.view(id)
+                && let Some(next) = catalog.successor(&view.name, earlier.origin(id))
                 && let Some(bytes) = feed.history_bytes().filter(|&bytes| bytes <= limit_bytes)
             {
                 let version = catalog.version();
                 let replaced_at = Instant::now();
-                self.former.push_back(ReplacedView { feed, successor: next.id, version, replaced_at, bytes });
+                let tables = ViewTables::of(view, &earlier);
+                self.former.push_back(ReplacedView { feed, successor: next.id, version, replaced_at, bytes, tables });
             }
         }
-        if catalog.purges_since(&earlier).next().is_some() {
-            self.former.clear();
+        for purge in catalog.purges_since(&earlier) {
+            self.former.retain(|view| !view.tables.are_concerned_by(purge));
         }
         let mut bytes: usize = self.former.iter().map(|view| view.bytes).sum();
         while let Some(oldest) = self.former.pop_front_if(|_| bytes > limit_bytes) {
@@ -112,8 +133,13 @@ impl Gateway {
         };
         let Some(former_views) = views.iter().map(as_it_was).collect::<Option<Vec<_>>>() else { return Ok(None) };
         let Some(former_feeds) = self.former_feeds(&former_views, feeds) else { return Ok(None) };
+        let is_purged = |views: &[Arc<View>], catalog: &Catalog| {
+            let mut tables = views.iter().map(|view| ViewTables::of(view, catalog));
+            tables.any(|tables| head.catalog.purges_since(&earlier).any(|purge| tables.are_concerned_by(purge)))
+        };
         // What is declared sealed goes by the new views, also at the former ones' times.
-        if head.catalog.purges_since(&earlier).next().is_some()
+        if is_purged(&former_views, &earlier)
+            || is_purged(views, &head.catalog)
             || self.sealed_at(&earlier, &former_views, after).await?
                 != self.sealed_at(&head.catalog, views, after).await?
         {
