@@ -905,7 +905,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [pipes-06](bug-pipes-06-live-query-loses-a-namesake.md): The libraries' live queries lost one of two columns of one name
 - [pipes-07](bug-pipes-07-period-is-stored-as-its-count.md): A period of pandas was stored as its count since 1970
 - [pipes-08](bug-pipes-08-two-sinks-share-a-table.md): Two sinks wrote one table in turns
-- [ci-08](bug-ci-08-endless-view-queued-too-much.md): An endless view once had 18 MiB queued (open)
+- [ci-08](bug-ci-08-endless-view-queued-too-much.md): An endless view once had 18 MiB queued
 - [disk-01](bug-disk-01-disk-fills-during-a-rebuild.md): A disk that fills during a rebuild takes a process over its budget (open)
 - [pipes-09](bug-pipes-09-column-is-replaced-with-another.md): A column that was replaced with another kept its old values
 - [probe-01](bug-probe-01-retention-fails-a-second-run.md): A second run failed because a table that it read had a retention
@@ -915,3 +915,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verge-01](bug-verge-01-grown-file-undoes-one-that-has-left.md): A file that had grown undid a later one that had left its folder
 - [warden-01](bug-warden-01-full-disk-repeats-rows-of-a-window.md): On a full disk, a scan of `lag` counted rows twice
 - [warden-02](bug-warden-02-resize-after-a-power-cut.md): `cluster resize` waited for ever after a power cut
+- [relay-01](bug-relay-01-debezium-misses-a-renamed-column.md): A column whose name had gone to another kept its old values
+- [relay-02](bug-relay-02-snapshot-merges-rows.md): Two rows of a snapshot became one
+- [relay-03](bug-relay-03-debezium-misses-a-shorter-varchar.md): A column that was given a shorter type kept its long values
+- [relay-04](bug-relay-04-two-kafka-sinks-share-a-topic.md): Two sinks wrote one topic in turns
+- [relay-05](bug-relay-05-live-parameter-reparses-json-strings.md): A live query took the strings in a list of JSON for other values
