@@ -166,7 +166,7 @@ impl Gateway {
         }
     }
 
-    /// Fails if one of the `names` that a read resolved at `head` had passed to another table or view by the `time` of its
+    /// Fails if one of the `names` that a read resolved at `head` had another meaning or other columns by the `time` of its
     /// answer, which is then not true at that time. [`Self::was_overtaken`] says that such a read is to be made again.
     pub(crate) async fn check_names_held(
         &self,
@@ -177,7 +177,8 @@ impl Gateway {
     ) -> Result<()> {
         let then = self.catalog_at(freshness, time).await?;
         let has_passed = |name: &String| {
-            head.catalog.get(name).zip(self.writer.id_at(name, time)).is_some_and(|(item, id)| item.id() != id)
+            let [bound, later] = [&head.catalog, &then].map(|catalog| catalog.get(name));
+            bound.map(Item::id) != self.writer.id_at(name, time) || bound.map(Item::fields) != later.map(Item::fields)
         };
         if then.version() > head.catalog.version() && names.into_iter().any(has_passed) {
             return Err(name_has_passed());

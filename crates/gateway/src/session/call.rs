@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use deltaflow_catalog::{full_name, split_name};
 use deltaflow_memory::Reservation;
 use deltaflow_model::{EnumType, Field, Type, Value};
 use deltaflow_sql::{Invocation, Parsed, Settings, Statement};
@@ -50,6 +51,16 @@ pub(super) struct CatalogLookups {
     pub types: Vec<&'static EnumType>,
     /// Whether it reads the system catalog.
     pub reads_catalog: bool,
+}
+
+impl CatalogLookups {
+    /// The `names`, and those by which a table that is created earlier in the search path would take the place of one.
+    pub(super) fn with_rivals(&self, mut names: BTreeSet<String>) -> BTreeSet<String> {
+        let in_schema = |schema| names.iter().map(move |name| full_name(schema, split_name(name).1));
+        let rivals = Vec::from_iter(self.search_path.iter().map(String::as_str).flat_map(in_schema));
+        names.extend(rivals);
+        names
+    }
 }
 
 impl StatementCall {

@@ -25,6 +25,8 @@ pub(super) struct ReadSet {
     reads: usize,
     /// Whether a read must hold although its step has been rolled back, so that no second run can check it.
     pub has_undone_reads: bool,
+    /// Whether such a read may have seen changes of the transaction's own, and so the present and not its snapshot.
+    pub has_left_snapshot: bool,
     /// The tables that were read without a lock.
     consulted: BTreeMap<TableId, Arc<Table>>,
     /// The tables that statements may have changed. They are known both by id and by name, since others may rename a
@@ -52,9 +54,12 @@ impl ReadSet {
         }
     }
 
-    /// Notes that the steps which came after the `earlier` copy of this set have been rolled back.
-    pub(super) fn note_undone_since(&mut self, earlier: &Self) {
-        self.has_undone_reads |= self.reads > earlier.reads;
+    /// Notes that the steps which came after the `earlier` copy of this set have been rolled back, in a transaction that
+    /// `had_changes`.
+    pub(super) fn note_undone_since(&mut self, earlier: &Self, had_changes: bool) {
+        let has_read = self.reads > earlier.reads;
+        self.has_undone_reads |= has_read;
+        self.has_left_snapshot |= has_read && had_changes;
     }
 
     /// Notes a statement that may change this table, whether or not it finds any rows.

@@ -64,6 +64,7 @@ impl SqlSession {
         is_told: bool,
     ) -> Result<StatementOutcome> {
         let target = if let Statement::Write(write) = &statement { Some(write.table.name.clone()) } else { None };
+        let names = lookups.with_rivals(mentions.iter().chain(&target).cloned().collect());
         let began = Instant::now();
         let mut written = None;
         let (outcome, matters) = match statement {
@@ -71,7 +72,7 @@ impl SqlSession {
                 let matters = self.note_read(&source, &mentions, &lookups, locks, false);
                 let reads_rows = !matches!(source, SelectSource::Rows(_));
                 let answer = self.read(fields, source, matters).await?;
-                self.check_names_held(&mentions, answer.time).await?;
+                self.check_names_held(&names, answer.time).await?;
                 if reads_rows {
                     self.seen = self.seen.max(answer.time);
                 }
@@ -83,7 +84,7 @@ impl SqlSession {
             Statement::CopyOut { fields, source, spelling } => {
                 let matters = self.note_read(&source, &mentions, &lookups, false, false);
                 let answer = self.read(fields, source, matters).await?;
-                self.check_names_held(&mentions, answer.time).await?;
+                self.check_names_held(&names, answer.time).await?;
                 self.seen = self.seen.max(answer.time);
                 (StatementOutcome::CopyOut(answer, spelling), matters)
             }
@@ -95,7 +96,7 @@ impl SqlSession {
                 self.transaction.note_write_target(&write.table.name);
                 let matters = self.note_read(&write.source, &mentions, &lookups, write.locks, true);
                 let unseen = (!is_told).then(|| Box::new((call.clone(), invocation)));
-                let (outcome, changes) = self.write(write, matters, unseen).await?;
+                let (outcome, changes) = self.write(write, &names, matters, unseen).await?;
                 if matters && is_told {
                     written = self.written_rows(&mentions, changes).await?;
                 }
@@ -170,13 +171,20 @@ impl SqlSession {
     }
 
     /// Returns the rows of `source`, of which the first `width` columns are to be written, and the time that they are of.
-    pub(super) async fn rows_to_write(&mut self, source: &SelectSource, width: usize) -> Result<(CommitTime, Chunk)> {
+    /// The statement's `names` still hold at that time.
+    pub(super) async fn rows_to_write(
+        &mut self,
+        source: &SelectSource,
+        names: &BTreeSet<String>,
+        width: usize,
+    ) -> Result<(CommitTime, Chunk)> {
         let (relation, order) = match source {
             SelectSource::Rows(rows) => return Ok((self.time(), rows.clone())),
             SelectSource::Query { relation, order } => (relation, order.clone()),
             SelectSource::View(_) => unreachable!("a write has its own columns"),
         };
         let Content { time, rows, .. } = self.query(relation, true).await?;
+        self.check_names_held(names, time).await?;
         self.seen = self.seen.max(time);
         if self.settings.reads_from_snapshot() && self.block == Block::Open {
             let catalog = self.transaction.head().catalog.clone();
@@ -224,10 +232,11 @@ impl SqlSession {
     async fn write(
         &mut self,
         write: WriteStatement,
+        names: &BTreeSet<String>,
         has_read: bool,
         unseen: Option<Box<(StatementCall, Invocation)>>,
     ) -> Result<(StatementOutcome, Chunk)> {
-        let (time, rows) = self.rows_to_write(&write.source, write.table.fields.len()).await?;
+        let (time, rows) = self.rows_to_write(&write.source, names, write.table.fields.len()).await?;
         let WriteEffect { changes, returned } = write.effect(&rows)?;
         self.check_constraints(&write.table, &changes).await?;
         self.warn_of_expired(&write.table, &changes);

@@ -186,7 +186,7 @@ impl SqlSession {
         self.gateway.unless_revoked(&self.caller, self.transaction.head(), self.freshness(), outcome, time_of).await
     }
 
-    /// Fails if one of the `names` in a statement had passed to another table or view by the `time` of its answer.
+    /// Fails if one of the `names` in a statement had another meaning or other columns by the `time` of its answer.
     pub(super) async fn check_names_held(&self, names: &BTreeSet<String>, time: CommitTime) -> Result<()> {
         self.gateway.check_names_held(self.transaction.head(), names, self.freshness(), time).await
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege, PurgeMethod, full_name, split_name};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege, PurgeMethod, split_name};
 use deltaflow_ir::Statistics;
 use deltaflow_log::{NotApplied, Position, Premises, TableLease, Write};
 use deltaflow_model::containment::contain;
@@ -346,13 +346,10 @@ impl Transaction {
     }
 
     /// Notes what a statement that has read rows depends on in the catalog, given the `names` that it reads or writes.
-    pub(super) fn note_basis(&mut self, mut names: BTreeSet<String>, lookups: &CatalogLookups) {
+    pub(super) fn note_basis(&mut self, names: BTreeSet<String>, lookups: &CatalogLookups) {
         let committed = &self.head.catalog;
         let items = items_behind(&self.catalog, &names);
-        // A table that is created earlier in the search path would take the place of one that was mentioned.
-        let in_schema = |schema| names.iter().map(move |name| full_name(schema, split_name(name).1));
-        let rivals = Vec::from_iter(lookups.search_path.iter().map(String::as_str).flat_map(in_schema));
-        names.extend(rivals);
+        let mut names = lookups.with_rivals(names);
         names.extend(items.iter().map(|item| item.name().to_owned()));
         names.extend(items.iter().filter_map(|item| committed_name(item, committed)).cloned());
         let of_columns = items.iter().flat_map(|item| item.fields()).filter_map(|field| field.ty.enum_type());
@@ -389,7 +386,8 @@ impl Transaction {
 
     /// Tries to commit. Returns false if the transaction's reads are outdated, in which case nothing has been applied.
     pub(super) async fn commit(&mut self, mut table_lease: Option<TableLease>) -> Result<bool> {
-        if self.snapshot.is_some() && self.is_empty() && !self.read_set.has_targets() {
+        let has_only_read = self.is_empty() && !self.read_set.has_targets() && !self.read_set.has_left_snapshot;
+        if self.snapshot.is_some() && has_only_read {
             return Ok(true);
         }
         let gateway = self.gateway.clone();
@@ -491,7 +489,7 @@ impl Transaction {
     /// Undoes all that has happened since the `saved` copy was made. If it `keeps_reads`, the commit still checks those.
     pub(super) fn roll_back_to(&mut self, mut saved: Self, keeps_reads: bool) {
         if keeps_reads {
-            self.read_set.note_undone_since(&saved.read_set);
+            self.read_set.note_undone_since(&saved.read_set, !self.is_empty());
             saved.read_set = std::mem::take(&mut self.read_set);
             saved.read_basis = std::mem::take(&mut self.read_basis);
             saved.has_read = self.has_read;

@@ -131,6 +131,44 @@ fn a_read_that_waits_for_a_view_is_answered_by_the_one_that_is_created_in_its_pl
 }
 
 #[test]
+fn a_statement_that_a_migration_overtakes_sees_all_of_it_or_nothing() {
+    let swap = "CREATE TABLE next AS SELECT * FROM stock; ALTER TABLE stock RENAME TO old; ALTER TABLE next RENAME TO stock; DELETE FROM old";
+    let new_column = "ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL; ALTER TABLE stock RENAME n TO o; ALTER TABLE stock RENAME m TO n";
+    let namesake = "CREATE TABLE early.stock AS SELECT * FROM stock; DELETE FROM stock";
+    let statements = [
+        ("SELECT stock.n FROM stock, gate", ""),
+        ("INSERT INTO orders SELECT stock.n FROM stock, gate", "TABLE orders"),
+        ("CREATE TABLE copy AS SELECT stock.n FROM stock, gate", "TABLE copy"),
+        ("UPDATE stock SET id = id FROM gate WHERE stock.n = 10 RETURNING stock.n", ""),
+    ];
+    for migration in [swap, new_column, namesake] {
+        let mut race = Race::new();
+        race.post("CREATE SCHEMA early; CREATE TABLE filler AS SELECT generate_series(1, 120000) AS n").unwrap();
+        ask(&mut race.second, &format!("BEGIN; {migration}")).unwrap();
+        // The statements wait for this backfill, and the migration commits meanwhile.
+        race.post("CREATE MATERIALIZED VIEW gate AS SELECT count(*) FROM filler WHERE md5(repeat(n::text, 300)) <> ''")
+            .unwrap();
+        std::thread::scope(|scope| {
+            let runs = statements.map(|(statement, check)| {
+                let mut client = race.server.connect().unwrap();
+                ask(&mut client, "SET search_path = early, public").unwrap();
+                let run = scope.spawn(move || {
+                    ask(&mut client, statement)
+                        .and_then(|it| if check.is_empty() { Ok(it) } else { ask(&mut client, check) })
+                });
+                let is_sent = |rows: Vec<String>| rows.iter().any(|row| row.contains(&statement[..18]));
+                while !run.is_finished() && !is_sent(ask(&mut race.first, "SHOW SESSIONS").unwrap()) {}
+                (statement, run)
+            });
+            ask(&mut race.second, "COMMIT").unwrap();
+            for (statement, run) in runs {
+                assert_eq!(run.join().unwrap().unwrap(), ["10", "~1"], "{statement} beside {migration}");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_query_that_races_a_view_being_dropped_and_created_again_is_answered() {
     let race = Race::new();
     let create = "CREATE MATERIALIZED VIEW v AS TABLE stock";

@@ -55,6 +55,19 @@ fn a_serializable_transaction_rests_on_the_reads_that_it_has_rolled_back() {
 }
 
 #[test]
+fn a_repeatable_read_is_checked_only_if_it_has_rolled_back_a_read_of_the_present() {
+    let mut race = Race::new();
+    ask(&mut race.second, "CREATE MATERIALIZED VIEW kept AS TABLE stock").unwrap();
+    for (undone, outcome) in
+        [("TABLE kept", Ok(())), ("CREATE TABLE scratch (n int); TABLE kept", Err(CONFLICT.into()))]
+    {
+        ask(&mut race.first, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE kept").unwrap();
+        ask(&mut race.second, "UPDATE stock SET n = n + 1").unwrap();
+        assert_eq!(ask(&mut race.first, &format!("SAVEPOINT s; {undone}; ROLLBACK TO s; COMMIT")).map(drop), outcome);
+    }
+}
+
+#[test]
 fn a_serializable_transaction_does_not_go_back_to_rows_that_a_second_run_has_outdated() {
     let mut race = Race::new();
     ask(&mut race.first, "BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE stock SET n = n + 1; SAVEPOINT s").unwrap();
