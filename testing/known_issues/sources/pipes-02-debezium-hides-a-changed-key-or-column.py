@@ -2,7 +2,7 @@
 
 - `moved` (pipes-02): under the default replica identity, an update changes a column that is in the key only here.
 - `replaced` (pipes-09): a column is dropped, and its neighbour takes its name.
-- `twins` (relay-02): a table without a key has two equal rows.
+- `doubled` (relay-02): a table without a key has two equal rows.
 Expected: each table equals its original, or its source stops.
 """
 
@@ -20,7 +20,11 @@ check_migrations(
             "(id int PRIMARY KEY, v int)",
             "ALTER TABLE replaced DROP v; ALTER TABLE replaced RENAME w TO v",
         ),
-        "twins": ("(id int, v int); INSERT INTO twins VALUES (1, 1), (1, 1)", "(id int PRIMARY KEY, v int)", "SELECT"),
+        "doubled": (
+            "(id int, v int); INSERT INTO doubled VALUES (1, 1), (1, 1)",
+            "(id int PRIMARY KEY, v int)",
+            "SELECT",
+        ),
     },
     "9",
 )
