@@ -150,7 +150,15 @@ mod tests {
             let read = SnapshotRead { snapshot: 0, is_first: kind == "f", is_last: kind == "l" };
             let read = "frl".contains(kind).then_some(read);
             let sent_ms = Some(u64::from(kind != "o"));
-            let facts = EventFacts { table: 0, committed_ms: None, sent_ms, version: None, read, columns: None };
+            let facts = EventFacts {
+                table: 0,
+                committed_ms: None,
+                sent_ms,
+                version: None,
+                read,
+                columns: None,
+                keyless_row: None,
+            };
             if kind != "-" {
                 let record = SourceRecord { partition, offset: next[partition], context, ..SourceRecord::default() };
                 replacement.follow(record, Some(&facts), true);
