@@ -146,6 +146,26 @@ async fn statements_and_portals_count_against_a_roles_memory_until_they_are_clos
 }
 
 #[tokio::test]
+async fn a_token_that_is_at_its_memory_limit_can_roll_back() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE scanner MEMORY LIMIT 4 MB").await.expect(200);
+    let truck = connect(&depot, "truck", "scanner").await;
+    truck.batch_execute("BEGIN; INSERT INTO scans VALUES (1, 7); SAVEPOINT s").await.unwrap();
+    let mut prepared = Vec::new();
+    for size in [1000, 1] {
+        let query = format!("SELECT '{}'", "x".repeat(size));
+        while let Ok(statement) = truck.prepare(&query).await {
+            prepared.push(statement);
+        }
+    }
+    assert!(is_too_large(truck.batch_execute("ROLLBACK TO s; SELECT 1").await.err()));
+    for statement in ["ROLLBACK TO SAVEPOINT s", "RELEASE SAVEPOINT s", "COMMIT"] {
+        truck.execute(statement, &[]).await.unwrap();
+    }
+    assert_eq!(depot.owner.rows("TABLE by_hub").await, json!([[7, 1]]));
+}
+
+#[tokio::test]
 async fn rows_that_are_too_long_for_one_piece_give_the_same_answer() {
     let depot = Depot::open().await;
     let query = "SELECT sum(length(repeat('x', n / 9000 * 100000))) FROM generate_series(1, 12000) n";

@@ -258,6 +258,8 @@ impl SqlSession {
         self.transaction.read_set.rerun = Rerun { tables, stamp: lead.map(|lead| self.time().saturating_add(lead)) };
         let mut last = None;
         let mut rewritten = Vec::new();
+        let mut saved = Vec::new();
+        self.copy_for_savepoints(&mut saved);
         for step in steps.iter().cloned() {
             last = match step {
                 Step::Define(call) => {
@@ -291,11 +293,16 @@ impl SqlSession {
                     Some(outcome)
                 }
             };
+            // What allows other rows than the first run's may yet be rolled back, so later savepoints keep those.
+            if rewritten.is_empty() {
+                self.copy_for_savepoints(&mut saved);
+            }
         }
         // Only now is it known which tables the read set has.
         for first in rewritten {
             self.check_rewritten(&first).await?;
         }
+        self.savepoints.iter_mut().zip(saved).for_each(|(savepoint, copy)| savepoint.transaction = copy);
         Ok(last)
     }
 

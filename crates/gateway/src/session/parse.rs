@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use deltaflow_codec::decode::QUICK_TEXT_BYTES;
 use deltaflow_model::{Field, Result, Type, Value};
-use deltaflow_sql::Settings;
+use deltaflow_sql::{Parsed, Settings};
 
 use super::call::{CallRoom, StatementCall};
 use super::state::SqlSession;
@@ -16,6 +16,8 @@ const SYNTAX_BYTES_A_BYTE: usize = 128;
 
 /// The memory that a call is charged for besides its syntax tree and its parameters.
 const CALL_BYTES: usize = 2 << 10;
+/// A script of up to this length runs even at its role's limit, if it only acts on the session. That lets it roll back.
+const CLEANUP_SCRIPT_BYTES: usize = 4 << 10;
 
 impl SqlSession {
     /// Splits a script into its statements, none of which may have parameters.
@@ -23,7 +25,10 @@ impl SqlSession {
         let for_role = script.len() * SYNTAX_BYTES_A_BYTE;
         let (for_gateway, script) =
             offload_if(script.len() > QUICK_TEXT_BYTES, || (estimate_bytes(&script), script)).await;
-        let of_role = self.gateway.keep(&self.caller, CALL_BYTES + for_role)?;
+        let (of_role, refusal) = match self.gateway.keep(&self.caller, CALL_BYTES + for_role) {
+            Err(refusal) if script.len() <= CLEANUP_SCRIPT_BYTES => (None, Some(refusal)),
+            charge => (charge?, None),
+        };
         let of_gateway = self.gateway.wait_for_statement_room(&self.caller, CALL_BYTES + for_gateway).await?;
         let mut room = vec![Arc::new((of_role, of_gateway))];
         let gateway = self.gateway.clone();
@@ -39,6 +44,9 @@ impl SqlSession {
             deltaflow_sql::parse_within(&script, reserve).map(|statements| (statements, room))
         };
         let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
+        if let Some(refusal) = refusal.filter(|_| !statements.iter().all(Parsed::controls_session)) {
+            return Err(refusal);
+        }
         let call = |parsed| StatementCall {
             parsed: Arc::new(parsed),
             parameters: Vec::new(),
@@ -58,7 +66,7 @@ impl SqlSession {
     ) -> Result<StatementCall> {
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         let bytes = size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>();
-        call.room.push(self.room_for(bytes, bytes)?);
+        call.room.push(self.room_for(bytes, parameters.is_empty() && call.parsed.controls_session())?);
         Ok(StatementCall { parameters, ..call })
     }
 
@@ -66,14 +74,15 @@ impl SqlSession {
     pub(crate) fn with_columns(&self, mut call: StatementCall, columns: &[Field]) -> Result<StatementCall> {
         let bytes = columns_bytes(columns);
         if bytes > CALL_BYTES {
-            call.room.push(self.room_for(bytes, bytes)?);
+            call.room.push(self.room_for(bytes, false)?);
         }
         Ok(call)
     }
 
-    fn room_for(&self, for_role: usize, for_gateway: usize) -> Result<CallRoom> {
-        let of_role = self.gateway.keep(&self.caller, CALL_BYTES + for_role)?;
-        let of_gateway = self.gateway.charge_statement(&self.caller, CALL_BYTES + for_gateway)?;
+    fn room_for(&self, bytes: usize, may_pass_roles_limit: bool) -> Result<CallRoom> {
+        let of_role = self.gateway.keep(&self.caller, CALL_BYTES + bytes);
+        let of_role = if may_pass_roles_limit { of_role.unwrap_or(None) } else { of_role? };
+        let of_gateway = self.gateway.charge_statement(&self.caller, CALL_BYTES + bytes)?;
         Ok(Arc::new((of_role, of_gateway)))
     }
 }

@@ -9,6 +9,7 @@
 use deltaflow_model::{Code, Error, Result};
 
 use super::state::{Block, Savepoint, SqlSession, check_name};
+use super::transaction::Transaction;
 
 const MAX_SAVEPOINTS: usize = 1_000;
 
@@ -45,6 +46,14 @@ impl SqlSession {
         self.settings_on_commit = settings_on_commit.clone();
         self.block = Block::Open;
         Ok(())
+    }
+
+    /// Adds a copy of the transaction for each further savepoint that a second run has reached. Those take the place of the
+    /// first run's, whose rows would otherwise stay in memory.
+    pub(super) fn copy_for_savepoints(&self, copies: &mut Vec<Transaction>) {
+        let is_reached = |savepoint: &&Savepoint| savepoint.transaction.steps.len() == self.transaction.steps.len();
+        let reached = self.savepoints[copies.len()..].iter().take_while(is_reached);
+        copies.extend(reached.map(|_| self.transaction.clone()));
     }
 
     /// How many savepoints the session had made before the latest that is still open.
