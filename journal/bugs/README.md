@@ -920,3 +920,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [relay-03](bug-relay-03-debezium-misses-a-shorter-varchar.md): A column that was given a shorter type kept its long values
 - [relay-04](bug-relay-04-two-kafka-sinks-share-a-topic.md): Two sinks wrote one topic in turns
 - [relay-05](bug-relay-05-live-parameter-reparses-json-strings.md): A live query took the strings in a list of JSON for other values
+- [feeds-02](bug-feeds-02-json-strings-are-parsed-again.md): A string in `jsonb` became another value on its way from a sink to a source

@@ -2,7 +2,7 @@
 
 No process may die, a statement that only frees room must succeed, any other may only be refused for lack of room, and once
 room is freed every answer must be right. SEED chooses the order, the state of the disk and the restarts. An argument i/n runs
-every n-th statement of that order, and with "afterwards" the view need not answer until room is freed.
+every n-th statement of that order.
 It needs root, for a small file system, and ends by printing OK or BUG.
 """
 
@@ -125,11 +125,8 @@ for statement, removes in STATEMENTS[part::parts]:
     if restarts:
         server.kill()
         server.start(0)
-    if "afterwards" in sys.argv:
-        until(lambda: not server.running() or sql(A, "TABLE per_customer", 5)[0] == 200, 20, 0.2)
-    else:
-        # A disk that fills during a rebuild takes the room that the table itself had, and the rebuild then rightly waits.
-        check_view(unless=lambda: before_mib is None and "this replica waits" in open(server.log).read()[logged:])
+    # A disk that fills during a rebuild takes the room that the table itself had, and the rebuild then rightly waits.
+    check_view(unless=lambda: before_mib is None and "this replica waits" in open(server.log).read()[logged:])
     say("peak:", server.watchdog.peak_mib, "MiB")
     resize(None)
     check_health()

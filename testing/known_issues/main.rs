@@ -22,8 +22,6 @@ const CORES_PER_SCRIPT: usize = 3;
 const MEMORY_BYTES_PER_SCRIPT: u64 = 8 << 30;
 /// The test of a filling disk is divided into this many parts, which run side by side.
 const FILLING_DISK_PARTS: usize = 4;
-/// These parts rebuild a table on a full disk, and can then fail by the open bug disk-01. They run in full only on request.
-const REBUILDING_PARTS: [usize; 2] = [1, 2];
 const TIMEOUT_SECONDS: &str = "420";
 /// Gives a script a network with no route out, in which every port is free, and ends its processes when it ends.
 const ISOLATE: &str = r#"ip link set lo up && mount -t sysfs sysfs /sys && mkdir -p /run/netns &&
@@ -39,20 +37,13 @@ fn main() {
         let is_on_request = listed.any(|(id, _)| name.starts_with(&format!("{id}-")));
         Trial::test(name, move || expect_bug(&script)).with_ignored_flag(is_skipped || is_on_request)
     });
-    let filling_disk = (0..FILLING_DISK_PARTS).map(|part| {
-        Trial::test(format!("filling-disk-{part}"), move || fill_disk(part, "meanwhile"))
-            .with_ignored_flag(is_skipped || REBUILDING_PARTS.contains(&part))
-    });
-    let filling_disk = filling_disk.chain(REBUILDING_PARTS.map(|part| {
-        Trial::test(format!("freed-disk-{part}"), move || fill_disk(part, "afterwards")).with_ignored_flag(is_skipped)
-    }));
+    let filling_disk = (0..FILLING_DISK_PARTS)
+        .map(|part| Trial::test(format!("filling-disk-{part}"), move || fill_disk(part)).with_ignored_flag(is_skipped));
     libtest_mimic::run(&arguments, filling_disk.chain(trials).collect()).exit();
 }
 
-/// `answers` says whether the view must answer while the disk is short, or only afterwards.
-fn fill_disk(part: usize, answers: &str) -> Result<(), Failed> {
-    let output =
-        run(&Path::new(FOLDER).join("filling_disk.py"), &[format!("{part}/{FILLING_DISK_PARTS}"), answers.into()]);
+fn fill_disk(part: usize) -> Result<(), Failed> {
+    let output = run(&Path::new(FOLDER).join("filling_disk.py"), &[format!("{part}/{FILLING_DISK_PARTS}")]);
     if output.lines().any(|line| line.starts_with("OK:")) { Ok(()) } else { Err(output.into()) }
 }
 
