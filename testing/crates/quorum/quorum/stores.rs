@@ -120,15 +120,23 @@ impl Rig {
         &self.running[number].as_ref().unwrap().0
     }
 
-    /// Has a tick admit one segment, and returns its name once all three stores hold it.
+    /// Has a tick admit one segment, and returns its name once all three stores hold it and its writer has died. A
+    /// living writer may still be trying to write the third copy, and would hand it to a store that was wiped meanwhile.
     async fn log_a_segment(&self) -> BlobName {
-        let log = Log { blobs: Arc::new(self.client.clone()), ticks: self.ticks.clone() };
-        let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
-        let writer = Writer::start(log, sequencer.link());
-        let field = Field { name: "id".into(), ty: Type::Int8, nullable: false };
-        let edits = vec![Edit::Create(Item::Table(Arc::new(Table::new(TableId(0), "scans", vec![field]))))];
-        let version = writer.head().await.unwrap().catalog.version();
-        writer.change_catalog(CatalogChange { version, edits }).await.unwrap().unwrap();
+        let layout = ClusterLayout { stores: self.addresses.to_vec(), ..ClusterLayout::default() };
+        let ticks = self.ticks.clone();
+        let write = async move {
+            let blobs = Arc::new(Stores::connect(&CurrentLayout::new(layout, ClusterId::named("test"))));
+            let log = Log { blobs, ticks };
+            let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
+            let writer = Writer::start(log, sequencer.link());
+            let field = Field { name: "id".into(), ty: Type::Int8, nullable: false };
+            let edits = vec![Edit::Create(Item::Table(Arc::new(Table::new(TableId(0), "scans", vec![field]))))];
+            let version = writer.head().await.unwrap().catalog.version();
+            writer.change_catalog(CatalogChange { version, edits }).await.unwrap().unwrap();
+        };
+        let own_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        tokio::task::spawn_blocking(move || own_runtime().block_on(write)).await.unwrap();
         for number in 0..3 {
             self.repair(number).await;
         }

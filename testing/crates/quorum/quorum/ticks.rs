@@ -1,5 +1,7 @@
 //! Three real etcd members and three witnesses, which are stopped and given old and empty disks.
 
+mod support;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
