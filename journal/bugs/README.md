@@ -906,7 +906,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [pipes-07](bug-pipes-07-period-is-stored-as-its-count.md): A period of pandas was stored as its count since 1970
 - [pipes-08](bug-pipes-08-two-sinks-share-a-table.md): Two sinks wrote one table in turns
 - [ci-08](bug-ci-08-endless-view-queued-too-much.md): An endless view once had 18 MiB queued
-- [disk-01](bug-disk-01-disk-fills-during-a-rebuild.md): A disk that fills during a rebuild takes a process over its budget (open)
 - [pipes-09](bug-pipes-09-column-is-replaced-with-another.md): A column that was replaced with another kept its old values
 - [probe-01](bug-probe-01-retention-fails-a-second-run.md): A second run failed because a table that it read had a retention
 - [K2](bug-K2-clock-that-gains.md): A clock that gains little by little expires rows early
@@ -921,3 +920,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [relay-04](bug-relay-04-two-kafka-sinks-share-a-topic.md): Two sinks wrote one topic in turns
 - [relay-05](bug-relay-05-live-parameter-reparses-json-strings.md): A live query took the strings in a list of JSON for other values
 - [feeds-02](bug-feeds-02-json-strings-are-parsed-again.md): A string in `jsonb` became another value on its way from a sink to a source
+- [ci-09](bug-ci-09-etcd-starves-the-stores-tests.md): Tests of the stores took a store for dead while etcd members started beside them
+- [ci-10](bug-ci-10-late-write-restores-a-wiped-blob.md): A late write put back a blob that a test had wiped from every store

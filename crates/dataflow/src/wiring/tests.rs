@@ -236,7 +236,8 @@ fn a_reader_that_waits_for_more_of_a_time_is_sent_a_queue_at_a_time_until_it_has
     };
 
     for intake in [Intake::InParts, Intake::WholeTimes] {
-        let (table, counted) = (Outlet::default(), Rc::new(Cell::new(0)));
+        let table = Outlet::default();
+        let counted = Rc::new(Cell::new(0));
         let copier = Copier { copies: COPIES, hook: Rc::new(|| {}), frontiers: Rc::default() };
         let mut writer = reading(Box::new(copier), &table);
         let mut reader = reading(Box::new(Counter(intake, Rc::clone(&counted))), &writer.outlet);
