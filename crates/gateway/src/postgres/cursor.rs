@@ -37,7 +37,8 @@ impl Connection {
         let formats = Formats::All { is_binary: cursor.is_binary };
         let rows = RowCursor::new(answer, formats.clone(), "SELECT", &mut self.session)?;
         let room = self.gateway.keep(&self.session.caller, rows.heap_bytes())?;
-        let (savepoints_made, grants) = (self.session.savepoints_made, std::mem::take(&mut self.session.read_grants));
+        let savepoints_made = self.session.savepoints_made;
+        let grants = std::mem::take(&mut self.session.read_grants);
         let portal = Portal { columns, formats, stage: Stage::Listing(rows), room, lifetime, savepoints_made, grants };
         keep(&mut self.portals, Some(cursor.name.clone()), portal)
     }

@@ -96,7 +96,8 @@ impl Connection {
         let stage = call.transpose()?.map_or(Stage::Empty, Stage::Bound);
         let columns = statement.columns.clone();
         let formats = Formats::new(&message.result_column_format_codes, columns.as_deref().map_or(0, <[_]>::len))?;
-        let (lifetime, savepoints_made) = (PortalLifetime::Transaction, self.session.savepoints_made);
+        let lifetime = PortalLifetime::Transaction;
+        let savepoints_made = self.session.savepoints_made;
         let portal =
             Portal { columns, formats, stage, room: None, lifetime, savepoints_made, grants: ReadGrants::default() };
         // A named portal of a query is a cursor, which must not see the statements that come before its first fetch.

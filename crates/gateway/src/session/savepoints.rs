@@ -26,7 +26,8 @@ impl SqlSession {
         let settings_on_commit = self.settings_on_commit.clone();
         let bytes = self.transaction.copy_bytes(self.savepoints.last().map(|it| &it.transaction));
         let _room = (self.gateway.keep(&self.caller, bytes)?, self.gateway.charge_statement(&self.caller, bytes)?);
-        let (number, transaction) = (self.savepoints_made, self.transaction.clone());
+        let number = self.savepoints_made;
+        let transaction = self.transaction.clone();
         self.savepoints.push(Savepoint { name, number, transaction, _room, settings, settings_on_commit });
         self.savepoints_made += 1;
         Ok(())

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 /// A list that is cloned in constant time.
 pub(super) struct Trail<T> {
-    last: Option<Arc<Link<T>>>,
+    last: Option<Arc<TrailLink<T>>>,
     len: usize,
 }
 
 #[derive(Clone)]
-struct Link<T> {
+struct TrailLink<T> {
     item: T,
     earlier: Trail<T>,
 }
@@ -26,7 +26,7 @@ impl<T: Clone> Trail<T> {
     pub(super) fn push(&mut self, item: T) {
         let earlier = std::mem::take(self);
         self.len = earlier.len + 1;
-        self.last = Some(Arc::new(Link { item, earlier }));
+        self.last = Some(Arc::new(TrailLink { item, earlier }));
     }
 
     pub(super) fn truncate(&mut self, len: usize) {
