@@ -23,3 +23,5 @@ That hid the lost windows, which were compared only at the end. The test now als
 | The program was built without the fix. | pipes-02 to 05, and 07 to 09 |
 
 **What is not shown.** No test shows that a sink's record only moves forward (seam-01).
+
+**Failing by chance.** The newest 13 tests of PostgreSQL, Kafka and the Python library, and six of `load`, each ran 20 times on two cores of a busy machine. None failed.
