@@ -99,3 +99,9 @@ impl Run {
 pub(crate) fn drop_expired_runs(runs: &mut Vec<Arc<Run>>, time: CommitTime) {
     runs.retain(|run| run.last_expiry() >= time);
 }
+
+/// Whether all the rows of `runs` expire before `time`. A merge of them is then cancelled, since one that waits for room
+/// would hold that room for good.
+pub(crate) fn have_expired(runs: &[Arc<Run>], time: CommitTime) -> bool {
+    runs.iter().all(|run| run.last_expiry() < time)
+}

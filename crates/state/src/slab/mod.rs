@@ -36,6 +36,7 @@ use self::seal::Seal;
 use crate::format::StateFormat;
 use crate::format::rank::KeyRank;
 use crate::memory::MemoryBudget;
+use crate::run::expiry::have_expired;
 use crate::run::page::PAGE_ROWS;
 use crate::run::{Run, RunRole};
 use crate::size::StateSize;
@@ -117,6 +118,10 @@ impl Slabs {
 
     pub(crate) fn has_finished_a_merge(&self) -> bool {
         self.merges.iter().any(|(_, merge)| merge.is_over())
+    }
+
+    pub(crate) fn cancel_expired_merges(&mut self, since: CommitTime) {
+        self.merges.retain(|(input, _)| !have_expired(input, since));
     }
 
     /// Puts the output of each merge that is over in the place of its input among `runs`.

@@ -32,7 +32,7 @@ use itertools::Itertools;
 use crate::format::StateFormat;
 use crate::run::Run;
 use crate::run::cursor::MergeCursor;
-use crate::run::expiry::drop_expired_runs;
+use crate::run::expiry::{drop_expired_runs, have_expired};
 use crate::run::search::RunSearch;
 use crate::size::StateSize;
 use crate::slab::Slabs;
@@ -92,6 +92,15 @@ enum AgedJob {
     Merge(Range<usize>),
     /// The output is the two parts of the run `at`, of which one stays there and the other goes to the position `to`.
     Split { at: usize, to: usize },
+}
+
+impl AgedJob {
+    fn inputs(&self) -> Range<usize> {
+        match *self {
+            Self::Merge(ref inputs) => inputs.clone(),
+            Self::Split { at, .. } => at..at + 1,
+        }
+    }
 }
 
 /// Where the keys are that a newly retired run changes, going by a sample of its rows.
@@ -178,6 +187,7 @@ impl AgedRuns {
         if self.slabs.is_some() {
             return self.maintain_slabs(format, since, now);
         }
+        self.job.take_if(|(job, _)| have_expired(&self.runs[job.inputs()], since));
         if let Some((job, merge)) = self.job.take_if(|(_, merge)| merge.is_over()) {
             self.finish(job, &merge);
         }
@@ -212,6 +222,7 @@ impl AgedRuns {
 
     fn maintain_slabs(&mut self, format: &Arc<StateFormat>, since: CommitTime, now: CommitTime) {
         let Some(slabs) = &mut self.slabs else { return };
+        slabs.cancel_expired_merges(since);
         self.failure = self.failure.take().or(slabs.finish_merges(&mut self.runs).err());
         if !slabs.is_merging() {
             drop_expired_runs(&mut self.runs, since);
@@ -253,10 +264,7 @@ impl AgedRuns {
 
     /// Puts a job's output in place.
     fn finish(&mut self, job: AgedJob, merge: &Merge) {
-        let inputs = match job {
-            AgedJob::Merge(ref inputs) => inputs.clone(),
-            AgedJob::Split { at, .. } => at..at + 1,
-        };
+        let inputs = job.inputs();
         // If the job was for a run that is being examined, what becomes of that run is examined again.
         let examined = self.runs.len() - self.unexamined;
         match merge.finish() {

@@ -18,7 +18,7 @@ use timely::progress::frontier::AntichainRef;
 
 use crate::format::StateFormat;
 use crate::run::Run;
-use crate::run::expiry::drop_expired_runs;
+use crate::run::expiry::{drop_expired_runs, have_expired};
 use crate::size::StateSize;
 use crate::trace::merge::Merge;
 use crate::trace::merge_thread::{self, BackgroundJob};
@@ -91,6 +91,7 @@ impl RunBatch {
     /// Drops the runs that have expired, and starts to merge the others if that would drop half of their rows. Nothing
     /// else would, since rows that expire bring no new runs.
     pub(crate) fn drop_expired(&self) {
+        self.0.borrow_mut().cancel_expired_merges();
         if self.run_list().can_merge() {
             self.0.borrow_mut().without_unwinding(RunList::drop_expired);
         }
@@ -182,6 +183,10 @@ impl RunList {
         if self.can_merge() && runs.len() > 1 && is_due() {
             self.merge_all();
         }
+    }
+
+    fn cancel_expired_merges(&mut self) {
+        self.merging.retain(|(inputs, _)| !have_expired(&self.runs[inputs.clone()], self.since.get()));
     }
 
     fn drop_expired(&mut self) {

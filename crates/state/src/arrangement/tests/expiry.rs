@@ -160,3 +160,25 @@ fn a_lone_run_is_rid_of_its_expired_rows_without_further_input() {
     finish_background_work(&arrangement);
     assert_eq!(arrangement.size().rows, 1000);
 }
+
+#[test]
+fn rows_expire_although_their_merges_wait_for_room() {
+    const TICKS: u64 = 200;
+    const ROWS_A_TICK: u64 = 20_000;
+    for (is_unique, budget_mib) in [(false, 2), (true, 2), (false, 128), (true, 128)] {
+        let folder = tempfile::tempdir().unwrap();
+        let memory = MemoryBudget::new(budget_mib << 20, folder.path().into());
+        memory.pretend_resident(0);
+        memory.pretend_disk_full(true);
+        let arrangement = expiring(is_unique, &memory);
+        let step = |tick: u64, rows: u64| {
+            let rows = (0..rows).map(|row| (scattered(tick * ROWS_A_TICK + row), tick + 10 * TICKS, 1));
+            arrangement.apply(CommitTime(tick), &dated(rows));
+            arrangement.complete_before(CommitTime(tick + 1));
+            arrangement.tidy();
+        };
+        (1..TICKS).for_each(|tick| step(tick, ROWS_A_TICK));
+        (20 * TICKS..20 * TICKS + 3).for_each(|tick| step(tick, 0));
+        assert_eq!(arrangement.size().rows, 0, "unique: {is_unique}, budget: {budget_mib} MiB");
+    }
+}
