@@ -358,3 +358,21 @@ fn a_reader_of_few_columns_stops_reading_the_disk_and_sees_no_row_that_has_expir
     }
     assert!(read_bytes[19] < read_bytes[0] / 4, "the lookups read {read_bytes:?} bytes");
 }
+
+#[test]
+fn rows_expire_although_their_seal_waits_for_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(2 << 20, folder.path().into());
+    memory.pretend_resident(0);
+    memory.pretend_disk_full(true);
+    let rows = chunk((0..400_000).map(|key| (row(Some(key), 0, 10_000 - key % RETENTION_MS / 2), 1)));
+    let mut run = Run::new(&memory);
+    run.push_rows(&format(), &format().sort(&rows));
+    let rows = Arrangement::restore(format(), &memory, CommitTime(10_000), StateImage::from(vec![Arc::new(run)]));
+    rows.tidy();
+    rows.apply(CommitTime(20_000), &chunk([]));
+    rows.complete_before(CommitTime(20_001));
+    rows.forget_before(CommitTime(20_001));
+    rows.tidy();
+    assert_eq!(rows.size().rows, 0);
+}
