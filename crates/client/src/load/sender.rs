@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::batches::NDJSON;
 use super::inputs::LoadInput;
 use super::queries::BatchQuery;
-use super::records::{FileNote, FileOrigin, FileRecord, FileRecords, FileSurvey, HEAD_BYTES};
+use super::records::{FileNote, FileOrigin, FilePlace, FileRecord, FileRecords, FileSurvey, HEAD_BYTES};
 use super::rows::{FileReading, FileRows};
 use super::summary::{RowsSummary, ValueHasher};
 use super::tally::LoadTally;
@@ -133,7 +133,7 @@ impl FileSender {
             FileTransfer { sender: self, record, length_rows: survey.rows, recorded, tally, bar: progress_bar()? };
         if transfer.record.sequence == 0 || survey.rows > transfer.recorded.sent.rows {
             transfer.record.note.origin = survey.origin;
-            transfer.send_rest(input).await?;
+            transfer.send_rest(input, survey.place).await?;
         }
         transfer.record.note.is_finished = true;
         // A file of which no row is stored needs no record.
@@ -160,7 +160,7 @@ impl FileSender {
 }
 
 impl FileTransfer<'_> {
-    async fn send_rest(&mut self, input: &LoadInput) -> Result<()> {
+    async fn send_rest(&mut self, input: &LoadInput, place: Option<FilePlace>) -> Result<()> {
         let title = input.to_string();
         self.record.note.title = title[title.ceil_char_boundary(title.len().saturating_sub(TITLE_BYTES))..].into();
         let before = self.recorded.sent.clone();
@@ -168,12 +168,20 @@ impl FileTransfer<'_> {
         self.record.note.sent = RowsSummary::new(before.width);
         let mut reading = self.sender.read_ahead(input, before.width)?;
         while let Some(rows) = reading.recv().await {
-            let (rows, hashes) = rows.with_context(|| {
+            let (mut rows, mut hashes) = rows.with_context(|| {
                 format!("{}, and the batch from row {} cannot be read", self.tally.so_far(), self.tally.passed + 1)
             })?;
             self.tally.empty += rows.empty_rows as u64;
 
             let sent = &mut self.record.note.sent;
+            // Rows that have come since the survey are left for the next run, since the last may be half written.
+            let surveyed_rows = (self.length_rows - sent.rows) as usize;
+            let is_growing = rows.rows > surveyed_rows;
+            if is_growing {
+                ensure!(block_in_place(|| has_only_grown(input, place))?, CHANGED);
+                hashes.truncate(surveyed_rows);
+                (rows.rows, rows.whole) = (surveyed_rows, None);
+            }
             let mut start = before.rows.saturating_sub(sent.rows).min(rows.rows as u64) as usize;
             hashes[..start].iter().for_each(|&hash| sent.add(hash));
             ensure!(!has_digest || sent.rows != before.rows || sent.digest == before.digest, CHANGED);
@@ -189,6 +197,9 @@ impl FileTransfer<'_> {
             }
             self.bar.set_message(format!("{} rows", HumanCount(self.tally.passed)));
             self.bar.set_position((1000.0 * rows.progress) as u64);
+            if is_growing {
+                break;
+            }
         }
         ensure!(self.record.note.sent.rows >= self.length_rows, CHANGED);
         Ok(())
@@ -233,6 +244,12 @@ impl FileTransfer<'_> {
         record.note = note;
         Ok(Ok(()))
     }
+}
+
+/// Whether `input` still begins with the bytes that it had when it was seen at `place`.
+fn has_only_grown(input: &LoadInput, place: Option<FilePlace>) -> Result<bool> {
+    let Some(FilePlace { length_bytes, version, .. }) = place else { return Ok(false) };
+    Ok(input.place(&[length_bytes].into())?.1.get(&length_bytes) == Some(&version))
 }
 
 fn progress_bar() -> Result<ProgressBar> {
