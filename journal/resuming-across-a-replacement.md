@@ -11,7 +11,7 @@
 The options were weighed, not measured.
 
 **Limits.** All kept feeds share a 64th of `--memory`, since a `TRUNCATE` may be meant to free room. They do not outlast the gateway, and one whose changes have been bundled is not kept. The answer is still 410 across two replacements,
-a suspension, another `lateness`, or a change that came with rows. It must be 410 across a purge, or for a role that had no grant then, since the difference would show the old rows.
+a suspension, another `lateness`, or a change that came with rows. It must be 410 across a purge of a table that it read, or for a role that had no grant then, since the difference would show the old rows.
 Nothing is kept for a day after a purge in place.
 
 **Cost.** That memory for 70 s, and one comparison at each tick.

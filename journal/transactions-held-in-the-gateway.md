@@ -21,7 +21,7 @@ is `READ COMMITTED`, PostgreSQL's default. Stricter levels were refused, until [
 The same mechanism answers two other needs. The statements of one request are a transaction, as they are in PostgreSQL, so a
 script of 600 views is one catalog change, and `executemany` waits for one tick rather than for one a row.
 
-**Savepoints** came later, and keep no copy of anything. A transaction already lists its statements, so that it can run them again at its commit.
+**Savepoints** came later, and [have since become copies](savepoints-are-copies.md). At first they kept no copy of anything. A transaction already lists its statements, so that it can run them again at its commit.
 A savepoint is a length of that list, and to roll back is to cut the list and run what is left. The price is that `ROLLBACK TO` takes as long as those
 statements did, and can fail as a commit can.
 

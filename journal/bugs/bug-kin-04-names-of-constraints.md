@@ -8,4 +8,4 @@
 
 **Fix.** Names are unique in their schema, cut to 63 bytes and given in the order of the text. A key keeps its name. Stored constraints keep theirs, so dropping a key by any generated name is refused.
 
-**Test.** `a_constraint_without_a_name_gets_the_one_that_postgresql_gives_it` in `testing/engine/tests/writes/constraint_names.rs`.
+**Test.** `a_constraint_without_a_name_gets_the_one_that_postgresql_gives_it` in `testing/engine/tests/writes/constraint_names.rs`, which fails without the fix.

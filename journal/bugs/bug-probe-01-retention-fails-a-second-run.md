@@ -8,4 +8,8 @@
 
 **Fix.** The workers are asked whether a row has expired. A write of an unrelated row to that table still fails such a transaction, since the log knows only of tables. That is **open**, and is the price of not committing other values.
 
-**Test.** `a_second_run_commits_beside_a_retention_that_has_expired_nothing` in `testing/engine/tests/writes/isolation.rs`.
+**Tried for the rest.** Where both runs were lookups, a prototype compared the rows that they had probed in the other table, and committed if those were equal. That spared a subquery by a constant key, but no scan.
+It also committed a wrong value: with a key that depends on the contended row, the second run missed a row that had been deleted since, and stored 100 where PostgreSQL stores 107. It was dropped.
+A sound check needs the keys that were probed, or a second query for each such statement.
+
+**Test.** `a_second_run_commits_beside_a_retention_that_has_expired_nothing` in `testing/engine/tests/writes/isolation.rs`, which fails without the fix.
