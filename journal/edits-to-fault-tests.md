@@ -269,3 +269,21 @@ The fault suite, the history checker and the mutants have no changed case, and e
 | Backups from 0.4.0 on are restored with `--keep-tokens`, the console's tests expect new words and a question, dbt's test is no longer ignored, and fixtures fill new fields. | Yes. |
 
 After that reading, the model of compaction's lag got back its limits on the stops of the whole hour.
+
+## From f42a1b18 to 7ffde3f8
+
+A reviewer (a model) that wrote none of the edits checked them by reading only. The fault suite, the simulation, the history and promise checkers and the mutants are unchanged, and every mutant's patch applies.
+No seed has changed. Four edits check less than before, and are marked below.
+
+| edit | is it as strict? |
+| --- | --- |
+| The last step of `filling_disk.py` truncates with 200 MiB free, where it had 100 (57d146e6). | **No.** The old step could be wrong to expect input afterwards, since a table that is partly in memory may free less than the reserve needs. But spilling stops at 128 MiB, so the script no longer truncates on a disk that refuses to spill. Truncating at 100 MiB, and then freeing 100 more, would be as strict. |
+| That script no longer waits for the view on the full disk once the log says "this replica waits" (57d146e6). | **Less in one respect.** It applies only if the disk fills after the statement, which is three of the twelve with CI's seed. Nothing checks that the wait was needed, or that the statement was a rebuild. The limit on memory and the exact answers after room is freed remain. |
+| Two of its four parts ran in CI without needing an answer on the full disk (e63f3f4c). | That was weaker, and 77d46631 undid it exactly, after ci-06 and disk-01 were fixed in the product. |
+| `full_disk.rs` allows under 10 reads of runs in which no rows cancel, where it allowed under 2. | **No.** That limit went with a shortcut that [gave wrong answers](bugs/bug-warden-01-full-disk-repeats-rows-of-a-window.md), which is a recorded cost. Both cases remain, the limit is below the 14 reads that were recorded for ci-06, and a new test shows the wrong answer. An earlier edit scattered the keys, which is harder. |
+| dbt's script has 900 s, where it had 180. | **Less in time only.** It injects no fault, its checks are the same, and the other tools keep their deadline. |
+| The tests of the ticks are a program of their own ([ci-09](bugs/bug-ci-09-etcd-starves-the-stores-tests.md)). | Yes. All twenty are unchanged, and CI finds the program by itself. The stores' tests lose only the chance load of their neighbours, and the three mutants that name `quorum` name tests that stay in it. |
+| The writer of `log_a_segment` ends before the stores are wiped ([ci-10](bugs/bug-ci-10-late-write-restores-a-wiped-blob.md)). | Yes. The old test was wrong, since a living writer could rightly put the blob back. The write, the repairs and the assertions are the same, and no other test uses it. |
+| The test of Debezium's changed key sends strings, and waits for an offset where it waited for `max(id)`. | Yes for the stops, which must now give their exact reasons. For the harmless case it checks the source's offset instead of the table. The test is new in this range. |
+| The test of a power cut also runs `resize`. Those of schemas, of a commit that awaits a standby and of the Python client gained cases. | Yes. Every old case stays. |
+| `poison.rs` splits its helper, the rig can start PostgreSQL 18, and the other tests of clusters are new. | Yes. The old tests get the same retries, deadlines and server. |
