@@ -260,6 +260,7 @@ impl RunWriter {
         {
             while trace.exert() {}
         }
+        trace.pass_waiting_merges();
     }
 
     pub(super) fn erase_undone_rows(&self) -> bool {

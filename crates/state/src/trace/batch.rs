@@ -97,6 +97,15 @@ impl RunBatch {
         }
     }
 
+    /// Merges all the runs in place of a merge that waits for room, if that has room. It needs less if later runs have undone
+    /// the rows of earlier ones, whose room nothing else would free.
+    pub(crate) fn pass_waiting_merges(&self) {
+        let has_room = |it: &RunList| Merge::new(&it.format, &it.runs, it.since.get()).has_room();
+        if self.run_list().is_waiting_for_room() && has_room(&self.run_list()) {
+            self.merge_now();
+        }
+    }
+
     /// Starts to merge all the runs, in place of any merges of some of them.
     pub(crate) fn merge_now(&self) {
         let run_list = &mut *self.0.borrow_mut();
@@ -135,6 +144,10 @@ impl SpineBatch for RunBatch {
 impl RunList {
     pub(crate) fn is_merging(&self) -> bool {
         !self.merging.is_empty()
+    }
+
+    pub(crate) fn is_waiting_for_room(&self) -> bool {
+        self.merging.iter().any(|(_, merge)| !merge.has_room())
     }
 
     /// Does the rest of the merges in progress, and says whether there are any.

@@ -188,6 +188,16 @@ impl Trace {
         }
     }
 
+    /// If a merge waits for room while most rows have been undone, joins the batches so that one merge can drop those.
+    pub(crate) fn pass_waiting_merges(&mut self) {
+        let mut is_waiting = false;
+        self.for_each_run_list(|run_list| is_waiting |= run_list.is_waiting_for_room());
+        if is_waiting && 2 * self.size().undone_rows() > self.size().rows {
+            while self.exert() {}
+            self.own.agent.map_spans(|span| span.inner.iter().for_each(RunBatch::pass_waiting_merges));
+        }
+    }
+
     /// Does the rest of the work that is going on in the background, and says whether there was any.
     #[cfg(test)]
     pub(crate) fn complete_jobs(&self) -> bool {

@@ -81,3 +81,28 @@ fn a_scan_gives_every_row_once_while_room_comes_and_goes() {
         scan(deleted, |piece| piece % 3 == 1);
     }
 }
+
+#[test]
+fn rows_that_are_retracted_free_their_room_although_their_merge_waits_for_room() {
+    const TICKS: i64 = 64;
+    const ROWS_A_TICK: i64 = 20_000;
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(2 << 20, folder.path().into());
+    memory.pretend_resident(0);
+    memory.pretend_disk_full(true);
+    let arrangement = Arrangement::new(StateFormat::multiset(&[Layout::Word], &[0]), &memory, CommitTime(0));
+    let step = |tick: i64, rows: Chunk| {
+        arrangement.apply(CommitTime(tick as u64 + 1), &rows);
+        arrangement.complete_before(CommitTime(tick as u64 + 2));
+        arrangement.tidy();
+    };
+    let rows = |tick: i64| serial_numbers(tick * ROWS_A_TICK..(tick + 1) * ROWS_A_TICK);
+    (0..TICKS).for_each(|tick| step(tick, rows(tick)));
+    (0..TICKS).for_each(|tick| step(TICKS + tick, rows(tick).negate()));
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    while arrangement.size().rows as i64 > TICKS * ROWS_A_TICK / 2 {
+        assert!(std::time::Instant::now() < deadline, "{} rows are still stored", arrangement.size().rows);
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        arrangement.tidy();
+    }
+}

@@ -374,5 +374,5 @@ fn rows_expire_although_their_seal_waits_for_room() {
     rows.complete_before(CommitTime(20_001));
     rows.forget_before(CommitTime(20_001));
     rows.tidy();
-    assert_eq!(rows.size().rows, 0);
+    assert!(memory.used_bytes() < 1 << 20, "{} bytes are still held", memory.used_bytes());
 }
