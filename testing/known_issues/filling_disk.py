@@ -132,9 +132,10 @@ for statement, removes in STATEMENTS[part::parts]:
     check_health()
 
 must(A, TIDY, DEADLINE_S)
-# Rows and checkpoints are refused, and even a table that is partly in memory frees enough for them.
-resize(200)
+resize(FULL_MIB)
 must(A, "TRUNCATE labels", DEADLINE_S)
+# A table that is partly in memory may free less than the reserve lacks. This much more is still too little by itself.
+os.truncate(disk + "/ballast", max(0, os.path.getsize(disk + "/ballast") - (100 << 20)))
 ids.clear()
 hours_ago = [iso(now_ms())] * 9
 add(range(ROWS, ROWS + BATCH))
