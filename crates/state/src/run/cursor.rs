@@ -22,7 +22,7 @@ use itertools::Itertools;
 
 use crate::PIECE_WEIGHT;
 use crate::format::rank::KeyRank;
-use crate::format::{Sorted, StateFormat, with_words};
+use crate::format::{Sorted, StateFormat, StateKind, with_words};
 use crate::memory::OpenRead;
 use crate::run::Run;
 use crate::run::mark::RowMark;
@@ -84,7 +84,8 @@ impl MergeCursor {
         Some(self.piece_before(boundaries))
     }
 
-    /// Yields the same rows as the cursor itself, in larger pieces while the disk is full.
+    /// Yields the same rows as the cursor itself, in any order. Only ordered state keeps all the copies of a row in one
+    /// piece, since their places depend on each other.
     ///
     /// A merge comes back to a page of every run for each piece. While the disk is full, memory is left to the pages that
     /// cannot be written, so each of those visits reads the disk.
@@ -94,9 +95,14 @@ impl MergeCursor {
         })
     }
 
-    /// Takes the same fraction of each run, as much as may be held.
+    /// Takes a piece of one run, unless a row's updates must meet. Then it takes the same fraction of each, as much as may be held.
     fn next_with_few_reads(&mut self) -> Option<Chunk> {
         let weight = self.fair_weight()?.min(MAX_UNCACHED_WEIGHT);
+        if self.format.kind != StateKind::Ordered && self.cursors.iter().all(|it| it.run.size().undone_rows() == 0) {
+            let cursor = self.cursors.iter_mut().find(|cursor| cursor.passed < cursor.end)?;
+            cursor.passed = cursor.run.reach(cursor.passed, weight.min(PIECE_WEIGHT)).min(cursor.end);
+            return Some(self.take_passed().1);
+        }
         let usual_weight = self.weight_per_run()?;
         let whole_weight: usize = self.cursors.iter().map(|cursor| cursor.run.weight()).sum();
         let pieces = whole_weight.div_ceil(weight);

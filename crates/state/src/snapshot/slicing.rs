@@ -16,7 +16,8 @@ use crate::run::mark::RowMark;
 use crate::snapshot::Snapshot;
 
 impl Snapshot {
-    /// Reads the rows that have these `ranks`, in no particular order.
+    /// Reads the rows that have these `ranks`, in no particular order. Unless the state is ordered, the copies of a row
+    /// may come in several pieces.
     pub fn scan_ranks(&self, ranks: RangeInclusive<KeyRank>) -> impl Iterator<Item = Chunk> + use<> {
         match self.table() {
             Some(table) => Either::Left(table.whole().scan_ranks(ranks)),

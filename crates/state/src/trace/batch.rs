@@ -262,3 +262,34 @@ impl Merger<RunBatch> for JoinedBatches {
         self.0.filter(|run_list| !run_list.runs.is_empty()).map(RunBatch::from)
     }
 }
+
+#[test]
+fn retractions_free_the_rows_of_a_merge_that_waits_for_room() {
+    use deltaflow_model::{Chunk, Layout};
+
+    const ROWS: i64 = 1_000_000;
+    let folder = tempfile::tempdir().unwrap();
+    let memory = crate::MemoryBudget::new(2 << 20, folder.path().into());
+    memory.pretend_resident(0);
+    memory.pretend_disk_full(true);
+    let format = Arc::new(StateFormat::multiset(&[Layout::Word], &[0]));
+    let batch = |keys: Range<i64>, diff| {
+        let rows = Chunk::new(vec![Vec::from_iter(keys.clone()).into()], keys.map(|_| diff).collect());
+        let mut run = Run::new(&memory);
+        run.push_rows(&format, &format.sort(&rows));
+        RunBatch::new(Arc::new(run), &format, &Rc::default())
+    };
+    let join = |older: RunBatch, newer: RunBatch| {
+        let mut joined = JoinedBatches(None);
+        joined.work(&older, &newer, &mut 0);
+        joined.done().unwrap()
+    };
+    let inserted = join(batch(0..ROWS / 2, 1), batch(ROWS / 2..ROWS, 1));
+    inserted.merge_now();
+    let all = join(inserted, batch(1..ROWS, -1));
+    assert!(all.run_list().is_waiting_for_room());
+    all.pass_waiting_merges();
+    assert!(!all.run_list().is_waiting_for_room());
+    all.run_list().complete_merges();
+    assert_eq!(all.run_list().size.rows, 1);
+}

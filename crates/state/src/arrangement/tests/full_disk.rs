@@ -51,17 +51,21 @@ fn scan(deleted: i64, is_full: fn(usize) -> bool) -> (u64, usize) {
 }
 
 #[test]
-fn a_scan_on_a_full_disk_merges_its_runs_in_few_pieces() {
-    for deleted in [0, 150] {
-        let (reads, _) = scan(deleted, |_| true);
-        assert!(reads < 10, "the runs were read {reads} times");
-    }
+fn a_scan_on_a_full_disk_reads_each_page_about_once_if_no_rows_cancel() {
+    let (reads, _) = scan(0, |_| true);
+    assert!(reads < 2, "the runs were read {reads} times");
 }
 
 #[test]
-fn a_scan_on_a_full_disk_gives_all_the_copies_of_a_row_in_one_piece() {
+fn a_scan_on_a_full_disk_merges_rows_that_cancel_in_few_pieces() {
+    let (reads, _) = scan(150, |_| true);
+    assert!(reads < 10, "the runs were read {reads} times");
+}
+
+#[test]
+fn a_scan_on_a_full_disk_gives_all_the_copies_of_an_ordered_row_in_one_piece() {
     let memory = MemoryBudget::unbounded();
-    let format = StateFormat::multiset(&LABELS, &[0]);
+    let format = StateFormat::ordered(&LABELS, &[0], &[]);
     let runs = Vec::from_iter([0..ROWS, 0..ROWS / 2, 7..9].map(|ids| run_of(&labels(ids), &format, &memory)));
     memory.pretend_disk_full(true);
     let pieces = Vec::from_iter(Snapshot::new(format, StateImage::from(runs), CommitTime(0)).scan());
@@ -79,30 +83,5 @@ fn a_scan_on_a_full_disk_does_not_keep_the_pages_that_it_reads() {
 fn a_scan_gives_every_row_once_while_room_comes_and_goes() {
     for deleted in [0, 150] {
         scan(deleted, |piece| piece % 3 == 1);
-    }
-}
-
-#[test]
-fn rows_that_are_retracted_free_their_room_although_their_merge_waits_for_room() {
-    const TICKS: i64 = 64;
-    const ROWS_A_TICK: i64 = 20_000;
-    let folder = tempfile::tempdir().unwrap();
-    let memory = MemoryBudget::new(2 << 20, folder.path().into());
-    memory.pretend_resident(0);
-    memory.pretend_disk_full(true);
-    let arrangement = Arrangement::new(StateFormat::multiset(&[Layout::Word], &[0]), &memory, CommitTime(0));
-    let step = |tick: i64, rows: Chunk| {
-        arrangement.apply(CommitTime(tick as u64 + 1), &rows);
-        arrangement.complete_before(CommitTime(tick as u64 + 2));
-        arrangement.tidy();
-    };
-    let rows = |tick: i64| serial_numbers(tick * ROWS_A_TICK..(tick + 1) * ROWS_A_TICK);
-    (0..TICKS).for_each(|tick| step(tick, rows(tick)));
-    (0..TICKS).for_each(|tick| step(TICKS + tick, rows(tick).negate()));
-    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
-    while arrangement.size().rows as i64 > TICKS * ROWS_A_TICK / 2 {
-        assert!(std::time::Instant::now() < deadline, "{} rows are still stored", arrangement.size().rows);
-        std::thread::sleep(std::time::Duration::from_millis(10));
-        arrangement.tidy();
     }
 }
