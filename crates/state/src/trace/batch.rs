@@ -274,7 +274,10 @@ fn retractions_free_the_rows_of_a_merge_that_waits_for_room() {
     memory.pretend_disk_full(true);
     let format = Arc::new(StateFormat::multiset(&[Layout::Word], &[0]));
     let batch = |keys: Range<i64>, diff| {
-        let rows = Chunk::new(vec![Vec::from_iter(keys.clone()).into()], keys.map(|_| diff).collect());
+        let rows = Chunk::new(
+            vec![Vec::from_iter(keys.clone().map(|key| key.wrapping_mul(0x1e37_79b9_7f4a_7c15))).into()],
+            keys.map(|_| diff).collect(),
+        );
         let mut run = Run::new(&memory);
         run.push_rows(&format, &format.sort(&rows));
         RunBatch::new(Arc::new(run), &format, &Rc::default())
