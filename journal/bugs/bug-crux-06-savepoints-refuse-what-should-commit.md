@@ -11,4 +11,4 @@ A serializable transaction that has rolled back a read gets `40001` if it has al
 
 **Fix.** A second run takes the savepoints again. The refusals are **open**, and had no attempt: the undone statements, and their errors, would have to be kept and run again. Until now such a `ROLLBACK TO` always failed.
 
-**Test.** `savepoints_do_not_keep_the_rows_of_each_run` in `testing/engine/tests/writes/savepoints.rs`, which fails without the fix. `crux-06` is expected to fail.
+**Test.** `savepoints_do_not_keep_the_rows_of_each_run` in `testing/program/api/intruders.rs`, which fails without the fix. `crux-06` is expected to fail.

@@ -897,6 +897,27 @@ async fn a_transaction_cannot_read_more_of_its_own_rows_than_there_is_memory_for
 }
 
 #[tokio::test]
+async fn savepoints_do_not_keep_the_rows_of_each_run() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, other, pg) = crate::restart::launch_with_postgres(program, data.path(), &["--memory=256MiB"]).await;
+    wait_while!(other.get("/readyz").await.status != 200);
+    other.sql("CREATE TABLE notes (note text); CREATE TABLE t (n int)").await.expect(200);
+    let config = format!("host=127.0.0.1 port={} user=deltaflow", pg.port());
+    let (ours, connection) = tokio_postgres::connect(&config, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let open = "BEGIN; INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 5000)";
+    ours.batch_execute(open).await.unwrap();
+    for round in 0..12 {
+        ours.batch_execute(&format!("SAVEPOINT s{round}; INSERT INTO t VALUES ({round})")).await.unwrap();
+        other.sql(&format!("ALTER TABLE notes ADD c{round} int")).await.expect(200);
+        ours.batch_execute("TABLE t").await.unwrap();
+    }
+    ours.batch_execute("ROLLBACK TO s3; COMMIT").await.unwrap();
+    assert_eq!(other.rows("SELECT count(*), (SELECT max(n) FROM t) FROM notes").await, json!([[5000, 2]]));
+}
+
+#[tokio::test]
 async fn the_names_of_a_results_columns_are_limited_and_count_against_a_roles_memory() {
     let depot = Depot::open().await;
     depot.owner.sql("ALTER ROLE dashboard MEMORY LIMIT 4 MB").await.expect(200);

@@ -1,10 +1,6 @@
 //! `ROLLBACK TO` restores a transaction as it was, whatever others have done since.
 
-use std::sync::Arc;
-
-use deltaflow_log::SystemClock;
 use deltaflow_tests::postgres::Postgres;
-use deltaflow_tests::server::TestServer;
 
 use crate::pair::{Pair, ask};
 use crate::races::{CONFLICT, Race};
@@ -93,21 +89,6 @@ fn rows_that_were_rolled_back_take_no_room() {
     }
     ask(&mut race.first, "COMMIT").unwrap();
     race.holds("notes", &[]);
-}
-
-#[test]
-fn savepoints_do_not_keep_the_rows_of_each_run() {
-    let server = TestServer::start_within(256 << 20, 2, Arc::new(SystemClock)).unwrap();
-    let [mut ours, mut other] = [(); 2].map(|()| server.connect().unwrap());
-    ask(&mut other, "CREATE TABLE notes (note text); CREATE TABLE t (n int)").unwrap();
-    ask(&mut ours, "BEGIN; INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 5000)").unwrap();
-    for round in 0..12 {
-        ask(&mut ours, &format!("SAVEPOINT s{round}; INSERT INTO t VALUES ({round})")).unwrap();
-        ask(&mut other, &format!("ALTER TABLE notes ADD c{round} int")).unwrap();
-        ask(&mut ours, "TABLE t").unwrap();
-    }
-    ask(&mut ours, "ROLLBACK TO s3; COMMIT").unwrap();
-    assert_eq!(ask(&mut other, "SELECT count(*), (SELECT max(n) FROM t) FROM notes").unwrap(), ["5000,2", "~1"]);
 }
 
 #[test]
