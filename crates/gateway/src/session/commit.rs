@@ -234,9 +234,12 @@ impl SqlSession {
         let steps = std::mem::take(&mut self.transaction.steps);
         // A query may change settings, which later statements may have changed again.
         let settings = (self.settings.clone(), self.settings_on_commit.clone());
+        let mut races = 0;
         let outcome = loop {
+            races += 1;
             match self.replay(&steps, tables.clone(), lead).await {
                 Err(error) => match self.gateway.was_overtaken(self.transaction.head(), &error).await {
+                    Ok(true) if races == MAX_RACES => break Err(keeps_changing()),
                     Ok(true) => {}
                     other => break other.and(Err(error)),
                 },
@@ -333,6 +336,10 @@ impl SqlSession {
         self.transaction.steps.push(Step::Read { call, invocation, told, written });
         if told.is_some() && told != Some(outcome.digest().await?) { Err(differs()) } else { Ok(outcome) }
     }
+}
+
+pub(super) fn keeps_changing() -> Error {
+    conflict().with_detail("Others keep redefining what it reads.")
 }
 
 pub(super) fn conflict() -> Error {

@@ -57,7 +57,8 @@ impl SqlSession {
             source = SelectSource::Query { relation, order: Vec::new() };
         }
         let width = table.fields.len();
-        let (time, rows) = self.rows_to_write(&source, &lookups.with_rivals(mentions.clone()), width).await?;
+        let names = self.transaction.with_free_rivals(mentions.clone(), &lookups);
+        let (time, rows) = self.rows_to_write(&source, &names, width).await?;
         if is_copy {
             self.check_sinks_need_no_more(&table, time.max(self.transaction.read_set.rerun.stamp.unwrap_or(time)))
                 .await?;

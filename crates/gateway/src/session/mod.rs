@@ -40,7 +40,8 @@ use deltaflow_sql::{Control, Description, Parsed, Resuming, SelectSource, Statem
 use prometheus::HistogramTimer;
 
 use self::call::BoundCall;
-use self::transaction::Step;
+use self::commit::keeps_changing;
+use self::transaction::{MAX_RACES, Step};
 use crate::access::{RateUnit, ReadGrants};
 use crate::follow::suspended_views;
 use crate::live::QueryText;
@@ -113,6 +114,16 @@ impl SqlSession {
     }
 
     async fn bind_and_perform(&mut self, call: &StatementCall, is_told: bool) -> Result<StatementOutcome> {
+        for _ in 0..MAX_RACES {
+            if let Some(outcome) = self.attempt(call, is_told).await? {
+                return Ok(outcome);
+            }
+        }
+        Err(keeps_changing())
+    }
+
+    /// Binds and executes a statement, or returns `None` if it has done nothing and must be bound again.
+    async fn attempt(&mut self, call: &StatementCall, is_told: bool) -> Result<Option<StatementOutcome>> {
         let call = &StatementCall { settings: self.settings.clone(), ..call.clone() };
         let was_ticking = self.gateway.writer.is_ticking();
         let bound = self.bind(call).await?;
@@ -121,7 +132,7 @@ impl SqlSession {
         if matches!(bound.statement, Statement::Write(_) | Statement::CopyIn(_) | Statement::Define { .. }) {
             if !was_ticking && self.transaction.now.is_none() {
                 self.interruptible(self.gateway.writer.wait_until_ticking()).await?;
-                return Box::pin(self.bind_and_perform(call, is_told)).await;
+                return Ok(None);
             }
             self.transaction.check_now().await?;
         }
@@ -133,7 +144,7 @@ impl SqlSession {
         if !matches!(bound.statement, Statement::Session(_)) {
             self.gateway.check_room_to_keep(&self.caller, self.transaction.calls())?;
         }
-        match bound.statement {
+        let outcome = match bound.statement {
             Statement::Define { .. }
             | Statement::Write(_)
             | Statement::CopyIn(_)
@@ -183,8 +194,7 @@ impl SqlSession {
                 };
                 match gateway.while_granted(&caller, &catalog, &mentions, Box::pin(run)).await {
                     Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await? => {
-                        self.refresh().await?;
-                        Box::pin(self.bind_and_perform(call, is_told)).await
+                        return self.refresh().await.map(|()| None);
                     }
                     outcome => {
                         outcome.map_err(|it| gateway.as_seen_by(&caller, self.transaction.catalog(), &mentions, it))
@@ -230,7 +240,8 @@ impl SqlSession {
                 let plan = lookup.map_or_else(String::new, |lookup| lookup + "As a materialized view:\n") + &plan;
                 Ok(StatementOutcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
-        }
+        };
+        outcome.map(Some)
     }
 
     /// The value of `now()` in the transaction.

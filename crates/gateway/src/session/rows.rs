@@ -64,7 +64,7 @@ impl SqlSession {
         is_told: bool,
     ) -> Result<StatementOutcome> {
         let target = if let Statement::Write(write) = &statement { Some(write.table.name.clone()) } else { None };
-        let names = lookups.with_rivals(mentions.iter().chain(&target).cloned().collect());
+        let names = self.transaction.with_free_rivals(mentions.iter().chain(&target).cloned().collect(), &lookups);
         let began = Instant::now();
         let mut written = None;
         let (outcome, matters) = match statement {

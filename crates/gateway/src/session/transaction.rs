@@ -31,7 +31,7 @@ use crate::Gateway;
 use crate::access::{Principal, Rights};
 use crate::offload::offload;
 
-/// How often a commit is retried because another catalog change came first. So many in a row mean that the catalog is
+/// How often a statement or a commit is retried because another catalog change came first. So many in a row mean that the catalog is
 /// overloaded.
 pub(super) const MAX_RACES: usize = 100;
 /// The longest that definitions wait for a transaction that has lost such a race. It is enough to send the largest
@@ -366,6 +366,13 @@ impl Transaction {
         if lookups.reads_catalog || !committed.namespace().types.values().all(keeps_names) {
             self.read_basis.require_same_version();
         }
+    }
+
+    /// The `names` in a statement, and those that are free but would hide one of them if they were taken.
+    pub(super) fn with_free_rivals(&self, names: BTreeSet<String>, lookups: &CatalogLookups) -> BTreeSet<String> {
+        let mut all = lookups.with_rivals(names.clone());
+        all.retain(|name| names.contains(name) || self.head.catalog.get(name).is_none());
+        all
     }
 
     /// Records that the transaction's changes require these privileges on `table`.

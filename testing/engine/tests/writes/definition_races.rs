@@ -169,6 +169,20 @@ fn a_statement_that_a_migration_overtakes_sees_all_of_it_or_nothing() {
 }
 
 #[test]
+fn a_query_that_is_overtaken_again_and_again_is_answered_or_has_a_conflict() {
+    let race = Race::new();
+    let list = (2..20_000).map(|id| id.to_string()).collect::<Vec<_>>().join(",");
+    let query = format!("SELECT id FROM stock WHERE id NOT IN ({list})");
+    let rename = |number: usize| format!("ALTER TABLE stock RENAME n{} TO n{number}", number - 1);
+    race.post("ALTER TABLE stock RENAME n TO n1").unwrap();
+    let errors = race.beside(rename, || {
+        let reply = ask(&mut race.server.connect().unwrap(), &query);
+        assert!([Ok(vec!["1".into(), "~1".into()]), Err(CONFLICT.into())].contains(&reply), "{reply:?}");
+    });
+    assert_eq!(errors, [""; 0]);
+}
+
+#[test]
 fn a_query_that_races_a_view_being_dropped_and_created_again_is_answered() {
     let race = Race::new();
     let create = "CREATE MATERIALIZED VIEW v AS TABLE stock";
