@@ -6,6 +6,6 @@
 
 **Cause.** Every statement was charged to the role before it was parsed.
 
-**Fix.** A script of up to 4 KiB that only acts on the session runs beyond that limit. The gateway's own budget still counts it.
+**Fix.** A script of up to 512 bytes that only acts on the session runs beyond that limit. It may not be kept under a name ([quill-04](bug-quill-04-prepared-set-passes-a-roles-limit.md)).
 
 **Test.** `a_token_that_is_at_its_memory_limit_can_roll_back` in `testing/program/api/intruders.rs`, which fails without the fix. The original script says OK.

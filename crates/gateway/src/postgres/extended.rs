@@ -49,6 +49,7 @@ impl Connection {
         let prepared = match &self.session.parse(message.query).await?[..] {
             [] => Prepared { call: None, parameters: Vec::new(), columns: None },
             [call @ StatementCall { parsed, .. }] => {
+                call.check_keepable(message.name.as_deref())?;
                 let description = self.session.describe(parsed.clone(), declared).await?;
                 let subscribe = self.session.subscription(call, &description.parameters).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
@@ -93,7 +94,9 @@ impl Connection {
         }
         let parameters = decoded?;
         let call = statement.call.clone().map(|call| self.session.with_parameters(call, parameters));
-        let stage = call.transpose()?.map_or(Stage::Empty, Stage::Bound);
+        let call = call.transpose()?;
+        call.iter().try_for_each(|call| call.check_keepable(message.portal_name.as_deref()))?;
+        let stage = call.map_or(Stage::Empty, Stage::Bound);
         let columns = statement.columns.clone();
         let formats = Formats::new(&message.result_column_format_codes, columns.as_deref().map_or(0, <[_]>::len))?;
         let lifetime = PortalLifetime::Transaction;

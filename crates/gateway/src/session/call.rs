@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{full_name, split_name};
 use deltaflow_memory::Reservation;
-use deltaflow_model::{EnumType, Field, Type, Value};
+use deltaflow_model::{EnumType, Error, Field, Result, Type, Value};
 use deltaflow_sql::{Invocation, Parsed, Settings, Statement};
 
 use super::prepared::PlanCache;
@@ -32,6 +32,8 @@ pub(crate) struct StatementCall {
     pub(super) settings: Settings,
     /// The charges for the call's text and parameters against its role's memory limit and the gateway's.
     pub(super) room: Vec<CallRoom>,
+    /// Why the call may not be kept under a name, if it runs beyond its role's limit.
+    pub(super) refusal: Option<Error>,
 }
 
 /// A call that has been bound against its transaction's catalog.
@@ -64,6 +66,11 @@ impl CatalogLookups {
 }
 
 impl StatementCall {
+    /// Fails if the call may not be kept under this `name`.
+    pub(crate) fn check_keepable(&self, name: Option<&str>) -> Result<()> {
+        self.refusal.clone().filter(|_| name.is_some()).map_or(Ok(()), Err)
+    }
+
     /// The call as a prepared statement, whose executions may share a plan.
     pub(crate) fn prepared(self) -> Self {
         Self { plan_cache: self.parsed.is_query().then(Arc::default), ..self }

@@ -17,7 +17,7 @@ const SYNTAX_BYTES_A_BYTE: usize = 128;
 /// The memory that a call is charged for besides its syntax tree and its parameters.
 const CALL_BYTES: usize = 2 << 10;
 /// A script of up to this length runs even at its role's limit, if it only acts on the session. That lets it roll back.
-const CLEANUP_SCRIPT_BYTES: usize = 4 << 10;
+const CLEANUP_SCRIPT_BYTES: usize = 512;
 
 impl SqlSession {
     /// Splits a script into its statements, none of which may have parameters.
@@ -44,7 +44,7 @@ impl SqlSession {
             deltaflow_sql::parse_within(&script, reserve).map(|statements| (statements, room))
         };
         let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
-        if let Some(refusal) = refusal.filter(|_| !statements.iter().all(Parsed::controls_session)) {
+        if let Some(refusal) = refusal.clone().filter(|_| !statements.iter().all(Parsed::controls_session)) {
             return Err(refusal);
         }
         let call = |parsed| StatementCall {
@@ -54,6 +54,7 @@ impl SqlSession {
             plan_cache: None,
             settings: Settings::default(),
             room: room.clone(),
+            refusal: refusal.clone(),
         };
         Ok(statements.into_iter().map(call).collect())
     }
@@ -66,7 +67,10 @@ impl SqlSession {
     ) -> Result<StatementCall> {
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         let bytes = size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>();
-        call.room.push(self.room_for(bytes, parameters.is_empty() && call.parsed.controls_session())?);
+        match self.room_for(bytes) {
+            Err(refusal) if parameters.is_empty() && call.parsed.controls_session() => call.refusal = Some(refusal),
+            room => call.room.push(room?),
+        }
         Ok(StatementCall { parameters, ..call })
     }
 
@@ -74,14 +78,13 @@ impl SqlSession {
     pub(crate) fn with_columns(&self, mut call: StatementCall, columns: &[Field]) -> Result<StatementCall> {
         let bytes = columns_bytes(columns);
         if bytes > CALL_BYTES {
-            call.room.push(self.room_for(bytes, false)?);
+            call.room.push(self.room_for(bytes)?);
         }
         Ok(call)
     }
 
-    fn room_for(&self, bytes: usize, may_pass_roles_limit: bool) -> Result<CallRoom> {
-        let of_role = self.gateway.keep(&self.caller, CALL_BYTES + bytes);
-        let of_role = if may_pass_roles_limit { of_role.unwrap_or(None) } else { of_role? };
+    fn room_for(&self, bytes: usize) -> Result<CallRoom> {
+        let of_role = self.gateway.keep(&self.caller, CALL_BYTES + bytes)?;
         let of_gateway = self.gateway.charge_statement(&self.caller, CALL_BYTES + bytes)?;
         Ok(Arc::new((of_role, of_gateway)))
     }

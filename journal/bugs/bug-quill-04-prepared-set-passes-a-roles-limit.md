@@ -1,0 +1,11 @@
+# Prepared SET statements passed a role's memory limit
+
+**Found by** a tester of the fixes (a model). The fix of crux-05 had caused it.
+
+**How it showed.** A role of 4 MB kept 6,579 of them, and an administrator's large `INSERT` was refused.
+
+**Cause.** A statement that may run beyond the limit could also be kept.
+
+**Fix.** It is refused as a named statement or portal.
+
+**Test.** `a_token_that_is_at_its_memory_limit_can_roll_back` in `testing/program/api/intruders.rs`, which fails without the fix. The original script says OK.
