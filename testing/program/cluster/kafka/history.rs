@@ -348,6 +348,61 @@ async fn a_source_stops_if_a_column_has_moved_or_keeps_less_of_its_texts() {
 }
 
 #[tokio::test]
+async fn a_source_takes_neither_an_older_event_nor_a_revealed_column_for_a_change_of_its_rows() {
+    // An event is an operation, a time of commit, a position in the log or 0, and its fields after `id`. A field is
+    // an integer, or a `varchar` with its length. The table here has only `id` and `v`.
+    let (moved, retyped) = (Some("replaced with another column"), Some("another type"));
+    let cases = [
+        ("repeated", "c 1 1 v:5, c 2 2 v:20, c 1 1 v:5, c 2 2 v:20", None),
+        ("overtaken", "c 1 1 v:5, c 2 4 v:20, c 2 2 v:5, c 2 3 v:9, c 3 5 v:20", None),
+        ("joined", "c 2 2 v:20, c 1 1 v:5", None),
+        ("resumed", "first 5 5 v:20, c 2 2 v:5, c 6 6 v:20", None),
+        ("unordered", "c 1 0 v:5, c 2 0 v:20, c 2 0 v:5, c 3 0 v:20", None),
+        ("dropped", "c 1 1 x v:5, c 2 3 v:5, c 2 2 x v:5, c 3 4 v:5", None),
+        ("revealed", "c 1 1 v:5, u 2 2 x v:5", None),
+        ("renamed", "c 1 1 v:5, u 2 2 x:5 v:5", moved),
+        ("readded", "c 1 1 v:5, c 2 2 x v:5", moved),
+        ("promoted", "c 1 1 w v:5 new:5, u 2 2 x old:5 v:5", moved),
+        ("cut", "c 1 1 v:5, c 2 2 v:20, c 2 3 v:5", retyped),
+        ("cut_after_repeat", "c 1 1 v:5, c 2 2 v:20, c 1 1 v:5, c 3 3 v:9", retyped),
+        ("cut_after_snapshot", "first 5 5 v:20, c 4 6 v:5, c 6 7 v:5", retyped),
+        ("cut_unordered", "c 2 0 v:20, c 2 0 v:5, c 3 0 v:5", retyped),
+    ];
+    let broker = Broker::with(&cases.map(|case| case.0)).await;
+    let Engine { sql, .. } = &broker.engine();
+    let producer = broker.producer(&[]);
+    let field = |field: &str| match field.split_once(':') {
+        Some((name, length)) => json!({"field": name, "type": "string", "optional": true, "parameters":
+            {"__debezium.source.column.type": "VARCHAR", "__debezium.source.column.length": length}}),
+        None => json!({"field": field, "type": "int32", "optional": true}),
+    };
+    for (topic, events, _) in cases {
+        for (id, words) in events.split(", ").enumerate() {
+            let words = Vec::from_iter(words.split(' '));
+            let [ms, lsn]: [u32; 2] = [1, 2].map(|at| words[at].parse().unwrap());
+            let fields = Vec::from_iter(["id"].iter().chain(&words[3..]).map(|it| field(it)));
+            let row = Value::from_iter(fields.iter().map(|it| (it["field"].as_str().unwrap(), id.to_string())));
+            let mut payload = event(words[0], ms, row.clone());
+            payload["source"]["lsn"] = json!((lsn > 0).then_some(lsn));
+            payload["before"] = json!((words[0] == "u").then_some(row));
+            let schema = json!({"fields": [{"field": "after", "fields": fields}]});
+            producer.send(topic, 0, "", json!({"schema": schema, "payload": payload}).to_string());
+        }
+        follow(&broker, sql, topic, "").await;
+    }
+    let mut wrong = Vec::new();
+    for (name, events, fault) in cases {
+        let has_read_all = |line: &Value| line["offsets"][0] == events.split(", ").count();
+        let says = |line: &Value, text: &str| line["error"].to_string().contains(text);
+        let line = sql.shows(name, |line| says(line, "may become wrong") || has_read_all(line)).await;
+        if !fault.map_or(has_read_all(&line), |fault| says(&line, fault)) {
+            wrong.push((name, line["error"].clone()));
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[tokio::test]
 async fn two_rows_of_a_snapshot_may_not_share_a_key_though_a_restart_lies_between_them() {
     // The key of each of two records, the value of the second, and whether they are two rows.
     let cases = [

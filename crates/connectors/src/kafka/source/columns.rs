@@ -62,6 +62,15 @@ impl EventColumns {
     }
 }
 
+/// When an event's change was made upstream.
+#[derive(Clone, Copy)]
+pub(super) struct UpstreamTime {
+    pub committed_ms: Option<u64>,
+    /// Its position in PostgreSQL's log. `ALTER TABLE` locks out all writers, so this orders the schemas of one commit.
+    pub lsn: Option<u64>,
+    pub may_precede_snapshot: bool,
+}
+
 /// The columns that the events of one upstream table have had so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct KnownColumns {
@@ -70,6 +79,8 @@ pub(super) struct KnownColumns {
     left_out: Vec<Option<bool>>,
     /// When the event that last changed them was committed upstream. An earlier event may still be repeated.
     changed_ms: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    changed_lsn: Option<u64>,
     /// The columns that have been added since the last snapshot, until an update shows a row in which they were null.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added: Vec<String>,
@@ -81,7 +92,7 @@ impl KnownColumns {
     pub(super) fn compare(
         &mut self,
         event: &EventColumns,
-        committed_ms: Option<u64>,
+        time: UpstreamTime,
         begins_snapshot: bool,
         table: &Table,
     ) -> Option<String> {
@@ -89,8 +100,16 @@ impl KnownColumns {
         let is_stored = |column: &EventColumn| names.contains(&folded_name(&column.name));
         let is_gone = |old: &&EventColumn| is_stored(old) && position(&event.declared, old).is_none();
         let gone = self.columns.iter().find(is_gone).map(|old| (old, "has been dropped or renamed upstream"));
-        let mut stored = event.declared.iter().zip(&event.has_values).filter(|(column, _)| is_stored(column));
         let is_compared = !begins_snapshot && !self.columns.is_empty();
+        let mut columns = event.declared.to_vec();
+        if is_compared && self.may_be_later_than(time) {
+            // A shorter length may be the former one. If it is not, a later event shows it again.
+            for column in &mut columns {
+                column.cut_at =
+                    column.cut_at.max(position(&self.columns, column).and_then(|at| self.columns[at].cut_at));
+            }
+        }
+        let mut stored = columns.iter().zip(&event.has_values).filter(|(column, _)| is_stored(column));
         let changed = stored.find_map(|(new, &[had_value, _])| Some((new, self.change_to(new, had_value)?)));
 
         let key = Vec::from_iter(event.declared.iter().filter(|column| column.is_key));
@@ -101,7 +120,7 @@ impl KnownColumns {
         let unkeyed = key.iter().find(|column| !is_key_here(column) && (is_wider || has_joined(column)));
         let unkeyed = unkeyed.map(|&column| (column, "is in the key upstream, and not in the primary key here"));
 
-        let displaced = self.displaced_columns(&event.declared).filter(|_| event.has_fixed_order);
+        let displaced = self.displaced_columns(event).filter(|_| event.has_fixed_order);
         let replaced =
             self.moved_columns(&event.declared).into_iter().chain(displaced).find(|column| is_stored(column));
         let changed = changed.or(replaced.map(|column| (column, "has been replaced with another column upstream")));
@@ -117,24 +136,44 @@ impl KnownColumns {
         self.added.extend(added.map(|it| it.name.clone()));
         if !is_compared {
             self.added.clear();
-            self.changed_ms = 0;
-        } else if self.columns.iter().map(layout).ne(event.declared.iter().map(layout)) {
-            self.changed_ms = committed_ms.unwrap_or(0);
         }
-        self.columns = event.declared.to_vec();
+        // This is not stored, so it must not count as a change after a restart.
+        columns.iter_mut().for_each(|column| column.fills_rows = false);
+        if begins_snapshot {
+            // An older event that follows a snapshot overwrites its row, and so has to be compared.
+            (self.changed_ms, self.changed_lsn) = (0, None);
+        } else if self.columns != columns {
+            (self.changed_ms, self.changed_lsn) = (time.committed_ms.unwrap_or(0), time.lsn);
+        }
+        self.columns = columns;
         fault
     }
 
-    /// Whether an event that was committed at this time has the columns from before their last change.
-    pub(super) fn are_later_than(&self, committed_ms: u64) -> bool {
-        committed_ms < self.changed_ms
+    /// Whether an event of this `time` precedes the one that last changed them.
+    pub(super) fn are_later_than(&self, time: UpstreamTime) -> bool {
+        let has_lower_lsn = time.lsn.zip(self.changed_lsn).is_some_and(|(lsn, changed)| lsn < changed);
+        time.committed_ms.is_some_and(|ms| ms < self.changed_ms || ms == self.changed_ms && has_lower_lsn)
     }
 
-    /// Notes the values that are left out of an `event`, whose columns are those that were last compared.
+    /// Whether nothing shows that such an event follows that one.
+    pub(super) fn may_be_later_than(&self, time: UpstreamTime) -> bool {
+        time.may_precede_snapshot
+            || time.committed_ms == Some(self.changed_ms) && time.lsn.and(self.changed_lsn).is_none()
+    }
+
+    /// Notes the values that are left out of an `event`, which may have other columns if it is an earlier one.
     pub(super) fn note_values(&mut self, event: &EventColumns) {
-        for (left_out, &[had_value, has_value]) in self.left_out.iter_mut().zip(&event.has_values) {
-            *left_out = left_out.map(|has_had_values| has_had_values || had_value || has_value);
+        for (at, (left_out, column)) in self.left_out.iter_mut().zip(&self.columns).enumerate() {
+            if *left_out == Some(false) {
+                let is_in_place = event.declared.get(at).is_some_and(|it| it.name == column.name);
+                let at = if is_in_place { Some(at) } else { position(&event.declared, column) };
+                *left_out = Some(at.is_some_and(|at| event.has_values[at].contains(&true)));
+            }
         }
+    }
+
+    /// Notes the added columns that were null before an `event`, whose columns are those that were last compared.
+    pub(super) fn note_nulls(&mut self, event: &EventColumns) {
         // Under the default replica identity, an update has no `before`.
         let had_value = || event.declared.iter().zip(&event.has_values).filter(|(_, has)| has[0]).map(|(it, _)| it);
         self.added.retain(|name| had_value().any(|it| it.name == *name) || had_value().next().is_none());
@@ -155,16 +194,32 @@ impl KnownColumns {
         kept.windows(2).filter(is_swapped).map(|pair| pair[0].1).collect()
     }
 
-    /// The columns of `declared` whose places the dropping of earlier columns does not explain.
-    fn displaced_columns<'a>(&'a self, declared: &'a [EventColumn]) -> impl Iterator<Item = &'a EventColumn> {
+    /// The columns of an `event` whose places neither the dropping nor the revealing of earlier columns explains.
+    fn displaced_columns<'a>(&'a self, event: &'a EventColumns) -> impl Iterator<Item = &'a EventColumn> {
+        let declared = &event.declared;
         let gone = self.columns.iter().filter(|old| position(declared, old).is_none());
         let gone = Vec::from_iter(gone.filter_map(|old| old.place));
+        let revealed = if gone.is_empty() { self.revealed_places(event) } else { Vec::new() };
         self.columns.iter().filter_map(move |old| {
             let new = &declared[position(declared, old)?];
             let former = old.place?;
             let least = former.saturating_sub(gone.iter().filter(|&&place| place < former).count());
-            (!(least..=former).contains(&new.place?)).then_some(new)
+            let most = former + revealed.iter().filter(|&&place| Some(place) < new.place).count();
+            (!(least..=most).contains(&new.place?)).then_some(new)
         })
+    }
+
+    /// The places of the columns that earlier events left out, as they do a generated one. Such a column was not just added,
+    /// since it had a value without a default. Nor is it the column of that place under a new name, since its type differs.
+    fn revealed_places(&self, event: &EventColumns) -> Vec<usize> {
+        let is_revealed = |&(new, &[had_value, _]): &(&EventColumn, &[bool; 2])| {
+            let has_other_type = |old: &EventColumn| old.place == new.place && old.types[0] != new.types[0];
+            had_value
+                && !new.fills_rows
+                && position(&self.columns, new).is_none()
+                && self.columns.iter().any(has_other_type)
+        };
+        event.declared.iter().zip(&event.has_values).filter(is_revealed).filter_map(|(new, _)| new.place).collect()
     }
 
     fn change_to(&self, new: &EventColumn, had_value: bool) -> Option<&'static str> {
@@ -185,10 +240,6 @@ impl KnownColumns {
             (self.left_out[at] == Some(true)).then_some("was added here after events had given it values")
         }
     }
-}
-
-fn layout(column: &EventColumn) -> (&str, Option<usize>) {
-    (&column.name, column.place)
 }
 
 fn position(columns: &[EventColumn], wanted: &EventColumn) -> Option<usize> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::{SourceBatch, SourceRecord};
-use super::columns::{EventColumn, EventColumns, KnownColumns};
+use super::columns::{EventColumn, EventColumns, KnownColumns, UpstreamTime};
 use super::debezium::table_named_by;
 use super::replacement::RowReplacement;
 use super::shared_keys::RecordPlace;
@@ -105,7 +105,7 @@ impl EventHistory {
     ) -> EventFindings {
         let namesake = table_named_by(topic);
         let mut findings = EventFindings::default();
-        let mut compared: Option<(u32, &Arc<[EventColumn]>)> = None;
+        let mut compared: Option<((u32, bool), &Arc<[EventColumn]>)> = None;
         let mut is_first_record = true;
         for (index, batch) in batches.iter().enumerate() {
             for (at, key) in (0..).zip(batch.keys(table)) {
@@ -135,17 +135,23 @@ impl EventHistory {
                     findings.faults.extend(moved_key.map(|fault| ((index, at), bad(fault))));
                     let has_room = self.columns.len() < MAX_COMPARED_TABLES || self.columns.contains_key(&facts.table);
                     if let Some(event) = facts.columns.as_ref().filter(|_| has_room) {
+                        let time = UpstreamTime {
+                            committed_ms: facts.committed_ms,
+                            lsn: facts.version.map(|version| version.lsn),
+                            may_precede_snapshot: self.may_precede_snapshot(facts),
+                        };
                         let known = self.columns.entry(facts.table).or_default();
-                        if begins_snapshot || !facts.committed_ms.is_some_and(|ms| known.are_later_than(ms)) {
-                            let last = compared.replace((facts.table, &event.declared));
-                            let is_same =
-                                last.is_some_and(|it| it.0 == facts.table && Arc::ptr_eq(it.1, &event.declared));
+                        if begins_snapshot || !known.are_later_than(time) {
+                            let case = (facts.table, known.may_be_later_than(time));
+                            let last = compared.replace((case, &event.declared));
+                            let is_same = last.is_some_and(|it| it.0 == case && Arc::ptr_eq(it.1, &event.declared));
                             if begins_snapshot || !is_same {
-                                let fault = known.compare(event, facts.committed_ms, begins_snapshot, table);
+                                let fault = known.compare(event, time, begins_snapshot, table);
                                 findings.faults.extend(fault.map(|fault| ((index, at), bad(fault))));
                             }
-                            known.note_values(event);
+                            known.note_nulls(event);
                         }
+                        known.note_values(event);
                     }
                 }
                 findings.outdated.extend(is_outdated.then_some((index, at)));
@@ -227,8 +233,11 @@ impl EventHistory {
     /// The row may be one that the snapshot is about to delete. Or the snapshot has read it already, since the stream goes
     /// on from where it was paused for a blocking snapshot.
     pub(super) fn may_have_row_of(&self, facts: &EventFacts) -> bool {
-        self.ended_snapshot().is_some_and(|snapshot| !snapshot.is_initial)
-            || facts.committed_ms.is_some_and(|ms| ms <= self.snapshot_ms)
+        self.ended_snapshot().is_some_and(|snapshot| !snapshot.is_initial) || self.may_precede_snapshot(facts)
+    }
+
+    fn may_precede_snapshot(&self, facts: &EventFacts) -> bool {
+        facts.committed_ms.is_some_and(|ms| ms <= self.snapshot_ms)
     }
 
     /// Notes an event's snapshot, and returns whether it is the first to come of a new one.
