@@ -5,7 +5,7 @@ K95 to K99 are failures whose causes were never proved. The counts are from the 
 | id | what was tried | outcome |
 | --- | --- | --- |
 | K95, a zone lacked a file | Four full runs, and 20 on two cores of a busy machine. | All passed. It was later reproduced on six cores: see [ci-09](bugs/bug-ci-09-etcd-starves-the-stores-tests.md). |
-| K96, no recovery from damaged state | Five full runs. A tester (a model) also damaged state in 87 rounds on a release build. | All passed. It was later reproduced on six cores: see [ci-09](bugs/bug-ci-09-etcd-starves-the-stores-tests.md). |
+| K96, no recovery from damaged state | Five full runs. A tester (a model) also damaged state in 87 rounds on a release build. | All passed. The cause is not known. |
 | K97, `history_gone` after a shard's loss | Four full runs, and 20 on two cores of a busy machine. | All passed. [Two causes](bugs/bug-found-950-long-outage-of-a-shard-ends-subscriptions.md) had been mended, and we cannot tell which that run met. |
 | K98, two tests of the API | Slow syncs, slow writes and a single core. | One failed again, with [a read that gave up on busy workers](bugs/bug-ci-03-read-behind-a-large-change-gets-503.md), which is fixed. The other passed seven runs of seven. |
 | K99, a backup that did not end | It came again on a crowded disk, and its folder was kept. | [Fixed](bugs/bug-ci-04-snapshot-takes-two-syncs-for-each-file.md). |
