@@ -287,3 +287,5 @@ No seed has changed. Four edits check less than before, and are marked below.
 | The test of Debezium's changed key sends strings, and waits for an offset where it waited for `max(id)`. | Yes for the stops, which must now give their exact reasons. For the harmless case it checks the source's offset instead of the table. The test is new in this range. |
 | The test of a power cut also runs `resize`. Those of schemas, of a commit that awaits a standby and of the Python client gained cases. | Yes. Every old case stays. |
 | `poison.rs` splits its helper, the rig can start PostgreSQL 18, and the other tests of clusters are new. | Yes. The old tests get the same retries, deadlines and server. |
+
+After that reading, the last step of `filling_disk.py` became what the reviewer proposed, and `full_disk.rs` got back its limit of two reads. The excuse for a replica that waits remains.

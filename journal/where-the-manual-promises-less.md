@@ -70,6 +70,10 @@ These promises are weaker than at d3a58c7e. Most are what a fix cost.
 | the log | After a full disk, a table's Parquet files may lack replaced rows for a while, where they showed the old ones. | **Feature**, as W36. Queries are not affected. |
 | sizing | A full disk may cost a worker its checkpoints, and a restart then computes every view. | **Unavoidable** without room for a second checkpoint. |
 | Kafka | A snapshot of Debezium's deletes the rows that it lacks, whoever wrote them, and may do so too early. | **Open** without the guide's notifications: [links-04](bugs/bug-links-04-second-snapshot-deletes-live-rows.md). |
+| writes | A second run gets `40001` if it would write other values from a table that it only read. | It replaces a wrong value ([kin-07](bugs/bug-kin-07-rerun-changes-an-earlier-insert.md)). Unrelated rows cause it too, which is **open** (probe-01). |
+| PostgreSQL | Printed times are in UTC whatever JDBC's zone. A replicated table has no defaults for unpublished columns. | Both were so before, in silence. **Open:** K26 and pipes-03. |
+| Kafka | More migrations are listed that no event shows. | **Open:** wires-10 and pipes-09. |
+| time | A machine that has just booted waits 20 s for its clock. | It narrows K1, which is **open**. |
 | upgrading | The new program exits at some unfinished purges. | **Unavoidable** without the old release's functions ([tools-01](bugs/bug-tools-01-upgrade-purges-rows-that-were-kept.md)). |
 
 These limits were there before, and the manual now admits them.

@@ -853,7 +853,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [zones-reshard-needs-machines](bug-zones-reshard-needs-machines.md): The manual's way to spread workers over zones was refused
 - [user-06](bug-user-06-indexed-queries-read-whole-tables.md): Queries by an indexed numeric, interval or char read whole tables
 - [K56](bug-K56-other-gateways-win-every-race.md): A large constraint lost every race to definitions at another gateway
-- [seam-02](bug-seam-02-unrelated-purge-refuses-a-resume.md): A purge of another table keeps a subscriber from resuming across a replacement
+- [seam-02](bug-seam-02-unrelated-purge-refuses-a-resume.md): A purge of another table kept a subscriber from resuming across a replacement
 - [ci-05](bug-ci-05-stamp-is-awaited-on-a-clock-that-stands.md): A test's transaction waited 50 s for its stamp
 - [kin-01](bug-kin-01-delete-batch-rounds-its-key.md): A batch of deletes rounds its values to their columns (as meant)
 - [kin-02](bug-kin-02-fraction-of-a-year-expires-early.md): A retention with a fraction of a year ended early
@@ -922,3 +922,17 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [feeds-02](bug-feeds-02-json-strings-are-parsed-again.md): A string in `jsonb` became another value on its way from a sink to a source
 - [ci-09](bug-ci-09-etcd-starves-the-stores-tests.md): Tests of the stores took a store for dead while etcd members started beside them
 - [ci-10](bug-ci-10-late-write-restores-a-wiped-blob.md): A late write put back a blob that a test had wiped from every store
+- [crux-01](bug-crux-01-repeatable-read-commits-two-answers.md): A repeatable read committed two states of one table
+- [crux-05](bug-crux-05-rollback-is-refused-at-a-roles-limit.md): ROLLBACK TO was refused at a role's memory limit
+- [crux-06](bug-crux-06-savepoints-refuse-what-should-commit.md): Transactions with savepoints were refused needlessly
+- [ledger-11](bug-ledger-11-write-reads-a-retired-table.md): A write read a table that a swap had retired
+- [ledger-12](bug-ledger-12-read-sees-half-a-migration.md): A query saw a migration's rows through the former columns
+- [ledger-13](bug-ledger-13-overtaken-query-is-called-cancelled.md): Shards called a query cancelled that a TRUNCATE had overtaken
+- [quill-01](bug-quill-01-harmless-migration-stops-debezium.md): A migration that changed no stored value stopped a Debezium source
+- [quill-02](bug-quill-02-sinks-text-is-no-longer-parsed.md): A sink's text was no longer parsed by a source that stores it as `jsonb`
+- [quill-03](bug-quill-03-overtaken-statement-overflows-the-stack.md): A statement that was overtaken many times killed the server
+- [quill-04](bug-quill-04-prepared-set-passes-a-roles-limit.md): Prepared SET statements passed a role's memory limit
+- [quill-05](bug-quill-05-grown-file-is-refused-needlessly.md): `load` asks about a grown file that would undo nothing
+- [session-01](bug-session-01-cursor-outlives-its-grant.md): A cursor went on giving rows after REVOKE
+- [session-02](bug-session-02-view-created-again-is-called-missing.md): A query failed if its view was dropped and created again in one transaction
+- [warden-03](bug-warden-03-dead-rows-keep-a-disk-full.md): Rows that had expired kept a disk full, and input stopped (fixed in part)
