@@ -105,7 +105,7 @@ impl EventHistory {
     ) -> EventFindings {
         let namesake = table_named_by(topic);
         let mut findings = EventFindings::default();
-        let mut compared: Option<((u32, bool), &Arc<[EventColumn]>)> = None;
+        let mut compared: Option<(_, &Arc<[EventColumn]>)> = None;
         let mut is_first_record = true;
         for (index, batch) in batches.iter().enumerate() {
             for (at, key) in (0..).zip(batch.keys(table)) {
