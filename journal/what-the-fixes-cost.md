@@ -140,3 +140,18 @@ Deferred batches are those that `/metrics` counted as answered with 429. Each ru
 | --- | --- | --- | --- | --- | --- |
 | d3a58c7e | 4,111, 0, 0 | 10,890, 96, 99 | 12,070, 118, 190 | 1.91, 2.05, 2.08 | 1,136, 1,117, 1,123 |
 | 0b52961b | 0, 0, 0 | 97, 96, 95 | 116, 135, 110 | 2.16, 2.09, 2.00 | 1,024, 1,016, 1,017 |
+
+## Savepoints as copies, and a thread that measures memory
+
+The two commands for the main job ran alternately on d3a58c7e and 6b8c332d, and on another occasion on d3a58c7e and 3de72194. All answers were right. The host measured 1% more CPU for 6b8c332d over both modes.
+
+| | p99, ms | cores |
+| --- | --- | --- |
+| d3a58c7e, one process | 124, 123, 122 | 5.67, 5.97, 5.52 |
+| 6b8c332d, one process | 123, 124, 123 | 5.79, 5.62, 5.96 |
+| d3a58c7e, twelve nodes | 133, 133, 138 | 13.35, 13.17, 13.47 |
+| 6b8c332d, twelve nodes | 135, 135, 134 | 13.43, 13.50, 13.32 |
+| d3a58c7e, one process, the other occasion | 131, 127, 129 | 6.40, 6.21, 6.25 |
+| 3de72194, one process | 123, 120, 134 | 6.16, 6.03, 6.50 |
+| d3a58c7e, twelve nodes, the other occasion | 150, 142, 272 | 14.55, 14.51, 14.56 |
+| 3de72194, twelve nodes | 140, 146, 137 | 14.80, 15.23, 14.43 |

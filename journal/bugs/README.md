@@ -927,7 +927,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [crux-06](bug-crux-06-savepoints-refuse-what-should-commit.md): Transactions with savepoints were refused needlessly
 - [ledger-11](bug-ledger-11-write-reads-a-retired-table.md): A write read a table that a swap had retired
 - [ledger-12](bug-ledger-12-read-sees-half-a-migration.md): A query saw a migration's rows through the former columns
-- [ledger-13](bug-ledger-13-overtaken-query-is-called-cancelled.md): Shards called a query cancelled that a TRUNCATE had overtaken
+- [ledger-13](bug-ledger-13-overtaken-query-is-called-cancelled.md): Shards called a query cancelled that a TRUNCATE had overtaken (open)
 - [quill-01](bug-quill-01-harmless-migration-stops-debezium.md): A migration that changed no stored value stopped a Debezium source
 - [quill-02](bug-quill-02-sinks-text-is-no-longer-parsed.md): A sink's text was no longer parsed by a source that stores it as `jsonb`
 - [quill-03](bug-quill-03-overtaken-statement-overflows-the-stack.md): A statement that was overtaken many times killed the server
@@ -936,3 +936,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [session-01](bug-session-01-cursor-outlives-its-grant.md): A cursor went on giving rows after REVOKE
 - [session-02](bug-session-02-view-created-again-is-called-missing.md): A query failed if its view was dropped and created again in one transaction
 - [warden-03](bug-warden-03-dead-rows-keep-a-disk-full.md): Rows that had expired kept a disk full, and input stopped (fixed in part)
+- [sable-01](bug-sable-01-first-event-hides-a-migration.md): A Debezium source missed a migration that preceded the first event that it read
+- [sable-02](bug-sable-02-jdbc-cannot-roll-back-at-a-roles-limit.md): JDBC could not roll back at a role's memory limit
+- [sable-03](bug-sable-03-column-is-renamed-to-a-stored-name.md): A column that took its stored name by a renaming was null in older rows (fixed in part)
+- [sable-04](bug-sable-04-cancelled-insert-runs-again.md): A cancelled `INSERT` ran again and committed
+- [sable-05](bug-sable-05-insert-beside-truncate-is-told-dropped.md): An `INSERT` beside a `TRUNCATE` is told that its table was dropped (open)

@@ -1,4 +1,4 @@
-# Shards called a query cancelled that a TRUNCATE had overtaken
+# Shards called a query cancelled that a TRUNCATE had overtaken (open)
 
 **Found by** the tester of transactions (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Shards learn from the log only that a query has ended, and the gateway did not make a cancelled one again.
 
-**Fix.** If something that the query reads is gone, the gateway takes that for the reason.
+**Tried.** If something that the query read was gone, the gateway took that for the reason. That also [ran a cancelled `INSERT` again](bug-sable-04-cancelled-insert-runs-again.md), which is worse, and was undone. The log would have to say why a query ends.
 
-**Test.** `shards_answer_a_query_that_a_truncate_overtakes_but_not_one_that_is_cancelled` in `testing/program/cluster/poison.rs`, which fails without the fix. The original script says OK.
+**Test.** `testing/known_issues/found/ledger-13-overtaken-query-is-called-cancelled.py`, which is expected to fail and runs on request.

@@ -10,6 +10,6 @@
 
 Our first fix cancelled a merge whose rows have all expired. The script still failed 4 runs of 4, since a join's input is retracted and does not expire by itself. That fix stays, because tests show the same fault in state that does.
 
-**Left.** Runs that have retired from the spine are not joined in this way, so retractions can still wait behind their merge. A unit test showed that, and no run of the program did. It has no expected failure. A restart cured the tester's case.
+**Left.** Runs that have retired from the spine are not joined in this way, so retractions can still wait behind their merge. A unit test of a whole arrangement still failed after the fix, probably for that reason, and was replaced with one of the spine alone. No run of the program showed it. It has no expected failure. A restart cured the tester's case.
 
 **Test.** `retractions_free_the_rows_of_a_merge_that_waits_for_room`, `rows_expire_although_their_merges_wait_for_room` and `rows_expire_although_their_seal_waits_for_room`. Each fails without its fix.

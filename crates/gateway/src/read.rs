@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_cluster::{Content, RowSet, RowSorter, RowStore, unreadable};
-use deltaflow_ir::{Operator, Relation};
+use deltaflow_ir::Relation;
 use deltaflow_log::Position;
 use deltaflow_memory::MemoryClass;
 use deltaflow_model::containment::contain;
@@ -143,20 +143,7 @@ impl Gateway {
     pub(crate) async fn query(&self, relation: Relation, freshness: Freshness, rights: &Rights) -> Result<Content> {
         self.counters.queries.fetch_add(1, Ordering::Relaxed);
         let max_bytes = rights.limits().map(|limits| limits.query_bytes);
-        match self.replicas.while_live(self.replicas.query(relation.clone(), freshness.at_least, max_bytes)).await {
-            // Shards learn from the log only that a query has ended, and not why.
-            Err(error) if error.code == Code::Cancelled => {
-                let later = self.writer.head().await?.catalog;
-                let is_gone = |part: &Relation| match part.operator() {
-                    Operator::Table(table) => later.table(table.id).is_none(),
-                    Operator::View { id, .. } => later.view(*id).is_none(),
-                    _ => false,
-                };
-                let gone = || Error::new(Code::UndefinedTable, "the query reads a table or view that has been dropped");
-                Err(if relation.parts().into_iter().any(is_gone) { gone() } else { error })
-            }
-            content => unbroken(content?),
-        }
+        unbroken(self.replicas.while_live(self.replicas.query(relation, freshness.at_least, max_bytes)).await?)
     }
 
     /// The catalog at the `time` of a read's answer.

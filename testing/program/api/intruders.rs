@@ -159,10 +159,15 @@ async fn a_token_that_is_at_its_memory_limit_can_roll_back() {
         }
     }
     assert!(is_too_large(truck.batch_execute("ROLLBACK TO s; SELECT 1").await.err()));
+    let mut kept = Vec::new();
+    for _ in 0..8 {
+        kept.push(truck.prepare("SET app.note = 'kept under a name'").await.unwrap());
+    }
     assert!(is_too_large(truck.prepare("SET app.note = 'kept under a name'").await.err()));
+    kept.clear();
     truck.batch_execute("ROLLBACK TO SAVEPOINT s").await.unwrap();
     for statement in ["ROLLBACK TO SAVEPOINT s", "RELEASE SAVEPOINT s", "COMMIT"] {
-        truck.query_typed(statement, &[]).await.unwrap();
+        truck.execute(statement, &[]).await.unwrap();
     }
     assert_eq!(depot.owner.rows("TABLE by_hub").await, json!([[7, 1]]));
 }

@@ -55,31 +55,6 @@ async fn a_cluster_of_several_shards_gets_out_of_a_poisoned_log() {
 }
 
 #[tokio::test]
-async fn shards_answer_a_query_that_a_truncate_overtakes_but_not_one_that_is_cancelled() {
-    let cluster = Cluster::up("--nodes 14 --shards 2 --processes-per-replica 1", &[]).await;
-    let api = Api::new(&cluster.listing().http[0]);
-    api.sql(SCHEMA).await;
-    for is_cancelled in [true, false] {
-        until(async || api.rows("SHOW QUERIES").await == json!([])).await;
-        let overtake = async {
-            let mut listed = json!([]);
-            until(async || {
-                listed = api.rows("SHOW QUERIES").await;
-                listed != json!([])
-            })
-            .await;
-            let cancel = format!("TRUNCATE routes; CANCEL QUERY {}", listed[0][0].as_str().unwrap());
-            api.sql(if is_cancelled { &cancel } else { "TRUNCATE numbers" }).await
-        };
-        let ((_, answer), _) = tokio::join!(api.sql_when_ready(ENDLESS), overtake);
-        match is_cancelled {
-            true => assert_eq!(answer["error"]["code"], "cancelled", "{answer}"),
-            false => assert_eq!(answer["rows"], json!([[0]]), "{answer}"),
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_cluster_of_one_shard_gets_out_of_a_poisoned_log() {
     recover_cluster("--nodes 12").await;
 }
@@ -281,18 +256,14 @@ impl Api {
     }
 
     /// Sends it again for as long as the engine is not there or not ready.
-    async fn sql_when_ready(&self, sql: &str) -> (StatusCode, Value) {
+    async fn sql(&self, sql: &str) -> Value {
         let mut answer = None;
         until(async || {
             answer = self.try_sql(sql).await.filter(|(status, _)| !matches!(status.as_u16(), 429 | 503));
             answer.is_some()
         })
         .await;
-        answer.unwrap()
-    }
-
-    async fn sql(&self, sql: &str) -> Value {
-        let (status, body) = self.sql_when_ready(sql).await;
+        let (status, body) = answer.unwrap();
         assert_eq!(status, StatusCode::OK, "{sql}: {body}");
         body
     }

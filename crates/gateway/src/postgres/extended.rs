@@ -26,6 +26,8 @@ use crate::Gateway;
 use crate::access::ReadGrants;
 use crate::session::{Block, SqlSession, StatementCall, aborted, check_name};
 
+/// How many statements a connection may prepare beyond its role's limit. JDBC gives names to `COMMIT` and `ROLLBACK`.
+const MAX_BEYOND_LIMIT: usize = 8;
 /// The most prepared statements that one connection may hold, and also the most portals.
 const MAX_NAMES: usize = 10_000;
 /// The error of a prepared statement whose columns have changed.
@@ -49,7 +51,10 @@ impl Connection {
         let prepared = match &self.session.parse(message.query).await?[..] {
             [] => Prepared { call: None, parameters: Vec::new(), columns: None },
             [call @ StatementCall { parsed, .. }] => {
-                call.check_keepable(message.name.as_deref())?;
+                let beyond_limit = self.statements.values().flat_map(|it| &it.call).filter(|it| it.is_beyond_limit());
+                if call.is_beyond_limit() && beyond_limit.count() >= MAX_BEYOND_LIMIT {
+                    call.check_keepable(message.name.as_deref())?;
+                }
                 let description = self.session.describe(parsed.clone(), declared).await?;
                 let subscribe = self.session.subscription(call, &description.parameters).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));

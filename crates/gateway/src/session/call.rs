@@ -66,6 +66,10 @@ impl CatalogLookups {
 }
 
 impl StatementCall {
+    pub(crate) fn is_beyond_limit(&self) -> bool {
+        self.refusal.is_some()
+    }
+
     /// Fails if the call may not be kept under this `name`.
     pub(crate) fn check_keepable(&self, name: Option<&str>) -> Result<()> {
         self.refusal.clone().filter(|_| name.is_some()).map_or(Ok(()), Err)

@@ -355,7 +355,9 @@ async fn a_source_takes_neither_an_older_event_nor_a_revealed_column_for_a_chang
     let cases = [
         ("repeated", "c 1 1 v:5, c 2 2 v:20, c 1 1 v:5, c 2 2 v:20", None),
         ("overtaken", "c 1 1 v:5, c 2 4 v:20, c 2 2 v:5, c 2 3 v:9, c 3 5 v:20", None),
-        ("joined", "c 2 2 v:20, c 1 1 v:5", None),
+        ("joined", "c 2 2 v:20, c 1 1 v", retyped),
+        ("renamed_to", "first 1 1 w x, c 2 2 v x", Some("taken the place of another column")),
+        ("exchanged", "first 1 1 w x, c 2 2 x v", None),
         ("resumed", "first 5 5 v:20, c 2 2 v:5, c 6 6 v:20", None),
         ("unordered", "c 1 0 v:5, c 2 0 v:20, c 2 0 v:5, c 3 0 v:20", None),
         ("dropped", "c 1 1 x v:5, c 2 3 v:5, c 2 2 x v:5, c 3 4 v:5", None),

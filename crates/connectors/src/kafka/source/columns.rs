@@ -100,6 +100,9 @@ impl KnownColumns {
         let is_stored = |column: &EventColumn| names.contains(&folded_name(&column.name));
         let is_gone = |old: &&EventColumn| is_stored(old) && position(&event.declared, old).is_none();
         let gone = self.columns.iter().find(is_gone).map(|old| (old, "has been dropped or renamed upstream"));
+        let renamed = self.renamed_columns(&event.declared).find(|column| is_stored(column) && !begins_snapshot);
+        let gone =
+            gone.or(renamed.map(|new| (new, "has taken the place of another column upstream, as by a renaming")));
         let is_compared = !begins_snapshot && !self.columns.is_empty();
         let mut columns = event.declared.to_vec();
         if is_compared && self.may_be_later_than(time) {
@@ -139,8 +142,8 @@ impl KnownColumns {
         }
         // This is not stored, so it must not count as a change after a restart.
         columns.iter_mut().for_each(|column| column.fills_rows = false);
-        if begins_snapshot {
-            // An older event that follows a snapshot overwrites its row, and so has to be compared.
+        if !is_compared {
+            // Nothing is known of the columns before these, so an older event that follows has to be compared.
             (self.changed_ms, self.changed_lsn) = (0, None);
         } else if self.columns != columns {
             (self.changed_ms, self.changed_lsn) = (time.committed_ms.unwrap_or(0), time.lsn);
@@ -192,6 +195,18 @@ impl KnownColumns {
         let is_swapped =
             |pair: &&[(usize, &EventColumn)]| pair[1].1.place.is_some_and(|next| pair[0].1.place > Some(next));
         kept.windows(2).filter(is_swapped).map(|pair| pair[0].1).collect()
+    }
+
+    /// The new columns of `declared` that have the place and the type of one that is gone. A column that was added would
+    /// come after all the others.
+    fn renamed_columns<'a>(&'a self, declared: &'a [EventColumn]) -> impl Iterator<Item = &'a EventColumn> {
+        let kept = declared.iter().filter(|new| position(&self.columns, new).is_some());
+        let last_kept = kept.filter_map(|new| new.place).max();
+        let is_gone =
+            move |old: &&EventColumn| old.place.is_some() && old.place < last_kept && position(declared, old).is_none();
+        let gone = self.columns.iter().filter(is_gone);
+        gone.filter_map(|old| declared.iter().find(|new| new.place == old.place && new.types == old.types))
+            .filter(|new| position(&self.columns, new).is_none())
     }
 
     /// The columns of an `event` whose places neither the dropping nor the revealing of earlier columns explains.
