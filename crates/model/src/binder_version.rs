@@ -10,7 +10,7 @@ impl BinderVersion {
     /// This release's version. Raise it if some text is bound otherwise than in the last release, or if that release's
     /// recorded choices no longer fit the planner. Every definition is then bound again before anything is served, so
     /// raise `OLDEST_PEER_VERSION` with it. See `journal/a-views-text-is-its-definition.md`.
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self(3);
 
     /// Whether a view with this stamp may have the parser's print for its text, and not what was written.
     pub fn may_have_printed(self) -> bool {

@@ -9,11 +9,11 @@ use std::sync::LazyLock;
 use serde::Serialize;
 
 /// The latest cluster version that this release can read and write. A release raises it if a format has grown.
-pub const CLUSTER_VERSION: u32 = 5;
+pub const CLUSTER_VERSION: u32 = 6;
 
 /// The cluster version of the oldest release that may run beside this one. A cluster of an earlier version is upgraded by
 /// a full stop, and takes this version with the first tick that this release makes. So no code needs to serve older nodes.
-pub const OLDEST_PEER_VERSION: u32 = 5;
+pub const OLDEST_PEER_VERSION: u32 = 6;
 
 /// The record that `cargo xtask fixtures` writes.
 static RECORDED: LazyLock<FormatHistory<'static>> =

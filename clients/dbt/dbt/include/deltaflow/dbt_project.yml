@@ -1,4 +1,4 @@
 name: dbt_deltaflow
-version: 0.4.0
+version: 0.5.0
 config-version: 2
 macro-paths: [macros]
