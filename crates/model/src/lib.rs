@@ -7,6 +7,7 @@
 mod binder_version;
 mod blanks;
 mod chunk;
+mod collation;
 mod column;
 pub mod containment;
 pub mod diffs;
@@ -33,6 +34,7 @@ pub mod work;
 pub use binder_version::BinderVersion;
 pub use blanks::Blanks;
 pub use chunk::{Chunk, Diff, positions_where};
+pub use collation::{Alphabet, Collation};
 pub use column::{Column, ColumnBuilder};
 pub use enum_type::EnumType;
 pub use error::{Code, Error, Result};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BinderVersion, Chunk, Code, Column, CommitTime, Error, Field, Layout, Result, RuleNames, TimeLimits, Type,
+    BinderVersion, Chunk, Code, Collation, Column, CommitTime, Error, Field, Layout, Result, RuleNames, TimeLimits, Type,
     ValueRef, round_time,
 };
 
@@ -66,6 +66,8 @@ pub struct Table {
     pub max_row_bytes: usize,
     /// The number of decimals of a second that each column such as a `timestamp(3)` keeps.
     pub precisions: BTreeMap<usize, u8>,
+    /// The collation of each column that does not have the default one.
+    pub collations: BTreeMap<usize, Collation>,
     /// The `DEFAULT` of each column that has one.
     pub defaults: BTreeMap<usize, StoredExpr>,
     /// The `CHECK` constraints, by name.
@@ -127,6 +129,7 @@ impl Table {
             is_selective: false,
             max_row_bytes: Self::DEFAULT_MAX_ROW_BYTES,
             precisions: BTreeMap::new(),
+            collations: BTreeMap::new(),
             defaults: BTreeMap::new(),
             checks: BTreeMap::new(),
         }

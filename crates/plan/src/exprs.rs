@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use deltaflow_ir::{Graph, Relation, Selection};
 use deltaflow_model::{Layout, Type, Value};
-use deltaflow_scalar::{Comparison, Expr, Function, Map, TextFunction};
+use deltaflow_scalar::{Comparison, Expr, Function, Map};
 
 /// The terms of an `AND` of `predicates`, in a form and an order that do not depend on how they were written.
 pub(crate) fn conjuncts(predicates: impl IntoIterator<Item = Expr>) -> Vec<Expr> {
@@ -131,20 +131,7 @@ pub(crate) fn fails_itself(expr: &Expr) -> bool {
 
 /// Whether `expr` is a call that matches a regular expression, which for one long text may exceed a view's budget.
 pub(crate) fn matches_pattern(expr: &Expr) -> bool {
-    use TextFunction::*;
-    let Expr::Call(Function::Text(function), ..) = expr else { return false };
-    matches!(
-        function,
-        Matches
-            | MatchesAnyCase
-            | Matched
-            | RegexpReplace
-            | RegexpMatch
-            | RegexpSubstr
-            | RegexpCount
-            | RegexpSplit
-            | RegexpInstr
-    )
+    matches!(expr, Expr::Call(function, ..) if function.of_text().is_some_and(|(function, _)| function.takes_regex()))
 }
 
 /// Whether no row can pass this term of a filter.

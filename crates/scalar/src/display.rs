@@ -88,6 +88,10 @@ impl Display for NamedExpr<'_> {
                     Function::Time(TimeFunction::Extract(unit)) => {
                         write!(f, "extract({} FROM {})", name(unit), first.part)
                     }
+                    Function::Text(function) if function.uses_alphabet() => {
+                        let rest = arguments[1..].iter().format_with("", |it, f| f(&format_args!(", {}", named(it))));
+                        write!(f, "{}({first} COLLATE \"C\"{rest})", name(function))
+                    }
                     _ => match infix(*function) {
                         Some(operator) => arguments.iter().map(operand).format(operator).fmt(f),
                         None => write!(f, "{}({})", name(function), arguments.iter().map(named).format(", ")),

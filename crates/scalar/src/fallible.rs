@@ -4,7 +4,7 @@
 //! The analysis should also be as precise as possible, since tracking errors costs a second evaluation and prevents
 //! sharing.
 
-use deltaflow_model::{Layout, Type, Value};
+use deltaflow_model::{Alphabet, Layout, Type, Value};
 
 use crate::calendar::{self, Unit};
 use crate::expr::VISIT_UNITS;
@@ -55,7 +55,8 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),
         Math(function) => is_total_math(function, arguments, ty),
-        Text(function) => is_total_text(function, arguments),
+        Text(function) => is_total_text(function, Alphabet::Ascii, arguments),
+        UnicodeText(function) => is_total_text(function, Alphabet::Unicode, arguments),
         Time(TimeFunction::DateBin) => arguments[0]
             .as_interval()
             .is_some_and(|stride| calendar::is_ordinary(stride) && eval::stride(stride).is_ok()),
@@ -163,7 +164,7 @@ fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
     }
 }
 
-fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
+fn is_total_text(function: TextFunction, alphabet: Alphabet, arguments: &[Expr]) -> bool {
     use TextFunction::*;
     match function {
         Length | OctetLength | Lower | Upper | Initcap | Reverse | Ascii | Left | Right => true,
@@ -179,11 +180,11 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
         Replace => {
             matches!((arguments[1].as_text(), arguments[2].as_text()), (Some(from), Some(to)) if to.len() <= from.len())
         }
-        Like | Ilike | Matches | MatchesAnyCase | Matched => eval::is_valid_pattern(function, arguments),
+        Like | Ilike | Matches | MatchesAnyCase | Matched => eval::is_valid_pattern(function, alphabet, arguments),
         // The numbers that they take are all valid if they are positive, apart from a group of 0.
         RegexpSubstr | RegexpCount => {
             let is_valid = |(at, number): (usize, &Expr)| Bounds::of(number).least >= i128::from(at < 4);
-            eval::is_valid_pattern(function, arguments) && arguments.iter().enumerate().skip(2).all(is_valid)
+            eval::is_valid_pattern(function, alphabet, arguments) && arguments.iter().enumerate().skip(2).all(is_valid)
         }
         RegexpFlags | RegexpInstr | SimilarToEscape | Format | QuoteIdent | QuoteLiteral | ToNumber => false,
         Chr | Repeat | Overlay | RegexpReplace | FormatNumber => false,

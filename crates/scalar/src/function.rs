@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use deltaflow_model::Code;
+use deltaflow_model::{Alphabet, Code};
 use serde::{Deserialize, Serialize};
 
 use crate::Unit;
@@ -51,7 +51,7 @@ pub enum Function {
     Raise(Code),
     /// A mathematical or bitwise function.
     Math(MathFunction),
-    /// A function of text.
+    /// A function of text, to which only ASCII has letters.
     Text(TextFunction),
     /// A function of dates, timestamps or intervals.
     Time(TimeFunction),
@@ -82,6 +82,28 @@ pub enum Function {
     RecordField(u8),
     /// Fails with the error that [`Expr::failure`](crate::Expr::failure) has described, unless that is null.
     FailWith,
+    /// A function of text that [uses an alphabet](TextFunction::uses_alphabet), with that of Unicode.
+    UnicodeText(TextFunction),
+}
+
+impl Function {
+    /// This function for the letters of `alphabet`. Most functions are the same for any.
+    pub fn in_alphabet(self, alphabet: Alphabet) -> Self {
+        match (self.of_text(), alphabet) {
+            (Some((function, _)), Alphabet::Unicode) if function.uses_alphabet() => Self::UnicodeText(function),
+            (Some((function, _)), _) => Self::Text(function),
+            (None, _) => self,
+        }
+    }
+
+    /// The function of text that this is, if any, and its alphabet.
+    pub fn of_text(self) -> Option<(TextFunction, Alphabet)> {
+        match self {
+            Self::Text(function) => Some((function, Alphabet::Ascii)),
+            Self::UnicodeText(function) => Some((function, Alphabet::Unicode)),
+            _ => None,
+        }
+    }
 }
 
 /// The functions of arrays, which have one dimension.
@@ -306,7 +328,7 @@ pub enum MathFunction {
     Atanh,
 }
 
-/// The functions of text. Positions count characters from 1, and only ASCII letters have a case.
+/// The functions of text. Positions count characters from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TextFunction {
     /// The number of characters.
@@ -401,6 +423,20 @@ pub enum TextFunction {
     QuoteLiteral,
     /// `to_number`.
     ToNumber,
+}
+
+impl TextFunction {
+    /// Whether the result depends on which characters have a case or belong to a class.
+    pub fn uses_alphabet(self) -> bool {
+        matches!(self, Self::Lower | Self::Upper | Self::Initcap | Self::Ilike) || self.takes_regex()
+    }
+
+    /// Whether the function matches its first argument with a regular expression, which is its second.
+    pub fn takes_regex(self) -> bool {
+        use TextFunction::*;
+        matches!(self, Matches | MatchesAnyCase | Matched | RegexpMatch | RegexpSubstr)
+            || matches!(self, RegexpCount | RegexpSplit | RegexpInstr | RegexpReplace)
+    }
 }
 
 /// The functions of dates, timestamps and intervals. They work in UTC unless they take a zone.

@@ -20,6 +20,7 @@ pub mod footprint;
 mod function;
 mod interval;
 mod json;
+mod letters;
 mod list;
 mod map;
 pub mod meter;
@@ -49,6 +50,7 @@ pub use function::{
     TextFunction, TimeFunction,
 };
 pub use interval::Interval;
+pub use letters::unicode_digest;
 pub use list::list;
 pub use map::{Map, Mapped, PreparedMap};
 pub use numeric::MAX_PRECISION;

@@ -29,7 +29,8 @@ impl Expr {
                     | TextFunction::Matched
                     | TextFunction::RegexpMatch
                     | TextFunction::RegexpSubstr,
-                ),
+                )
+                | Function::UnicodeText(TextFunction::Matched | TextFunction::RegexpMatch | TextFunction::RegexpSubstr),
                 ..,
             ) => true,
             Self::Call(

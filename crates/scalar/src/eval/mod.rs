@@ -25,7 +25,7 @@ mod time;
 use std::rc::Rc;
 
 pub(crate) use compare::comparable;
-use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef, positions_where};
+use deltaflow_model::{Alphabet, Chunk, Code, Column, Error, Result, Type, Value, ValueRef, positions_where};
 pub(crate) use failures::Failures;
 pub(crate) use list::write_key;
 pub(crate) use pattern::{check_like, check_regex, is_valid_pattern};
@@ -267,7 +267,8 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
             call.map(|description: &str| Err::<ValueRef<'_>, _>(failures::described_error(description)))
         }
         Function::Math(function) => math::apply(function, call),
-        Function::Text(function) => text::apply(function, call),
+        Function::Text(function) => text::apply(function, Alphabet::Ascii, call),
+        Function::UnicodeText(function) => text::apply(function, Alphabet::Unicode, call),
         Function::Time(function) => time::apply(function, call),
         Function::Json(function) => json::apply(function, call),
         Function::Array(function) => array::apply(function, call),

@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 
-use deltaflow_model::{Code, Error, Result, Value};
+use deltaflow_model::{Alphabet, Code, Error, Result, Value};
 use itertools::Itertools;
 use regex_automata::Input;
 use regex_automata::meta::{Cache, Regex};
@@ -17,14 +17,15 @@ use regex_syntax::hir::{Hir, HirKind};
 use super::Evaluated;
 use super::call::Call;
 use super::text::{array_of, check_growth, starts_char};
-use crate::regex::{self, MatchExtents, MatchedGroups};
-use crate::{Expr, TextFunction, errors, work};
+use crate::regex::{self, MatchExtents, MatchedGroups, RegexSource};
+use crate::{Expr, TextFunction, errors, letters, work};
 
-pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
+/// `LIKE`, or with an alphabet `ILIKE`, which compares the lower cases of the text and the pattern.
+pub(super) fn like(any_case: Option<Alphabet>, call: &Call<'_>) -> Evaluated {
     let text = call.reader(0);
     let pattern = call.reader(1);
-    let literal = literal_like(call.arguments);
-    if let Some((plain, is_open)) = literal.as_deref().filter(|_| !any_case).and_then(plain_text) {
+    let literal = literal_like(call.arguments, any_case);
+    if let Some((plain, is_open)) = literal.as_deref().filter(|_| any_case.is_none()).and_then(plain_text) {
         // Checking one byte first spares most rows a call.
         let has_start = |text: &[u8]| text.first() == plain.first() && text.starts_with(&plain);
         let has_end = |text: &[u8]| text.last() == plain.last() && text.ends_with(&plain);
@@ -38,19 +39,27 @@ pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
             }
         };
     }
+    let test = |text: &[u8], tokens: &[LikeToken]| {
+        if any_case != Some(Alphabet::Unicode) || text.is_ascii() {
+            return is_like(text, tokens, any_case.is_some());
+        }
+        let mut lower = Vec::with_capacity(text.len());
+        letters::write_lower(text, Alphabet::Unicode, &mut lower);
+        is_like(&lower, tokens, false)
+    };
     call.strictly(|row| match &literal {
-        Some(tokens) => Ok(is_like(text.read(row), tokens, any_case)),
-        None => Ok(is_like(text.read(row), &tokenize(pattern.read(row), call.optional(2, row))?, any_case)),
+        Some(tokens) => Ok(test(text.read(row), tokens)),
+        None => Ok(test(text.read(row), &tokenize(pattern.read(row), call.optional(2, row), any_case)?)),
     })
 }
 
-pub(super) fn matches(any_case: bool, call: &Call<'_>) -> Evaluated {
-    call.map2(|text: &str, pattern: &str| with_regex(pattern, any_case, text, |regex| regex.is_match(text)))
+pub(super) fn matches(text: &str, pattern: RegexSource<'_>) -> Result<bool> {
+    with_regex(pattern, text, |regex| regex.is_match(text))
 }
 
 /// Returns the text that the first capture group matches, or the whole match if the pattern has no group.
-pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str>> {
-    with_regex(pattern, false, text, |regex| {
+pub(super) fn matched<'a>(text: &'a str, pattern: RegexSource<'_>) -> Result<Option<&'a str>> {
+    with_regex(pattern, text, |regex| {
         let groups = regex.captures_at(text, 0)?;
         Some(&text[groups[usize::from(groups.len() > 1)].clone()?])
     })
@@ -59,13 +68,13 @@ pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str
 /// Calls `visit` with each match from the character at `start` on, and its number from 1, until that returns false.
 fn each_match(
     text: &str,
-    pattern: &str,
+    pattern: RegexSource<'_>,
     start: i64,
     mut visit: impl FnMut(MatchedGroups, i64) -> Result<bool>,
 ) -> Result<()> {
     let skipped = at_least(1, "start", start)? - 1;
     let mut from = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth(skipped);
-    with_regex(pattern, false, text, |regex| {
+    with_regex(pattern, text, |regex| {
         for number in 1.. {
             let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) else { break };
             let whole = whole_match(&groups);
@@ -84,7 +93,7 @@ fn at_least(least: i64, name: &str, value: i64) -> Result<usize> {
     (value >= least).then_some(value as usize).ok_or_else(invalid)
 }
 
-fn nth_match(text: &str, pattern: &str, start: i64, nth: i64) -> Result<Option<MatchedGroups>> {
+fn nth_match(text: &str, pattern: RegexSource<'_>, start: i64, nth: i64) -> Result<Option<MatchedGroups>> {
     at_least(1, "n", nth)?;
     let mut found = None;
     each_match(text, pattern, start, |groups, number| {
@@ -95,7 +104,7 @@ fn nth_match(text: &str, pattern: &str, start: i64, nth: i64) -> Result<Option<M
 }
 
 /// Returns an array of what each capture group matches in the `nth` match, or of the whole match if there is no group.
-pub(super) fn groups(text: &str, pattern: &str, nth: i64) -> Result<Option<Value>> {
+pub(super) fn groups(text: &str, pattern: RegexSource<'_>, nth: i64) -> Result<Option<Value>> {
     let Some(groups) = nth_match(text, pattern, 1, nth)? else { return Ok(None) };
     let parts: Vec<_> =
         groups.iter().skip(usize::from(groups.len() > 1)).map(|group| Some(&text[group.clone()?])).collect();
@@ -104,13 +113,13 @@ pub(super) fn groups(text: &str, pattern: &str, nth: i64) -> Result<Option<Value
 }
 
 /// Returns the bytes of one group of the `nth` match. Group 0 is the whole match, as is group 1 if there is no other.
-pub(super) fn find(text: &str, pattern: &str, start: i64, nth: i64, group: i64) -> Result<Option<Range<usize>>> {
+pub(super) fn find(text: &str, pattern: RegexSource<'_>, start: i64, nth: i64, group: i64) -> Result<Option<Range<usize>>> {
     let group = at_least(0, "subexpr", group)?;
     let range = |groups: MatchedGroups| groups.get(if groups.len() == 1 && group == 1 { 0 } else { group })?.clone();
     Ok(nth_match(text, pattern, start, nth)?.and_then(range))
 }
 
-pub(super) fn count(text: &str, pattern: &str, start: i64) -> Result<i64> {
+pub(super) fn count(text: &str, pattern: RegexSource<'_>, start: i64) -> Result<i64> {
     let mut count = 0;
     each_match(text, pattern, start, |_, number| {
         count = number;
@@ -120,7 +129,7 @@ pub(super) fn count(text: &str, pattern: &str, start: i64) -> Result<i64> {
 }
 
 /// Splits `text` at each match. An empty match is ignored at either end of the text, and directly after another match.
-pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
+pub(super) fn split(text: &str, pattern: RegexSource<'_>) -> Result<Value> {
     let mut parts = Vec::new();
     let mut from = 0;
     each_match(text, pattern, 1, |groups, _| {
@@ -135,7 +144,7 @@ pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
 }
 
 /// Replaces the `nth` match, or every match if `nth` is 0.
-pub(super) fn replace(text: &str, pattern: &str, replacement: &str, start: i64, nth: i64) -> Result<String> {
+pub(super) fn replace(text: &str, pattern: RegexSource<'_>, replacement: &str, start: i64, nth: i64) -> Result<String> {
     at_least(0, "n", nth)?;
     let mut replaced = String::new();
     let mut copied = 0;
@@ -173,22 +182,22 @@ fn escape_character(escape: &str) -> Result<Option<char>> {
 }
 
 /// Fails if `pattern` is not a regular expression that we can run.
-pub(crate) fn check_regex(pattern: &str, any_case: bool) -> Result<()> {
-    with_regex(pattern, any_case, "", |_| ())
+pub(crate) fn check_regex(pattern: RegexSource<'_>) -> Result<()> {
+    with_regex(pattern, "", |_| ())
 }
 
 /// Fails if `pattern` and `escape` make no sense to `LIKE`.
 pub(crate) fn check_like(pattern: &str, escape: Option<&str>) -> Result<()> {
-    tokenize(pattern, escape).map(drop)
+    tokenize(pattern, escape, None).map(drop)
 }
 
 /// Whether a call of one of these functions has a literal pattern that makes sense.
-pub(crate) fn is_valid_pattern(function: TextFunction, arguments: &[Expr]) -> bool {
+pub(crate) fn is_valid_pattern(function: TextFunction, alphabet: Alphabet, arguments: &[Expr]) -> bool {
     match function {
-        TextFunction::Like | TextFunction::Ilike => literal_like(arguments).is_some(),
+        TextFunction::Like | TextFunction::Ilike => literal_like(arguments, None).is_some(),
         _ => arguments[1]
             .as_text()
-            .is_some_and(|pattern| check_regex(pattern, function == TextFunction::MatchesAnyCase).is_ok()),
+            .is_some_and(|pattern| check_regex(RegexSource::of(function, alphabet, pattern)).is_ok()),
     }
 }
 
@@ -199,15 +208,17 @@ enum LikeToken {
     AnyRun,
 }
 
-fn literal_like(arguments: &[Expr]) -> Option<Vec<LikeToken>> {
+fn literal_like(arguments: &[Expr], any_case: Option<Alphabet>) -> Option<Vec<LikeToken>> {
     let escape = if let Some(escape) = arguments.get(2) { Some(escape.as_text()?) } else { None };
-    tokenize(arguments[1].as_text()?, escape).ok()
+    tokenize(arguments[1].as_text()?, escape, any_case).ok()
 }
 
-fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<LikeToken>> {
+/// Reads a pattern, and puts it in lower case if it is to match `any_case` of an alphabet.
+fn tokenize(pattern: &str, escape: Option<&str>, any_case: Option<Alphabet>) -> Result<Vec<LikeToken>> {
     let escape = escape_character(escape.unwrap_or("\\"))?;
     let dangling = || errors::invalid_argument("LIKE pattern must not end with escape character");
-    let bytes = |c: char| c.encode_utf8(&mut [0; 4]).bytes().map(LikeToken::Byte).collect::<Vec<_>>();
+    let cased = |c| any_case.map_or(c, |alphabet| letters::lower(c, alphabet));
+    let bytes = |c: char| cased(c).encode_utf8(&mut [0; 4]).bytes().map(LikeToken::Byte).collect::<Vec<_>>();
     let mut tokens = Vec::new();
     let mut chars = pattern.chars();
     while let Some(c) = chars.next() {
@@ -263,9 +274,12 @@ fn is_like<'a>(mut text: &'a [u8], mut tokens: &[LikeToken], any_case: bool) -> 
 struct Compiled {
     /// Finds where a match starts.
     regex: Regex,
+    /// Whether `regex` serves only for texts of ASCII, so that `extents` must search the others.
+    is_for_ascii: bool,
     extents: MatchExtents,
     pattern: String,
     any_case: bool,
+    alphabet: Alphabet,
     /// The most [work] that one byte of text can take.
     units_per_byte: usize,
     /// How far past the end of a match a search may read to rule out a longer one, if that is limited.
@@ -281,29 +295,39 @@ type Scratch = RefCell<Option<(Cache, usize)>>;
 struct Searcher<'a> {
     compiled: &'a Compiled,
     scratch: &'a Scratch,
+    /// Whether the library's automaton serves for the text at hand.
+    fits_library: bool,
 }
 
 impl Compiled {
-    fn new(regex: Regex, extents: MatchExtents, hir: &Hir, pattern: &str, any_case: bool) -> Self {
+    fn new(regex: Regex, extents: MatchExtents, hir: &Hir, source: RegexSource<'_>, is_for_ascii: bool) -> Self {
+        let RegexSource { pattern, any_case, alphabet } = source;
         // At worst each byte is tried at each position of the pattern.
         let units_per_byte = 2 * (1 + positions(hir));
         let bytes = regex.memory_usage() + extents.bytes() + pattern.len();
         let overshoot_bytes = overshoot_bytes(hir);
-        Self { regex, extents, pattern: pattern.into(), any_case, units_per_byte, overshoot_bytes, bytes }
+        Self { regex, is_for_ascii, extents, pattern: pattern.into(), any_case, alphabet, units_per_byte, overshoot_bytes, bytes }
     }
 
-    fn is_of(&self, pattern: &str, any_case: bool) -> bool {
-        self.any_case == any_case && self.pattern == pattern
+    fn source(&self) -> RegexSource<'_> {
+        RegexSource { pattern: &self.pattern, any_case: self.any_case, alphabet: self.alphabet }
     }
 }
 
 impl Searcher<'_> {
     fn is_match(&self, text: &str) -> bool {
+        if !self.fits_library {
+            return self.compiled.extents.start_of_match(text, 0, false).is_some();
+        }
         let input = Input::new(text).earliest(true);
         self.with_scratch(|cache| (self.compiled.regex.search_half_with(cache, &input).is_some(), 0))
     }
 
     fn captures_at(&self, text: &str, from: usize) -> Option<MatchedGroups> {
+        if !self.fits_library {
+            let extents = &self.compiled.extents;
+            return extents.of_match_at(text, extents.start_of_match(text, from, true)?);
+        }
         let found = self.with_scratch(|cache| {
             let found = self.compiled.regex.search_with(cache, &Input::new(text).range(from..));
             // The search may take a stack frame of 16 bytes for each byte of the match at each position.
@@ -331,7 +355,9 @@ impl Searcher<'_> {
     /// The position at which the search continues after a match. Unlike the `regex` crate, PostgreSQL finds an empty
     /// match directly after another match.
     fn resumption(&self, text: &str, last: &Range<usize>) -> Option<usize> {
-        work::spend((text.len() - last.end).min(self.compiled.overshoot_bytes.unwrap_or(usize::MAX)));
+        if self.fits_library {
+            work::spend((text.len() - last.end).min(self.compiled.overshoot_bytes.unwrap_or(usize::MAX)));
+        }
         Some(last.end + if last.is_empty() { text[last.end..].chars().next()?.len_utf8() } else { 0 })
     }
 }
@@ -455,11 +481,11 @@ impl PatternCache {
     }
 
     /// Remembers `pattern` under its `hash`, and makes it the latest expression.
-    fn switch_to(&mut self, hash: u64, pattern: &str, any_case: bool) -> Result<()> {
+    fn switch_to(&mut self, hash: u64, pattern: RegexSource<'_>) -> Result<()> {
         const MAX_PATTERNS: usize = 256;
         self.limit_scratch(self.shared.max_bytes() / self.shared.threads());
-        let case = usize::from(any_case);
-        let is_wanted = |compiled: &Arc<Compiled>| compiled.is_of(pattern, any_case);
+        let case = usize::from(pattern.any_case);
+        let is_wanted = |compiled: &Arc<Compiled>| compiled.source() == pattern;
         let compiled = match self.by_hash[case].get(&hash) {
             Some(remembered) => {
                 if let Some(compiled) = remembered.compiled.upgrade().filter(is_wanted) {
@@ -468,12 +494,12 @@ impl PatternCache {
                 }
                 match self.shared.get(hash).filter(is_wanted) {
                     Some(compiled) => compiled,
-                    None => work::repeat(|| Ok(self.shared.add(hash, compile(pattern, any_case)?)))?,
+                    None => work::repeat(|| Ok(self.shared.add(hash, compile(pattern)?)))?,
                 }
             }
             None => {
                 // Even if another thread has the expression, this one compiles it, and so is charged alike either way.
-                let compiled = compile(pattern, any_case)?;
+                let compiled = compile(pattern)?;
                 if self.by_hash[case].len() == MAX_PATTERNS {
                     self.by_hash[case].clear();
                 }
@@ -516,7 +542,7 @@ impl SharedPatterns {
         // This is dropped after the lock, since freeing takes time.
         let _evicted;
         let mut held = self.held.lock().unwrap();
-        if let Some(same) = held.0.get(&hash).filter(|held| held.is_of(&compiled.pattern, compiled.any_case)) {
+        if let Some(same) = held.0.get(&hash).filter(|held| held.source() == compiled.source()) {
             return same.clone();
         }
         let bytes = compiled.bytes.max(MIN_COUNTED_BYTES);
@@ -541,24 +567,25 @@ pub fn with_fresh_patterns<T>(evaluate: impl FnOnce() -> T) -> T {
 
 /// Gives `apply` a regular expression with which to search `text`. Compiling takes far longer than matching, so the
 /// expressions that have been used lately are kept.
-fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&Searcher) -> T) -> Result<T> {
+fn with_regex<T>(source: RegexSource<'_>, text: &str, apply: impl FnOnce(&Searcher) -> T) -> Result<T> {
     KEPT.with_borrow_mut(|kept| {
         kept.limit_scratch(MAX_SCRATCH_BYTES);
-        let hash = kept.shared.hasher.hash_one((pattern, any_case));
-        if !kept.latest.as_ref().is_some_and(|latest| latest.is_of(pattern, any_case)) {
-            kept.switch_to(hash, pattern, any_case)?;
+        let hash = kept.shared.hasher.hash_one(source);
+        if !kept.latest.as_ref().is_some_and(|latest| latest.source() == source) {
+            kept.switch_to(hash, source)?;
         }
         let compiled = kept.latest.as_deref().expect("it has just been set");
-        let remembered = kept.by_hash[usize::from(any_case)].get_mut(&hash).expect("the latest is never evicted");
+        let remembered = kept.by_hash[usize::from(source.any_case)].get_mut(&hash).expect("the latest is never evicted");
         kept.uses += 1;
         remembered.last_use = kept.uses;
-        work::spend(pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));
-        Ok(apply(&Searcher { compiled, scratch: &remembered.scratch }))
+        work::spend(source.pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));
+        let fits_library = !compiled.is_for_ascii || text.is_ascii();
+        Ok(apply(&Searcher { compiled, scratch: &remembered.scratch, fits_library }))
     })
 }
 
 /// The library does not say beforehand how large an expression will be, so we try rising limits, and charge the [work] of each.
-fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
+fn compile(source: RegexSource<'_>) -> Result<Compiled> {
     const LIMITS_BYTES: [usize; 3] = [8 << 10, 128 << 10, 1 << 20];
     const CACHE_BYTES: usize = 256 << 10;
     /// The library takes at least about this much for each state of ours, so its limit is usually met first.
@@ -566,17 +593,19 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     /// The limit does not cover reading the pattern, in which two bytes such as `\w` may stand for 6 kB of ranges.
     const UNITS_PER_ESCAPE: usize = 100_000;
     const UNITS_PER_BYTE: usize = 200;
+    let pattern = source.pattern;
     let reading = UNITS_PER_BYTE * pattern.len() + UNITS_PER_ESCAPE * pattern.matches(['\\', '[']).count();
     for bytes in LIMITS_BYTES {
         work::spend(reading + 8 * bytes);
-        let (tree, groups) = regex::parse(pattern, any_case)?;
-        let Some(extents) = MatchExtents::new(&tree, groups, bytes / STATE_BYTES) else { continue };
-        let hir = tree.to_hir();
+        let (tree, groups) = regex::parse(source)?;
+        let Some(extents) = MatchExtents::new(&tree, groups, source.alphabet, bytes / STATE_BYTES) else { continue };
+        let is_for_ascii = source.alphabet == Alphabet::Unicode && tree.needs_unicode_tables();
+        let hir = tree.to_hir(is_for_ascii);
         let limits = Regex::config().nfa_size_limit(Some(bytes)).hybrid_cache_capacity(CACHE_BYTES);
         // Only its size can make the library refuse a tree.
         if let Ok(regex) = Regex::builder().configure(limits).build_from_hir(&hir) {
             COMPILATIONS.set(COMPILATIONS.get() + 1);
-            return Ok(Compiled::new(regex, extents, &hir, pattern, any_case));
+            return Ok(Compiled::new(regex, extents, &hir, source, is_for_ascii));
         }
     }
     Err(Error::new(Code::TooLarge, "regular expression is too complex"))
@@ -585,6 +614,14 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn count(text: &str, pattern: &str, start: i64) -> Result<i64> {
+        super::count(text, RegexSource { pattern, any_case: false, alphabet: Alphabet::Ascii }, start)
+    }
+
+    fn check_regex(pattern: &str, any_case: bool) -> Result<()> {
+        super::check_regex(RegexSource { pattern, any_case, alphabet: Alphabet::Ascii })
+    }
 
     #[test]
     fn large_patterns_that_differ_for_each_row_stay_within_bounds_and_do_not_evict_a_constant_one() {

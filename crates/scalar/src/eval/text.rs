@@ -1,19 +1,20 @@
-//! Functions of text. Positions count characters from 1, and as in the C collation, only ASCII letters have a case.
+//! Functions of text. Positions count characters from 1.
 
-use deltaflow_model::{Code, Error, Layout, Result, Type, Value, ValueRef};
+use deltaflow_model::{Alphabet, Code, Error, Layout, Result, Type, Value, ValueRef};
 use itertools::Itertools;
 use md5::Digest;
 
 use super::call::{Call, written};
 use super::{Evaluated, format, pattern};
+use crate::regex::RegexSource;
 use crate::text::{self, first_chars};
-use crate::{TextFunction, array, check_range, errors, meter, postgres, work};
+use crate::{TextFunction, array, check_range, errors, letters, meter, postgres, work};
 
 /// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
 /// a few stacked views that each double a string would otherwise exhaust any memory.
 pub(crate) const MAX_GROWTH_BYTES: usize = 128 << 10;
 
-pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
+pub(super) fn apply(function: TextFunction, alphabet: Alphabet, call: &Call<'_>) -> Evaluated {
     use TextFunction::*;
     let subject = call.reader(0);
     let filler = |argument, row| call.optional(argument, row).unwrap_or(" ");
@@ -22,12 +23,13 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         work::spend(1 + trimmed.len() / 8);
         trimmed.contains(character)
     };
+    let regex = |row| RegexSource::of(function, alphabet, call.reader(1).read(row));
     match function {
         Length => call.map(|text: &[u8]| text.iter().filter(|&&byte| starts_char(byte)).count() as i64),
         OctetLength => call.map(|text: &[u8]| text.len() as i64),
-        Lower => call.map(|text: &[u8]| written(|out| out.extend(text.iter().map(u8::to_ascii_lowercase)))),
-        Upper => call.map(|text: &[u8]| written(|out| out.extend(text.iter().map(u8::to_ascii_uppercase)))),
-        Initcap => call.map(|text| written(move |out| initcap(text, out))),
+        Lower => call.map(|text: &[u8]| written(move |out| letters::write_lower(text, alphabet, out))),
+        Upper => call.map(|text: &[u8]| written(move |out| letters::write_upper(text, alphabet, out))),
+        Initcap => call.map(|text| written(move |out| letters::write_initcap(text, alphabet, out))),
         Reverse => call.map(|text: &str| text.chars().rev().collect::<String>()),
         Ascii => call.map(|text: &str| text.chars().next().map_or(0, |first| first as i64)),
         Chr => call.map(character),
@@ -100,11 +102,11 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
             let present = |argument| call.present(argument, row);
             present(0).map(|text| split(text, present(1), present(2)))
         }),
-        RegexpMatch => call.map3(pattern::groups),
+        RegexpMatch => call.strictly(|row| pattern::groups(subject.read(row), regex(row), call.reader(2).read(row))),
         RegexpSubstr | RegexpInstr => call.strictly(|row| {
             let text: &str = subject.read(row);
             let [start, nth, group] = [2, 3, 4].map(|argument| call.reader(argument).read(row));
-            let found = pattern::find(text, call.reader(1).read(row), start, nth, group)?;
+            let found = pattern::find(text, regex(row), start, nth, group)?;
             let position = |at: usize| Value::Word(text[..at].chars().count() as i64 + 1);
             Ok(match (call.optional::<i64>(5, row), found) {
                 (None, found) => found.map_or(Value::Null, |found| text[found].into()),
@@ -114,32 +116,27 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
                 _ => return Err(errors::invalid_argument("the end option must be 0 or 1")),
             })
         }),
-        RegexpCount => call.map3(pattern::count),
-        RegexpSplit => call.map2(pattern::split),
-        Matched => call.map2(pattern::matched),
+        RegexpCount => call.strictly(|row| pattern::count(subject.read(row), regex(row), call.reader(2).read(row))),
+        RegexpSplit => call.strictly(|row| pattern::split(subject.read(row), regex(row))),
+        Matched => call.strictly(|row| pattern::matched(subject.read(row), regex(row))),
         RegexpReplace => call.strictly(|row| {
             pattern::replace(
                 subject.read(row),
-                call.reader(1).read(row),
+                regex(row),
                 call.reader(2).read(row),
                 call.reader(3).read(row),
                 call.reader(4).read(row),
             )
         }),
-        Like | Ilike => pattern::like(function == Ilike, call),
-        Matches | MatchesAnyCase => pattern::matches(function == MatchesAnyCase, call),
+        Like | Ilike => pattern::like((function == Ilike).then_some(alphabet), call),
+        Matches | MatchesAnyCase => {
+            call.map2(|text, pattern| pattern::matches(text, RegexSource::of(function, alphabet, pattern)))
+        }
     }
 }
 
 pub(crate) fn starts_char(byte: u8) -> bool {
     byte & 0xc0 != 0x80
-}
-
-fn initcap(text: &[u8], out: &mut Vec<u8>) {
-    for &byte in text {
-        let within_word = out.last().is_some_and(u8::is_ascii_alphanumeric);
-        out.push(if within_word { byte.to_ascii_lowercase() } else { byte.to_ascii_uppercase() });
-    }
 }
 
 fn character(code: i64) -> Result<String> {

@@ -7,13 +7,15 @@
 //! Invariant: nothing is tried twice. The automaton runs backwards to learn where the later parts can begin, and forwards
 //! to learn where a part can end, so no match takes exponential time. Every step is charged as [work].
 
+use std::collections::HashMap;
 use std::ops::Range;
 
+use deltaflow_model::Alphabet;
 use regex_automata::util::look::{Look, LookMatcher};
 use regex_syntax::hir::ClassUnicode;
 
 use super::tree::{Greed, RegexShape, RegexTraits, RegexTree};
-use crate::work;
+use crate::{letters, work};
 
 /// The [work] of following one edge, which takes a few nanoseconds.
 const EDGE_UNITS: usize = 2;
@@ -28,6 +30,7 @@ pub(crate) struct MatchExtents {
     sets: Vec<ClassUnicode>,
     whole: AutomatonPart,
     groups: usize,
+    alphabet: Alphabet,
 }
 
 /// Edges, sorted by the state from which they are followed.
@@ -40,6 +43,7 @@ struct AutomatonEdges {
 #[derive(Clone, Copy)]
 enum EdgeTest {
     Always,
+    /// Tests the position. Whatever the library calls the test, a word has the letters of the automaton's alphabet.
     Constraint(Look),
     /// Reads one character of the set with this number.
     Character(u32),
@@ -67,8 +71,8 @@ enum MatchDivision {
 
 impl MatchExtents {
     /// Builds the automaton for a `tree` with so many capture `groups`, unless it would have over `max_states`.
-    pub(crate) fn new(tree: &RegexTree, groups: usize, max_states: usize) -> Option<Self> {
-        let mut builder = AutomatonBuilder { states: 1, max_states, edges: Vec::new(), sets: Vec::new() };
+    pub(crate) fn new(tree: &RegexTree, groups: usize, alphabet: Alphabet, max_states: usize) -> Option<Self> {
+        let mut builder = AutomatonBuilder { states: 1, max_states, edges: Vec::new(), sets: Vec::new(), numbers: HashMap::new() };
         let whole = builder.part(tree, 0)?;
         let edges = [false, true].map(|is_backward| {
             let turned = |&(from, test, to)| if is_backward { (to, test, from) } else { (from, test, to) };
@@ -79,7 +83,7 @@ impl MatchExtents {
                 all: all.into_iter().map(|(_, test, to)| (test, to)).collect(),
             }
         });
-        Some(Self { edges, sets: builder.sets, whole, groups })
+        Some(Self { edges, sets: builder.sets, whole, groups, alphabet })
     }
 
     /// About how much memory the automaton takes.
@@ -87,6 +91,67 @@ impl MatchExtents {
         let of_sets = self.sets.iter().map(|set| size_of_val(set) + size_of_val(set.ranges())).sum::<usize>();
         let of_edges = size_of_val(&*self.edges[0].all) + size_of_val(&*self.edges[0].firsts);
         of_sets + 2 * of_edges + 4 * self.groups * size_of::<AutomatonPart>()
+    }
+
+    /// Where a match starts, at the byte `from` of `text` or later. It may be any match, unless it `is_leftmost`.
+    ///
+    /// All starts are tried in one pass. Each state is held by the earliest start that reaches it, so the attempts are always
+    /// in the order of their starts. Once one has matched, only those before it go on. For example, `abc|b` first
+    /// matches `abc` from 1, and a character later from 0.
+    pub(crate) fn start_of_match(&self, text: &str, from: usize, is_leftmost: bool) -> Option<usize> {
+        let AutomatonEdges { firsts, all } = &self.edges[0];
+        work::spend(firsts.len() / 8);
+        let mut reached_at = vec![usize::MAX; firsts.len()];
+        let mut attempts: Vec<(u32, usize)> = Vec::new();
+        let mut next = Vec::new();
+        let mut waiting = Vec::new();
+        let mut found = None;
+        let chars = text[from..].char_indices().map(|(at, c)| (from + at, Some(c)));
+        for (at, c) in chars.chain([(text.len(), None)]) {
+            attempts.extend(found.is_none().then_some((self.whole.entry, at)));
+            let mut followed = 0;
+            for (state, start) in attempts.drain(..) {
+                waiting.extend(found.is_none_or(|found| start < found).then_some(state));
+                while let Some(state) = waiting.pop() {
+                    followed += 1;
+                    if std::mem::replace(&mut reached_at[state as usize], at) == at {
+                        continue;
+                    }
+                    if state == self.whole.exit {
+                        found = Some(start);
+                    }
+                    for &(test, to) in &all[firsts[state as usize] as usize..firsts[state as usize + 1] as usize] {
+                        match test {
+                            _ if !self.passes(test, text, at, c) => {}
+                            EdgeTest::Character(_) => next.push((to, start)),
+                            EdgeTest::Always | EdgeTest::Constraint(_) => waiting.push(to),
+                        }
+                    }
+                }
+            }
+            work::spend(EDGE_UNITS * followed);
+            std::mem::swap(&mut attempts, &mut next);
+            if found.is_some_and(|found| !is_leftmost || attempts.first().is_none_or(|&(_, start)| start >= found)) {
+                break;
+            }
+        }
+        found
+    }
+
+    /// Whether an edge can be followed at the byte `at` of `text`, where `c` is the next character to be read.
+    #[inline]
+    fn passes(&self, test: EdgeTest, text: &str, at: usize, c: Option<char>) -> bool {
+        let is_word = |c: Option<char>| c.is_some_and(|c| c == '_' || letters::is_alphanumeric(c, self.alphabet));
+        let words = || (is_word(text[..at].chars().next_back()), is_word(text[at..].chars().next()));
+        match test {
+            EdgeTest::Always => true,
+            EdgeTest::Character(set) => c.is_some_and(|c| has(&self.sets[set as usize], c)),
+            EdgeTest::Constraint(Look::WordStartAscii) => words() == (false, true),
+            EdgeTest::Constraint(Look::WordEndAscii) => words() == (true, false),
+            EdgeTest::Constraint(Look::WordAscii) => matches!(words(), (false, true) | (true, false)),
+            EdgeTest::Constraint(Look::WordAsciiNegate) => matches!(words(), (false, false) | (true, true)),
+            EdgeTest::Constraint(look) => LookMatcher::new().matches(look, text.as_bytes(), at),
+        }
     }
 
     /// The match that starts at the byte `start` of `text`, if there is one.
@@ -114,6 +179,8 @@ struct AutomatonBuilder {
     max_states: usize,
     edges: Vec<(u32, EdgeTest, u32)>,
     sets: Vec<ClassUnicode>,
+    /// The position in `sets` of each set of the tree, so that a repetition does not copy one for each round.
+    numbers: HashMap<*const ClassUnicode, u32>,
 }
 
 impl AutomatonBuilder {
@@ -129,10 +196,13 @@ impl AutomatonBuilder {
         let RegexTraits { greed, has_groups, .. } = tree.traits;
         let (exit, division) = match &tree.shape {
             RegexShape::Character(set) => {
-                if self.sets.last() != Some(set) {
-                    self.sets.push(set.clone());
-                }
-                (self.after(entry, EdgeTest::Character(self.sets.len() as u32 - 1))?, MatchDivision::Whole)
+                let number = *self.numbers.entry(set).or_insert_with(|| {
+                    if self.sets.last() != Some(set) {
+                        self.sets.push(set.clone());
+                    }
+                    self.sets.len() as u32 - 1
+                });
+                (self.after(entry, EdgeTest::Character(number))?, MatchDivision::Whole)
             }
             RegexShape::Constraint(look) => {
                 let look = Look::from_repr(look.as_repr()).expect("the two libraries number their constraints alike");
@@ -297,10 +367,8 @@ impl AutomatonRun<'_> {
         is_backward: bool,
         mut visit: impl FnMut(usize, &dyn Fn(u32) -> bool) -> bool,
     ) {
-        let MatchExtents { edges, sets, .. } = self.automaton;
-        let AutomatonEdges { firsts, all } = &edges[usize::from(is_backward)];
+        let AutomatonEdges { firsts, all } = &self.automaton.edges[usize::from(is_backward)];
         let [first, last] = if is_backward { [part.exit, part.entry] } else { [part.entry, part.exit] };
-        let constraints = LookMatcher::new();
         let mut at = if is_backward { bytes.end } else { bytes.start };
         let mut chars = self.text[bytes].chars();
         self.next.clear();
@@ -317,11 +385,8 @@ impl AutomatonRun<'_> {
                 }
                 for &(test, to) in &all[firsts[state as usize] as usize..firsts[state as usize + 1] as usize] {
                     match test {
-                        EdgeTest::Character(set) if c.is_some_and(|c| has(&sets[set as usize], c)) => {
-                            self.next.push(to)
-                        }
-                        EdgeTest::Character(_) => {}
-                        EdgeTest::Constraint(look) if !constraints.matches(look, self.text.as_bytes(), at) => {}
+                        _ if !self.automaton.passes(test, self.text, at, c) => {}
+                        EdgeTest::Character(_) => self.next.push(to),
                         EdgeTest::Always | EdgeTest::Constraint(_) => self.waiting.push(to),
                     }
                 }

@@ -1,22 +1,36 @@
 //! Reads the text of a regular expression, in the syntax that PostgreSQL calls advanced.
 //!
-//! Invariant: a pattern has PostgreSQL's meaning in the collation C, or is refused. In that collation only ASCII has
-//! letters, digits and spaces, and no other character has another case.
+//! Invariant: a pattern has PostgreSQL's meaning in the collation of its alphabet, or is refused.
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Alphabet, Code, Error, Result};
 use itertools::Itertools;
 use regex_syntax::hir::{ClassUnicode, ClassUnicodeRange, Look};
 
 use super::tree::{Greed, RegexShape, RegexTree};
-use crate::errors;
+use crate::{TextFunction, errors, letters};
 
 /// How deeply parentheses may nest. Code that walks a tree recurses a few times for each level.
 const MAX_DEPTH: usize = 100;
 /// The greatest count in braces. PostgreSQL stops at 255, and the limit on an expression's size comes before this one.
 const MAX_COUNT: u32 = 100_000;
 
-/// Returns the tree of `pattern`, and the number of its capture groups.
-pub(crate) fn parse(pattern: &str, any_case: bool) -> Result<(RegexTree, usize)> {
+/// The text of a regular expression, with all else that decides what it matches.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct RegexSource<'a> {
+    pub any_case: bool,
+    pub alphabet: Alphabet,
+    pub pattern: &'a str,
+}
+
+impl<'a> RegexSource<'a> {
+    /// The `pattern` as an argument of `function`.
+    pub(crate) fn of(function: TextFunction, alphabet: Alphabet, pattern: &'a str) -> Self {
+        Self { any_case: function == TextFunction::MatchesAnyCase, alphabet, pattern }
+    }
+}
+
+/// Returns the tree of a pattern, and the number of its capture groups.
+pub(crate) fn parse(RegexSource { any_case, alphabet, pattern }: RegexSource<'_>) -> Result<(RegexTree, usize)> {
     let (options, rest) = split_options(pattern);
     check_options(options)?;
     // Of the options that set one thing, the last counts.
@@ -25,13 +39,14 @@ pub(crate) fn parse(pattern: &str, any_case: bool) -> Result<(RegexTree, usize)>
         pattern,
         rest,
         groups: 0,
+        alphabet,
         any_case: last_of("ci").map_or(any_case, |option| option == 'i'),
         ignores_spaces: last_of("tx") == Some('x'),
         stops_at_lines: matches!(last_of("mnpsw"), Some('m' | 'n' | 'p')),
         anchors_at_lines: matches!(last_of("mnpsw"), Some('m' | 'n' | 'w')),
     };
     if options.contains('q') {
-        return Ok((RegexShape::Sequence(rest.chars().map(|c| parser.one_of(only(c))).collect()).into(), 0));
+        return Ok((RegexShape::Sequence(rest.chars().map(|c| one_of(parser.single(c))).collect()).into(), 0));
     }
     let tree = parser.alternatives(0)?;
     if parser.rest.is_empty() {
@@ -77,6 +92,7 @@ struct RegexParser<'a> {
     rest: &'a str,
     /// How many capture groups have been opened.
     groups: usize,
+    alphabet: Alphabet,
     any_case: bool,
     ignores_spaces: bool,
     /// Whether `.` and `[^...]` leave out the end of a line.
@@ -137,13 +153,13 @@ impl RegexParser<'_> {
         Ok(match self.next()? {
             '(' => self.parenthesized(depth)?,
             '[' if self.take("^") => self.members().map(|set| self.none_of(set))?,
-            '[' => self.members().map(|set| self.one_of(set))?,
+            '[' => self.members().map(one_of)?,
             '.' => self.none_of(ClassUnicode::empty()),
             '\\' => match self.escape()? {
-                SetMember::Single(c) => self.one_of(only(c)),
-                SetMember::Several(set) => self.one_of(set),
+                SetMember::Single(c) => one_of(self.single(c)),
+                SetMember::Several(set) => one_of(set),
             },
-            c => self.one_of(only(c)),
+            c => one_of(self.single(c)),
         })
     }
 
@@ -211,12 +227,15 @@ impl RegexParser<'_> {
             if !ranges.is_empty() && has_range(self.rest) {
                 return Err(self.invalid("A range must begin with one character."));
             }
+            // A collating element, such as `[.a.]`, counts as a range of one character.
+            let is_element = self.rest.starts_with("[.");
             match self.member()? {
                 SetMember::Single(first) if has_range(self.rest) && self.take("-") => match self.member()? {
-                    SetMember::Single(last) if first <= last => ranges.push(ClassUnicodeRange::new(first, last)),
+                    SetMember::Single(last) if first <= last => ranges.extend(self.range(first, last).iter()),
                     _ => return Err(self.invalid("A range must end with a character that is not before its first.")),
                 },
-                SetMember::Single(c) => ranges.push(ClassUnicodeRange::new(c, c)),
+                SetMember::Single(c) if is_element => ranges.extend(self.range(c, c).iter()),
+                SetMember::Single(c) => ranges.extend(self.single(c).iter()),
                 SetMember::Several(set) => ranges.extend(set.iter()),
             }
         }
@@ -232,10 +251,10 @@ impl RegexParser<'_> {
         self.rest = rest;
         match (open, name.chars().exactly_one()) {
             ("[:", _) => {
-                named_class(name).map(SetMember::Several).ok_or_else(|| self.invalid("No class has that name."))
+                self.class(name).map(SetMember::Several).ok_or_else(|| self.invalid("No class has that name."))
             }
             ("[.", Ok(c)) => Ok(SetMember::Single(c)),
-            (_, Ok(c)) => Ok(SetMember::Several(only(c))),
+            (_, Ok(c)) => Ok(SetMember::Several(self.single(c))),
             _ => {
                 Err(Error::new(Code::NotSupported, "the name of a character in a regular expression is not supported")
                     .with_hint("Write the character itself."))
@@ -250,7 +269,7 @@ impl RegexParser<'_> {
             letter @ ('d' | 'D' | 's' | 'S' | 'w' | 'W') => {
                 let name =
                     ["digit", "space", "word"].into_iter().find(|it| it.starts_with(letter.to_ascii_lowercase()));
-                let mut set = name.and_then(named_class).expect("each of the letters begins the name of a class");
+                let mut set = name.and_then(|name| self.class(name)).expect("each of the letters begins the name of a class");
                 if letter.is_ascii_uppercase() {
                     set.negate();
                 }
@@ -303,7 +322,7 @@ impl RegexParser<'_> {
     /// Under the option `x`, skips spaces, and each line from its `#` on.
     fn skip_spaces(&mut self) {
         while self.ignores_spaces {
-            self.rest = self.rest.trim_start_matches(|c| matches!(c, '\t'..='\r' | ' '));
+            self.rest = self.rest.trim_start_matches(|c| letters::is_space(c, self.alphabet));
             if !self.take("#") {
                 break;
             }
@@ -321,12 +340,7 @@ impl RegexParser<'_> {
         Ok(c)
     }
 
-    fn one_of(&self, set: ClassUnicode) -> RegexTree {
-        RegexShape::Character(self.in_its_cases(set)).into()
-    }
-
-    fn none_of(&self, set: ClassUnicode) -> RegexTree {
-        let mut set = self.in_its_cases(set);
+    fn none_of(&self, mut set: ClassUnicode) -> RegexTree {
         if self.stops_at_lines {
             set.union(&only('\n'));
         }
@@ -334,16 +348,26 @@ impl RegexParser<'_> {
         RegexShape::Character(set).into()
     }
 
-    /// Adds the other case of each letter in `set`, if the pattern matches any case.
-    fn in_its_cases(&self, mut set: ClassUnicode) -> ClassUnicode {
-        if self.any_case {
-            let mut letters = named_class("alpha").expect("there is such a class");
-            letters.intersect(&set);
-            let other_case = |letter: char| char::from(letter as u8 ^ 0x20);
-            let others = letters.iter().map(|it| ClassUnicodeRange::new(other_case(it.start()), other_case(it.end())));
-            set.union(&ClassUnicode::new(others));
-        }
-        set
+    /// What the character `c` matches by itself. In any case that is its lower and its upper case, and so, as in PostgreSQL,
+    /// one in title case such as `ǅ` does not match itself.
+    fn single(&self, c: char) -> ClassUnicode {
+        if self.any_case { ClassUnicode::new(self.cases(c).map(|c| ClassUnicodeRange::new(c, c))) } else { only(c) }
+    }
+
+    /// What the characters from `first` to `last` match: themselves, and in any case also their other cases.
+    fn range(&self, first: char, last: char) -> ClassUnicode {
+        let cased = if self.any_case { letters::cased_within(first, last, self.alphabet) } else { &[] };
+        let others = cased.iter().flat_map(|&c| self.cases(c)).filter(|c| !(first..=last).contains(c));
+        ClassUnicode::new(others.map(|c| ClassUnicodeRange::new(c, c)).chain([ClassUnicodeRange::new(first, last)]))
+    }
+
+    fn cases(&self, c: char) -> [char; 2] {
+        [letters::lower(c, self.alphabet), letters::upper(c, self.alphabet)]
+    }
+
+    /// The class of this name. In any case, `lower` and `upper` have all the letters.
+    fn class(&self, name: &str) -> Option<ClassUnicode> {
+        letters::class(if self.any_case && matches!(name, "lower" | "upper") { "alpha" } else { name }, self.alphabet)
     }
 
     fn invalid(&self, why: &str) -> Error {
@@ -352,30 +376,12 @@ impl RegexParser<'_> {
     }
 }
 
-fn only(c: char) -> ClassUnicode {
-    ClassUnicode::new([ClassUnicodeRange::new(c, c)])
+fn one_of(set: ClassUnicode) -> RegexTree {
+    RegexShape::Character(set).into()
 }
 
-fn named_class(name: &str) -> Option<ClassUnicode> {
-    // Each two characters are the ends of a range.
-    let ends = match name {
-        "alnum" => "09AZaz",
-        "alpha" => "AZaz",
-        "ascii" => "\0\x7f",
-        "blank" => "\t\t  ",
-        "cntrl" => "\0\x1f\x7f\u{9f}",
-        "digit" => "09",
-        "graph" => "!~",
-        "lower" => "az",
-        "print" => " ~",
-        "punct" => "!/:@[`{~",
-        "space" => "\t\r  ",
-        "upper" => "AZ",
-        "word" => "09AZ__az",
-        "xdigit" => "09AFaf",
-        _ => return None,
-    };
-    Some(ClassUnicode::new(ends.chars().tuples().map(|(first, last)| ClassUnicodeRange::new(first, last))))
+fn only(c: char) -> ClassUnicode {
+    ClassUnicode::new([ClassUnicodeRange::new(c, c)])
 }
 
 fn too_costly(feature: &str) -> Error {

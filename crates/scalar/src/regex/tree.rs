@@ -3,7 +3,7 @@
 //! Invariant: each part knows whether it prefers a long or a short match. That is decided by the first quantifier in it
 //! that has a preference, and a choice among alternatives always prefers a long one.
 
-use regex_syntax::hir::{Class, ClassUnicode, Hir, Look, Repetition};
+use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, Look, Repetition};
 
 /// A regular expression, or a part of one.
 pub(crate) struct RegexTree {
@@ -76,16 +76,35 @@ impl RegexTree {
         Self { shape: RegexShape::Repeat(Box::new(self), min, max), traits }
     }
 
-    /// The library's form of an expression that matches the same texts. It is lazy, since only a match's start is wanted.
-    pub(crate) fn to_hir(&self) -> Hir {
+    /// Whether the expression tests for the end of a word, or has a class with the many ranges of Unicode's letters.
+    pub(crate) fn needs_unicode_tables(&self) -> bool {
+        /// `\S` and the classes that people write out have fewer ranges than this, and the letters have hundreds.
+        const MAX_RANGES: usize = 32;
         match &self.shape {
+            RegexShape::Character(set) => set.ranges().len() > MAX_RANGES,
+            RegexShape::Constraint(look) => !matches!(look, Look::Start | Look::End | Look::StartLF | Look::EndLF),
+            RegexShape::Sequence(parts) | RegexShape::Alternatives(parts) => parts.iter().any(Self::needs_unicode_tables),
+            RegexShape::Group(_, inner) | RegexShape::Repeat(inner, ..) => inner.needs_unicode_tables(),
+        }
+    }
+
+    /// The library's form of an expression that matches the same texts, or if it `is_for_ascii`, the same texts of ASCII.
+    /// It is lazy, since only a match's start is wanted.
+    pub(crate) fn to_hir(&self, is_for_ascii: bool) -> Hir {
+        let to_hir = |part: &Self| part.to_hir(is_for_ascii);
+        match &self.shape {
+            RegexShape::Character(set) if is_for_ascii => {
+                let mut ascii = ClassUnicode::new([ClassUnicodeRange::new('\0', '\x7f')]);
+                ascii.intersect(set);
+                Hir::class(Class::Unicode(ascii))
+            }
             RegexShape::Character(set) => Hir::class(Class::Unicode(set.clone())),
             RegexShape::Constraint(look) => Hir::look(*look),
-            RegexShape::Sequence(parts) => Hir::concat(parts.iter().map(Self::to_hir).collect()),
-            RegexShape::Alternatives(parts) => Hir::alternation(parts.iter().map(Self::to_hir).collect()),
-            RegexShape::Group(_, inner) => inner.to_hir(),
+            RegexShape::Sequence(parts) => Hir::concat(parts.iter().map(to_hir).collect()),
+            RegexShape::Alternatives(parts) => Hir::alternation(parts.iter().map(to_hir).collect()),
+            RegexShape::Group(_, inner) => to_hir(inner),
             RegexShape::Repeat(inner, min, max) => {
-                Hir::repetition(Repetition { min: *min, max: *max, greedy: false, sub: Box::new(inner.to_hir()) })
+                Hir::repetition(Repetition { min: *min, max: *max, greedy: false, sub: Box::new(to_hir(inner)) })
             }
         }
     }

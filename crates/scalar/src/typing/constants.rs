@@ -6,6 +6,7 @@
 
 use deltaflow_model::{Result, Type};
 
+use crate::regex::RegexSource;
 use crate::zones::Zone;
 use crate::{Expr, Function, Interval, TextFunction, TimeFunction, eval, text};
 
@@ -17,14 +18,15 @@ pub(super) fn check_constants(function: Function, arguments: &[Expr]) -> Result<
     let constant = |index: usize| folded(index)?.as_text().map(str::to_owned);
     let check = |index: usize, check: &dyn Fn(&str) -> Result<()>| constant(index).map_or(Ok(()), |text| check(&text));
     match function {
-        Function::Text(Like | Ilike) if arguments.len() == 2 => check(1, &|pattern| eval::check_like(pattern, None)),
-        Function::Text(Like | Ilike) => {
+        Function::Text(Like | Ilike) | Function::UnicodeText(Ilike) if arguments.len() == 2 => {
+            check(1, &|pattern| eval::check_like(pattern, None))
+        }
+        Function::Text(Like | Ilike) | Function::UnicodeText(Ilike) => {
             check(2, &|escape| eval::check_like(&constant(1).unwrap_or_default(), Some(escape)))
         }
-        Function::Text(
-            Matches | Matched | RegexpMatch | RegexpSubstr | RegexpCount | RegexpSplit | RegexpInstr | RegexpReplace,
-        ) => check(1, &|pattern| eval::check_regex(pattern, false)),
-        Function::Text(MatchesAnyCase) => check(1, &|pattern| eval::check_regex(pattern, true)),
+        _ if let Some((function, alphabet)) = function.of_text().filter(|(function, _)| function.takes_regex()) => {
+            check(1, &|pattern| eval::check_regex(RegexSource::of(function, alphabet, pattern)))
+        }
         Function::Text(FormatNumber | ToNumber) => check(1, &text::check_number_template),
         Function::Time(ToChar) if arguments[0].ty() == Type::Interval => {
             check(1, &|template| text::format_interval(Interval::default(), template).map(drop))

@@ -7,7 +7,7 @@ use deltaflow_model::Type::{
     self, Bool, Bytea, Date, Float4, Float8, Int2, Int4, Int8, Interval, Json, Jsonb, Text, Time, Timestamp,
     TimestampTz, Uuid,
 };
-use deltaflow_model::{Code, Error, Result, float_to_word};
+use deltaflow_model::{Alphabet, Code, Error, Result, float_to_word};
 use itertools::iproduct;
 
 use super::{json, pattern, time};
@@ -40,9 +40,12 @@ pub(super) enum Meaning {
     Not(Function),
     /// An expression that this function builds from the arguments, once they have been cast.
     Built(Builder),
+    /// The same for a function of a regular expression.
+    Pattern(PatternBuilder),
 }
 
 pub(super) type Builder = fn(Vec<Expr>) -> Result<Expr>;
+type PatternBuilder = fn(Vec<Expr>, Alphabet) -> Result<Expr>;
 
 /// The overloads of the function or operator `name`.
 pub(super) fn named(name: &str) -> &'static [Form] {
@@ -232,7 +235,7 @@ fn text(forms: &mut Forms) {
 
 fn patterns(forms: &mut Forms) {
     // After its text and its pattern, each takes any number of these parameters.
-    let optional: [(_, &[Type], Builder); 6] = [
+    let optional: [(_, &[Type], PatternBuilder); 6] = [
         ("regexp_like", &[Text], pattern::regexp_like),
         ("regexp_match", &[Text], pattern::regexp_match),
         ("regexp_split_to_array", &[Text], pattern::regexp_split),
@@ -241,12 +244,12 @@ fn patterns(forms: &mut Forms) {
         ("regexp_instr", &[Int4, Int4, Int4, Text, Int4], pattern::regexp_instr),
     ];
     for (name, rest, build) in optional {
-        (0..=rest.len()).for_each(|count| forms.built(name, &[&[Text, Text], &rest[..count]].concat(), build));
+        (0..=rest.len()).for_each(|count| forms.add(name, &[&[Text, Text], &rest[..count]].concat(), Meaning::Pattern(build)));
     }
     for rest in [&[][..], &[Text], &[Int4], &[Int4, Int4], &[Int4, Int4, Text]] {
-        forms.built("regexp_replace", &[&[Text; 3], rest].concat(), pattern::regexp_replace);
+        forms.add("regexp_replace", &[&[Text; 3], rest].concat(), Meaning::Pattern(pattern::regexp_replace));
     }
-    forms.built("substring", &[Text; 3], pattern::similar_substring);
+    forms.add("substring", &[Text; 3], Meaning::Pattern(pattern::similar_substring));
 }
 
 fn time_arithmetic(forms: &mut Forms) {

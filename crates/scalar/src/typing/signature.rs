@@ -1,6 +1,6 @@
 //! Resolves a function's name and its arguments to a typed call.
 
-use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_model::{Alphabet, Code, Error, Result, Type};
 use itertools::Itertools;
 
 use super::cast::{Category, base, common_type};
@@ -15,6 +15,7 @@ pub struct Signature {
     /// The type that each argument is taken as. Give an untyped literal, null or parameter this type.
     pub parameters: Vec<Type>,
     meaning: Meaning,
+    alphabet: Alphabet,
 }
 
 impl Signature {
@@ -25,7 +26,7 @@ impl Signature {
     /// source), `timezone` (zone, value), `substring`, `position` (text, part), `btrim`, `ltrim` and `rtrim`.
     pub fn resolve(name: &str, arguments: &[Option<Type>]) -> Result<Self> {
         if let Some(Form { parameters, meaning }) = array::form(name, arguments) {
-            return Ok(Self { parameters, meaning });
+            return Ok(Self::new(parameters, meaning));
         }
         let as_given = || arguments.iter().map(|argument| argument.unwrap_or(Type::Text)).collect();
         let alike = || common_type(&name.to_uppercase(), arguments).map(|ty| vec![ty; arguments.len()]);
@@ -67,10 +68,7 @@ impl Signature {
             ("format", [template, ..]) if is_text(template) => {
                 let mut parameters: Vec<Type> = as_given();
                 parameters[0] = Type::Text;
-                return Ok(Self {
-                    parameters,
-                    meaning: Meaning::Call(Function::Text(TextFunction::Format), Type::Text),
-                });
+                return Ok(Self::new(parameters, Meaning::Call(Function::Text(TextFunction::Format), Type::Text)));
             }
             ("quote_literal", &[Some(ty)]) if ty != Type::Text => {
                 (vec![ty], |mut only| Expr::call("quote_literal", vec![only.remove(0).convert(Type::Text)]))
@@ -105,7 +103,7 @@ impl Signature {
             }
             _ => return Self::resolve_overloaded(name, arguments),
         };
-        Ok(Self { parameters, meaning: Meaning::Built(build) })
+        Ok(Self::new(parameters, Meaning::Built(build)))
     }
 
     /// Like [`Self::resolve`], for `generate_series` and `overlaps`, whose calls the caller builds. Returns the parameters.
@@ -117,6 +115,29 @@ impl Signature {
                 Err(Error::new(Code::UndefinedFunction, message).with_hint("Give it values of other types, by casts."))
             }
         }
+    }
+
+    /// Whether the result depends on the collation of the arguments.
+    pub fn uses_alphabet(&self) -> bool {
+        match self.meaning {
+            Meaning::Call(function, _) | Meaning::Not(function) => {
+                function.of_text().is_some_and(|(function, _)| function.uses_alphabet())
+            }
+            Meaning::Built(_) => false,
+            Meaning::Pattern(_) => true,
+        }
+    }
+
+    /// Makes the call know the letters of `alphabet`. It otherwise knows those of ASCII.
+    pub fn set_alphabet(&mut self, alphabet: Alphabet) {
+        self.alphabet = alphabet;
+        if let Meaning::Call(function, _) | Meaning::Not(function) = &mut self.meaning {
+            *function = function.in_alphabet(alphabet);
+        }
+    }
+
+    fn new(parameters: Vec<Type>, meaning: Meaning) -> Self {
+        Self { parameters, meaning, alphabet: Alphabet::Ascii }
     }
 
     /// Builds the call, casting the arguments as needed.
@@ -143,6 +164,7 @@ impl Signature {
             Meaning::Call(function, ty) => Expr::Call(function, arguments, ty),
             Meaning::Not(function) => !Expr::Call(function, arguments, Type::Bool),
             Meaning::Built(build) => build(arguments)?,
+            Meaning::Pattern(build) => build(arguments, self.alphabet)?,
         })
     }
 
@@ -150,7 +172,7 @@ impl Signature {
         let is_operator = !name.starts_with(char::is_alphabetic) || ["nullif", "is not distinct from"].contains(&name);
         let candidates = overload::best(forms::named(name), arguments, is_operator);
         if let [form] = candidates[..] {
-            return Ok(Self { parameters: form.parameters.clone(), meaning: form.meaning });
+            return Ok(Self::new(form.parameters.clone(), form.meaning));
         }
         let problem = problem(&candidates);
         let types = names(arguments);
