@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_ir::Operator;
-use deltaflow_model::{Code, CommitTime, EnumType, Error, Field, Result, Table, Type};
+use deltaflow_model::{Code, CommitTime, EnumType, Error, Field, Locale, Result, Table, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Item, KnownColumn, View};
@@ -87,6 +87,8 @@ pub struct NameResolution {
     pub lateness_as_of: Option<CommitTime>,
     /// The names and types of the fields of each record that the view has from a set-returning function, by its column.
     pub record_fields: BTreeMap<usize, Vec<(String, deltaflow_model::Type)>>,
+    /// The time zone, the date order and the default collation that the text was written in.
+    pub locale: Locale,
 }
 
 /// The full name of the object `name` in `schema`. A schema's own name contains no dot.
@@ -118,6 +120,17 @@ impl Catalog {
     /// A copy in which a name without a schema is looked for in the schemas of `search_path`.
     pub fn searching(&self, search_path: Option<Vec<String>>) -> Self {
         Self { resolution: Arc::new(NameResolution { search_path, ..NameResolution::default() }), ..self.clone() }
+    }
+
+    /// The locale of a statement that is bound against this copy of the catalog.
+    pub fn locale(&self) -> &Locale {
+        &self.resolution.locale
+    }
+
+    /// Makes this a copy for binding a text that is written in `locale`.
+    pub fn in_locale(mut self, locale: Locale) -> Self {
+        Arc::make_mut(&mut self.resolution).locale = locale;
+        self
     }
 
     /// The schemas of the search path that exist, in order.

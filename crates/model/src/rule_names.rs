@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EnumType, Table};
+use crate::{EnumType, Locale, Table};
 
 /// A rule keeps this, so that its text means the same when it is bound again. A default can name only types.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct RuleNames {
     pub renamed: BTreeMap<usize, String>,
     /// Each enum type that the text names, by the parts of its name there.
     pub types: BTreeMap<Vec<String>, &'static EnumType>,
+    /// The time zone, the date order and the default collation that the text was written in.
+    pub locale: Locale,
 }
 
 impl RuleNames {

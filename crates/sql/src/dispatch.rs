@@ -33,7 +33,7 @@ pub struct CatalogUse {
 impl Parsed {
     /// Infers the types of the result's columns, and of the parameters that `declared` leaves open.
     pub fn describe(&self, settings: &Settings, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
-        self.with_syntax(0, |syntax| syntax.describe(settings, &catalog.searching(settings.search_path()), declared))
+        self.with_syntax(0, |syntax| syntax.describe(settings, &settings.applied_to(catalog), declared))
     }
 
     /// Like [`Self::bind_in`], with the default settings.
@@ -63,7 +63,7 @@ impl Parsed {
         parameters: &[(Value, Type)],
         invocation: Invocation,
     ) -> Result<(Statement, CatalogUse)> {
-        let catalog = &catalog.searching(settings.search_path());
+        let catalog = &settings.applied_to(catalog);
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
             let (mut statement, used) = syntax.bind(settings, catalog, parameters, invocation)?;
@@ -98,7 +98,7 @@ impl Parsed {
         catalog: &Catalog,
         types: &[Type],
     ) -> Result<Option<(Statement, BTreeSet<String>)>> {
-        let catalog = &catalog.searching(settings.search_path());
+        let catalog = &settings.applied_to(catalog);
         self.with_syntax(0, |syntax| {
             let Syntax::Standard(statement) = syntax else { return Ok(None) };
             let (ast::Statement::Query(query), true) = (&**statement, self.is_query()) else { return Ok(None) };
@@ -249,7 +249,7 @@ impl Syntax {
             Syntax::SubscribeToQuery { query, text, resuming, copy } => {
                 let declared = Vec::from_iter(parameters.iter().map(|&(_, ty)| Some(ty)));
                 let fields = live_query::describe(query, catalog, &declared)?.fields.unwrap_or_default();
-                let to = Subscribed::Query { text: text.clone(), search_path: settings.search_path(), fields };
+                let to = Subscribed::Query { text: text.clone(), search_path: settings.search_path(), locale: settings.locale(), fields };
                 Ok(Statement::Subscribe { to, resuming: *resuming, copy: *copy })
             }
             Syntax::ExplainQuery { query, verbose, analyze } => Ok(Statement::Explain {

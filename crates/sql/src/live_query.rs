@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, LiveQuery, View};
+use deltaflow_catalog::{Catalog, LiveQuery, NameResolution, View};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{BinderVersion, Code, Error, Field, Result, Table, TableId, Type, ViewId};
 use deltaflow_plan::check_cost;
@@ -102,7 +102,7 @@ fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog
         fields: bound.fields,
         order: Vec::new(),
         dependencies: binder.mentions.values().cloned().collect(),
-        resolution: deltaflow_catalog::NameResolution { types: binder.named_types.clone(), ..Default::default() },
+        resolution: NameResolution { types: binder.named_types.clone(), locale: catalog.locale().clone(), ..Default::default() },
         table_widths: Default::default(),
         emits_final: false,
         windows: None,

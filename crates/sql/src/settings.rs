@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{ADMIN, Role};
-use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_catalog::{ADMIN, Catalog, Role};
+use deltaflow_model::{Code, Error, Locale, Result, Type};
 use deltaflow_scalar::Expr;
 
 use crate::spans::timeout;
@@ -213,6 +213,16 @@ impl Settings {
         let user = self.role.as_deref().unwrap_or(crate::names::DATABASE);
         let schemas = crate::define::listed_names(self.changed.get(SEARCH_PATH)?).into_iter();
         Some(schemas.map(|schema| if schema == "$user" { user.into() } else { schema }).collect())
+    }
+
+    /// The session's time zone, date order and default collation.
+    pub fn locale(&self) -> Locale {
+        Locale::STANDARD
+    }
+
+    /// A copy of `catalog` in which a statement means what it does in this session.
+    pub(crate) fn applied_to(&self, catalog: &Catalog) -> Catalog {
+        catalog.searching(self.search_path()).in_locale(self.locale())
     }
 
     /// Notes the `zone` that a driver has sent unasked. It holds until the client sets one.

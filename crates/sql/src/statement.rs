@@ -119,6 +119,8 @@ pub enum Subscribed {
         text: String,
         /// The session's search path, if it has set one.
         search_path: Option<Vec<String>>,
+        /// The locale that the text is written in.
+        locale: deltaflow_model::Locale,
         /// The query's columns.
         fields: Vec<Field>,
     },

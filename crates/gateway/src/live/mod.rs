@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit, LiveQuery};
 use deltaflow_log::Position;
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value, ViewId};
+use deltaflow_model::{Locale, Code, CommitTime, Error, Result, Type, Value, ViewId};
 use deltaflow_plan::{check_union_branches, choose_backfills, choose_plans, tables_to_backfill_from};
 use deltaflow_sql::bind_live_query;
 use parking_lot::Mutex;
@@ -43,12 +43,20 @@ const MAX_BOUND_QUERIES: usize = 256;
 /// A query that is larger than this once it is bound is not remembered.
 const MAX_REMEMBERED_BYTES: usize = 2 * ORDINARY_VIEW_BYTES;
 
-/// The text of a query, with what else decides its meaning: the declared types of its parameters, and the search path.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
+/// The text of a query, with what else decides its meaning: the declared types of its parameters, the search path and the
+/// locale.
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct QueryText {
     pub(crate) sql: String,
     pub(crate) declared: Vec<Option<Type>>,
     pub(crate) search_path: Option<Vec<String>>,
+    pub(crate) locale: Locale,
+}
+
+impl Default for QueryText {
+    fn default() -> Self {
+        Self { sql: String::new(), declared: Vec::new(), search_path: None, locale: Locale::STANDARD }
+    }
 }
 
 /// A gateway's state for subscriptions to queries.
@@ -111,7 +119,7 @@ impl Gateway {
             return rights.check_live_query(&query.view).map(|()| query);
         }
 
-        let catalog = rights.visible(&head.catalog).searching(text.search_path.clone());
+        let catalog = rights.visible(&head.catalog).searching(text.search_path.clone()).in_locale(text.locale.clone());
         let whole = head.catalog.clone();
         let (role, text) = key.clone();
         let bind = move || {

@@ -379,9 +379,9 @@ impl SqlSession {
                 let ids = ids.into_iter().filter(|&id| !is_all || head.catalog.suspension(id).is_none());
                 SubscribeTarget::Views { views: ids.map(|id| self.view(id)).collect(), is_all }
             }
-            Subscribed::Query { text, search_path, fields } => {
+            Subscribed::Query { text, search_path, locale, fields } => {
                 let (values, declared) = call.parameters.iter().map(|(value, ty)| (value.clone(), Some(*ty))).unzip();
-                SubscribeTarget::Query { text: QueryText { sql: text, declared, search_path }, values, fields }
+                SubscribeTarget::Query { text: QueryText { sql: text, declared, search_path, locale }, values, fields }
             }
         };
         Ok(Subscribe { head, target, resuming, copy })

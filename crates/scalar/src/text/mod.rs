@@ -13,13 +13,14 @@ use std::io::Write;
 use std::num::IntErrorKind;
 
 pub use datetime::print_rfc3339;
+pub use deltaflow_model::DateOrder;
 use deltaflow_model::{Code, EnumType, Error, Result, Type, ValueRef, float_to_word, word_to_float};
 pub(crate) use digits::{check_number_template, format_float, format_number, scan_number};
 pub(crate) use scan::{check_scan_template, scan_timestamp};
 pub(crate) use spellings::lacks_zone;
 pub use template::template_resolution;
 pub(crate) use template::{format_interval, format_timestamp};
-pub use time_format::{DateOrder, TimeFormat, count_in_micros};
+pub use time_format::{TimeFormat, count_in_micros};
 
 use crate::numeric::{Numeric, implied_zeros};
 use crate::{Interval, array, check_range, errors, json, record, regproc};

@@ -3,24 +3,12 @@
 //! Invariant: nothing is guessed. Where SQL reads `03.01.2027` with the month first, and `1799401201` as a day in the
 //! year 179940, a [`TimeFormat`] refuses them unless it says what they mean. See `journal/reading-other-peoples-files.md`.
 
-use deltaflow_model::{Code, Error, Result, Type, ValueRef};
-use serde::{Deserialize, Serialize};
+use deltaflow_model::{Code, DateOrder, Error, Result, Type, ValueRef};
 
 use super::datetime::{self, Cursor};
 use super::spellings::DateFields;
 use crate::calendar::SECOND;
 use crate::{array, check_range, errors};
-
-/// The order of the numbers in a date that does not begin with a whole year.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DateOrder {
-    /// `03/01/27` is 3 January 2027.
-    DayFirst,
-    /// `03/01/27` is 1 March 2027.
-    MonthFirst,
-    /// `03/01/27` is 27 January 2003.
-    YearFirst,
-}
 
 /// What is known about how an input writes its times. By default nothing is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -80,7 +80,7 @@ impl<'a> RulePlace<'a> {
         sql: &str,
         names: &RuleNames,
     ) -> Result<BoundRule, Box<UnboundRule>> {
-        let catalog = catalog.with_named_types(&names.types);
+        let catalog = catalog.with_named_types(&names.types).in_locale(names.locale.clone());
         let mut binder = Binder::new(&catalog, QueryParameters::Given(&[]));
         let bound = with_view_syntax(&format!("SELECT 1 WHERE {sql}"), false, |written| {
             let text = written.statement.query.body.as_select().and_then(|select| select.selection.as_ref());
@@ -99,7 +99,8 @@ impl<'a> RulePlace<'a> {
                 (binder.row_condition(&Arc::new(table.clone()), text, "CHECK")?.fold(), RuleNames::of(table))
             }
         };
-        Ok(BoundRule { expr, names: RuleNames { types: std::mem::take(&mut binder.named_types), ..names } })
+        let locale = binder.catalog.locale().clone();
+        Ok(BoundRule { expr, names: RuleNames { types: std::mem::take(&mut binder.named_types), locale, ..names } })
     }
 }
 
