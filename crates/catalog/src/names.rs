@@ -87,6 +87,8 @@ pub struct NameResolution {
     pub lateness_as_of: Option<CommitTime>,
     /// The names and types of the fields of each record that the view has from a set-returning function, by its column.
     pub record_fields: BTreeMap<usize, Vec<(String, deltaflow_model::Type)>>,
+    /// The collation of each of the view's columns that does not have the default one.
+    pub collations: BTreeMap<usize, deltaflow_model::Collation>,
     /// The time zone, the date order and the default collation that the text was written in.
     pub locale: Locale,
 }

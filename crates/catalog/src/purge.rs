@@ -138,7 +138,7 @@ impl Purge {
     }
 
     /// Whether this release is sure to remove the same rows as the one that made the purge. It is not if that was an earlier
-    /// one, and the condition parses a text, matches a regular expression or calls another function that may have been corrected.
+    /// one, and the condition parses a text or calls another function that may have been corrected.
     pub fn is_repeatable(&self) -> bool {
         use Function::*;
         use TextFunction::{Append, Length, Like, Lower, OctetLength, StartsWith, Upper};
@@ -148,6 +148,7 @@ impl Purge {
             Expr::Call(Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical | Relabel, ..)
             | Expr::Call(Add | Subtract | Multiply | Divide | Modulo | Negate, ..)
             | Expr::Call(Text(Append | Length | Like | Lower | OctetLength | StartsWith | Upper), ..) => false,
+            Expr::Call(Text(_), ..) => !self.bound_by.has_present_text_functions(),
             other => matches!(other, Expr::Call(..)),
         };
         !(self.bound_by.is_outdated() && (self.is_erased() || self.condition.any(&may_differ)))

@@ -17,7 +17,13 @@ impl BinderVersion {
         self.0 == 0
     }
 
-    /// Whether a view with this stamp has a record of its types, and of the limits that it was bound with.
+    /// Whether the functions of text and the regular expressions of a form with this stamp still give the results that they
+    /// gave. Those of release 0.4.0 are the present ones for the collation `C`.
+    pub fn has_present_text_functions(self) -> bool {
+        self.0 >= 2
+    }
+
+    /// Whether a view or a rule with this stamp has a record of its types, and of the limits that it was bound with.
     pub fn records_names(self) -> bool {
         self.0 >= 2
     }

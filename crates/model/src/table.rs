@@ -155,6 +155,7 @@ impl Table {
             key_name: None,
             partition_by: self.partition_by.clone(),
             precisions: self.precisions.clone(),
+            collations: BTreeMap::new(),
             ..*self
         }
     }

@@ -82,6 +82,8 @@ const SETTINGS: &[Setting] = &[
     fixed("IntervalStyle", "postgres", &[]).reported(),
     fixed("is_superuser", "off", &[]),
     fixed("jit", "off", &[]),
+    fixed("lc_collate", "C", &[]),
+    fixed("lc_ctype", "C.UTF-8", &[]),
     free(LIST_MATERIALIZED_VIEWS, "on"),
     // Nothing waits for a lock, so any limit is kept.
     free(LOCK_TIMEOUT, "0"),

@@ -7,6 +7,7 @@ use deltaflow_scalar::{Coercion, Comparison, Expr, array, work};
 use itertools::Itertools;
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
+use super::collation::Derivation;
 use super::operand::BoundOperand;
 use super::series::gives_records;
 use super::subquery::SubqueryKind;
@@ -30,7 +31,9 @@ impl Binder<'_> {
 
     /// `ARRAY(SELECT ...)`, which is `array_agg` in the query's order, except that no rows make an empty array.
     pub(super) fn array_of_rows(&mut self, query: &ast::Query) -> Result<Expr> {
-        let Query { relation, fields, order, .. } = self.query_of_width(query, 1)?;
+        let query = self.query_of_width(query, 1)?;
+        self.note_collation(query.collation(0).of_column());
+        let Query { relation, fields, order, .. } = query;
         let key = |key: &SortKey| relation.column(key.column).list_key(key.descending, key.nulls_first);
         let keys = order.iter().map(key).chain([relation.column(0).list_key(false, false)]).collect();
         let list = Aggregate::new(AggregateFunction::List, written(relation.column(0))?.list_entry(keys));
@@ -66,7 +69,8 @@ impl Binder<'_> {
                 return self.is_element(value, list.into());
             }
             list => {
-                let (rows, scope) = self.table_function("unnest", vec![list.clone().into()], false, None)?;
+                let arguments = vec![(list.clone().into(), Derivation::None)];
+                let (rows, scope) = self.table_function("unnest", arguments, false, None)?;
                 let field = Field { name: scope.columns[0].name.clone(), ty: element, nullable: true };
                 let found = self.any_of(vec![value], how, &Query::unordered(rows.relation, vec![field]))?;
                 return Ok(Expr::Case(vec![(!list.test_null(), found)], Box::new(Expr::null(Type::Bool))));

@@ -18,13 +18,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn operand(&mut self, syntax: &ast::Expr) -> Result<BoundOperand> {
-        self.deeper(|binder| match syntax {
+        let bind = |binder: &mut Self| match syntax {
             ast::Expr::Value(value) => binder.literal(&value.value),
             ast::Expr::Nested(inner) => binder.operand(inner),
-            ast::Expr::Collate { expr, collation } => match &*names::builtin(collation) {
-                "C" | "POSIX" | "default" => binder.operand(expr),
-                _ => Err(unsupported("a collation other than \"C\"")),
-            },
+            ast::Expr::Collate { expr, collation } => binder.collate(expr, collation),
             ast::Expr::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,
@@ -40,7 +37,8 @@ impl Binder<'_> {
             _ if let Some(value) = binder.scalar_range(syntax) => Ok(value.into()),
             _ if let Some(row) = binder.written_row(syntax)? => row.into_record().map(BoundOperand::Typed),
             _ => binder.typed(syntax).map(|expr| binder.marked_as_written(expr).into()),
-        })
+        };
+        self.deeper(|binder| binder.collated(bind))
     }
 
     pub(super) fn operands<'s>(&mut self, list: impl IntoIterator<Item = &'s ast::Expr>) -> Result<Vec<BoundOperand>> {
@@ -267,13 +265,13 @@ impl Binder<'_> {
     }
 
     fn case(&mut self, subject: Option<&ast::Expr>, arms: &[ast::CaseWhen], last: Option<&ast::Expr>) -> Result<Expr> {
-        let subject = subject.map(|subject| self.expr(subject)).transpose()?.map(BoundOperand::Typed);
+        let subject = subject.map(|subject| self.aside(|binder| binder.expr(subject))).transpose()?.map(BoundOperand::Typed);
         let mut conditions = Vec::new();
         let mut results = Vec::new();
         for arm in arms {
             conditions.push(match &subject {
                 Some(subject) => {
-                    let sides = vec![self.copy(subject)?, self.operand(&arm.condition)?];
+                    let sides = vec![self.copy(subject)?, self.aside(|binder| binder.operand(&arm.condition))?];
                     self.apply("=", sides)?
                 }
                 None => self.condition(&arm.condition, "CASE/WHEN")?,

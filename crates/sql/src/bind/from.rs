@@ -57,8 +57,9 @@ impl Binder<'_> {
             if let Some(fields) = self.fields_of_column(&query.relation, variables.len()) {
                 self.record_fields.insert(variable.read(field.ty), fields.clone());
             }
+            let collation = query.collation(variables.len()).of_column();
             variables.push(variable);
-            columns.push(ScopeColumn { name: title, expr: variable.read(field.ty) });
+            columns.push(ScopeColumn { name: title, expr: variable.read(field.ty), collation });
         }
         Ok((LogicalRows { relation: query.visible(), variables }, Scope::of(name, columns, Vec::new())))
     }
@@ -146,11 +147,11 @@ impl Binder<'_> {
                         binder.one_row_function(factor_name, args, *with_ordinality, alias.as_ref())
                     });
                 }
-                let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.operands(arguments))?;
+                let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.collated_operands(arguments))?;
                 self.table_function(&name, arguments, *with_ordinality, alias.as_ref())
             }
             TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => {
-                let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.operands(array_exprs))?;
+                let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.collated_operands(array_exprs))?;
                 self.table_function("unnest", arguments, *with_ordinality, alias.as_ref())
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
@@ -161,9 +162,8 @@ impl Binder<'_> {
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 let (rows, scope) = self.deeper(|binder| binder.joined(table_with_joins, before))?;
                 let Some(alias) = alias else { return Ok((rows, scope)) };
-                let (titles, exprs): (_, Vec<_>) = scope.columns.into_iter().map(|c| (c.name, c.expr)).unzip();
-                let columns =
-                    renamed(titles, Some(alias))?.into_iter().zip(exprs).map(|(name, expr)| ScopeColumn { name, expr });
+                let titles = renamed(scope.columns.iter().map(|column| column.name.clone()).collect(), Some(alias))?;
+                let columns = titles.into_iter().zip(scope.columns).map(|(name, column)| ScopeColumn { name, ..column });
                 let renamed = Scope::of(Some(names::folded(&alias.name)), columns.collect(), Vec::new());
                 Ok((rows, Scope { order: scope.order, ..renamed }))
             }
@@ -198,6 +198,8 @@ impl Binder<'_> {
         let mut equalities = Vec::new();
         for name in &shared {
             let columns = [shared_column(scope, name, "left")?, shared_column(&right, name, "right")?];
+            let collations = columns.map(|column| column.collation);
+            let columns = columns.map(|column| column.expr.clone());
             let sides = Vec::from(columns.clone().map(BoundOperand::from));
             let copies = self.copy_row(&sides)?;
             let mut values = self.unify("JOIN/USING", copies)?;
@@ -205,13 +207,13 @@ impl Binder<'_> {
             let is_converted = [0, 1]
                 .map(|side| self.type_as_declared(rows[side], &columns[side]) != unconstrained(values[side].ty()));
             equalities.push(self.apply("=", sides)?);
-            let expr = match kind {
-                FromJoinKind::Inner if is_converted == [true, false] => values.remove(1),
-                FromJoinKind::Inner | FromJoinKind::Left => values.remove(0),
-                FromJoinKind::Right => values.remove(1),
-                FromJoinKind::Full => Expr::Coalesce(values),
+            let (expr, collation) = match kind {
+                FromJoinKind::Inner if is_converted == [true, false] => (values.remove(1), collations[1]),
+                FromJoinKind::Inner | FromJoinKind::Left => (values.remove(0), collations[0]),
+                FromJoinKind::Right => (values.remove(1), collations[1]),
+                FromJoinKind::Full => (Expr::Coalesce(values), collations[0].with(collations[1])),
             };
-            merged.push(ScopeColumn { name: name.clone(), expr });
+            merged.push(ScopeColumn { name: name.clone(), expr, collation });
         }
         scope.append(right)?;
         scope.columns.retain(|column| !shared.contains(&column.name));
@@ -321,8 +323,8 @@ fn kind_of(operator: &JoinOperator) -> Result<(FromJoinKind, &JoinConstraint)> {
     }
 }
 
-fn shared_column(scope: &Scope, name: &str, side: &str) -> Result<Expr> {
-    find(&scope.columns, name)?.map(|column| column.expr.clone()).ok_or_else(|| {
+fn shared_column<'a>(scope: &'a Scope, name: &str, side: &str) -> Result<&'a ScopeColumn> {
+    find(&scope.columns, name)?.ok_or_else(|| {
         let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
         Error::new(Code::UndefinedColumn, message)
     })

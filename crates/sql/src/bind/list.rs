@@ -95,7 +95,7 @@ impl Binder<'_> {
 
         let mut keys = Vec::new();
         for term in arguments.order {
-            let term = Ordering::new(self.expr(&term.expr)?, term)?;
+            let term = Ordering::new(self.aside(|binder| binder.expr(&term.expr))?, term)?;
             if arguments.distinct && term.expr != value {
                 let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
                 return Err(Error::new(Code::InvalidReference, message));

@@ -10,6 +10,7 @@ mod array;
 mod attach;
 mod call;
 mod clauses;
+mod collation;
 mod compare;
 mod declared;
 mod exclusion;
@@ -52,9 +53,11 @@ use deltaflow_catalog::{ArchivedWindows, Catalog, KnownColumn};
 use deltaflow_ir::Aggregate;
 use deltaflow_model::{CommitTime, EnumType, Result, Table, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
+pub(crate) use collation::{collation_named, is_collatable};
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
 
+use self::collation::Derivation;
 use self::declared::DeclaredType;
 use self::list::ListCall;
 use self::scope::Scope;
@@ -129,6 +132,8 @@ pub(crate) struct Binder<'a> {
     pub final_windows: Option<ArchivedWindows>,
     /// Those windows, of whatever kind.
     pub windows: Option<deltaflow_catalog::FinalWindows>,
+    /// The collation that the operands so far have together, in the node of an expression that is being bound.
+    derived: Cell<Derivation>,
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
@@ -239,6 +244,7 @@ impl<'a> Binder<'a> {
             emits_final: false,
             final_windows: None,
             windows: None,
+            derived: Cell::default(),
             depth: 0,
             parts_copied: 0,
             marks_rows: false,
@@ -256,7 +262,7 @@ impl<'a> Binder<'a> {
 
     fn in_new_level<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.levels.push(Level { clause, ..Level::default() });
-        let bound = bind(self)?;
+        let bound = self.aside(bind)?;
         self.levels.pop();
         Ok(bound)
     }

@@ -156,7 +156,10 @@ impl Binder<'_> {
         // A parameter that is compared with an OID is one too, and some drivers refuse to send it as a `bigint`.
         let types = Vec::from_iter(arguments.iter().map(BoundOperand::ty));
         let has_oid = types.contains(&Some(Type::Oid));
-        let signature = Signature::resolve(name, &types)?;
+        let mut signature = Signature::resolve(name, &types)?;
+        if signature.uses_alphabet() {
+            signature.set_alphabet(self.alphabet()?);
+        }
         let arguments = arguments.into_iter().zip(&signature.parameters).map(|(argument, &ty)| match argument {
             BoundOperand::Typed(expr) => Ok(expr),
             BoundOperand::Parameter(_) if has_oid && ty == Type::Int8 => {

@@ -27,8 +27,9 @@ impl Binder<'_> {
                     outputs.push(self.record_output(call, names::parts(&call.name).pop().unwrap_or_default())?);
                 }
                 SelectItem::UnnamedExpr(value) => {
-                    let expr = self.output(value)?;
-                    outputs.push(ScopeColumn { name: title(value).unwrap_or_else(|| weak_title(value)), expr });
+                    let (expr, collation) = self.deriving(|binder| binder.output(value))?;
+                    let name = title(value).unwrap_or_else(|| weak_title(value));
+                    outputs.push(ScopeColumn { name, expr, collation });
                 }
                 SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
                     return Err(syntax(format!("syntax error at or near {alias}")));
@@ -37,7 +38,8 @@ impl Binder<'_> {
                     outputs.push(self.record_output(call, names::folded(alias))?);
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    outputs.push(ScopeColumn { name: names::folded(alias), expr: self.output(expr)? });
+                    let (expr, collation) = self.deriving(|binder| binder.output(expr))?;
+ outputs.push(ScopeColumn { name: names::folded(alias), expr, collation });
                 }
                 SelectItem::Wildcard(_)
                     if self.level().scope.columns.is_empty() && self.level().scope.ranges.is_empty() =>
@@ -70,11 +72,11 @@ impl Binder<'_> {
     }
 
     fn record_output(&mut self, call: &ast::Function, name: String) -> Result<ScopeColumn> {
-        let columns = self.each_row_of(call)?;
+        let columns = self.aside(|binder| binder.each_row_of(call))?;
         let fields = columns.iter().map(|(field, value)| (field.to_string(), value.ty())).collect();
         let expr = Expr::record(columns.into_iter().map(|(_, value)| value).collect())?;
         self.record_fields.insert(expr.clone(), fields);
-        Ok(ScopeColumn { name, expr })
+        Ok(ScopeColumn::new(name, expr))
     }
 }
 

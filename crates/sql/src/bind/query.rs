@@ -6,6 +6,7 @@ use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SetExpr};
 
 use super::clauses::QueryClauses;
+use super::collation::Derivation;
 use super::from::renamed;
 use super::{Binder, Clause, QueryParameters};
 use crate::algebra::{Variable, check_size, project};
@@ -17,6 +18,8 @@ pub(crate) struct Query {
     /// The rows, with a column for each of `fields`, followed by any hidden columns that only `order` needs.
     pub relation: Relation,
     pub fields: Vec<Field>,
+    /// The collations of the first few `fields`. The others have those of their types.
+    pub collations: Vec<Derivation>,
     /// The order of the rows, which the query's own `ORDER BY` declares or its input provides.
     pub order: Vec<SortKey>,
     /// How many of the first keys of `order` come from the query's own `ORDER BY`.
@@ -25,14 +28,14 @@ pub(crate) struct Query {
 
 impl Query {
     pub(crate) fn unordered(relation: Relation, fields: Vec<Field>) -> Self {
-        Self { relation, fields, order: Vec::new(), declared_keys: 0 }
+        Self { relation, fields, collations: Vec::new(), order: Vec::new(), declared_keys: 0 }
     }
 
     /// A query that is ordered by the last column of `relation`, which holds each row's position. `fields` may leave it
     /// out.
     pub(super) fn by_position(relation: Relation, fields: Vec<Field>) -> Self {
         let order = vec![SortKey { column: relation.width() - 1, descending: false, nulls_first: false }];
-        Self { relation, fields, order, declared_keys: 0 }
+        Self { order, ..Self::unordered(relation, fields) }
     }
 
     pub(super) fn renamed(mut self, alias: &ast::TableAlias) -> Result<Self> {

@@ -78,7 +78,7 @@ impl Binder<'_> {
             ast::Expr::Identifier(name) if self.names_only_a_range(&names::folded(name)) => vec![names::folded(name)],
             _ => return None,
         };
-        self.range(&path).ok().filter(|range| range.is_scalar).map(|range| range.columns[0].expr.clone())
+        self.range(&path).ok().filter(|range| range.is_scalar).map(|range| self.read(&range.columns[0]))
     }
 
     /// Binds an argument of a function that makes JSON of type `ty`. A row becomes an object.

@@ -33,8 +33,9 @@ impl Binder<'_> {
             let variables: Vec<_> = fields.iter().map(|field| binder.new_variable(&field.name, true)).collect();
             let row: Vec<Expr> =
                 variables.iter().zip(&fields).map(|(variable, field)| variable.read(field.ty)).collect();
-            binder.named_queries[slot].1 =
-                Some(Query::unordered(LogicalRows::unit().project(row), fields.clone()).renamed(alias)?);
+            let collations = Vec::from_iter((0..fields.len()).map(|column| first.collation(column).of_column()));
+            let with_rows = |rows| Query { collations: collations.clone(), ..Query::unordered(rows, fields.clone()) };
+            binder.named_queries[slot].1 = Some(with_rows(LogicalRows::unit().project(row)).renamed(alias)?);
 
             let step = binder.deeper(|binder| binder.body(right, None))?;
             binder.bare_parameters.truncate(bare_parameters);
@@ -42,12 +43,27 @@ impl Binder<'_> {
                 return binder.set_operation(&first, SetOperator::Union, all, &step);
             }
             check_types(binder, &alias.name, &fields, &step)?;
+            check_collations(binder, &alias.name, &first, &step)?;
             let seed = LogicalRows { relation: binder.conformed(&first, &fields)?, variables };
             let step = binder.conformed(&step, &fields)?;
             let reached = recursion(&seed, &if all { step } else { with_copies(step) }, all)?;
-            Ok(Query::unordered(reached, fields))
+            Ok(with_rows(reached))
         })
     }
+}
+
+/// The step has been bound with the collations of the `first` part, so it may not give a column another.
+fn check_collations(binder: &Binder<'_>, name: &ast::Ident, first: &Query, step: &Query) -> Result<()> {
+    for column in (0..first.fields.len()).filter(|_| binder.has_collations()) {
+        let own = first.collation(column);
+        if binder.resolve(own)? != binder.resolve(own.with(step.collation(column)))? {
+            let place = format!("recursive query \"{name}\" column {}", column + 1);
+            let message = format!("{place} has another collation in non-recursive term than overall");
+            return Err(Error::new(Code::TypeMismatch, message)
+                .with_hint("Use the COLLATE clause to set the collation of the non-recursive term."));
+        }
+    }
+    Ok(())
 }
 
 fn check_types(binder: &Binder<'_>, name: &ast::Ident, fields: &[Field], step: &Query) -> Result<()> {

@@ -5,6 +5,7 @@ use deltaflow_scalar::{Expr, work};
 use itertools::Itertools;
 
 use super::Binder;
+use super::collation::Derivation;
 use super::input_order::InputOrder;
 use crate::names;
 
@@ -47,12 +48,20 @@ pub(super) enum Presence {
 pub(super) struct ScopeColumn {
     pub name: String,
     pub expr: Expr,
+    pub collation: Derivation,
+}
+
+impl ScopeColumn {
+    /// A column with the collation of its type.
+    pub(super) fn new(name: String, expr: Expr) -> Self {
+        Self { name, expr, collation: Derivation::None }
+    }
 }
 
 impl Clone for ScopeColumn {
     fn clone(&self) -> Self {
         work::spend(size_of::<String>() + self.name.len());
-        Self { name: self.name.clone(), expr: self.expr.clone() }
+        Self { name: self.name.clone(), expr: self.expr.clone(), collation: self.collation }
     }
 }
 
@@ -114,7 +123,7 @@ impl Binder<'_> {
     pub(super) fn column(&self, name: &str) -> Result<Expr> {
         for scope in self.scopes() {
             if let Some(column) = find(&scope.columns, name)?.or(find(&scope.synonyms, name)?) {
-                return Ok(column.expr.clone());
+                return Ok(self.read(column));
             }
         }
         self.missing_column.set(Some(name.into()));
@@ -130,7 +139,7 @@ impl Binder<'_> {
 
     pub(super) fn qualified_column(&self, qualifier: &[String], name: &str) -> Result<Expr> {
         let range = self.range(qualifier)?;
-        find(&range.columns, name)?.map(|column| column.expr.clone()).ok_or_else(|| {
+        find(&range.columns, name)?.map(|column| self.read(column)).ok_or_else(|| {
             self.missing_column.set(Some(name.into()));
             let error = Error::new(Code::UndefinedColumn, format!("column {}.{name} does not exist", range.name));
             names::suggest(error, name, range.columns.iter().map(|column| &*column.name))
@@ -143,6 +152,12 @@ impl Binder<'_> {
             let error = Error::new(Code::UndefinedTable, format!("missing FROM-clause entry for table \"{name}\""));
             names::suggest(error, name, self.scopes().flat_map(|scope| &scope.ranges).map(|range| &*range.name))
         })
+    }
+
+    /// The value of `column`, as an operand of the node that is being bound.
+    pub(super) fn read(&self, column: &ScopeColumn) -> Expr {
+        self.note_collation(column.collation);
+        column.expr.clone()
     }
 
     fn scopes(&self) -> impl Iterator<Item = &Scope> {

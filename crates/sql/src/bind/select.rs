@@ -198,7 +198,8 @@ impl Binder<'_> {
         let rows = self.with_subqueries(rows, finish.exprs_mut().map(|expr| &*expr))?;
         let mut fields = Vec::new();
         let mut columns = Vec::new();
-        for ScopeColumn { name, expr } in finish.outputs {
+        let collations = finish.outputs.iter().map(|output| output.collation).collect();
+        for ScopeColumn { name, expr, .. } in finish.outputs {
             fields.push(Field { name, ty: expr.ty(), nullable: self.nullable(&expr) });
             columns.push(expr);
         }
@@ -233,7 +234,7 @@ impl Binder<'_> {
                 project(firsts, kept)
             }
         };
-        Ok(Query { relation, fields, order, declared_keys })
+        Ok(Query { relation, fields, collations, order, declared_keys })
     }
 }
 

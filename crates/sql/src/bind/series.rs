@@ -6,6 +6,7 @@ use deltaflow_scalar::{Coercion, Comparison, Expr, array};
 use sqlparser::ast;
 
 use super::call::arguments;
+use super::collation::Derivation;
 use super::operand::BoundOperand;
 use super::scope::{Scope, ScopeColumn};
 use super::{Binder, Clause, Query};
@@ -57,12 +58,17 @@ impl Binder<'_> {
     pub(super) fn table_function(
         &mut self,
         name: &str,
-        arguments: Vec<BoundOperand>,
+        arguments: Vec<(BoundOperand, Derivation)>,
         ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(LogicalRows, Scope)> {
-        let function = self.series(name, arguments)?;
-        self.rows_of(name, function, ordinality, alias)
+        let (arguments, each): (Vec<_>, Vec<_>) = arguments.into_iter().unzip();
+        let (function, together) = self.deriving(|binder| {
+            binder.note_collation(Derivation::of_all(each.iter().copied()));
+            binder.series(name, arguments)
+        })?;
+        let collations = if name == "unnest" { each } else { vec![together; function.columns.len()] };
+        self.rows_of(name, function, collations, ordinality, alias)
     }
 
     /// Binds an ordinary function in `FROM`, which gives one row of one column.
@@ -85,14 +91,16 @@ impl Binder<'_> {
             over: None,
             within_group: Vec::new(),
         };
-        let columns = vec![(None, self.expr(&ast::Expr::Function(call))?)];
-        self.rows_of(&names::builtin(name), SeriesFunction { count: Expr::bigint(1), columns }, ordinality, alias)
+        let (value, collation) = self.deriving(|binder| binder.expr(&ast::Expr::Function(call)))?;
+        let function = SeriesFunction { count: Expr::bigint(1), columns: vec![(None, value)] };
+        self.rows_of(&names::builtin(name), function, vec![collation], ordinality, alias)
     }
 
     fn rows_of(
         &mut self,
         name: &str,
         SeriesFunction { count, mut columns }: SeriesFunction,
+        collations: Vec<Derivation>,
         ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(LogicalRows, Scope)> {
@@ -113,14 +121,14 @@ impl Binder<'_> {
             ty: expr.ty(),
             nullable: true,
         };
-        let query = Query::by_position(relation, columns[..visible].iter().map(field).collect());
+        let query = Query { collations, ..Query::by_position(relation, columns[..visible].iter().map(field).collect()) };
         let (rows, mut scope) = self.name_with_order(&query, Some(name.into()), alias)?;
         scope.ranges[0].is_scalar = scope.columns.len() == 1;
         // A single column that has a name of its own can also be read by the alias.
         if let [only] = &scope.columns[..]
             && only.name != own
         {
-            scope.synonyms.push(ScopeColumn { name: own, expr: only.expr.clone() });
+            scope.synonyms.push(ScopeColumn { name: own, ..only.clone() });
         }
         Ok((rows, scope))
     }
@@ -205,7 +213,8 @@ impl Binder<'_> {
             }
             ("regexp_matches", 2 | 3) => {
                 let texts = arguments.into_iter().map(|text| self.coerce(text, Type::Text, Coercion::Implicit));
-                let [count, groups] = Expr::regexp_matches(texts.collect::<Result<_>>()?, BEFORE.shift_count(1))?;
+                let texts = texts.collect::<Result<_>>()?;
+                let [count, groups] = Expr::regexp_matches(texts, BEFORE.shift_count(1), self.alphabet()?)?;
                 Ok(SeriesFunction { count, columns: vec![(None, groups)] })
             }
             (_, 1) if name.starts_with("json") => {

@@ -6,6 +6,7 @@ use deltaflow_scalar::{Coercion, Expr, common_type};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SelectItem, SetExpr, SetOperator, SetQuantifier};
 
+use super::collation::Derivation;
 use super::operand::BoundOperand;
 use super::{Binder, Query};
 use crate::algebra::{check_dimensions, equality, project};
@@ -78,6 +79,15 @@ impl Binder<'_> {
             let ty = common_type(&operator.to_string(), &types)?;
             fields.push(Field { name: this.name.clone(), ty, nullable: this.nullable || that.nullable });
         }
+        // A column of the result is like a table's, so no `COLLATE` clause counts for the next operation.
+        let mut collations = Vec::new();
+        for column in 0..fields.len() {
+            let together = left.collation(column).with(right.collation(column));
+            if together == Derivation::ExplicitConflict || !(all && operator == SetOperator::Union) {
+                self.resolve(together)?;
+            }
+            collations.push(together.of_column());
+        }
         let left = self.conformed(left, &fields)?;
         let right = self.conformed(right, &fields)?;
         let relation = match operator {
@@ -87,7 +97,7 @@ impl Binder<'_> {
             SetOperator::Except => equality::except(left, right, all),
             SetOperator::Minus => return Err(unsupported(operator).with_hint("Write EXCEPT.")),
         };
-        Ok(Query::unordered(relation, fields))
+        Ok(Query { collations, ..Query::unordered(relation, fields) })
     }
 
     /// One column of a query. A quoted literal, `NULL` or a parameter in the select list can still take any type.

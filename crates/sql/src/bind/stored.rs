@@ -11,6 +11,7 @@ use deltaflow_model::{Field, Result, SortKey, Table, TableId, Type};
 use deltaflow_scalar::Expr;
 use sqlparser::ast;
 
+use super::collation::Derivation;
 use super::{Binder, Query};
 use crate::algebra::position_or_push;
 use crate::{budget, names, types};
@@ -28,7 +29,8 @@ impl Binder<'_> {
         let resolution = self.catalog.resolution();
         let view = match item {
             Item::Table(table) => {
-                return Ok(Query::unordered(Operator::Table(table.clone()).into(), resolution.written_fields(item)));
+                let query = Query::unordered(Operator::Table(table.clone()).into(), resolution.written_fields(item));
+                return Ok(Query { collations: Derivation::of_columns(table), ..query });
             }
             Item::View(view) => view,
         };
@@ -50,7 +52,9 @@ impl Binder<'_> {
         };
         let fields = known.iter().zip(&positions).map(field).collect();
         self.view_columns.insert(view.name.clone(), known);
-        let query = Query { order: view.order.clone(), ..Query::unordered(relation, fields) };
+        let collation = |at: &Option<usize>| view.resolution.collations.get(at.as_ref()?).copied();
+        let collations = positions.iter().map(|at| collation(at).map_or(Derivation::None, Derivation::Implicit)).collect();
+        let query = Query { collations, order: view.order.clone(), ..Query::unordered(relation, fields) };
         let is_unchanged = positions.iter().copied().eq((0..view.fields.len()).map(Some));
         Ok(if is_unchanged { query } else { self.rearranged(query, &positions) })
     }

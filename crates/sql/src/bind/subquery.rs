@@ -36,6 +36,7 @@ impl Binder<'_> {
     /// Binds a subquery that may have only one row, and returns its columns.
     pub(super) fn row_subquery(&mut self, query: &ast::Query, width: usize) -> Result<Vec<Expr>> {
         let query = self.query_of_width(query, width)?;
+        self.note_collation(query.collation(0).of_column());
         let value = |(column, field): (usize, &Field)| {
             let relation = project(query.relation.clone(), vec![query.relation.column(column)]);
             let Subquery { value, count, .. } = self.note_subquery(SubqueryKind::Value, relation);

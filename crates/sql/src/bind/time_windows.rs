@@ -91,7 +91,7 @@ impl Binder<'_> {
             _ => (fixed(rows, &time, slide, size, variables)?, 0),
         };
         let bounds = variables.map(|variable| variable.read(time.ty()));
-        let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| ScopeColumn { name: name.into(), expr });
+        let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| ScopeColumn::new(name.into(), expr));
         self.level().time_windows.push(TimeWindows { bounds, table, slide, size, gap, is_tied: false });
         let name = scope.ranges[0].name.clone();
         let mut scope = Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new());

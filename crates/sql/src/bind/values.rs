@@ -6,6 +6,7 @@ use deltaflow_scalar::{Coercion, Expr, common_type, rules};
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::collation::Derivation;
 use super::operand::BoundOperand;
 use super::{Binder, Clause, Query};
 use crate::algebra::{LogicalRows, Variable, check_size, project};
@@ -14,8 +15,15 @@ use crate::errors::{refuse_any, syntax};
 impl Binder<'_> {
     pub(super) fn values(&mut self, values: &ast::Values) -> Result<Query> {
         self.in_new_level(Clause::Values, |binder| {
-            let rows: Vec<Vec<BoundOperand>> =
-                values.rows.iter().map(|row| binder.operands(&row.content)).try_collect()?;
+            let mut collations = Vec::new();
+            let mut rows: Vec<Vec<BoundOperand>> = Vec::new();
+            for row in &values.rows {
+                let (row, own): (_, Vec<_>) = binder.collated_operands(&row.content)?.into_iter().unzip();
+                collations.resize(own.len(), Derivation::None);
+                collations.iter_mut().zip(own).for_each(|(together, own)| *together = together.with(own));
+                rows.push(row);
+            }
+            collations.iter_mut().for_each(|collation| *collation = collation.of_column());
             let width = rows.iter().map(Vec::len).all_equal_value().ok().filter(|&width| width > 0);
             let width = width.ok_or_else(|| syntax("VALUES lists must all be the same length"))?;
             let type_of = |column: usize| common_type("VALUES", &rows.iter().map(|row| row[column].ty()).collect_vec());
@@ -30,11 +38,11 @@ impl Binder<'_> {
             };
             let fields = types.iter().enumerate().map(field).collect();
             if rows.len() == 1 {
-                return Ok(Query::unordered(binder.listed(types, rows)?, fields));
+                return Ok(Query { collations, ..Query::unordered(binder.listed(types, rows)?, fields) });
             }
             types.push(Type::Int8);
             rows.iter_mut().zip(0..).for_each(|(row, position)| row.push(Expr::bigint(position)));
-            Ok(Query::by_position(binder.listed(types, rows)?, fields))
+            Ok(Query { collations, ..Query::by_position(binder.listed(types, rows)?, fields) })
         })
     }
 

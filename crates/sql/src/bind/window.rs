@@ -63,7 +63,7 @@ impl Binder<'_> {
                 .with_hint("Compute it in a subquery, and refer to it from outside."));
         }
         self.in_clause(Clause::Window, |binder| {
-            let (over, frame) = binder.over(window)?;
+            let (over, frame) = binder.aside(|binder| binder.over(window))?;
             bind(binder, over, frame)
         })
     }

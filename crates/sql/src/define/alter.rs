@@ -79,7 +79,8 @@ fn apply(catalog: &Catalog, table: &mut Table, operation: &AlterTableOperation) 
     let lacking = || unsupported(format_args!("ALTER TABLE ... {operation}"));
     match operation {
         AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
-            if let Some(constraint) = column_def.options.iter().find(|it| it.option != ColumnOption::Null) {
+            let is_allowed = |option: &_| matches!(option, ColumnOption::Null | ColumnOption::Collation(_));
+            if let Some(constraint) = column_def.options.iter().find(|it| !is_allowed(&it.option)) {
                 return Err(unsupported(format_args!("adding a column with {constraint}")).with_hint(
                     "It is null in the rows that are there, and in those of producers that don't know of it.",
                 ));

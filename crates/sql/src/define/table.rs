@@ -13,7 +13,7 @@ use sqlparser::ast::{self, ColumnOption, Spanned, TableConstraint};
 use super::rules::RulePlace;
 use super::{constraint_names, create, invalid, options};
 use crate::algebra::equality::is_canonical;
-use crate::bind::Binder;
+use crate::bind::{Binder, collation_named};
 use crate::errors::{no_sequences, refuse_any, unsupported};
 use crate::parse::TYPE_OF_QUERY;
 use crate::{Statement, names, types};
@@ -31,6 +31,7 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
         let mut table = Table::new(TableId(catalog.next_id()), name, Vec::new());
         if let Some(query) = &syntax.query {
             let query = binder.query(query)?;
+            table.collations = binder.collations_of(&query)?;
             table.fields = query.fields.into_iter().map(copied).try_collect()?;
             for (position, field) in table.fields.iter_mut().enumerate() {
                 field.ty = unconstrained(field.ty);
@@ -105,7 +106,9 @@ pub(super) fn add_column(catalog: &Catalog, table: &mut Table, column: &ast::Col
         match &definition.option {
             ColumnOption::NotNull => table.fields[position].nullable = false,
             ColumnOption::Default(default) => set_default(catalog, table, position, default)?,
-            ColumnOption::Collation(name) if matches!(&*names::builtin(name), "C" | "POSIX" | "default") => {}
+            ColumnOption::Collation(name) => {
+                table.collations.extend(collation_named(name, ty)?.map(|collation| (position, collation)))
+            }
             ColumnOption::Null | ColumnOption::PrimaryKey(_) | ColumnOption::Check(_) => {}
             ColumnOption::Generated { generation_expr: None, .. } => return Err(no_sequences()),
             other => return Err(unenforced(other)),

@@ -61,6 +61,7 @@ pub(super) fn bind_query(
     let fields_of = |column| Some((column, binder.fields_of_column(&query.relation, column)?.clone()));
     let resolution = NameResolution {
         record_fields: (0..query.fields.len()).filter_map(fields_of).collect(),
+        collations: binder.collations_of(&query)?,
         relations: binder.mentions,
         view_columns: binder.view_columns,
         types: binder.named_types,

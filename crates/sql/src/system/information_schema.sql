@@ -29,7 +29,8 @@ SELECT current_database() AS table_catalog, n.name AS table_schema, c.name AS ta
   CASE WHEN t.name = 'numeric' AND modifier >= 0 THEN (modifier - 4) & 65535
     WHEN t.name IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
   CASE WHEN t.name = 'date' THEN 0 WHEN category IN ('D', 'T') THEN coalesce(nullif(modifier, -1), 6) END AS datetime_precision,
-  NULL::text AS collation_name, NULL::text AS domain_name, current_database() AS udt_catalog,
+  CASE a.collation_oid WHEN 811 THEN 'pg_c_utf8' WHEN 950 THEN 'C' WHEN 951 THEN 'POSIX' WHEN 962 THEN 'ucs_basic' END
+    AS collation_name, NULL::text AS domain_name, current_database() AS udt_catalog,
   u.name AS udt_schema, t.name AS udt_name, 'NO' AS is_identity, NULL::text AS identity_generation,
   NULL::text AS identity_start, NULL::text AS identity_increment, NULL::text AS identity_maximum,
   NULL::text AS identity_minimum, 'NO' AS identity_cycle, 'NEVER' AS is_generated, NULL::text AS generation_expression,

@@ -103,9 +103,9 @@ FROM pg_stat_user_tables JOIN pg_df_indexes ON table_oid = relid;
 CREATE VIEW pg_settings AS SELECT name, value AS setting, NULL::text AS unit FROM pg_df_settings;
 
 CREATE VIEW pg_database AS
-SELECT 1::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS encoding, 'c' AS datlocprovider,
+SELECT 1::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS encoding, 'b' AS datlocprovider,
   false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663::oid AS dattablespace, 'C' AS datcollate,
-  'C' AS datctype, NULL::text AS daticulocale, NULL::text[] AS datacl;
+  'C.UTF-8' AS datctype, 'C.UTF-8' AS datlocale, NULL::text AS daticulocale, NULL::text[] AS datacl;
 
 CREATE VIEW pg_roles AS
 SELECT 10::oid AS oid, 'deltaflow' AS rolname, true AS rolsuper, true AS rolinherit, true AS rolcreaterole,
@@ -118,7 +118,11 @@ CREATE VIEW pg_am AS
 SELECT * FROM (VALUES (2::oid, 'heap', 't'), (403, 'btree', 'i'), (405, 'hash', 'i')) AS methods (oid, amname, amtype);
 
 CREATE VIEW pg_collation AS
-SELECT oid, collname, 11::oid AS collnamespace FROM (VALUES (100::oid, 'default'), (950, 'C')) AS known (oid, collname);
+SELECT oid, collname, 11::oid AS collnamespace, 10::oid AS collowner, collprovider, true AS collisdeterministic,
+  collencoding, collctype AS collcollate, collctype, colllocale, NULL::text AS colliculocale
+FROM (VALUES (100::oid, 'default', 'd', -1, NULL, NULL), (811, 'pg_c_utf8', 'b', 6, NULL, 'C.UTF-8'),
+    (950, 'C', 'c', -1, 'C', NULL), (951, 'POSIX', 'c', -1, 'POSIX', NULL), (962, 'ucs_basic', 'b', 6, NULL, 'C'))
+  AS known (oid, collname, collprovider, collencoding, collctype, colllocale);
 
 CREATE VIEW pg_tablespace AS SELECT 1663::oid AS oid, 'pg_default' AS spcname, 10::oid AS spcowner;
 

@@ -142,7 +142,11 @@ impl Class<'_> {
             let default =
                 table.and_then(|table| table.defaults.get(&column)).map_or(Value::Null, |default| text(&default.sql));
             let numbers = [self.oid, position, about.oid.into(), about.size.into(), modifier];
-            let rest = [text(name), text(&quoted(name)), i64::from(is_required).into(), collation(*ty), default];
+            let of_view = self.item.and_then(Item::as_view).map(|view| &view.resolution.collations);
+            let declared = table.map(|table| &table.collations).or(of_view).and_then(|all| all.get(&column));
+            let declared = declared.filter(|_| self.index.is_none());
+            let collation = declared.map_or(collation(*ty), |declared| declared.oid().into());
+            let rest = [text(name), text(&quoted(name)), i64::from(is_required).into(), collation, default];
             numbers.map(Value::from).into_iter().chain(rest).collect()
         })
     }
@@ -339,9 +343,12 @@ pub(super) fn spelled(schema: &str, name: &str, is_visible: bool) -> String {
     if is_visible { quoted(name) } else { format!("{}.{}", quoted(schema), quoted(name)) }
 }
 
-/// The OID of a type's collation: the default collation for text, and 0 for any other type.
+/// The OID of a type's collation: `C` for a name, the default collation for other text, and 0 for any other type.
 fn collation(ty: Type) -> Value {
-    if matches!(ty.element().unwrap_or(ty), Type::Text | Type::Varchar(_) | Type::Char(_)) { 100 } else { 0 }.into()
+    match ty.element().unwrap_or(ty) {
+        Type::Name => deltaflow_model::Collation::C.oid().into(),
+        _ => if crate::bind::is_collatable(ty) { 100 } else { 0 }.into(),
+    }
 }
 
 pub(super) fn oid(id: u64) -> i64 {

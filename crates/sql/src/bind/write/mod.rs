@@ -91,7 +91,8 @@ impl Binder<'_> {
         // Rows that are being inserted have not been checked for nulls yet.
         let is_stored = matches!(relation.operator(), Operator::Table(_));
         let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
-        let query = Query::unordered(relation, target.table.fields.iter().map(field).collect());
+        let collations = super::collation::Derivation::of_columns(&target.table);
+ let query = Query { collations, ..Query::unordered(relation, target.table.fields.iter().map(field).collect()) };
         let (mut rows, scope) = self.name_columns(&query, Some(name.into()), None)?;
         rows.relation = query.relation;
         while rows.variables.len() < rows.relation.width() {
@@ -144,7 +145,7 @@ impl Binder<'_> {
         let outputs =
             items.map(|items| self.in_clause(Clause::Returning, |binder| binder.outputs(items))).transpose()?;
         let field =
-            |ScopeColumn { name, expr }: &ScopeColumn| Field { name: name.clone(), ty: expr.ty(), nullable: true };
+            |ScopeColumn { name, expr, .. }: &ScopeColumn| Field { name: name.clone(), ty: expr.ty(), nullable: true };
         let returning = outputs.as_ref().map(|outputs| outputs.iter().map(field).collect());
         let returned = exprs_of(&outputs.unwrap_or_default());
         let relation = self.with_subqueries(rows, &returned)?.project([row, returned, rest].concat());

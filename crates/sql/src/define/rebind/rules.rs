@@ -4,7 +4,7 @@
 //! those nor the search path. So several readings of such a text are tried, and the stored form tells which is meant.
 
 use deltaflow_catalog::{Catalog, Doubt, PUBLIC};
-use deltaflow_model::{Code, Error, RuleNames, StoredExpr, Table, Type};
+use deltaflow_model::{BinderVersion, Code, Error, RuleNames, StoredExpr, Table, Type};
 use deltaflow_scalar::Expr;
 use itertools::{Itertools, iproduct};
 use sqlparser::tokenizer::Token;
@@ -52,6 +52,8 @@ fn rebind_rule(
 ) -> Result<StoredExpr, Objection> {
     let bound = match &rule.names {
         Some(names) => place.bind_again(catalog, table, &rule.sql, names).map_err(|it| it.error)?,
+        // An earlier upgrade has put it in doubt, so its stored form only fails and tells nothing of its text.
+        None if rule.bound_by.records_names() => return Ok(StoredExpr { bound_by: BinderVersion::CURRENT, ..rule.clone() }),
         None => {
             let old = Expr::from_stored(rule);
             let mended = StoredExpr { sql: constants_of_rule(&old).mend(&rule.sql), ..rule.clone() };
