@@ -12,3 +12,6 @@ That would stop nearly every source, including those whose text is only compared
 The two other parts were run, and no fix was built. A source refuses a `regclass`, and says that its text would keep old names, until the user declares that column as `text`. After a label is renamed every row has the new one and sorts rightly, but the type still lists the old.
 
 **Test.** `testing/known_issues/limits/entry-16-replicated-text-sorts-by-bytes.py`, which is expected to fail.
+
+**Later.** It was worse than listed: `ILIKE`, `lower` and `\w` also gave other rows than upstream. Those [now know Unicode](../unicode-case-and-classes.md), and a column that is in C upstream is in C here.
+The order remains a limit, and a source logs the columns that it concerns at each snapshot.

@@ -23,3 +23,18 @@ Two differences remain, and SQL leaves both open.
 - `log`, `cbrt` and the hyperbolic functions may differ in the last digit. PostgreSQL's C library does not round those correctly, so no portable function can agree with it.
 
 **Test.** `json_has_the_values_that_postgresql_gives_it`, `one_expression_is_refused_as_two_keys_of_grouping_sets` and `a_variance_that_could_not_be_exact_is_refused` in `testing/engine/tests/writes/values.rs`, and the four there from `a_pair_from_a_set_returning_function_is_one_column` on.
+
+**Signed zero, a second look.** No second prototype was built. Reading the code gave the cause of the first one's wrong values, and what a whole fix needs.
+
+A float is stored as a word whose order is the SQL order, and `float_to_word` turns `-0` into `0`. With the sign kept, `-0` is the word just below `0`. For `numeric`, only equality needs a canonical form, since `<` ignores
+the tail of the encoding. A float has no such tail, so every comparison of words goes wrong at zero, which is why `x < 0` and `x >= 0` did. Arrays and records hold the words, and `Canonical` does not reach those of an array.
+
+A fix needs all of these at once:
+
+- `<`, `<=`, `>` and `>=` of floats compare canonical words, and so do the bounds of lookups, band joins, `RANGE` frames and the statistics by which files are skipped. `stored_forms` has that for two types whose forms are bytes, and none for words.
+- `Canonical` reaches into arrays and records.
+- A key's column is routed and matched by its canonical word, but stores the signed one. Today a key is its stored words, in the log, the key tables and Kafka's partitions, which is why `numeric` without a scale cannot be a key. Dropping the sign in keys alone would leave the difference there.
+- `sum` of only negative zeros gives one, and `min`, `max` and a group's key pick one form that retractions can keep.
+- A definition from before the change keeps unsigned zeros, since `round(x)::text` of a small negative number would turn from `0` into `-0` in stored keys and sinks.
+
+A cheaper way, to keep the sign only within one expression, would make `(-x)::text` depend on whether the planner computes `-x` in an earlier operator. That is worse than a zero that never has a sign.

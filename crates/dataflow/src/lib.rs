@@ -9,6 +9,8 @@
 //! however they are scheduled. Start reading at [`Engine`], then `worker`, then any of the `operators`.
 
 mod buffer;
+#[cfg(test)]
+mod built_in_data;
 mod collector;
 mod context;
 mod crash_record;

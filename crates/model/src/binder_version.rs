@@ -12,6 +12,11 @@ impl BinderVersion {
     /// raise `OLDEST_PEER_VERSION` with it. See `journal/a-views-text-is-its-definition.md`.
     pub const CURRENT: Self = Self(3);
 
+    /// The version with this number. That of release 0.4.0 is 2.
+    pub const fn new(number: u32) -> Self {
+        Self(number)
+    }
+
     /// Whether a view with this stamp may have the parser's print for its text, and not what was written.
     pub fn may_have_printed(self) -> bool {
         self.0 == 0

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BinderVersion, Chunk, Code, Collation, Column, CommitTime, Error, Field, Layout, Result, RuleNames, TimeLimits, Type,
-    ValueRef, round_time,
+    BinderVersion, Chunk, Code, Collation, Column, CommitTime, Error, Field, Layout, Result, RuleNames, TimeLimits,
+    Type, ValueRef, round_time,
 };
 
 /// The permanent id of a table. A table that is dropped and created again gets a new id.

@@ -53,6 +53,8 @@ pub enum Function {
     Math(MathFunction),
     /// A function of text, to which only ASCII has letters.
     Text(TextFunction),
+    /// A function of text that [uses an alphabet](TextFunction::uses_alphabet), with that of Unicode.
+    UnicodeText(TextFunction),
     /// A function of dates, timestamps or intervals.
     Time(TimeFunction),
     /// A step of an exact sum.
@@ -82,8 +84,6 @@ pub enum Function {
     RecordField(u8),
     /// Fails with the error that [`Expr::failure`](crate::Expr::failure) has described, unless that is null.
     FailWith,
-    /// A function of text that [uses an alphabet](TextFunction::uses_alphabet), with that of Unicode.
-    UnicodeText(TextFunction),
 }
 
 impl Function {

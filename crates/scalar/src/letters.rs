@@ -39,7 +39,11 @@ pub(crate) fn is_alphanumeric(c: char, alphabet: Alphabet) -> bool {
 
 /// Whether `c` is in the class `space`.
 pub(crate) fn is_space(c: char, alphabet: Alphabet) -> bool {
-    if is_plain(c, alphabet) { matches!(c, '\t'..='\r' | ' ') } else { CodePointSetData::new::<WhiteSpace>().contains(c) }
+    if is_plain(c, alphabet) {
+        matches!(c, '\t'..='\r' | ' ')
+    } else {
+        CodePointSetData::new::<WhiteSpace>().contains(c)
+    }
 }
 
 /// Whether the rules of ASCII say all that there is to say about `c`.

@@ -56,6 +56,7 @@ pub use map::{Map, Mapped, PreparedMap};
 pub use numeric::MAX_PRECISION;
 pub use types::check_range;
 pub use typing::{Coercion, Signature, common_type};
+pub use zones::zone_rules_version;
 
 #[cfg(test)]
 mod tests;

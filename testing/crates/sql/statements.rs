@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit, Item, View};
-use deltaflow_model::{CommitTime, Result, Type, Value};
+use deltaflow_model::{BinderVersion, CommitTime, Result, StoredExpr, Type, Value};
 use deltaflow_sql::{Control, SelectSource, Statement, Subscribed, WriteStatement, parse, rebind};
 
 const SCHEMA: &str = "
@@ -158,7 +158,10 @@ fn the_names_of_a_rule_from_an_earlier_release_are_inferred_however_many_have_ch
     ] {
         let mut catalog = catalog_of(&format!("{table}; {changes}"));
         let mut table = catalog.tables().next().unwrap().clone();
-        Arc::make_mut(&mut table).checks.values_mut().for_each(|check| check.names = None);
+        Arc::make_mut(&mut table).checks.values_mut().for_each(|check| {
+            check.names = None;
+            check.bound_by = Default::default();
+        });
         catalog.edit(&Edit::SetRules(table.clone())).unwrap();
         // The second time, the names that were inferred are used.
         for _ in 0..2 {
@@ -258,10 +261,32 @@ fn the_stored_text_of_a_rule_says_what_was_written() {
 #[test]
 fn a_plain_view_that_had_two_columns_for_a_pair_gets_one() {
     let stored = view_of("CREATE VIEW w AS SELECT 'a' AS \"e.key\", 'b' AS \"e.value\"");
-    let view = View { sql: "SELECT jsonb_each_text('{}') AS e".into(), ..View::clone(&stored) };
-    let mut catalog = catalog();
-    catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
-    let rebinding = rebind(&catalog);
-    assert_eq!(rebinding.warnings, [""; 0]);
-    assert_eq!(rebinding.draft.get("w").unwrap().fields()[0].name, "e");
+    for (version, column) in [(1, "e"), (2, "e.key")] {
+        let sql = "SELECT jsonb_each_text('{}') AS e".into();
+        let view = View { sql, bound_by: BinderVersion::new(version), ..View::clone(&stored) };
+        let mut catalog = catalog();
+        catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
+        let rebinding = rebind(&catalog);
+        assert_eq!(rebinding.warnings.is_empty(), version == 1);
+        assert_eq!(rebinding.draft.get("w").unwrap().fields()[0].name, column);
+    }
+}
+
+#[test]
+fn a_rule_that_an_earlier_upgrade_put_in_doubt_stays_so() {
+    let mut catalog = catalog_of("CREATE TABLE r (s text DEFAULT 'a')");
+    let restate = |catalog: &mut Catalog, sql: &str, version| {
+        let mut table = catalog.tables().next().unwrap().clone();
+        let rule = Arc::make_mut(&mut table).defaults.get_mut(&0).unwrap();
+        *rule = StoredExpr { sql: sql.into(), bound_by: BinderVersion::new(version), names: None, ..rule.clone() };
+        catalog.edit(&Edit::SetRules(table)).unwrap();
+    };
+    restate(&mut catalog, "current_user", 1);
+    let mut catalog = rebind(&catalog).draft;
+
+    // Its stored form is gone, so nothing could show that a text which binds today is what was meant.
+    restate(&mut catalog, "'b'", 2);
+    let rebound = rebind(&catalog).draft;
+    let encoded = |catalog: &Catalog| catalog.tables().next().unwrap().defaults[&0].encoded.clone();
+    assert!(encoded(&rebound) == encoded(&catalog) && !rebound.needs_rebinding());
 }

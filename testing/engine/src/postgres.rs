@@ -33,6 +33,13 @@ impl Postgres {
         Self::start_with(programs(), "")
     }
 
+    /// Like [`Self::start`], but with the very collation that is our default, `pg_c_utf8`. That needs a newer version than
+    /// Debian's.
+    pub fn start_with_unicode() -> Self {
+        let programs = std::env::var_os("POSTGRES_18").expect("./test sets POSTGRES_18").into();
+        Self::start_in_locale(programs, &["--locale-provider=builtin", "--builtin-locale=C.UTF-8"], "")
+    }
+
     /// One that listens on loopback too, and has a user and a database of this `name`.
     pub fn serve(port: u16, name: &str) -> Self {
         Self::serve_with(programs(), port, name)
@@ -51,12 +58,17 @@ impl Postgres {
     }
 
     fn start_with(programs: PathBuf, flags: &str) -> Self {
+        // The C library then gives common letters the cases and classes that they have here, and text still sorts by bytes.
+        Self::start_in_locale(programs, &["--lc-ctype=C.UTF-8"], flags)
+    }
+
+    fn start_in_locale(programs: PathBuf, locale: &[&str], flags: &str) -> Self {
         let folder = tempfile::tempdir().expect("a temporary folder");
         if rustix::process::getuid().is_root() {
             std::os::unix::fs::chown(&folder, Some(NOBODY), Some(NOBODY)).expect("root may give a folder away");
         }
         let options = ["--no-sync", "--auth=trust", "--username=oracle", "--locale=C", "--encoding=UTF8", "data"];
-        let made = command(programs.join("initdb"), &folder).args(options).output().expect("initdb runs");
+        let made = command(programs.join("initdb"), &folder).args(locale).args(options).output().expect("initdb runs");
         assert!(made.status.success(), "initdb failed: {}", String::from_utf8_lossy(&made.stderr));
 
         let keeper = launch(&programs, &folder, flags)

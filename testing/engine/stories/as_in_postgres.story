@@ -15,8 +15,14 @@ SELECT count(*) FROM (SELECT 'a '::text UNION SELECT code FROM t) u
 count bigint
 (2)
 
-# In the collation C, regular expressions know only the letters of ASCII.
+# Regular expressions know the letters of Unicode.
 SELECT 'é' ~ '\w' AS a, 'é' ~* 'É' AS b, 'é' ~* '[a-zÉ]' AS c, 'Aé' ~* '^[aé]+$' AS d, regexp_replace('café', '\W', '', 'g') AS e
+---
+a boolean, b boolean, c boolean, d boolean, e text
+(true, true, true, true, café)
+
+# In the collation C, they know only those of ASCII.
+SELECT t ~ '\w' AS a, t ~* 'É' AS b, t ~* '[a-zÉ]' AS c, 'A' || t ~* '^[aé]+$' AS d, regexp_replace('caf' || t, '\W', '', 'g') AS e FROM (SELECT 'é' COLLATE "C") AS v (t)
 ---
 a boolean, b boolean, c boolean, d boolean, e text
 (false, false, false, true, caf)

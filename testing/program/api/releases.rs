@@ -146,6 +146,39 @@ async fn stored_rows_that_a_corrected_constraint_refuses_are_reported() {
     assert_eq!(reports, [r#"constraint "open" of table "parcels" is violated by 1 of its stored rows"#]);
 }
 
+#[tokio::test]
+async fn the_definitions_of_the_fourth_release_know_only_ascii_until_they_are_replaced() {
+    let (_folder, _server, client) = restore("letters").await;
+    let rename = "ALTER TABLE towns RENAME shout TO call";
+    let replace_beneath = "CREATE OR REPLACE VIEW plain_towns AS
+        SELECT name, name COLLATE \"C\" ILIKE 'KÖLN' AS is_like, name COLLATE \"C\" ~ '^\\w+$' AS is_word FROM towns";
+    for change in ["SELECT 1", rename, replace_beneath] {
+        client.sql(change).await.expect(200);
+        assert_eq!(
+            client.rows("SELECT town FROM folded ORDER BY 1").await,
+            json!([["BONN"], ["KÖLN"], ["KöLN"], ["üBER"]])
+        );
+        let row = client.rows("SELECT * FROM over_plain_towns WHERE name = 'köln'").await;
+        assert_eq!(row, json!([["köln", false, false, "KöLn"]]));
+        assert_eq!(client.rows("SELECT count(*) FROM plain_towns WHERE is_word").await, json!([[1]]));
+        assert_eq!(client.rows("SELECT document::jsonb ->> 'NAME' FROM whole_towns").await, json!([["KöLN"]]));
+        assert_eq!(client.rows("TABLE lenient").await, json!([["KöLN", 1]]));
+    }
+    assert_eq!(client.rows("INSERT INTO towns VALUES ('kÖln') RETURNING call").await, json!([["KöLN"]]));
+
+    // A new text knows Unicode, even of the columns of an earlier view.
+    assert_eq!(client.rows("SELECT count(*) FROM folded WHERE town ILIKE 'köln'").await, json!([[2]]));
+    client
+        .sql("CREATE OR REPLACE MATERIALIZED VIEW folded AS SELECT upper(name) AS town, count(*) FROM towns GROUP BY 1")
+        .await
+        .expect(200);
+    assert_eq!(sorted(&client, "TABLE folded").await, [json!(["BONN", 1]), json!(["KÖLN", 3]), json!(["ÜBER", 1])]);
+
+    // What the last upgrade put in doubt stays so.
+    assert!(client.sql("INSERT INTO checked VALUES ('2')").await.expect(400).to_string().contains("DROP CONSTRAINT"));
+    assert_eq!(client.rows("SELECT count(*) FROM final").await, json!([[0]]));
+}
+
 async fn is_suspended(client: &Client, statement: &str, words: &str) {
     let error = client.sql(statement).await.fails(409, "view_suspended").to_string();
     assert!(error.contains(words), "{statement}: {error}");

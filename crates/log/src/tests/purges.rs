@@ -77,6 +77,17 @@ async fn an_earlier_releases_purge_is_not_repeated_with_functions_that_may_have_
     assert!(log.base_at(base).await.unwrap().is_some() && log.base_at(0).await.unwrap().is_none());
 }
 
+#[test]
+fn a_purge_by_a_pattern_is_repeatable_since_the_fourth_release() {
+    let matches = vec![Expr::Column(0, Type::Text), Expr::Literal(Value::from(r"\w"), Type::Text)];
+    let condition = Expr::call("~", matches).unwrap();
+    for (version, is_repeatable) in [(1, false), (2, true)] {
+        let bound_by = deltaflow_model::BinderVersion::new(version);
+        let purge = Purge { table: Arc::new(scans()), condition: condition.clone(), method: None, bound_by };
+        assert_eq!(purge.is_repeatable(), is_repeatable);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn rows_that_rest_on_a_read_from_before_a_purge_are_passed_over() {
     let server = Server::with(scans()).await;

@@ -113,7 +113,13 @@ pub(super) fn groups(text: &str, pattern: RegexSource<'_>, nth: i64) -> Result<O
 }
 
 /// Returns the bytes of one group of the `nth` match. Group 0 is the whole match, as is group 1 if there is no other.
-pub(super) fn find(text: &str, pattern: RegexSource<'_>, start: i64, nth: i64, group: i64) -> Result<Option<Range<usize>>> {
+pub(super) fn find(
+    text: &str,
+    pattern: RegexSource<'_>,
+    start: i64,
+    nth: i64,
+    group: i64,
+) -> Result<Option<Range<usize>>> {
     let group = at_least(0, "subexpr", group)?;
     let range = |groups: MatchedGroups| groups.get(if groups.len() == 1 && group == 1 { 0 } else { group })?.clone();
     Ok(nth_match(text, pattern, start, nth)?.and_then(range))
@@ -306,7 +312,17 @@ impl Compiled {
         let units_per_byte = 2 * (1 + positions(hir));
         let bytes = regex.memory_usage() + extents.bytes() + pattern.len();
         let overshoot_bytes = overshoot_bytes(hir);
-        Self { regex, is_for_ascii, extents, pattern: pattern.into(), any_case, alphabet, units_per_byte, overshoot_bytes, bytes }
+        Self {
+            regex,
+            is_for_ascii,
+            extents,
+            pattern: pattern.into(),
+            any_case,
+            alphabet,
+            units_per_byte,
+            overshoot_bytes,
+            bytes,
+        }
     }
 
     fn source(&self) -> RegexSource<'_> {
@@ -575,7 +591,8 @@ fn with_regex<T>(source: RegexSource<'_>, text: &str, apply: impl FnOnce(&Search
             kept.switch_to(hash, source)?;
         }
         let compiled = kept.latest.as_deref().expect("it has just been set");
-        let remembered = kept.by_hash[usize::from(source.any_case)].get_mut(&hash).expect("the latest is never evicted");
+        let remembered =
+            kept.by_hash[usize::from(source.any_case)].get_mut(&hash).expect("the latest is never evicted");
         kept.uses += 1;
         remembered.last_use = kept.uses;
         work::spend(source.pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));

@@ -72,7 +72,8 @@ enum MatchDivision {
 impl MatchExtents {
     /// Builds the automaton for a `tree` with so many capture `groups`, unless it would have over `max_states`.
     pub(crate) fn new(tree: &RegexTree, groups: usize, alphabet: Alphabet, max_states: usize) -> Option<Self> {
-        let mut builder = AutomatonBuilder { states: 1, max_states, edges: Vec::new(), sets: Vec::new(), numbers: HashMap::new() };
+        let mut builder =
+            AutomatonBuilder { states: 1, max_states, edges: Vec::new(), sets: Vec::new(), numbers: HashMap::new() };
         let whole = builder.part(tree, 0)?;
         let edges = [false, true].map(|is_backward| {
             let turned = |&(from, test, to)| if is_backward { (to, test, from) } else { (from, test, to) };

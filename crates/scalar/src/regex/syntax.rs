@@ -269,7 +269,8 @@ impl RegexParser<'_> {
             letter @ ('d' | 'D' | 's' | 'S' | 'w' | 'W') => {
                 let name =
                     ["digit", "space", "word"].into_iter().find(|it| it.starts_with(letter.to_ascii_lowercase()));
-                let mut set = name.and_then(|name| self.class(name)).expect("each of the letters begins the name of a class");
+                let mut set =
+                    name.and_then(|name| self.class(name)).expect("each of the letters begins the name of a class");
                 if letter.is_ascii_uppercase() {
                     set.negate();
                 }

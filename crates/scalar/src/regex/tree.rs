@@ -83,7 +83,9 @@ impl RegexTree {
         match &self.shape {
             RegexShape::Character(set) => set.ranges().len() > MAX_RANGES,
             RegexShape::Constraint(look) => !matches!(look, Look::Start | Look::End | Look::StartLF | Look::EndLF),
-            RegexShape::Sequence(parts) | RegexShape::Alternatives(parts) => parts.iter().any(Self::needs_unicode_tables),
+            RegexShape::Sequence(parts) | RegexShape::Alternatives(parts) => {
+                parts.iter().any(Self::needs_unicode_tables)
+            }
             RegexShape::Group(_, inner) | RegexShape::Repeat(inner, ..) => inner.needs_unicode_tables(),
         }
     }

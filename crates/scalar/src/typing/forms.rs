@@ -244,7 +244,8 @@ fn patterns(forms: &mut Forms) {
         ("regexp_instr", &[Int4, Int4, Int4, Text, Int4], pattern::regexp_instr),
     ];
     for (name, rest, build) in optional {
-        (0..=rest.len()).for_each(|count| forms.add(name, &[&[Text, Text], &rest[..count]].concat(), Meaning::Pattern(build)));
+        (0..=rest.len())
+            .for_each(|count| forms.add(name, &[&[Text, Text], &rest[..count]].concat(), Meaning::Pattern(build)));
     }
     for rest in [&[][..], &[Text], &[Int4], &[Int4, Int4], &[Int4, Int4, Text]] {
         forms.add("regexp_replace", &[&[Text; 3], rest].concat(), Meaning::Pattern(pattern::regexp_replace));

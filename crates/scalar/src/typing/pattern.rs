@@ -10,7 +10,8 @@ impl Expr {
     /// The number of rows of `regexp_matches(text, pattern [, flags])`, and its row number `nth`, from 1.
     pub fn regexp_matches(arguments: Vec<Self>, nth: Self, alphabet: Alphabet) -> Result<[Self; 2]> {
         let PatternCall { text, pattern, is_global, .. } = PatternCall::of(arguments, 2, true)?;
-        let all = call(TextFunction::RegexpCount, alphabet, vec![text.clone(), pattern.clone(), number(1)], Type::Int4)?;
+        let all =
+            call(TextFunction::RegexpCount, alphabet, vec![text.clone(), pattern.clone(), number(1)], Type::Int4)?;
         let at_most_one = Self::call("sign", vec![all.clone()])?.convert(Type::Int4);
         let groups = call(TextFunction::RegexpMatch, alphabet, vec![text, pattern, nth], texts())?;
         Ok([if is_global { all } else { at_most_one }, groups])

@@ -265,7 +265,8 @@ impl Binder<'_> {
     }
 
     fn case(&mut self, subject: Option<&ast::Expr>, arms: &[ast::CaseWhen], last: Option<&ast::Expr>) -> Result<Expr> {
-        let subject = subject.map(|subject| self.aside(|binder| binder.expr(subject))).transpose()?.map(BoundOperand::Typed);
+        let subject =
+            subject.map(|subject| self.aside(|binder| binder.expr(subject))).transpose()?.map(BoundOperand::Typed);
         let mut conditions = Vec::new();
         let mut results = Vec::new();
         for arm in arms {

@@ -151,7 +151,8 @@ impl Binder<'_> {
                 self.table_function(&name, arguments, *with_ordinality, alias.as_ref())
             }
             TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => {
-                let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.collated_operands(array_exprs))?;
+                let arguments =
+                    self.in_scope(Scope::of_all(before)?, |binder| binder.collated_operands(array_exprs))?;
                 self.table_function("unnest", arguments, *with_ordinality, alias.as_ref())
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
@@ -163,7 +164,8 @@ impl Binder<'_> {
                 let (rows, scope) = self.deeper(|binder| binder.joined(table_with_joins, before))?;
                 let Some(alias) = alias else { return Ok((rows, scope)) };
                 let titles = renamed(scope.columns.iter().map(|column| column.name.clone()).collect(), Some(alias))?;
-                let columns = titles.into_iter().zip(scope.columns).map(|(name, column)| ScopeColumn { name, ..column });
+                let columns =
+                    titles.into_iter().zip(scope.columns).map(|(name, column)| ScopeColumn { name, ..column });
                 let renamed = Scope::of(Some(names::folded(&alias.name)), columns.collect(), Vec::new());
                 Ok((rows, Scope { order: scope.order, ..renamed }))
             }

@@ -49,11 +49,11 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+pub(crate) use collation::{collation_named, is_collatable};
 use deltaflow_catalog::{ArchivedWindows, Catalog, KnownColumn};
 use deltaflow_ir::Aggregate;
 use deltaflow_model::{CommitTime, EnumType, Result, Table, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
-pub(crate) use collation::{collation_named, is_collatable};
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
 

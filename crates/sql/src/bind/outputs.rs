@@ -39,7 +39,7 @@ impl Binder<'_> {
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     let (expr, collation) = self.deriving(|binder| binder.output(expr))?;
- outputs.push(ScopeColumn { name: names::folded(alias), expr, collation });
+                    outputs.push(ScopeColumn { name: names::folded(alias), expr, collation });
                 }
                 SelectItem::Wildcard(_)
                     if self.level().scope.columns.is_empty() && self.level().scope.ranges.is_empty() =>

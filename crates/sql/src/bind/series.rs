@@ -121,7 +121,8 @@ impl Binder<'_> {
             ty: expr.ty(),
             nullable: true,
         };
-        let query = Query { collations, ..Query::by_position(relation, columns[..visible].iter().map(field).collect()) };
+        let query =
+            Query { collations, ..Query::by_position(relation, columns[..visible].iter().map(field).collect()) };
         let (rows, mut scope) = self.name_with_order(&query, Some(name.into()), alias)?;
         scope.ranges[0].is_scalar = scope.columns.len() == 1;
         // A single column that has a name of its own can also be read by the alias.

@@ -53,7 +53,8 @@ impl Binder<'_> {
         let fields = known.iter().zip(&positions).map(field).collect();
         self.view_columns.insert(view.name.clone(), known);
         let collation = |at: &Option<usize>| view.resolution.collations.get(at.as_ref()?).copied();
-        let collations = positions.iter().map(|at| collation(at).map_or(Derivation::None, Derivation::Implicit)).collect();
+        let collations =
+            positions.iter().map(|at| collation(at).map_or(Derivation::None, Derivation::Implicit)).collect();
         let query = Query { collations, order: view.order.clone(), ..Query::unordered(relation, fields) };
         let is_unchanged = positions.iter().copied().eq((0..view.fields.len()).map(Some));
         Ok(if is_unchanged { query } else { self.rearranged(query, &positions) })

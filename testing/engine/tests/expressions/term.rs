@@ -72,7 +72,8 @@ impl Term {
             _ => format!("{name}({})", list(arguments)),
         };
         let bind = || {
-            let signature = Signature::resolve(name, &types(arguments)?)?;
+            let mut signature = Signature::resolve(name, &types(arguments)?)?;
+            signature.set_alphabet(deltaflow_model::Alphabet::Unicode);
             signature
                 .call(arguments.iter().zip(&signature.parameters).map(|(term, &ty)| term.as_type(ty)).try_collect()?)
         };

@@ -12,6 +12,7 @@ mod grammar;
 mod isolation;
 mod kept_meanings;
 mod large_writes;
+mod letters;
 mod options;
 mod pair;
 mod patterns;

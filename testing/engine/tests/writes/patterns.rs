@@ -6,9 +6,9 @@ use itertools::Itertools;
 
 use crate::pair::{Pair, ask};
 
-fn pair_with_texts(postgres: &Postgres, texts: impl IntoIterator<Item = String>) -> Pair {
+fn pair_with_texts(postgres: &Postgres, collation: &str, texts: impl IntoIterator<Item = String>) -> Pair {
     let mut pair = Pair::new(postgres);
-    pair.run("CREATE TABLE texts (t text)");
+    pair.run(&format!(r#"CREATE TABLE texts (t text COLLATE "{collation}")"#));
     pair.run(&format!("INSERT INTO texts VALUES {}", texts.into_iter().map(|text| format!("('{text}')")).join(", ")));
     pair
 }
@@ -46,10 +46,15 @@ fn random_pattern(dice: &Dice, depth: usize) -> String {
 
 #[test]
 fn matches_and_their_groups_end_where_they_do_in_postgresql() {
-    let postgres = Postgres::start();
+    let postgres = Postgres::start_with_unicode();
+    compare_matches(&postgres, "C");
+    compare_matches(&postgres, "default");
+}
+
+fn compare_matches(postgres: &Postgres, collation: &str) {
     let dice = Dice::new(0);
     let text = || dice.several(0..=9, || dice.pick(&["a", "a", "a", "b", "b", "b", " ", "é", "A", "\n"])).concat();
-    let mut pair = pair_with_texts(&postgres, dice.several(40..=40, text));
+    let mut pair = pair_with_texts(postgres, collation, dice.several(40..=40, text));
     let query = |seed| {
         let dice = Dice::new(seed);
         uses(&random_pattern(&dice, 2), dice.pick(&["", "", "", "i", "n", "w", "p"]))
@@ -60,9 +65,14 @@ fn matches_and_their_groups_end_where_they_do_in_postgresql() {
 
 #[test]
 fn patterns_are_read_as_in_postgresql() {
+    let postgres = Postgres::start_with_unicode();
+    compare_readings(&postgres, "C");
+    compare_readings(&postgres, "default");
+}
+
+fn compare_readings(postgres: &Postgres, collation: &str) {
     const TOKENS: &str = r"[ [ [ [^ ] ] ] - - ^ a b Z _ % . & && ~~ # ( ) (?: (?#x) | * + ? { } {1} {1, , \ \\ \d \W \S \b \B \e \cJ \x41
         \u0061 \101 \0 \] \< [:alpha:] [:upper:] [:punct:] [:cntrl:] [:word:] [.-.] [.a.] [=a=] [[:<:]] [[:>:]] ***: ***= (?i) (?x) é";
-    let postgres = Postgres::start();
     let texts = [
         "",
         "a",
@@ -82,7 +92,7 @@ fn patterns_are_read_as_in_postgresql() {
         "#.1",
         "\u{212a}k",
     ];
-    let mut pair = pair_with_texts(&postgres, texts.map(String::from));
+    let mut pair = pair_with_texts(postgres, collation, texts.map(String::from));
     let tokens = Vec::from_iter(TOKENS.split_whitespace().chain([" "]));
     let queries = |seed| {
         let dice = Dice::new(seed);
@@ -94,6 +104,32 @@ fn patterns_are_read_as_in_postgresql() {
             uses(&pattern, dice.pick(&["", "", "i", "x", "n", "q"])),
             format!("SELECT t, t SIMILAR TO '{pattern}%', similar_to_escape('{pattern}', '#') FROM texts"),
             format!("SELECT t, substring(t FROM '{parts}' FOR '#') FROM texts"),
+        ]
+    };
+    let wrong = differing(&mut pair, seeds(0..300).flat_map(queries));
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn patterns_match_any_case_of_unicode_as_in_postgresql() {
+    // Each letter has a case that does not map back to it, or that takes another number of bytes.
+    const LETTERS: [&str; 20] = [
+        "k", "K", "\u{212a}", "s", "ſ", "i", "I", "İ", "ı", "σ", "ς", "Σ", "ǆ", "ǅ", "Ǆ", "ß", "ẞ", "Ⱥ", "\u{2003}",
+        "\u{301}",
+    ];
+    let postgres = Postgres::start_with_unicode();
+    let dice = Dice::new(0);
+    let texts = dice.several(40..=40, || dice.several(1..=6, || dice.pick(&LETTERS)).concat());
+    let mut pair = pair_with_texts(&postgres, "default", texts);
+    let queries = |seed| {
+        let dice = Dice::new(seed);
+        let forms = r"# # # #+ [#] [^#] [#-ẞ] [^a-#] [[.#.]] [[=#=]] [[:upper:]] [^[:lower:]] \w \W \s \m \Y [\W#]";
+        let forms = Vec::from_iter(forms.split(' '));
+        let pattern = dice.several(1..=2, || dice.pick(&forms).replace('#', dice.pick(&LETTERS))).concat();
+        let like = dice.several(1..=2, || dice.pick(&LETTERS)).join(dice.pick(&["", "_", "%"]));
+        [
+            uses(&pattern, dice.pick(&["", "i", "i", "i", "ix"])),
+            format!("SELECT t, t ~* '{pattern}', t ILIKE '%{like}%', '{like}' ILIKE t, initcap(t) FROM texts"),
         ]
     };
     let wrong = differing(&mut pair, seeds(0..300).flat_map(queries));

@@ -40,6 +40,24 @@ async fn an_enum_keeps_its_order_as_labels_are_added_and_renamed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicated_text_has_the_letters_that_it_has_upstream() {
+    let schema = r#"CREATE TABLE t (id int PRIMARY KEY, plain text, list varchar(9)[] COLLATE "POSIX", icu text COLLATE "en-x-icu");
+        INSERT INTO t VALUES (1, 'KÖLN', '{KÖLN}', 'KÖLN'), (2, 'köln', '{köln}', 'köln')"#;
+    let (database, Engine { sql, .. }) = &replicating(schema, "TABLE t").await;
+    let uses = |text: &str| {
+        format!(r"(SELECT id, concat(lower({text}), {text} ILIKE 'köln', {text} ~ '^\w+$') AS x FROM t) AS uses")
+    };
+    for text in ["plain", "list[1]", "icu"] {
+        database.is_replicated(sql, &uses(text), "id x").await;
+    }
+    database.run(r#"ALTER TABLE t ADD later text COLLATE "C", ADD later_icu text COLLATE "de-x-icu""#).await;
+    database.run("UPDATE t SET later = plain, later_icu = plain").await;
+    for text in ["later", "later_icu"] {
+        database.is_replicated(sql, &uses(text), "id x").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_type_that_text_cannot_stand_for_is_replicated_only_on_request() {
     let database = Database::start().await;
     let Engine { sql, .. } = &database.engine(&[]);

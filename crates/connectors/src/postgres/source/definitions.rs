@@ -34,6 +34,7 @@ impl PostgresSource<'_> {
         published: &[PublishedTable],
         highest_slot: u64,
     ) -> Result<Position> {
+        published.iter().for_each(PublishedTable::warn_of_languages);
         loop {
             let head = self.context.writer.head().await?;
             let inflow = self.inflow(&head)?;
@@ -48,12 +49,12 @@ impl PostgresSource<'_> {
             let is_requested = inflow.snapshots_requested != inflow.state.requests_served;
             check_text_is_confirmed(&head.catalog, inflow, published)?;
             let mut tables: Vec<ReplicatedTable> = Vec::new();
-            for PublishedTable { definition, .. } in published {
+            for described @ PublishedTable { definition, .. } in published {
                 let known = known_table(&inflow.state, published, definition);
                 if let Some(known) = known.filter(|_| !is_requested) {
                     check_columns_remain(known, definition)?;
                 }
-                let table = draft.stage(known, definition)?;
+                let table = draft.stage(known, described)?;
                 if let Some(known) = known.filter(|_| !is_requested) {
                     check_no_column_is_usurped(known, definition, &table.targets)?;
                 }
@@ -154,9 +155,10 @@ impl PostgresSource<'_> {
             }
             let mut draft = CatalogDraft::of(&head.catalog);
             let mut state = inflow.state.clone();
-            for (known, PublishedTable { definition, .. }) in state.tables.iter_mut().zip(published) {
+            for (known, described @ PublishedTable { definition, .. }) in state.tables.iter_mut().zip(published) {
                 let old = required_table(&head.catalog, &known.name)?;
-                let (new, targets) = with_new_columns(&head.catalog, &old, Some(known), definition)?;
+                let (mut new, targets) = with_new_columns(&head.catalog, &old, Some(known), definition)?;
+                described.collate_new_columns(&mut new, old.fields.len());
                 check_no_column_is_usurped(known, definition, &targets)?;
                 if !targets.starts_with(&known.targets) {
                     return Err(Error::new(Code::Unavailable, format!("table \"{}\" has been altered", known.name)));
@@ -196,13 +198,14 @@ impl PostgresSource<'_> {
 }
 
 impl CatalogDraft {
-    /// Creates a staging table for `upstream`, and the table itself if there is none. `known` is what the source has on
+    /// Creates a staging table for `published`, and the table itself if there is none. `known` is what the source has on
     /// record for it.
-    fn stage(&mut self, known: Option<&ReplicatedTable>, upstream: &UpstreamTable) -> Result<ReplicatedTable> {
+    fn stage(&mut self, known: Option<&ReplicatedTable>, published: &PublishedTable) -> Result<ReplicatedTable> {
+        let upstream = &published.definition;
         let (name, union) = local_names(self, known, upstream)?;
         self.provide_enums(&name, known, upstream).map_err(|error| unfit(upstream, &name, &error.message))?;
         if self.catalog.get(&name).is_none() {
-            self.create_table(&name, upstream)?;
+            self.create_table(&name, published)?;
         }
         let Some(Item::Table(table)) = self.catalog.get(&name) else {
             return Err(unfit(upstream, &name, "a view has that name"));
@@ -210,7 +213,9 @@ impl CatalogDraft {
         if let Some(other) = self.catalog.connectors().find(|other| other.dependencies().contains(&&*name)) {
             return Err(unfit(upstream, &name, &format!("{} \"{}\" uses that table", other.kind(), other.name)));
         }
+        let old_width = table.fields.len();
         let (mut table, targets) = with_new_columns(&self.catalog, table, known, upstream)?;
+        published.collate_new_columns(&mut table, old_width);
         check_fit(&table, upstream, &targets)?;
         if let Some(&at) = table.defaults.keys().find(|&&at| known.is_none() && !targets.contains(&Some(at))) {
             let why =
@@ -248,15 +253,17 @@ impl CatalogDraft {
         Ok(())
     }
 
-    /// Creates a table with the columns and the key of `upstream`, and its schema. Only the key is `NOT NULL`, since
+    /// Creates a table with the columns and the key of `published`, and its schema. Only the key is `NOT NULL`, since
     /// the stream does not say when PostgreSQL drops such a constraint.
-    fn create_table(&mut self, name: &str, upstream: &UpstreamTable) -> Result<()> {
+    fn create_table(&mut self, name: &str, published: &PublishedTable) -> Result<()> {
+        let upstream = &published.definition;
         let define = |column: &UpstreamColumn| {
             let cure = "create the table here first, with that column as text or without it";
             Ok(format!(
-                "{} {}",
+                "{} {}{}",
                 identifier(&column.name),
-                sql_name(new_type(&self.catalog, upstream, name, column, cure)?)
+                sql_name(new_type(&self.catalog, upstream, name, column, cure)?),
+                published.collation_of(&column.name).map_or(String::new(), |it| format!(" COLLATE \"{}\"", it.name()))
             ))
         };
         let mut parts = upstream.columns.iter().map(define).collect::<Result<Vec<_>>>()?;

@@ -11,6 +11,7 @@
 //!
 //! See `journal/postgres-connectors.md`.
 
+mod collations;
 mod commit;
 mod definitions;
 mod draft;

@@ -5,6 +5,7 @@ use deltaflow_model::{Code, Error, Result};
 use itertools::Itertools;
 use serde::Deserialize;
 
+use super::collations::{ColumnLocale, LOCALES_QUERY};
 use crate::postgres::connection::{PostgresConnection, broken};
 use crate::postgres::literal;
 
@@ -24,6 +25,7 @@ const TABLES_QUERY: &str = "
         'oid', class.oid::bigint, 'schema', listed.schemaname, 'name', listed.tablename,
         'file', pg_relation_filenode(class.oid)::bigint, 'last_column', class.relnatts,
         'filter', to_jsonb(listed) -> 'rowfilter',
+        'locales', ($3),
         'last_defaulted_column',
             (SELECT coalesce(max(attnum), 0) FROM pg_attribute WHERE attrelid = class.oid AND atthasmissing),
         'partitions', ARRAY(
@@ -132,6 +134,8 @@ const PARTS_OF_TYPES_QUERY: &str = "
 pub(super) struct PublishedTable {
     #[serde(flatten)]
     pub definition: UpstreamTable,
+    /// The locale of each column of text, by its name.
+    pub locales: std::collections::BTreeMap<String, ColumnLocale>,
     /// The number of the last column that was added with a default. PostgreSQL gives such a column its value in the
     /// existing rows without writing them, so the stream never carries it.
     last_defaulted_column: i16,
@@ -179,7 +183,7 @@ pub(super) async fn describe(
     if let Some(fault) = fault {
         return Err(Error::new(Code::InvalidDefinition, format!("publication \"{publication}\" {fault}")));
     }
-    let query = TABLES_QUERY.replace("$2", PARTS_OF_TYPES_QUERY).replace("$1", &name);
+    let query = TABLES_QUERY.replace("$2", PARTS_OF_TYPES_QUERY).replace("$3", LOCALES_QUERY).replace("$1", &name);
     let descriptions = connection.query(&query).await?.rows.into_iter().flatten().flatten();
     let mut tables: Vec<PublishedTable> =
         descriptions.map(|it| serde_json::from_str(&it).map_err(broken)).try_collect()?;

@@ -92,7 +92,7 @@ impl Binder<'_> {
         let is_stored = matches!(relation.operator(), Operator::Table(_));
         let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
         let collations = super::collation::Derivation::of_columns(&target.table);
- let query = Query { collations, ..Query::unordered(relation, target.table.fields.iter().map(field).collect()) };
+        let query = Query { collations, ..Query::unordered(relation, target.table.fields.iter().map(field).collect()) };
         let (mut rows, scope) = self.name_columns(&query, Some(name.into()), None)?;
         rows.relation = query.relation;
         while rows.variables.len() < rows.relation.width() {

@@ -151,7 +151,8 @@ fn with_pairs_as_records(old: &View) -> Option<View> {
         _ => Err((key, value)),
     };
     let fields = Vec::from_iter(old.fields.iter().cloned().coalesce(as_record));
-    (!old.bound_by.records_names() && !old.materialized && fields.len() < old.fields.len()).then(|| View { fields, ..old.clone() })
+    (!old.bound_by.records_names() && !old.materialized && fields.len() < old.fields.len())
+        .then(|| View { fields, ..old.clone() })
 }
 
 /// Runs `bind`, and treats a bug that it meets as a refusal of the text.

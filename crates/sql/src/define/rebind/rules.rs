@@ -53,7 +53,9 @@ fn rebind_rule(
     let bound = match &rule.names {
         Some(names) => place.bind_again(catalog, table, &rule.sql, names).map_err(|it| it.error)?,
         // An earlier upgrade has put it in doubt, so its stored form only fails and tells nothing of its text.
-        None if rule.bound_by.records_names() => return Ok(StoredExpr { bound_by: BinderVersion::CURRENT, ..rule.clone() }),
+        None if rule.bound_by.records_names() => {
+            return Ok(StoredExpr { bound_by: BinderVersion::CURRENT, ..rule.clone() });
+        }
         None => {
             let old = Expr::from_stored(rule);
             let mended = StoredExpr { sql: constants_of_rule(&old).mend(&rule.sql), ..rule.clone() };

@@ -1,0 +1,31 @@
+//! Ties the Unicode data and the rules of time zones that are compiled in to the versions that keep builds apart.
+//!
+//! Invariant: two builds with different data differ in all three versions. So they never run in one cluster, neither reads
+//! the other's saved state, and the later one computes every constant in a definition again.
+
+use deltaflow_model::BinderVersion;
+use deltaflow_wire::release::OLDEST_PEER_VERSION;
+use itertools::Itertools;
+
+use crate::STATE_VERSION;
+
+/// The digest of the Unicode data and the name of the zone rules, with the first state version, oldest peer version and
+/// binder version that had them. Never change a row that has been released.
+const HISTORY: &[((u64, &str), (u32, u32, BinderVersion))] = &[((0, "2026f"), (19, 6, BinderVersion::new(3)))];
+
+#[test]
+fn new_data_comes_with_new_versions() {
+    let &(data, first) = HISTORY.last().unwrap();
+    assert_eq!(
+        (deltaflow_scalar::unicode_digest(), deltaflow_scalar::zone_rules_version()),
+        data,
+        "add a row to HISTORY, with higher versions, and name the new data in docs/reference/sql.md"
+    );
+    assert!(
+        STATE_VERSION >= first.0 && OLDEST_PEER_VERSION >= first.1 && BinderVersion::CURRENT >= first.2,
+        "raise STATE_VERSION, OLDEST_PEER_VERSION and BinderVersion::CURRENT"
+    );
+    for ((_, earlier), (_, later)) in HISTORY.iter().tuple_windows() {
+        assert!(earlier.0 < later.0 && earlier.1 < later.1 && earlier.2 < later.2, "new data raises each version");
+    }
+}
