@@ -96,6 +96,10 @@ paths:
           in: query
           description: In CSV, the text that stands for a null when it is not quoted, as an empty field does.
           schema: { type: string }
+        - name: time_zone
+          in: query
+          description: The zone of the times in a timestamptz column that have no offset, such as Europe/Berlin. By default it is UTC.
+          schema: { type: string }
         - name: date_order
           in: query
           description: The order in a date such as 03.01.2027. Without it, a date that has several meanings is malformed.
@@ -710,6 +714,7 @@ components:
               id: { type: integer }
               name: { type: string }
               origin: { type: integer, description: The id that a table had when it was created or last truncated. }
+              time_zone: { type: string, description: The time zone in which a view was made and is computed. }
               has_hidden_order: { type: boolean, description: Whether a view is also ordered by something that it does not select. }
               kind: { enum: [table, view, materialized view] }
               columns: { type: array, items: { $ref: "#/components/schemas/Column" } }

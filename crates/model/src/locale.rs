@@ -19,7 +19,7 @@ pub struct Locale {
 }
 
 /// The order of the numbers in a date that does not begin with a whole year.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum DateOrder {
     /// `03/01/27` is 3 January 2027.
     DayFirst,
@@ -32,4 +32,18 @@ pub enum DateOrder {
 impl Locale {
     /// The locale of a session that has changed no setting.
     pub const STANDARD: Self = Self { zone: None, date_order: None, is_unicode: true };
+
+    /// The name of the time zone.
+    pub fn zone_name(&self) -> &str {
+        self.zone.as_deref().unwrap_or("UTC")
+    }
+
+    /// The date order, as `DateStyle` names it.
+    pub fn date_order_name(&self) -> &'static str {
+        match self.date_order {
+            Some(DateOrder::DayFirst) => "DMY",
+            Some(DateOrder::YearFirst) => "YMD",
+            Some(DateOrder::MonthFirst) | None => "MDY",
+        }
+    }
 }

@@ -24,6 +24,9 @@ impl Expr {
             Self::Case(..) => "case".into(),
             Self::Coalesce(_) => "coalesce".into(),
             Self::Call(Function::Time(TimeFunction::DateTrunc(unit) | TimeFunction::Extract(unit)), ..) => name(unit),
+            Self::Call(Function::Time(TimeFunction::ParseInZone(_)), ..) => "parsed".into(),
+            Self::Call(Function::Time(TimeFunction::LocalCrossing(_)), ..) => "local_crossing".into(),
+            Self::Call(Function::Time(TimeFunction::InstantCrossing(_)), ..) => "instant_crossing".into(),
             Self::Call(Function::Text(TextFunction::Append), ..) => "concat".into(),
             Self::Call(Function::List(ListFunction::Key { .. }), ..) => "key".into(),
             Self::Call(function, ..) if tightness(self) == u8::MAX => name(function),
@@ -87,6 +90,17 @@ impl Display for NamedExpr<'_> {
                     }
                     Function::Time(TimeFunction::Extract(unit)) => {
                         write!(f, "extract({} FROM {})", name(unit), first.part)
+                    }
+                    Function::Time(TimeFunction::ParseInZone(_)) => {
+                        write!(f, "parse_in_zone({})::{}", arguments.iter().map(named).format(", "), type_name(*ty))
+                    }
+                    Function::Time(TimeFunction::LocalCrossing(which) | TimeFunction::InstantCrossing(which)) => {
+                        write!(
+                            f,
+                            "{}({}, {which})",
+                            self.expr.operation_name(),
+                            arguments.iter().map(named).format(", ")
+                        )
                     }
                     _ => match infix(*function) {
                         Some(operator) => arguments.iter().map(operand).format(operator).fmt(f),

@@ -10,10 +10,9 @@ use crate::calendar::{self, Unit};
 use crate::expr::VISIT_UNITS;
 use crate::numeric::{Numeric, scale_of, whole_digits_of};
 use crate::types::{TypeFamily, is_subtype, range};
-use crate::zones::Zone;
 use crate::{
     ArrayFunction, BytesFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction,
-    TimeFunction, eval, work,
+    TimeFunction, eval, work, zones,
 };
 
 impl Expr {
@@ -59,12 +58,12 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         Time(TimeFunction::DateBin) => arguments[0]
             .as_interval()
             .is_some_and(|stride| calendar::is_ordinary(stride) && eval::stride(stride).is_ok()),
-        Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)) => {
-            arguments[1].as_text().is_some_and(|zone| Zone::named(zone).is_ok())
-        }
+        Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)) => zones::is_one_of(&arguments[1], &|_| true),
         Time(function) => {
             use TimeFunction::*;
             matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | RoundTime(_))
+                // Only the binder and the planner call these, with zones that exist.
+                || matches!(function, PrintInZone | JsonInZone | LocalCrossing(_) | InstantCrossing(_))
                 || (function == ToChar && arguments[0].ty() != Type::Interval)
         }
         Json(function) => {

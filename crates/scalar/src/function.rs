@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use deltaflow_model::Code;
+use deltaflow_model::{Code, DateOrder};
 use serde::{Deserialize, Serialize};
 
 use crate::Unit;
@@ -416,7 +416,7 @@ pub enum TimeFunction {
     DateBin,
     /// The difference of two timestamps in years, months and days.
     Age,
-    /// Formats a timestamp by a template.
+    /// Formats a timestamp by a template. A zone may follow.
     ToChar,
     /// Converts Unix seconds to a timestamp.
     ToTimestamp,
@@ -428,7 +428,7 @@ pub enum TimeFunction {
     JustifyDays,
     /// Builds a timestamp from six fields, from the year to the seconds.
     MakeTimestamp,
-    /// Parses a timestamp by a template.
+    /// Parses a timestamp by a template. A zone may follow.
     FromChar,
     /// Applies both `JustifyHours` and `JustifyDays`, and gives all parts the same sign.
     JustifyInterval,
@@ -440,8 +440,19 @@ pub enum TimeFunction {
     RoundTime(u8),
     /// Builds a time from hours, minutes and seconds.
     MakeTime,
-    /// The timestamps from one to another, as an array. Each is the one before it plus a step.
+    /// The timestamps from one to another, as an array. Each is the one before it plus a step. A zone may follow.
     TimeSeries,
+    /// The text of a `timestamptz` in a zone, or the texts of an array of them.
+    PrintInZone,
+    /// Like `PrintInZone`, in the spelling of `to_json`.
+    JsonInZone,
+    /// Reads a text as the result type of the call, with dates in this order. A zone may follow.
+    ParseInZone(Option<DateOrder>),
+    /// One of the three instants at which a zone's clocks may pass a local time. See
+    /// [`Expr::zone_crossings`](crate::Expr::zone_crossings).
+    LocalCrossing(u8),
+    /// The same for the three local times at which their instant may pass a given one.
+    InstantCrossing(u8),
 }
 
 /// The steps before and after a sum that make it exact. Only the planner calls them, through methods such as

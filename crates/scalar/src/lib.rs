@@ -31,7 +31,7 @@ mod record;
 mod regex;
 mod regproc;
 pub mod rules;
-pub mod session_zone;
+mod session_zone;
 pub mod stored_forms;
 pub mod text;
 mod types;
@@ -52,6 +52,7 @@ pub use interval::Interval;
 pub use list::list;
 pub use map::{Map, Mapped, PreparedMap};
 pub use numeric::MAX_PRECISION;
+pub use session_zone::SessionZone;
 pub use types::check_range;
 pub use typing::{Coercion, Signature, common_type};
 

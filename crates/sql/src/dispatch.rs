@@ -249,7 +249,12 @@ impl Syntax {
             Syntax::SubscribeToQuery { query, text, resuming, copy } => {
                 let declared = Vec::from_iter(parameters.iter().map(|&(_, ty)| Some(ty)));
                 let fields = live_query::describe(query, catalog, &declared)?.fields.unwrap_or_default();
-                let to = Subscribed::Query { text: text.clone(), search_path: settings.search_path(), locale: settings.locale(), fields };
+                let to = Subscribed::Query {
+                    text: text.clone(),
+                    search_path: settings.search_path(),
+                    locale: settings.locale(),
+                    fields,
+                };
                 Ok(Statement::Subscribe { to, resuming: *resuming, copy: *copy })
             }
             Syntax::ExplainQuery { query, verbose, analyze } => Ok(Statement::Explain {

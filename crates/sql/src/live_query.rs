@@ -102,7 +102,11 @@ fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog
         fields: bound.fields,
         order: Vec::new(),
         dependencies: binder.mentions.values().cloned().collect(),
-        resolution: NameResolution { types: binder.named_types.clone(), locale: catalog.locale().clone(), ..Default::default() },
+        resolution: NameResolution {
+            types: binder.named_types.clone(),
+            locale: catalog.locale().clone(),
+            ..Default::default()
+        },
         table_widths: Default::default(),
         emits_final: false,
         windows: None,

@@ -1,15 +1,16 @@
 //! The settings that `SET` and `SHOW` work on. Each session has its own.
 //!
-//! Invariant: a setting that is accepted is honoured. One that would change how values are read or printed can only be
-//! set to its current value, which drivers do when they connect.
+//! Invariant: a setting that is accepted is honoured. One that is not implemented can only be set to its current value,
+//! which drivers do when they connect.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{ADMIN, Catalog, Role};
-use deltaflow_model::{Code, Error, Locale, Result, Type};
-use deltaflow_scalar::Expr;
+use deltaflow_model::{Code, DateOrder, Error, Locale, Result, Type};
+use deltaflow_scalar::text::LocalTime;
+use deltaflow_scalar::{Expr, SessionZone};
 
 use crate::spans::timeout;
 
@@ -25,8 +26,7 @@ const MESSAGE_LEVELS: &str = "debug5 debug4 debug3 debug2 debug1 debug log info 
 const SEARCH_PATH: &str = "search_path";
 const LIST_MATERIALIZED_VIEWS: &str = "list_materialized_views";
 const TIME_ZONE: &str = "timezone";
-/// Where the changed settings hold the zone that a driver has sent unasked. No setting has this name.
-const DRIVERS_ZONE: &str = "TimeZone of the driver";
+const DATE_STYLE: &str = "datestyle";
 const STALENESS: &str = "max_staleness";
 /// The most staleness that a client may accept. It is also how long a revoked token may go on reading at a gateway that
 /// is cut off from the log.
@@ -70,7 +70,7 @@ const SETTINGS: &[Setting] = &[
     free(CHECK_FUNCTION_BODIES, "on"),
     fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]).reported(),
     free(MESSAGE_LEVEL, "notice"),
-    fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy"]).reported(),
+    free("DateStyle", "ISO, MDY").reported(),
     fixed("default_table_access_method", "heap", &[]),
     fixed("default_tablespace", "", &[]),
     free(DEFAULT_ISOLATION, "read committed"),
@@ -97,7 +97,7 @@ const SETTINGS: &[Setting] = &[
     free(STATEMENT_TIMEOUT, "0"),
     fixed("synchronize_seqscans", "off", &[]),
     fixed("synchronous_commit", "on", &[]),
-    fixed("TimeZone", "UTC", &["etc/utc", "gmt", "etc/gmt", "z", "0", "+00:00", "<+00>-00"]).reported(),
+    free("TimeZone", "UTC").reported(),
     free(ISOLATION, "read committed"),
     free(READ_ONLY, "off"),
     fixed("transaction_timeout", "0", &[]),
@@ -107,8 +107,7 @@ const SETTINGS: &[Setting] = &[
 impl Settings {
     /// The names and values that a client is told when it connects, and again whenever they change.
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        let value = |setting: &Setting| self.changed.get(setting.name).map_or(setting.default, String::as_str);
-        SETTINGS.iter().filter(|setting| setting.reported).map(move |setting| (setting.name, value(setting)))
+        SETTINGS.iter().filter(|setting| setting.reported).map(|setting| (setting.name, self.value_of(setting)))
     }
 
     /// The name of a setting as `SHOW` heads its column, such as `TimeZone` for `timezone`.
@@ -118,7 +117,25 @@ impl Settings {
 
     /// Every setting that is built in, and its value.
     pub(crate) fn all(&self) -> impl Iterator<Item = (&str, &str)> {
-        SETTINGS.iter().map(|setting| (setting.name, self.get(setting.name).unwrap_or(setting.default)))
+        SETTINGS.iter().map(|setting| (setting.name, self.value_of(setting)))
+    }
+
+    fn value_of(&self, setting: &Setting) -> &str {
+        let name = match setting.name {
+            "TimeZone" => TIME_ZONE,
+            "DateStyle" => DATE_STYLE,
+            name => name,
+        };
+        self.get(name).unwrap_or(setting.default)
+    }
+
+    /// If the setting with this `name` has one spelling for each of its values, checks `value` and returns that spelling.
+    pub(crate) fn spelled(&self, name: &str, value: &str) -> Result<Option<String>> {
+        match name {
+            TIME_ZONE => Ok(Some(SessionZone::parse(value)?.name().into())),
+            DATE_STYLE => date_style(value, self.get(DATE_STYLE)?).map(Some),
+            _ => Ok(None),
+        }
     }
 
     /// The value of the setting with this lower-case name. Fails if there is no such setting.
@@ -156,9 +173,9 @@ impl Settings {
                     let message = format!("parameter \"{name}\" cannot be \"{value}\": it is always \"{default}\"");
                     return Err(Error::new(Code::NotSupported, message));
                 }
-                if name.eq_ignore_ascii_case(TIME_ZONE) {
-                    Arc::make_mut(&mut self.changed).remove(DRIVERS_ZONE);
-                }
+            }
+            (_, Some(value)) if let Some(spelled) = self.spelled(name, value)? => {
+                Arc::make_mut(&mut self.changed).insert(name.into(), spelled);
             }
             (_, Some(value)) if name == ISOLATION || name == DEFAULT_ISOLATION => {
                 let level = value.to_lowercase();
@@ -217,30 +234,27 @@ impl Settings {
 
     /// The session's time zone, date order and default collation.
     pub fn locale(&self) -> Locale {
-        Locale::STANDARD
+        let is_utc = |name: &str| name == "UTC" || SessionZone::parse(name).is_ok_and(|zone| zone.is_utc());
+        let date_order = match self.changed.get(DATE_STYLE).map(String::as_str) {
+            Some("ISO, DMY") => Some(DateOrder::DayFirst),
+            Some("ISO, YMD") => Some(DateOrder::YearFirst),
+            _ => None,
+        };
+        Locale {
+            zone: self.changed.get(TIME_ZONE).filter(|name| !is_utc(name)).cloned(),
+            date_order,
+            ..Locale::STANDARD
+        }
+    }
+
+    /// How the session reads and prints times.
+    pub fn local_time(&self) -> LocalTime {
+        LocalTime::of(&self.locale())
     }
 
     /// A copy of `catalog` in which a statement means what it does in this session.
     pub(crate) fn applied_to(&self, catalog: &Catalog) -> Catalog {
         catalog.searching(self.search_path()).in_locale(self.locale())
-    }
-
-    /// Notes the `zone` that a driver has sent unasked. It holds until the client sets one.
-    pub fn note_drivers_zone(&mut self, zone: &str) {
-        if self.set(TIME_ZONE, Some(zone)).is_err() {
-            Arc::make_mut(&mut self.changed).insert(DRIVERS_ZONE.into(), zone.into());
-        }
-    }
-
-    /// Fails if something `takes_zone`, and the client would expect another zone than UTC.
-    pub fn check_zone(&self, takes_zone: impl FnOnce() -> bool) -> Result<()> {
-        let Some(zone) = self.changed.get(DRIVERS_ZONE).filter(|_| takes_zone()) else { return Ok(()) };
-        let message = format!(
-            "this statement depends on the time zone, which is always UTC, but the driver has asked for {zone}"
-        );
-        Err(Error::new(Code::NotSupported, message).with_hint(
-            "To compute in UTC, run SET TIME ZONE 'UTC', or add options=-c%20TimeZone=UTC to the URL. For another zone, write AT TIME ZONE.",
-        ))
     }
 
     /// Makes the present values those that `RESET` returns to.
@@ -293,6 +307,29 @@ pub fn parse_staleness(text: &str) -> Result<Option<Duration>> {
         invalid_value(STALENESS, text).with_hint("Give milliseconds, or such as '1s', up to one minute.")
     })?;
     Ok(Some(limit).filter(|limit| !limit.is_zero()))
+}
+
+/// Reads a value of `DateStyle`. One that names no order of the day, the month and the year keeps that of `present`.
+fn date_style(value: &str, present: &str) -> Result<String> {
+    let mut order = None;
+    for word in value.split(',').map(|word| word.trim().to_ascii_uppercase()) {
+        let named = match &*word {
+            "ISO" | "DEFAULT" => continue,
+            "YMD" => "YMD",
+            "DMY" | "EURO" | "EUROPEAN" => "DMY",
+            "MDY" | "US" | "NONEURO" | "NONEUROPEAN" => "MDY",
+            "SQL" | "POSTGRES" | "GERMAN" => {
+                let message = format!("parameter \"DateStyle\" cannot be \"{value}\": dates are always printed as ISO");
+                return Err(Error::new(Code::NotSupported, message)
+                    .with_hint("To read dates with the day first, use 'ISO, DMY'. To print them so, use to_char."));
+            }
+            _ => return Err(invalid_value("DateStyle", value).with_hint("Give such as 'ISO, DMY'.")),
+        };
+        if *order.get_or_insert(named) != named {
+            return Err(invalid_value("DateStyle", value).with_detail("It names two orders."));
+        }
+    }
+    Ok(order.map_or_else(|| present.into(), |order| format!("ISO, {order}")))
 }
 
 fn find(name: &str) -> Option<&'static Setting> {

@@ -18,17 +18,27 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
     let text = |text: &str| Value::from(text);
     let definition = |view: &View| catalog.visible_text(view).map_or(Value::Null, text);
     let flag = |flag: bool| Value::from(i64::from(flag));
+    let zone = |view: &View| text(view.resolution.locale.zone_name());
+    let order = |view: &View| text(view.resolution.locale.date_order_name());
     Ok(match listing {
         Listing::Tables => {
             answer([("name", Type::Text)], items.filter_map(Item::as_table).map(|table| [text(&table.name)]))
         }
         Listing::Views => answer(
-            [("name", Type::Text), ("materialized", Type::Bool), ("definition", Type::Text)],
-            views.map(|view| [text(&view.name), flag(view.materialized), definition(view)]),
+            [
+                ("name", Type::Text),
+                ("materialized", Type::Bool),
+                ("definition", Type::Text),
+                ("time_zone", Type::Text),
+                ("date_order", Type::Text),
+            ],
+            views.map(|view| [text(&view.name), flag(view.materialized), definition(view), zone(view), order(view)]),
         ),
         Listing::MaterializedViews => answer(
-            [("name", Type::Text), ("definition", Type::Text)],
-            views.filter(|view| view.materialized).map(|view| [text(&view.name), definition(view)]),
+            [("name", Type::Text), ("definition", Type::Text), ("time_zone", Type::Text), ("date_order", Type::Text)],
+            views
+                .filter(|view| view.materialized)
+                .map(|view| [text(&view.name), definition(view), zone(view), order(view)]),
         ),
         Listing::Indexes => answer(
             [("name", Type::Text), ("on", Type::Text), ("method", Type::Text), ("columns", Type::Text)],

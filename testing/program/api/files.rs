@@ -221,6 +221,24 @@ async fn a_load_that_stops_at_an_ambiguous_date_carries_on_once_it_is_told_the_o
 }
 
 #[tokio::test]
+async fn a_load_reads_times_without_an_offset_in_the_zone_that_it_is_given() {
+    let landing = Landing::new("at timestamptz, wall timestamp").await;
+    landing.put("t.csv", "at,wall\n2027-07-01 12:00,2027-07-01 12:00\n2027-07-02 12:00Z,\n");
+    let schema = "optional int64 at (TIMESTAMP(MILLIS,false)); optional int64 wall (TIMESTAMP(MILLIS,false));";
+    landing.put("t.parquet", parquet_of::<parquet::data_type::Int64Type>(schema, &[0]));
+    landing.refuses(&["t.csv", "--time-zone=Berlin"], "Europe/Berlin").await;
+    for file in ["t.csv", "t.parquet"] {
+        landing.load(&[file, "--time-zone=Europe/Berlin"]).await.unwrap();
+    }
+    let expected = json!([
+        ["1969-12-31T23:00:00Z", "1970-01-01T00:00:00Z"],
+        ["2027-07-01T10:00:00Z", "2027-07-01T12:00:00Z"],
+        ["2027-07-02T12:00:00Z", null]
+    ]);
+    assert_eq!(landing.rows().await, expected);
+}
+
+#[tokio::test]
 async fn int96_timestamps_and_intervals_are_loaded_whole_and_once() {
     // These are the Julian days of 2027-01-08 and 9999-12-31.
     let times = [2_461_414, 5_373_484].map(|day| Int96::from(vec![1_000, 0, day]));

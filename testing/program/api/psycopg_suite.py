@@ -59,7 +59,7 @@ class Values(Case):
         self.other.execute("SET application_name = 'mine'; SET TIME ZONE 'utc'")
         self.assertRows(self.other, "SHOW application_name", [("mine",)])
         self.assertRows(self.connection, "SHOW application_name", [("",)])
-        self.assertRaises(errors.FeatureNotSupported, self.other.execute, "SET timezone = 'Asia/Tokyo'")
+        self.assertRaises(errors.FeatureNotSupported, self.other.execute, "SET DateStyle = 'German'")
 
 
 class Transactions(Case):
@@ -104,7 +104,7 @@ class Transactions(Case):
 
     def test_what_cannot_be_honoured_is_refused(self):
         for statement in (
-            "SET TIME ZONE 'CET'",
+            "SET DateStyle = 'SQL'",
             "CREATE VIEW stale AS SELECT * FROM pg_class",
             "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 1",
             "SELECT CASE WHEN n > 10 THEN set_config('a.b', 'c', false) END FROM t",

@@ -60,6 +60,9 @@ pub struct LoadOptions {
     /// The order of the day, the month and the year in a date such as 03.01.2027. Without it, such a date is refused.
     #[arg(long, value_name = "ORDER", value_parser = ["dmy", "mdy", "ymd"], ignore_case = true)]
     date_order: Option<String>,
+    /// The time zone of the times in a timestamptz column that have no offset, such as Europe/Berlin. By default it is UTC.
+    #[arg(long, value_name = "ZONE", value_parser = deltaflow_scalar::SessionZone::parse)]
+    time_zone: Option<deltaflow_scalar::SessionZone>,
     /// What a number in a timestamp column counts since 1970. Without it, such a number is refused.
     #[arg(long, value_name = "UNIT", value_parser = ["seconds", "milliseconds", "microseconds", "nanoseconds"])]
     epoch_unit: Option<String>,
@@ -106,7 +109,7 @@ struct Loader {
 /// Loads the files. Fails if rows were refused without `--skip-bad-rows`, if it is not clear which rows of a file are new, or
 /// if nothing was loaded.
 pub async fn run(options: LoadOptions) -> Result<()> {
-    let LoadOptions { table, file, format, null, date_order, epoch_unit, again, target, .. } = options;
+    let LoadOptions { table, file, format, null, date_order, epoch_unit, time_zone, again, target, .. } = options;
     let inputs = inputs::list(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
     if options.suggest_table {
         let partitions: Vec<_> = inputs.iter().map(LoadInput::partition_values).try_collect()?;
@@ -130,6 +133,7 @@ pub async fn run(options: LoadOptions) -> Result<()> {
         null,
         date_order,
         epoch_unit,
+        time_zone,
         defaults: PartitionValues::new(),
     };
     let columns = fields.iter().map(|field| field.name.clone()).collect();

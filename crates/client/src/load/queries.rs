@@ -1,6 +1,7 @@
 //! The options that batches are sent with, as paths of the HTTP API.
 
 use deltaflow_codec::decode::BatchDialect;
+use deltaflow_scalar::SessionZone;
 use deltaflow_scalar::text::TimeFormat;
 use itertools::{Itertools, iproduct};
 
@@ -16,6 +17,7 @@ pub(super) struct BatchQuery {
     pub null: Option<String>,
     pub date_order: Option<String>,
     pub epoch_unit: Option<String>,
+    pub time_zone: Option<SessionZone>,
     /// The values that the file's path gives to columns of the table.
     pub defaults: PartitionValues,
 }
@@ -30,6 +32,7 @@ impl BatchQuery {
             ("null", self.null.as_deref()),
             ("date_order", self.date_order.as_deref()),
             ("epoch_unit", self.epoch_unit.as_deref()),
+            ("time_zone", self.time_zone.as_ref().map(SessionZone::name)),
             ("defaults", (!self.defaults.is_empty()).then_some(&*defaults)),
         ];
         let mut query =
@@ -48,6 +51,7 @@ impl BatchQuery {
             times: TimeFormat {
                 date_order: choice(self.date_order.as_deref(), TimeFormat::DATE_ORDERS),
                 epoch_unit: choice(self.epoch_unit.as_deref(), TimeFormat::EPOCH_UNITS),
+                zone: self.time_zone.clone(),
             },
             defaults: self.defaults.clone(),
             now: None,
@@ -67,7 +71,8 @@ impl BatchQuery {
             [self.defaults.clone(), PartitionValues::new()]
         );
         let paths = options.map(|(ignores_extra_columns, null, date_order, epoch_unit, defaults)| {
-            Self { ignores_extra_columns, null, date_order, epoch_unit, defaults, ..self.clone() }.path()
+            Self { ignores_extra_columns, null, date_order, epoch_unit, defaults, time_zone: None, ..self.clone() }
+                .path()
         });
         paths.unique().collect()
     }

@@ -176,7 +176,7 @@ impl<'a> BatchBuilder<'a> {
             Err(fault) => return self.push_fault(column, &fault),
         };
         let mut scratch = std::mem::take(&mut self.scratch);
-        let cell = self.quota.parse_as(self.times, text, self.ty(column), self.table, &mut scratch)?;
+        let cell = self.quota.parse_as(&self.times, text, self.ty(column), self.table, &mut scratch)?;
         self.push(column, cell)?;
         self.scratch = scratch;
         Ok(())
@@ -203,7 +203,7 @@ impl<'a> BatchBuilder<'a> {
     /// Parses a value that several of the column's cells will have.
     pub(super) fn parse(&mut self, column: usize, text: &str) -> Result<Result<Value>> {
         let ty = self.ty(column);
-        Ok(self.quota.parse_as(self.times, text, ty, self.table, &mut self.scratch)?.map(ValueRef::to_value))
+        Ok(self.quota.parse_as(&self.times, text, ty, self.table, &mut self.scratch)?.map(ValueRef::to_value))
     }
 
     /// Decodes the `count` elements of some arrays that are meant for `column`, within this builder's quota. `fill`
@@ -219,7 +219,7 @@ impl<'a> BatchBuilder<'a> {
         let table = Table { max_row_bytes: self.table.max_row_bytes, ..Table::new(self.table.id, "", vec![field]) };
         let mut elements = BatchBuilder::new(&table, Op::Upsert, self.quota);
         elements.quota.spend_on_cells(count * (elements.cell_bytes_per_row + size_of::<usize>()))?;
-        elements.times = self.times;
+        elements.times = self.times.clone();
         elements.rows = count;
         elements.row_bytes.resize(count, 0);
         fill(&mut elements)?;

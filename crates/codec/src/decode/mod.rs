@@ -80,7 +80,7 @@ impl BatchFormat {
         dialect: &BatchDialect,
     ) -> Result<Decoded> {
         let mut builder = BatchBuilder::new(table, op, quota);
-        builder.times = dialect.times;
+        builder.times = dialect.times.clone();
         builder.set_defaults(&dialect.defaults)?;
         builder.max_extra_names = if dialect.ignores_extra_columns { MAX_EXTRA_NAMES } else { 0 };
         dialect.now.into_iter().for_each(|now| builder.set_now(now));

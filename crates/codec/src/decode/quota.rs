@@ -5,7 +5,7 @@
 
 use deltaflow_model::{Code, Error, Result, Table, Type, ValueRef};
 use deltaflow_scalar::Cost;
-use deltaflow_scalar::text::{self, TimeFormat};
+use deltaflow_scalar::text::{LocalTime, TimeFormat};
 
 use super::limits::MAX_BYTES;
 
@@ -133,15 +133,22 @@ impl Quota {
     /// Parses a value for a row of `table`. The inner error makes the row malformed, as for a text that is too long for
     /// any row and so is not parsed. The outer error means that the quota is spent.
     #[inline]
-    pub fn parse<'a>(&mut self, text: &'a str, ty: Type, table: &Table, scratch: &'a mut Vec<u8>) -> Result<Cell<'a>> {
-        Ok(self.admit(text, ty, table)?.and_then(|()| text::parse(text, ty, scratch)))
+    pub fn parse<'a>(
+        &mut self,
+        times: &LocalTime,
+        text: &'a str,
+        ty: Type,
+        table: &Table,
+        scratch: &'a mut Vec<u8>,
+    ) -> Result<Cell<'a>> {
+        Ok(self.admit(text, ty, table)?.and_then(|()| times.parse(text, ty, scratch)))
     }
 
     /// Like [`Self::parse`], for text whose `times` need not have the meaning that they have in SQL.
     #[inline]
     pub(super) fn parse_as<'a>(
         &mut self,
-        times: TimeFormat,
+        times: &TimeFormat,
         text: &'a str,
         ty: Type,
         table: &Table,

@@ -20,6 +20,7 @@ use deltaflow_catalog::{Catalog, Item, Privilege};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
 use deltaflow_log::{Batch, BatchFingerprint, LoadNote, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table, TableId};
+use deltaflow_scalar::SessionZone;
 use deltaflow_scalar::text::TimeFormat;
 use futures::stream;
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,7 @@ pub(super) struct IngestOptions {
     null: Option<String>,
     date_order: Option<String>,
     epoch_unit: Option<String>,
+    time_zone: Option<String>,
     defaults: Option<String>,
     load: Option<String>,
 }
@@ -191,14 +193,24 @@ impl BatchHeaders {
         options: Options<IngestOptions>,
         headers: &HeaderMap,
     ) -> Result<Self, HttpFailure> {
-        let Query(IngestOptions { op, on_error, extra_columns, null, date_order, epoch_unit, defaults, load }) =
-            options?;
+        let Query(IngestOptions {
+            op,
+            on_error,
+            extra_columns,
+            null,
+            date_order,
+            epoch_unit,
+            time_zone,
+            defaults,
+            load,
+        }) = options?;
         let dialect = BatchDialect {
             null,
             ignores_extra_columns: extra_columns == ExtraColumns::Ignore,
             times: TimeFormat {
                 date_order: one_of("date_order", date_order, TimeFormat::DATE_ORDERS)?,
                 epoch_unit: one_of("epoch_unit", epoch_unit, TimeFormat::EPOCH_UNITS)?,
+                zone: time_zone.as_deref().map(SessionZone::parse).transpose()?,
             },
             defaults: defaults.as_deref().map(parse_defaults).transpose()?.unwrap_or_default(),
             now: None,
@@ -236,6 +248,7 @@ impl BatchHeaders {
         if *times != TimeFormat::default() || !defaults.is_empty() {
             let further = serde_json::to_vec(&(times.date_order, times.epoch_unit, defaults));
             options.extend(further.expect("the options have a form in JSON"));
+            options.extend(times.zone.iter().flat_map(|zone| zone.name().bytes()));
         }
         let note = self.note.clone();
         options.extend(note.iter().flat_map(|note| note.text.bytes()));

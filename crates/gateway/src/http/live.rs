@@ -8,6 +8,7 @@ use axum::{Extension, Json};
 use deltaflow_catalog::LiveQuery;
 use deltaflow_codec::decode::Quota;
 use deltaflow_model::{Code, Element, Error, Result, Type, Value};
+use deltaflow_scalar::text::LocalTime;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -94,7 +95,7 @@ pub(super) fn values(parameters: &[Box<RawValue>], query: &LiveQuery) -> Result<
             Type::Array(Element::Timestamp) => Type::Array(Element::TimestampTz),
             ty => ty,
         };
-        parse_parameter(text.as_ref().map(String::as_bytes), ty, false, &mut quota)
+        parse_parameter(text.as_ref().map(String::as_bytes), ty, false, &LocalTime::default(), &mut quota)
     };
     parameters.iter().map(AsRef::as_ref).zip(query.parameters()).map(parse).collect()
 }

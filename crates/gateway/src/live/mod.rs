@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit, LiveQuery};
 use deltaflow_log::Position;
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Locale, Code, CommitTime, Error, Result, Type, Value, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Locale, Result, Type, Value, ViewId};
 use deltaflow_plan::{check_union_branches, choose_backfills, choose_plans, tables_to_backfill_from};
 use deltaflow_sql::bind_live_query;
 use parking_lot::Mutex;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use deltaflow_scalar::text::LocalTime;
 use futures::SinkExt;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::response::CommandComplete;
@@ -21,6 +22,8 @@ pub(super) struct Connection {
     /// `portals`.
     pub statements: HashMap<String, Prepared>,
     pub portals: HashMap<String, Portal>,
+    /// How the present statement reads and prints times. It may commit, and so end a `SET LOCAL`, before its rows are sent.
+    pub times: LocalTime,
     /// The value that the client was last told for each of the reported settings.
     told_settings: Vec<String>,
 }
@@ -28,12 +31,14 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(socket: PostgresSocket, gateway: Gateway, session: SqlSession) -> Self {
         let told_settings = session.settings().reported().map(|(_, value)| value.into()).collect();
-        Self { socket, gateway, session, statements: HashMap::new(), portals: HashMap::new(), told_settings }
+        let times = session.settings().local_time();
+        Self { socket, gateway, session, times, statements: HashMap::new(), portals: HashMap::new(), told_settings }
     }
 
     /// Tells the client of each reported setting that has changed. A pooler relies on this to give each of its clients
     /// their own settings.
     pub(super) async fn report_settings(&mut self) -> std::io::Result<()> {
+        self.times = self.session.settings().local_time();
         for ((name, value), told) in self.session.settings().reported().zip(&mut self.told_settings) {
             if value != told {
                 *told = value.into();

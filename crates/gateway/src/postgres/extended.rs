@@ -9,7 +9,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltaflow_codec::decode::QUICK_TEXT_BYTES;
 use deltaflow_model::{Code, Error, Field, Result, Type, Value};
-use deltaflow_scalar::session_zone;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -201,15 +200,10 @@ async fn decode(
     let sent_bytes = sent.iter().flatten().map(|bytes| bytes.len()).sum();
     let sent = Vec::from_iter(sent.iter().cloned().zip(types.iter().copied()));
     let formats = formats.clone();
-    let settings = session.settings().clone();
+    let times = session.settings().local_time();
     let decode = move |mut quota| {
         let parameters = sent.iter().enumerate().map(|(position, (bytes, ty))| {
-            let value = types::parse(bytes.as_deref(), *ty, formats.is_binary(position), &mut quota)?;
-            let text = bytes.as_deref().filter(|_| !formats.is_binary(position));
-            settings.check_zone(|| {
-                text.is_some_and(|text| session_zone::is_in_text(&String::from_utf8_lossy(text), *ty))
-            })?;
-            Ok((value, *ty))
+            Ok((types::parse(bytes.as_deref(), *ty, formats.is_binary(position), &times, &mut quota)?, *ty))
         });
         parameters.collect::<Result<_>>()
     };

@@ -1,8 +1,9 @@
 //! Writes rows as the protocol's messages.
 
 use deltaflow_model::{Code, Error, Field, Result, Type, ValueRef};
+use deltaflow_scalar::binary;
 use deltaflow_scalar::postgres::{self, About};
-use deltaflow_scalar::{binary, text};
+use deltaflow_scalar::text::LocalTime;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
 
@@ -50,12 +51,22 @@ impl Formats {
         Backend::RowDescription(RowDescription::new(fields.iter().enumerate().map(describe).collect()))
     }
 
-    pub(super) fn data_row<'a>(&self, values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Vec<u8>) {
-        message(MESSAGE_TYPE_BYTE_DATA_ROW, out, |out| self.write_values(values, out));
+    pub(super) fn data_row<'a>(
+        &self,
+        values: impl Iterator<Item = (ValueRef<'a>, Type)>,
+        times: &LocalTime,
+        out: &mut Vec<u8>,
+    ) {
+        message(MESSAGE_TYPE_BYTE_DATA_ROW, out, |out| self.write_values(values, times, out));
     }
 
     /// Writes the number of values, and then each with its length.
-    pub(super) fn write_values<'a>(&self, values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Vec<u8>) {
+    pub(super) fn write_values<'a>(
+        &self,
+        values: impl Iterator<Item = (ValueRef<'a>, Type)>,
+        times: &LocalTime,
+        out: &mut Vec<u8>,
+    ) {
         let count_at = out.len();
         let mut count = 0;
         out.extend_from_slice(&[0; 2]);
@@ -63,7 +74,7 @@ impl Formats {
             match value {
                 ValueRef::Null => out.extend_from_slice(&(-1_i32).to_be_bytes()),
                 _ if self.is_binary(count) => with_length(0, out, |out| binary::print(value, ty, out)),
-                _ => with_length(0, out, |out| text::print(value, ty, out)),
+                _ => with_length(0, out, |out| times.print(value, ty, out)),
             }
             count += 1;
         }

@@ -38,8 +38,6 @@ const MAX_STARTUP: Duration = Duration::from_secs(15);
 const MAX_STARTUP_BYTES: usize = 16 << 10;
 /// The start of the SQLSTATE of every failure to authenticate.
 const AUTHORIZATION_CLASS: &str = "28";
-/// The SQLSTATE of a warning.
-const WARNING_STATE: &str = "01000";
 
 /// The state that all connections of one PostgreSQL listener need while they start.
 pub(super) struct LoginService {
@@ -194,21 +192,13 @@ impl LoginService {
 /// Tells an authenticated client its settings, and its session's id as the process id, with a random key for cancelling
 /// its statements.
 async fn finish_startup(socket: &mut PostgresSocket, session_id: u32) -> PgWireResult<()> {
-    let mut settings = initial_settings(socket.metadata()).map_err(fatal)?;
+    let settings = initial_settings(socket.metadata()).map_err(fatal)?;
     for (name, value) in settings.reported() {
         socket.feed(Backend::ParameterStatus(ParameterStatus::new(name.into(), value.into()))).await?;
     }
     let (_, secret) = RandomPidSecretKeyGenerator::default().generate(socket);
     socket.set_pid_and_secret_key(session_id.cast_signed(), secret.clone());
     socket.feed(Backend::BackendKeyData(BackendKeyData::new(session_id.cast_signed(), secret))).await?;
-    // JDBC's zone is refused as `SET` would refuse it, but by a warning. JDBC would discard one that came any later.
-    if let Some(zone) = zone_of_jdbc(socket.metadata())
-        && let Err(why) = settings.set("timezone", Some(zone))
-    {
-        let mut warning = error_info("WARNING", why);
-        warning.code = WARNING_STATE.into();
-        socket.feed(Backend::NoticeResponse(warning.into())).await?;
-    }
     socket.send(Backend::ReadyForQuery(ReadyForQuery::new(TransactionStatus::Idle))).await?;
     socket.set_state(PgWireConnectionState::ReadyForQuery);
     Ok(())
@@ -250,13 +240,13 @@ impl AuthSource for LoginClaim {
 /// `options=-c name=value`, which is how a pool sets them for all its connections.
 fn initial_settings(parameters: &HashMap<String, String>) -> Result<Settings, Error> {
     let mut settings = Settings::default();
-    zone_of_jdbc(parameters).inspect(|zone| settings.note_drivers_zone(zone));
     let mut set = |name: &str, value: &str| {
         let name = name.replace('-', "_").to_lowercase();
         // asyncpg puts the encoding in quotes.
         settings.set(&name, Some(if name == "client_encoding" { value.trim_matches('\'') } else { value }))
     };
     let words = split_options(parameters.get("options").map_or("", String::as_str));
+    let mut has_zone_option = false;
     let mut words = words.iter().filter(|word| !word.is_empty());
     while let Some(word) = words.next() {
         let setting = match word.as_str() {
@@ -267,13 +257,14 @@ fn initial_settings(parameters: &HashMap<String, String>) -> Result<Settings, Er
             Error::new(Code::NotSupported, format!("the option \"{word}\" is not supported in this form"))
                 .with_hint("Write each option as -c name=value.")
         })?;
+        has_zone_option |= name.eq_ignore_ascii_case("timezone");
         set(name, value)?;
     }
     // As in PostgreSQL, a parameter overrides an option of the same name.
     for (name, value) in parameters {
         match name.as_str() {
             "user" | "database" | "options" => {}
-            "TimeZone" if zone_of_jdbc(parameters).is_some() => {}
+            "TimeZone" if has_zone_option && is_jdbc(parameters) => {}
             "replication" if ["false", "off", "no", "0"].contains(&value.to_lowercase().as_str()) => {}
             "replication" => return Err(Error::new(Code::NotSupported, "replication connections are not supported")),
             // These ask for extensions of the protocol, and are not settings.
@@ -285,11 +276,10 @@ fn initial_settings(parameters: &HashMap<String, String>) -> Result<Settings, Er
     Ok(settings)
 }
 
-/// The time zone that JDBC has sent, if that is the client. It sends its machine's unasked, so refusing it would keep most
-/// Java programs out, and it goes by the zone that we report. It always sends this date style too. Other drivers send a
-/// zone only if their user has asked for it.
-fn zone_of_jdbc(parameters: &HashMap<String, String>) -> Option<&String> {
-    parameters.get("TimeZone").filter(|_| parameters.get("DateStyle").is_some_and(|style| style.starts_with("ISO")))
+/// Whether the client is JDBC, which always sends this date style. It also sends its machine's time zone unasked, so a zone
+/// that its user has put in `options` is preferred to that one.
+fn is_jdbc(parameters: &HashMap<String, String>) -> bool {
+    parameters.get("DateStyle").is_some_and(|style| style.starts_with("ISO"))
 }
 
 /// Splits `options` at white space. A backslash makes the next character part of its word.

@@ -37,6 +37,7 @@ impl Connection {
             self.session
                 .show_cursors(named.map(|(name, it)| (name.clone(), it.lifetime != PortalLifetime::Transaction)));
         }
+        self.times = self.session.settings().local_time();
         let was_in_block = self.session.block() != Block::Outside;
         let outcome = self.execute_with_notices(call, is_last).await?;
         self.send_notices().await?;
@@ -146,7 +147,7 @@ impl Connection {
         while Some(count) != max_rows
             && let Some((rows, row)) = listing.next().await?
         {
-            formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &mut piece);
+            formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &self.times, &mut piece);
             count += 1;
             if piece.len() >= PIECE_BYTES {
                 self.send_encoded(&std::mem::take(&mut piece)).await?;

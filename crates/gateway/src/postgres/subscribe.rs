@@ -6,6 +6,7 @@ use bytes::{Buf, Bytes};
 use deltaflow_catalog::View;
 use deltaflow_codec::json::{Bigints, RowWriter};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Field, Type, ValueRef};
+use deltaflow_scalar::text::LocalTime;
 use deltaflow_sql::{Resuming, Spelling};
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -60,6 +61,7 @@ impl Connection {
             is_mixed: matches!(&target, SubscribeTarget::Views { views, .. } if views.len() != 1),
             formats: (!copy).then_some(formats),
             spelling: Spelling::default(),
+            times: self.times.clone(),
         };
         let gateway = &self.gateway;
         let caller = &self.session.caller;
@@ -150,6 +152,7 @@ struct SubscriptionRows {
     /// The formats of the data rows, or `None` for a `COPY`.
     formats: Option<Formats>,
     spelling: Spelling,
+    times: LocalTime,
 }
 
 impl SubscriptionRows {
@@ -165,8 +168,8 @@ impl SubscriptionRows {
     fn write<'a>(&self, values: impl IntoIterator<Item = ValueRef<'a>>, out: &mut Vec<u8>) {
         let values = values.into_iter().chain(std::iter::repeat(ValueRef::Null)).zip(self.types.iter().copied());
         match &self.formats {
-            Some(formats) => formats.data_row(values, out),
-            None => copy_row(values, &self.spelling, out),
+            Some(formats) => formats.data_row(values, &self.times, out),
+            None => copy_row(values, &self.spelling, &self.times, out),
         }
     }
 }
@@ -175,9 +178,10 @@ impl LineEncoding for SubscriptionRows {
     fn key(&self) -> Option<SharedAs> {
         match self.formats {
             _ if self.is_mixed || self.with_position => None,
+            Some(Formats::All { is_binary: true }) => Some(SharedAs::BinaryRows),
+            _ if self.types.iter().any(|&ty| self.times.affects_printing(ty)) => None,
             None => Some(SharedAs::CopyRows),
             Some(Formats::All { is_binary: false }) => Some(SharedAs::TextRows),
-            Some(Formats::All { is_binary: true }) => Some(SharedAs::BinaryRows),
             Some(Formats::Each(_)) => None,
         }
     }

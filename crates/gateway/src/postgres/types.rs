@@ -2,7 +2,8 @@
 
 use deltaflow_codec::decode::Quota;
 use deltaflow_model::{Code, Error, Result, Type, Value};
-use deltaflow_scalar::{Cost, binary, postgres, text};
+use deltaflow_scalar::text::LocalTime;
+use deltaflow_scalar::{Cost, binary, postgres};
 use pgwire::api::Type as Pg;
 
 pub(super) fn oid(ty: Type) -> u32 {
@@ -26,7 +27,13 @@ pub(super) fn from_oid(oid: u32) -> Result<Option<Type>> {
 }
 
 /// Parses a parameter of a prepared statement, after charging the work to `quota`.
-pub(crate) fn parse(bytes: Option<&[u8]>, ty: Type, is_binary: bool, quota: &mut Quota) -> Result<Value> {
+pub(crate) fn parse(
+    bytes: Option<&[u8]>,
+    ty: Type,
+    is_binary: bool,
+    times: &LocalTime,
+    quota: &mut Quota,
+) -> Result<Value> {
     let Some(bytes) = bytes else { return Ok(Value::Null) };
     if is_binary {
         quota.spend_on_parsing(Cost::of_binary(bytes, ty))?;
@@ -34,5 +41,5 @@ pub(crate) fn parse(bytes: Option<&[u8]>, ty: Type, is_binary: bool, quota: &mut
     }
     quota.spend_on_parsing(Cost::of_text(bytes, ty))?;
     let not_utf8 = |_| Error::new(Code::InvalidText, "invalid byte sequence for encoding \"UTF8\"");
-    Ok(text::parse(str::from_utf8(bytes).map_err(not_utf8)?, ty, &mut Vec::new())?.to_value())
+    Ok(times.parse(str::from_utf8(bytes).map_err(not_utf8)?, ty, &mut Vec::new())?.to_value())
 }

@@ -12,6 +12,7 @@ use deltaflow_scalar::{Comparison, Expr, Function, TIMESTAMPS};
 use super::invert::{TurningPoints, is_instant};
 use super::micros::{LONGEST_SPAN, instant, months_and_micros, number};
 use super::numbers::{CountThreshold, NumberThreshold, is_exact_number, overflows};
+use super::zones::LocalMonths;
 use crate::exprs::{call, fails_itself};
 
 /// A time that no clock will read, in the year 97,000.
@@ -53,10 +54,11 @@ fn add_doubts(moving: &Expr, fixed: &Expr, found: &mut Vec<ClockDoubt>) {
     if let Expr::Coalesce(_) | Expr::Case(..) | Expr::Call(Function::Greatest | Function::Least, ..) = moving {
         return moving.children().for_each(|choice| add_doubts(choice, fixed, found));
     }
-    if TurningPoints::of_both(moving, fixed).is_none() {
-        return;
-    }
+    let Some([reached, passed]) = TurningPoints::of_both(moving, fixed) else { return };
+    let overflow_points = TurningPoints::of_overflows(moving).unwrap_or_default();
+    found.extend(ClockDoubt::of_zones(&[reached.points, passed.points, overflow_points].concat()));
     moving.visit(&mut |part| found.extend(ClockDoubt::of_step(part)));
+    moving.visit(&mut |part| found.extend(LocalMonths::of(part).map(|months| months.doubt())));
     if is_exact_number(moving.ty()) {
         let own = NumberThreshold::new(fixed.clone(), false).undo(moving);
         let strict = NumberThreshold::new(fixed.clone(), true).undo(moving);

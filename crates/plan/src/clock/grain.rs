@@ -20,7 +20,16 @@ const HOUR: i64 = 60 * MINUTE;
 /// Replaces `now()` with `clock` in each part of `exprs` that has no known turning points. Returns the grain, in
 /// milliseconds, to which `clock` must give the time. `has_odd_zone` says whether the rows pass [`is_in_odd_zone`].
 pub(crate) fn read_clock<'a>(exprs: impl Iterator<Item = &'a mut Expr>, clock: &Expr, has_odd_zone: bool) -> u64 {
-    let micros = exprs.map(|expr| replace(expr, clock)).fold(0, gcd);
+    in_ticks(exprs.map(|expr| replace(expr, clock, false)).fold(0, gcd), has_odd_zone)
+}
+
+/// Like [`read_clock`], for rows whose turning points cannot be trusted, so that every `now()` is replaced.
+pub(crate) fn read_clock_everywhere(exprs: Vec<&mut Expr>, clock: &Expr) -> u64 {
+    let has_odd_zone = is_in_odd_zone(exprs.iter().map(|expr| &**expr)) != Expr::boolean(false);
+    in_ticks(exprs.into_iter().map(|expr| replace(expr, clock, true)).fold(0, gcd), has_odd_zone)
+}
+
+fn in_ticks(micros: i64, has_odd_zone: bool) -> u64 {
     let micros = if has_odd_zone { gcd(micros, MINUTE) } else { micros };
     (if micros % TICK == 0 { micros / TICK } else { 1 }).unsigned_abs()
 }
@@ -30,8 +39,10 @@ pub(crate) fn read_clock<'a>(exprs: impl Iterator<Item = &'a mut Expr>, clock: &
 pub(crate) fn is_in_odd_zone<'a>(exprs: impl Iterator<Item = &'a Expr>) -> Expr {
     let mut tests = Vec::new();
     let mut note = |part: &Expr| {
-        if let Expr::Call(Function::Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)), operands, _) = part
-            && let [Expr::Now, zone] = &operands[..]
+        if let Expr::Call(Function::Time(function), operands, _) = part
+            && let (TimeFunction::InZone | TimeFunction::TruncInZone(_), [time, zone])
+            | (TimeFunction::ToChar, [time, _, zone]) = (function, &operands[..])
+            && time.mentions_now()
             && !zone.mentions_now()
         {
             let local =
@@ -45,12 +56,12 @@ pub(crate) fn is_in_odd_zone<'a>(exprs: impl Iterator<Item = &'a Expr>) -> Expr 
 }
 
 /// Does the replacement in one expression. Returns the grain in microseconds, or zero if nothing was replaced.
-fn replace(expr: &mut Expr, clock: &Expr) -> i64 {
-    if turning_points(expr).is_some() {
+fn replace(expr: &mut Expr, clock: &Expr, is_everywhere: bool) -> i64 {
+    if !is_everywhere && turning_points(expr).is_some() {
         return 0;
     }
     let Some(grain) = grain_of(expr) else {
-        return expr.children_mut().map(|child| replace(child, clock)).fold(0, gcd);
+        return expr.children_mut().map(|child| replace(child, clock, is_everywhere)).fold(0, gcd);
     };
     expr.replace_now(clock);
     grain
@@ -68,10 +79,13 @@ fn grain_of(expr: &Expr) -> Option<i64> {
             Unit::Hour => (instant, HOUR),
             _ => (instant, DAY),
         },
-        (Function::Time(TimeFunction::TruncInZone(unit)), [Expr::Now, zone])
-            if *unit >= Unit::Hour && !zone.mentions_now() =>
+        (Function::Time(TimeFunction::TruncInZone(unit)), [instant, zone])
+            if *unit >= Unit::Minute && !zone.mentions_now() =>
         {
-            return Some(QUARTER_HOUR);
+            (instant, if *unit == Unit::Minute { MINUTE } else { QUARTER_HOUR })
+        }
+        (Function::Time(TimeFunction::ToChar), [instant, template, _zone]) => {
+            (instant, text::template_resolution(template.as_text()?).clamp(TICK, QUARTER_HOUR))
         }
         (Function::Time(TimeFunction::ToChar), [instant, template]) => {
             (instant, text::template_resolution(template.as_text()?).max(TICK))
@@ -89,10 +103,8 @@ fn offset(instant: &Expr) -> Option<i64> {
     match instant {
         Expr::Now => Some(0),
         // Every named time zone is a whole number of quarter hours from UTC, and changes only on a quarter hour.
-        Expr::Call(Function::Time(TimeFunction::InZone), operands, _)
-            if operands[0] == Expr::Now && !operands[1].mentions_now() =>
-        {
-            Some(QUARTER_HOUR)
+        Expr::Call(Function::Time(TimeFunction::InZone), operands, _) if !operands[1].mentions_now() => {
+            Some(gcd(offset(&operands[0])?, QUARTER_HOUR))
         }
         Expr::Call(Function::Cast, operands, Type::Timestamp | Type::TimestampTz) => offset(&operands[0]),
         Expr::Call(Function::Add | Function::Subtract, operands, Type::Timestamp | Type::TimestampTz) => {

@@ -9,12 +9,14 @@
 
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Function, TimeFunction, Unit};
+use itertools::Itertools;
 
 use super::doubt::ClockDoubt;
 use super::micros::{
     DAY, LONGEST_SPAN, as_span, as_timestamp, instant, months_and_micros, months_of, negate, shift, shift_by, times,
 };
 use super::numbers::{CountThreshold, NumberThreshold, is_exact_number, overflows};
+use super::zones::LocalMonths;
 use crate::exprs::{call, case};
 
 /// The instants at which `moving >= value` can change its result.
@@ -76,7 +78,7 @@ impl TurningPoints {
         match (function, &operands[..]) {
             (Function::Canonical, [inner]) => Self::of(inner, value),
             _ if !is_instant(operands[0].ty()) => None,
-            _ if is_instant(*ty) => Self::of_instant(*function, operands, *ty, value),
+            _ if is_instant(*ty) => Self::of_instant(moving, value),
             (Function::Subtract, [end, start]) if *ty == Type::Interval => Self::of_difference(end, start, value),
             _ => None,
         }
@@ -94,8 +96,18 @@ impl TurningPoints {
     }
 
     /// Undoes a call that takes an instant and returns one.
-    fn of_instant(function: Function, operands: &[Expr], ty: Type, value: Expr) -> Option<Self> {
-        let values = match (function, operands) {
+    fn of_instant(moving: &Expr, value: Expr) -> Option<Self> {
+        let &Expr::Call(function, ref operands, ty) = moving else { return None };
+        if let Some(months) = LocalMonths::of(moving) {
+            return Self::of(months.start, shift_by(value, months.count()));
+        }
+        let values = match (function, &operands[..]) {
+            (Function::Time(TimeFunction::InZone), [_, zone]) if !zone.mentions_now() => {
+                // A row's second and third crossings are left to its doubt. Those of a constant are known now.
+                let crossings = moving.zone_crossings(&value)?;
+                let count = if crossings.iter().all(|it| matches!(it, Expr::Literal(..))) { 3 } else { 1 };
+                crossings.into_iter().take(count).dedup().collect()
+            }
             (Function::Cast, _) if ty == Type::Date => vec![round_up(value, Unit::Day)?],
             (Function::Cast, _) => vec![value],
             (Function::Time(TimeFunction::DateTrunc(unit)), _) => vec![round_up(value, unit)?],

@@ -68,17 +68,9 @@ pub(super) fn number(text: &str) -> Expr {
 
 /// Splits an interval into its months and the rest, in microseconds.
 pub(super) fn months_and_micros(interval: Expr) -> (Expr, Expr) {
-    let has_none = lacks_months(&interval);
+    let has_none = !interval.may_have_months();
     let [months, days, micros] = interval.split_interval();
     (if has_none { Expr::bigint(0) } else { months.fold() }, call("+", [times(days, DAY), micros]).fold())
-}
-
-/// Whether an interval is known to have no months, as `n * interval '1 minute'` is.
-fn lacks_months(interval: &Expr) -> bool {
-    match interval {
-        Expr::Call(Function::Multiply | Function::Divide | Function::Negate, operands, _) => lacks_months(&operands[0]),
-        _ => interval.as_interval().is_some_and(|literal| literal.months == 0),
-    }
 }
 
 /// The interval of this `count` of months.

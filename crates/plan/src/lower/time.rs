@@ -16,8 +16,8 @@ use super::context::Lowering;
 use super::request::{Needed, columns_read, guards};
 use super::stream::Stream;
 use crate::clock::{
-    Bound, ClockDoubt, doubts, instant, is_in_odd_zone, next_tick, offset_from_column, read_clock, solve_for_now,
-    solve_within_range, turning_points,
+    Bound, ClockDoubt, doubts, instant, is_in_odd_zone, next_tick, offset_from_column, read_clock,
+    read_clock_everywhere, solve_for_now, solve_within_range, turning_points,
 };
 use crate::exprs::{call, case, conjuncts, inline, intern, opaque_columns};
 use crate::rewrite::ElapsedUnits;
@@ -131,10 +131,7 @@ impl Lowering<'_> {
         let points = points.map(|points| Vec::from_iter(points.into_iter().flatten().map(next_tick).sorted().dedup()));
         match points.filter(|points| points.len() <= MAX_POINTS_IN_DOUBT) {
             Some(points) => self.apply_by_stretches(rows, request, points),
-            None => self.apply_by_clock(rows, request, true, |exprs, clock| {
-                exprs.into_iter().for_each(|expr| expr.replace_now(clock));
-                1
-            }),
+            None => self.apply_by_clock(rows, request, true, read_clock_everywhere),
         }
     }
 

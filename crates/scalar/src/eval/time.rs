@@ -38,11 +38,26 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         (Age, _) => call.map2(calendar::age),
         (ToChar, TypeFamily::Interval) => call
             .map2(|interval, template: &str| (!template.is_empty()).then(|| text::format_interval(interval, template))),
-        (TimeSeries, _) => call.map3(series),
-        (ToChar, _) => call.map2(|at, template: &str| {
-            (!template.is_empty())
-                .then(|| written(move |out| text::format_timestamp(at, call.type_of(0), template, out)))
+        (TimeSeries, _) => with_zone(call, 3, |zone| call.map3(|first, last, step| series(first, last, step, zone))),
+        (ToChar, _) => with_zone(call, 2, |zone| {
+            call.map2(|at, template: &str| {
+                (!template.is_empty())
+                    .then(|| written(move |out| text::format_timestamp(at, call.type_of(0), template, zone, out)))
+            })
         }),
+        (PrintInZone | JsonInZone, family) => with_zone(call, 1, |zone| {
+            let zone = zone.expect("the call has a zone");
+            let is_for_json = function == JsonInZone;
+            match family {
+                TypeFamily::Array => call.map(|instants| text::local::print_each(instants, zone, is_for_json)),
+                _ => call.map(|at| written(move |out| text::print_in_zone(at, zone, is_for_json, out))),
+            }
+        }),
+        (ParseInZone(order), _) => with_zone(call, 1, |zone| {
+            call.map(|text| text::local::parse(text, call.ty, zone, order, &mut Vec::new()).map(ValueRef::to_value))
+        }),
+        (LocalCrossing(which), _) => in_zone(call, |zone, at| zone.local_crossings(at)[usize::from(which)]),
+        (InstantCrossing(which), _) => in_zone(call, |zone, at| zone.instant_crossings(at)[usize::from(which)]),
         (ToTimestamp, _) => call.map(from_epoch),
         (MakeDate, _) => call.map3(make_date),
         (MakeTimestamp, _) => call.strictly(|row| {
@@ -50,7 +65,9 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
             let time = make_time(hour, minute, call.reader(5).read(row))?;
             check_range(make_date(year, month, day)? * DAY + time, call.ty)
         }),
-        (FromChar, _) => call.map2(|text, template| text::scan_timestamp(text, template, call.ty)),
+        (FromChar, _) => {
+            with_zone(call, 2, |zone| call.map2(|text, template| text::scan_timestamp(text, template, call.ty, zone)))
+        }
         (JustifyHours, _) => call.map(|Interval { months, days, micros }| {
             let (days, micros) = carry(days.into(), micros, DAY);
             Interval::from_parts(months.into(), days, micros)
@@ -78,7 +95,7 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
     }
 }
 
-fn series(first: i64, last: i64, step: Interval) -> Result<Vec<u8>> {
+fn series(first: i64, last: i64, step: Interval, zone: Option<&Zone>) -> Result<Vec<u8>> {
     if step.span() == 0 {
         return Err(errors::invalid_argument("step size cannot equal zero"));
     }
@@ -89,9 +106,19 @@ fn series(first: i64, last: i64, step: Interval) -> Result<Vec<u8>> {
         if series.len() > MAX_GROWTH_BYTES {
             return Err(Error::new(Code::TooLarge, "a series with such a step may have only about 14,000 rows"));
         }
-        next = calendar::shift(next, 1, step)?;
+        next = zone.map_or_else(|| calendar::shift(next, 1, step), |zone| zone.shift(next, step))?;
     }
     Ok(series)
+}
+
+/// Calls `compute` with the session's zone, if the binder has added it as the argument at this `position`. All rows have
+/// the same one.
+fn with_zone(call: &Call<'_>, position: usize, compute: impl Fn(Option<&Zone>) -> Evaluated) -> Evaluated {
+    if call.arguments.len() <= position {
+        return compute(None);
+    }
+    let name = (0..call.len).find_map(|row| call.present(position, row)).unwrap_or("UTC");
+    compute(Some(&Zone::named(name).expect("the binder has checked the zone")))
 }
 
 /// Applies `convert` to a time and a time zone. A constant zone is looked up only once.

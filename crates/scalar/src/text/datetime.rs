@@ -1,7 +1,7 @@
 //! Dates and times in ISO 8601 order, such as `2027-01-31 09:30:00.25+01`. Other [spellings](super::spellings) are read more slowly.
 
 use chrono::{Datelike, NaiveDate};
-use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_model::{Code, DateOrder, Error, Result, Type};
 
 use super::print_integer;
 use super::spellings::DateFields;
@@ -40,6 +40,28 @@ pub(super) fn print(word: i64, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
+/// Prints an instant as the local time of `zone`, with its offset. JSON has a `T`, and always has the offset's minutes.
+pub(crate) fn print_in_zone(instant: i64, zone: &Zone, is_for_json: bool, out: &mut Vec<u8>) {
+    let local = zone.local(instant);
+    let (date, time) = calendar::split(local);
+    let (after_christ, year) = date.year_ce();
+    print_date(year, date, out);
+    out.push(if is_for_json { b'T' } else { b' ' });
+    print_time(time as u64, out);
+    out.push(if local < instant { b'-' } else { b'+' });
+    let offset = local.abs_diff(instant);
+    print_time(offset, out);
+    let unwanted_bytes = match offset {
+        _ if !is_for_json && offset.is_multiple_of(HOUR as u64) => ":00:00".len(),
+        _ if offset.is_multiple_of(MINUTE as u64) => ":00".len(),
+        _ => 0,
+    };
+    out.truncate(out.len() - unwanted_bytes);
+    if !after_christ {
+        out.extend_from_slice(b" BC");
+    }
+}
+
 /// Prints hours, minutes, seconds, and as many decimals as are needed.
 #[inline]
 pub(super) fn print_time(micros: u64, out: &mut Vec<u8>) {
@@ -73,12 +95,13 @@ fn two_digits(number: u32) -> [u8; 2] {
     [b'0' + (number / 10) as u8, b'0' + (number % 10) as u8]
 }
 
-/// Parses a date or a timestamp. As in PostgreSQL, a `date` ignores the time, and a `timestamp` ignores the zone.
-pub(super) fn parse(text: &str, ty: Type) -> Result<i64> {
+/// Parses a date or a timestamp. As in PostgreSQL, a `date` ignores the time, and a `timestamp` ignores the zone. A
+/// text that has no zone is in `zone`, or else in UTC.
+pub(super) fn parse(text: &str, ty: Type, zone: Option<&Zone>, order: Option<DateOrder>) -> Result<i64> {
     let cursor = Cursor(text.trim_ascii().as_bytes());
     let written = if ty == Type::Time { cursor.time_of_day() } else { cursor.timestamp() };
-    match written.or_else(|| DateFields::read(text, ty)?.in_order(None)) {
-        Some(written) => written.word(text, ty),
+    match written.or_else(|| DateFields::read(text, ty)?.in_order(order)) {
+        Some(written) => written.word(text, ty, zone),
         None => parse_name(text, ty),
     }
 }
@@ -106,14 +129,15 @@ pub(super) struct WrittenDateTime {
     pub day: i64,
     pub clock: [i64; 3],
     pub fraction: i64,
-    pub offset: i64,
+    pub offset: Option<i64>,
     /// A zone that was given by its name, in place of `offset`.
     pub zone: Option<Zone>,
 }
 
 impl WrittenDateTime {
-    /// The value of type `ty` that the fields stand for. They have been read from `text`.
-    pub(super) fn word(&self, text: &str, ty: Type) -> Result<i64> {
+    /// The value of type `ty` that the fields stand for. They have been read from `text`, and are in `zone` unless they
+    /// have their own.
+    pub(super) fn word(&self, text: &str, ty: Type, zone: Option<&Zone>) -> Result<i64> {
         let overflow =
             |what: &str| Error::new(Code::DatetimeOverflow, format!("{what} out of range: {}", errors::quoted(text)));
         let (days, time) = self.validate().ok_or_else(|| overflow("date/time field value"))?;
@@ -121,8 +145,8 @@ impl WrittenDateTime {
             Type::Date => days,
             Type::Time => time,
             Type::Timestamp => days * DAY + time,
-            _ if let Some(zone) = &self.zone => zone.instant(days * DAY + time),
-            _ => days * DAY + time - self.offset,
+            _ if let Some(offset) = self.offset => days * DAY + time - offset,
+            _ => self.zone.as_ref().or(zone).map_or(days * DAY + time, |zone| zone.instant(days * DAY + time)),
         };
         check_range(word, ty).map_err(|_| overflow(if ty == Type::Date { "date" } else { "timestamp" }))
     }
@@ -148,7 +172,8 @@ impl Cursor<'_> {
             self.time(&mut written)?;
         }
         self.skip_spaces();
-        written.offset = self.offset()?;
+        let unread = self.0.len();
+        written.offset = Some(self.offset()?).filter(|_| self.0.len() < unread);
         self.skip_spaces();
         if self.eat("BC") {
             written.year = written.year.filter(|&year| year > 0).map(|year| 1 - year);

@@ -1,9 +1,11 @@
-//! Values as text, read and written as PostgreSQL does with `DateStyle = ISO` and the time zone UTC.
+//! Values as text, read and written as PostgreSQL does with `DateStyle = ISO` and the time zone UTC. [`LocalTime`] has
+//! the same for other sessions.
 
 pub(crate) mod bytes;
 mod datetime;
 mod digits;
 mod interval;
+pub(crate) mod local;
 mod scan;
 mod spellings;
 mod template;
@@ -12,12 +14,13 @@ mod time_format;
 use std::io::Write;
 use std::num::IntErrorKind;
 
+pub(crate) use datetime::print_in_zone;
 pub use datetime::print_rfc3339;
 pub use deltaflow_model::DateOrder;
 use deltaflow_model::{Code, EnumType, Error, Result, Type, ValueRef, float_to_word, word_to_float};
 pub(crate) use digits::{check_number_template, format_float, format_number, scan_number};
+pub use local::LocalTime;
 pub(crate) use scan::{check_scan_template, scan_timestamp};
-pub(crate) use spellings::lacks_zone;
 pub use template::template_resolution;
 pub(crate) use template::{format_interval, format_timestamp};
 pub use time_format::{TimeFormat, count_in_micros};
@@ -36,7 +39,7 @@ pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<Va
         Type::SingleByte => return fit(first_chars(text, 1), ty).map(|text| ValueRef::Bytes(text.as_bytes())),
         Type::Float4 | Type::Float8 => return parse_float(text, ty).map(float_to_word).map(ValueRef::Word),
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
-            return datetime::parse(text, ty).map(ValueRef::Word);
+            return datetime::parse(text, ty, None, None).map(ValueRef::Word);
         }
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => {
             return fit(text, ty).map(|text| ValueRef::Bytes(text.as_bytes()));

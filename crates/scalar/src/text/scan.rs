@@ -8,6 +8,7 @@ use deltaflow_model::{Code, Error, Result, Type};
 
 use super::template::{DAYS, JULIAN_EPOCH, MONTHS, Pattern, ROMAN_MONTHS, TemplateField, Token, tokens};
 use crate::calendar::{self, HOUR, MINUTE, SECOND};
+use crate::zones::Zone;
 use crate::{check_range, errors};
 
 /// The parts of a time that a template may give.
@@ -59,15 +60,20 @@ pub(crate) fn check_scan_template(template: &str) -> Result<()> {
     Ok(())
 }
 
-/// Reads a `timestamptz` or a `date`.
-pub(crate) fn scan_timestamp(text: &str, template: &str, ty: Type) -> Result<i64> {
+/// Reads a `timestamptz` or a `date`. A time without an offset is in `zone`, or else in UTC.
+pub(crate) fn scan_timestamp(text: &str, template: &str, ty: Type, zone: Option<&Zone>) -> Result<i64> {
     check_scan_template(template)?;
     let scanned =
         ScannedTime::of(&text.to_ascii_uppercase(), template).ok_or_else(|| errors::invalid_text(ty, text))?;
     let overflow =
         || Error::new(Code::DatetimeOverflow, format!("date/time field value out of range: {}", errors::quoted(text)));
     let (date, time) = scanned.date().zip(scanned.time()).ok_or_else(overflow)?;
-    check_range(if ty == Type::Date { date.to_epoch_days().into() } else { calendar::midnight(date) + time }, ty)
+    let word = match zone.filter(|_| scanned.get(Part::ZoneHours).is_none()) {
+        _ if ty == Type::Date => date.to_epoch_days().into(),
+        Some(zone) => zone.instant(calendar::midnight(date) + time),
+        None => calendar::midnight(date) + time,
+    };
+    check_range(word, ty)
 }
 
 impl ScannedTime {

@@ -43,11 +43,6 @@ pub(super) fn is_gap(c: char) -> bool {
     c.is_ascii_whitespace() || c.is_ascii_punctuation() && !matches!(c, '+' | '-' | '.')
 }
 
-/// Whether `text` is a timestamp that names neither a zone nor an offset.
-pub(crate) fn lacks_zone(text: &str) -> bool {
-    DateFields::read(text, Type::TimestampTz).is_some_and(|fields| !fields.has_zone && fields.in_order(None).is_some())
-}
-
 impl DateFields {
     /// Reads the fields of a value of type `ty`.
     pub(super) fn read(text: &str, ty: Type) -> Option<Self> {
@@ -190,7 +185,7 @@ impl DateFields {
     fn offset(&mut self, rest: &mut &str) -> Option<()> {
         first_time(&mut self.has_zone)?;
         let mut cursor = Cursor(rest.as_bytes());
-        self.written.offset = cursor.offset()?;
+        self.written.offset = Some(cursor.offset()?);
         *rest = &rest[rest.len() - cursor.0.len()..];
         Some(())
     }

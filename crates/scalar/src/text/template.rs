@@ -8,6 +8,7 @@ use deltaflow_model::{Code, Error, Result, Type};
 
 use super::print_integer;
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
+use crate::zones::Zone;
 use crate::{Interval, work};
 
 pub(super) const MONTHS: [&str; 12] = [
@@ -225,13 +226,18 @@ pub fn template_resolution(template: &str) -> i64 {
     tokens(template).map(resolution).min().unwrap_or(DAY)
 }
 
-/// `to_char` of a value of type `ty`, which is a timestamp with or without a time zone.
-pub(crate) fn format_timestamp(timestamp: i64, ty: Type, template: &str, out: &mut Vec<u8>) {
-    let (date, time) = calendar::split(timestamp);
+/// `to_char` of a value of type `ty`, which is a timestamp with or without a time zone. It is shown in `zone`, or else in
+/// UTC.
+pub(crate) fn format_timestamp(timestamp: i64, ty: Type, template: &str, zone: Option<&Zone>, out: &mut Vec<u8>) {
+    let local = zone.map_or(timestamp, |zone| zone.local(timestamp));
+    let (date, time) = calendar::split(local);
     for token in tokens(template) {
         match token {
             Token::Literal(literal) => out.extend_from_slice(literal.encode_utf8(&mut [0; 4]).as_bytes()),
-            Token::Pattern(pattern) => pattern.print(date, time, ty, out),
+            Token::Pattern(pattern @ Pattern { field: TemplateField::ZoneName, .. }) if ty == Type::TimestampTz => {
+                pattern.print_text(&zone.map_or_else(|| "UTC".into(), |zone| zone.label(timestamp)), 0, out);
+            }
+            Token::Pattern(pattern) => pattern.print(date, time, local - timestamp, out),
         }
     }
 }
@@ -293,8 +299,8 @@ pub(super) fn ordinal_suffix(number: i64) -> &'static str {
 }
 
 impl Pattern<'_> {
-    /// Prints this field of a timestamp. `time` is in microseconds since midnight.
-    fn print(self, date: NaiveDate, time: i64, ty: Type, out: &mut Vec<u8>) {
+    /// Prints this field of a timestamp. `time` is in microseconds since midnight, and `offset` in those east of Greenwich.
+    fn print(self, date: NaiveDate, time: i64, offset: i64, out: &mut Vec<u8>) {
         let is_padded = !self.prefix.eq_ignore_ascii_case("FM");
         let padded = |width: usize| if is_padded { width } else { 0 };
         let (is_common_era, year) = date.year_ce();
@@ -314,11 +320,19 @@ impl Pattern<'_> {
                 let names = if dotted { ["A.M.", "P.M."] } else { ["AM", "PM"] };
                 return self.print_text(names[usize::from(time >= 12 * HOUR)], 0, out);
             }
-            TemplateField::ZoneName if ty == Type::TimestampTz => return self.print_text("UTC", 0, out),
             TemplateField::ZoneName | TemplateField::FixedFormat => return,
-            TemplateField::ZoneOffset if !is_padded => return out.extend_from_slice(b"+0"),
-            TemplateField::ZoneOffset | TemplateField::ZoneHours => return out.extend_from_slice(b"+00"),
-            TemplateField::ZoneMinutes => return out.extend_from_slice(b"00"),
+            TemplateField::ZoneOffset | TemplateField::ZoneHours => {
+                let is_whole = self.field == TemplateField::ZoneOffset;
+                let minutes = offset.abs() / MINUTE % 60;
+                out.push(if offset < 0 { b'-' } else { b'+' });
+                print_integer(offset.abs() / HOUR, if is_whole { padded(2) } else { 2 }, out);
+                if is_whole && offset % HOUR != 0 {
+                    out.push(b':');
+                    print_integer(minutes, 2, out);
+                }
+                return;
+            }
+            TemplateField::ZoneMinutes => return print_integer(offset.abs() / MINUTE % 60, 2, out),
             TemplateField::YearWithComma => {
                 print_integer(year / 1000, 1, out);
                 out.push(b',');

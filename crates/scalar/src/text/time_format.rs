@@ -8,15 +8,17 @@ use deltaflow_model::{Code, DateOrder, Error, Result, Type, ValueRef};
 use super::datetime::{self, Cursor};
 use super::spellings::DateFields;
 use crate::calendar::SECOND;
-use crate::{array, check_range, errors};
+use crate::{SessionZone, array, check_range, errors};
 
 /// What is known about how an input writes its times. By default nothing is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TimeFormat {
     /// Without this, a date is read only if no order gives another date.
     pub date_order: Option<DateOrder>,
     /// The units per second of a number in a timestamp column, such as 1000 for milliseconds.
     pub epoch_unit: Option<u32>,
+    /// The zone of a time in a `timestamptz` column that has none of its own. Without this, it is UTC.
+    pub zone: Option<SessionZone>,
 }
 
 impl TimeFormat {
@@ -29,7 +31,7 @@ impl TimeFormat {
 
     /// Like [`super::parse`], except for dates and timestamps that can be read in several ways.
     #[inline]
-    pub fn parse<'a>(self, text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<ValueRef<'a>> {
+    pub fn parse<'a>(&self, text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<ValueRef<'a>> {
         match ty {
             Type::Date | Type::Timestamp | Type::TimestampTz => self.parse_time(text, ty).map(ValueRef::Word),
             Type::Array(_) => {
@@ -41,13 +43,13 @@ impl TimeFormat {
         }
     }
 
-    fn parse_time(self, text: &str, ty: Type) -> Result<i64> {
+    fn parse_time(&self, text: &str, ty: Type) -> Result<i64> {
         let text = text.trim_ascii();
         if is_number(text) { self.parse_number(text, ty) } else { self.parse_date(text, ty) }
     }
 
     /// Reads a count since 1970, or a date without separators, such as `20270103`.
-    fn parse_number(self, text: &str, ty: Type) -> Result<i64> {
+    fn parse_number(&self, text: &str, ty: Type) -> Result<i64> {
         let may_be_date = (text.len() == 8 || text.len() == 6 && self.date_order.is_some())
             && text.bytes().all(|byte| byte.is_ascii_digit());
         let date = may_be_date.then(|| self.parse_date(text, ty).ok()).flatten();
@@ -70,17 +72,19 @@ impl TimeFormat {
         }
     }
 
-    fn parse_date(self, text: &str, ty: Type) -> Result<i64> {
+    fn parse_date(&self, text: &str, ty: Type) -> Result<i64> {
         // An instant is stored in UTC even in a `timestamp`, as it is from Arrow, where SQL would ignore its zone.
         let stored = if ty == Type::Timestamp { Type::TimestampTz } else { ty };
+        let zone = self.zone.as_ref().filter(|_| ty == Type::TimestampTz).map(|zone| &zone.rules);
         if let Some(written) = Cursor(text.as_bytes()).timestamp() {
-            return written.word(text, stored);
+            return written.word(text, stored, zone);
         }
         let Some(fields) = DateFields::read(text, ty) else { return datetime::parse_name(text, ty) };
         if let Some(reason) = fields.doubt {
             return Err(doubt(text, reason));
         }
-        let read = |order| fields.in_order(order).ok_or_else(|| errors::invalid_text(ty, text))?.word(text, stored);
+        let read =
+            |order| fields.in_order(order).ok_or_else(|| errors::invalid_text(ty, text))?.word(text, stored, zone);
         if self.date_order.is_some() || !fields.has_open_order() {
             return read(self.date_order);
         }

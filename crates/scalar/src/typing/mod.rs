@@ -5,6 +5,7 @@ mod cast;
 mod constants;
 mod forms;
 mod json;
+mod local;
 mod missing;
 mod numeric;
 mod overload;

@@ -91,14 +91,6 @@ pub(super) fn make_in_zone(mut arguments: Vec<Expr>) -> Result<Expr> {
     ])
 }
 
-impl Expr {
-    /// The timestamps from this one to `last`, as an array. Each is the one before it plus `step`.
-    pub fn time_series(self, last: Self, step: Self) -> Result<Self> {
-        let ty = crate::array::type_of(self.ty())?;
-        Ok(Self::Call(Function::Time(TimeFunction::TimeSeries), vec![self, last, step], ty).fold())
-    }
-}
-
 pub(super) fn date_trunc_in_zone(mut arguments: Vec<Expr>) -> Result<Expr> {
     let zone = arguments.remove(2).fold();
     match date_trunc(arguments)? {

@@ -38,7 +38,7 @@ impl Binder<'_> {
                 binder.search(registry, call)
             }
             _ if let Some(value) = binder.scalar_range(syntax) => Ok(value.into()),
-            _ if let Some(row) = binder.written_row(syntax)? => row.into_record().map(BoundOperand::Typed),
+            _ if let Some(row) = binder.written_row(syntax)? => row.into_record(&binder.times).map(BoundOperand::Typed),
             _ => binder.typed(syntax).map(|expr| binder.marked_as_written(expr).into()),
         })
     }

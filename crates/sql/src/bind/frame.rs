@@ -2,7 +2,7 @@
 
 use deltaflow_ir::Edge;
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Coercion, Comparison, Expr, session_zone};
+use deltaflow_scalar::{Coercion, Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};
 
@@ -104,7 +104,14 @@ impl Binder<'_> {
             return Err(unsupported("a frame of months or years over timestamps")
                 .with_hint("Give it in days, or order by a date."));
         }
-        self.check_zone(|| session_zone::is_in_call("+", &[value.clone(), offset.clone()], &[ty, offset_type]))?;
+        // Nor may they when the clocks are changed.
+        if ty == Type::TimestampTz
+            && self.times.has_uneven_days()
+            && offset.as_interval().is_some_and(|it| it.days != 0)
+        {
+            return Err(unsupported("a frame of days over timestamptz, in a time zone that has changed its clocks")
+                .with_hint("Give it in hours, or order by the local time, as in ORDER BY at::timestamp."));
+        }
         let is_infinite = ty == Type::Float8 && offset == Expr::parse("Infinity", ty)?;
         let offset = if (side < 0) == key.descending { offset } else { Expr::call("-", vec![offset])?.fold() };
         let of = value.clone().cast(ty, Coercion::Implicit)?;

@@ -61,10 +61,13 @@ impl Binder<'_> {
             ("json_agg" | "jsonb_agg", [value]) => {
                 let row = self.written_row(value)?;
                 let is_row = row.is_some();
-                let value = row.map_or_else(|| self.expr(value), |row| row.into_json(json_type))?;
+                let value = match row {
+                    Some(row) => row.into_json(json_type, &self.times)?,
+                    None => self.expr(value)?,
+                };
                 let mut json = text(Expr::call(
                     if json_type == Type::Json { "to_json" } else { "to_jsonb" },
-                    vec![value.clone()],
+                    vec![self.times.for_json(value.clone())],
                 )?)?;
                 // PostgreSQL begins a new line for each row or array that is neither null nor the first.
                 has_lines = json_type == Type::Json && (is_row || value.ty().element().is_some());
@@ -76,7 +79,8 @@ impl Binder<'_> {
             ("json_object_agg" | "jsonb_object_agg", [key, value]) => {
                 let key = self.expr(key)?;
                 let value = self.json_argument(value, json_type)?;
-                let member = Expr::json_member(key.clone(), self.settle(value)?)?;
+                let value = self.settle(value)?;
+                let member = Expr::json_member(self.times.for_json(key.clone()), self.times.for_json(value))?;
                 refuse_any(&[(arguments.distinct, &format!("DISTINCT in {name}"))])?;
                 (key, member, literal(", ")?)
             }

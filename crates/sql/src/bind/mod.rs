@@ -52,6 +52,7 @@ use deltaflow_catalog::{ArchivedWindows, Catalog, KnownColumn};
 use deltaflow_ir::Aggregate;
 use deltaflow_model::{CommitTime, EnumType, Result, Table, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
+use deltaflow_scalar::text::LocalTime;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
 
@@ -72,6 +73,8 @@ const MAX_DEPTH: usize = 200;
 pub(crate) struct Binder<'a> {
     pub catalog: &'a Catalog,
     pub parameters: QueryParameters<'a>,
+    /// The time zone and the date order of the catalog's locale.
+    times: LocalTime,
     /// The index of each parameter that occurs in the statement that is being described.
     used_parameters: BTreeSet<usize>,
     /// Those that are whole items of the select lists being bound, and have no type yet.
@@ -210,6 +213,7 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             parameters,
+            times: LocalTime::of(catalog.locale()),
             used_parameters: BTreeSet::new(),
             bare_parameters: Vec::new(),
             now: Expr::Now,

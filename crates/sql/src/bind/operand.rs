@@ -7,7 +7,7 @@
 
 use deltaflow_model::{EnumType, Result, Type};
 use deltaflow_scalar::drift::has_dates;
-use deltaflow_scalar::{Coercion, Expr, Function, Signature, array, common_type, meter, session_zone, work};
+use deltaflow_scalar::{Coercion, Expr, Function, Signature, array, common_type, meter, work};
 use sqlparser::ast;
 
 use super::Binder;
@@ -65,10 +65,7 @@ impl Binder<'_> {
         work::spend(ty.enum_type().map_or(0, EnumType::bytes));
         let typed = match operand {
             BoundOperand::Typed(expr) => expr,
-            BoundOperand::Quoted(text) => {
-                self.check_zone(|| session_zone::is_in_text(&text, ty))?;
-                Expr::parse(&text, unconstrained(ty))?
-            }
+            BoundOperand::Quoted(text) => self.times.literal(&text, unconstrained(ty))?,
             BoundOperand::Null => Expr::null(ty),
             BoundOperand::Object(registry, oid)
                 if matches!(ty.element().unwrap_or(ty), Type::Text | Type::Varchar(_) | Type::Name) =>
@@ -78,13 +75,7 @@ impl Binder<'_> {
             BoundOperand::Object(_, oid) => oid,
             BoundOperand::Parameter(index) => Expr::null(self.infer_parameter(index, unconstrained(ty))?),
         };
-        self.check_zone(|| session_zone::is_in_cast(&typed, ty))?;
-        typed.cast(ty, coercion)
-    }
-
-    /// See [`Settings::check_zone`](crate::Settings::check_zone). A definition serves every session, and so is in UTC.
-    pub(super) fn check_zone(&self, takes_zone: impl FnOnce() -> bool) -> Result<()> {
-        self.settings.map_or(Ok(()), |settings| settings.check_zone(takes_zone))
+        self.times.cast(typed, ty, coercion)
     }
 
     /// Gives an operand the type `text`, unless it has a type already.
@@ -108,9 +99,7 @@ impl Binder<'_> {
             let ty = argument.ty().filter(|&own| unconstrained(own) == ty).unwrap_or(ty);
             self.coerce(argument, ty, Coercion::Implicit)
         };
-        let arguments = arguments.into_iter().zip(parameters.clone()).map(suit).collect::<Result<Vec<_>>>()?;
-        self.check_zone(|| session_zone::is_in_call(name, &arguments, &parameters))?;
-        Ok(arguments)
+        arguments.into_iter().zip(parameters).map(suit).collect()
     }
 
     /// Binds the array in `value = ANY (list)`. One that has no type has the elements that `=` takes beside the value.
@@ -165,12 +154,11 @@ impl Binder<'_> {
             untyped => self.coerce(untyped, unconstrained(ty), Coercion::Implicit),
         });
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
-        self.check_zone(|| session_zone::is_in_call(name, &arguments, &signature.parameters))?;
         let is_special = |ty: &Type| matches!(ty, Type::Float4 | Type::Float8 | Type::Char(_));
         if name == "in" && self.parameter_variables > 0 && types.iter().flatten().any(is_special) {
             return self.call_with_placeholders(&signature, arguments);
         }
-        let mut call = signature.call(arguments)?;
+        let mut call = self.times.call(name, &signature, arguments)?;
         // A constant may be computed before the whole query has been bound, so its chain of additions is limited here.
         if has_dates(call.ty()) {
             call.limit_drift(0);

@@ -5,6 +5,7 @@
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Result, Type};
+use deltaflow_scalar::text::LocalTime;
 use deltaflow_scalar::{Expr, work};
 use itertools::Itertools;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
@@ -23,18 +24,19 @@ pub(super) struct WrittenRow {
 }
 
 impl WrittenRow {
-    pub(super) fn into_record(self) -> Result<Expr> {
-        Ok(unless_missing(self.marker, Expr::record(self.columns.into_iter().map(|(_, value)| value).collect())?))
+    pub(super) fn into_record(self, times: &LocalTime) -> Result<Expr> {
+        Ok(unless_missing(self.marker, times.record(self.columns.into_iter().map(|(_, value)| value).collect())?))
     }
 
     /// The row as an object of type `ty`, which is `json` or `jsonb`.
-    pub(super) fn into_json(self, ty: Type) -> Result<Expr> {
+    pub(super) fn into_json(self, ty: Type, times: &LocalTime) -> Result<Expr> {
         if self.columns.iter().any(|(_, value)| value.ty().element().unwrap_or(value.ty()) == Type::Record) {
             return Err(
                 unsupported("converting a row within a row to JSON").with_hint("Apply to_jsonb to the inner row.")
             );
         }
-        Ok(unless_missing(self.marker, Expr::json_row(self.columns, ty)?))
+        let columns = self.columns.into_iter().map(|(name, value)| (name, times.for_json(value)));
+        Ok(unless_missing(self.marker, Expr::json_row(columns.collect(), ty)?))
     }
 }
 
@@ -84,7 +86,7 @@ impl Binder<'_> {
     /// Binds an argument of a function that makes JSON of type `ty`. A row becomes an object.
     pub(super) fn json_argument(&mut self, syntax: &ast::Expr, ty: Type) -> Result<BoundOperand> {
         match self.written_row(syntax)? {
-            Some(row) => row.into_json(ty).map(BoundOperand::Typed),
+            Some(row) => row.into_json(ty, &self.times).map(BoundOperand::Typed),
             None => self.operand(syntax),
         }
     }

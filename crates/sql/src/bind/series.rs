@@ -249,9 +249,10 @@ impl Binder<'_> {
         let [first, last, step]: [Expr; 3] = arguments.try_into().expect("a series of times has a step");
         let step = step.fold();
         let ty = first.ty();
-        // A month has no fixed length, so such a series is made by adding one step at a time.
-        if step.as_interval().is_none_or(|step| step.months != 0) {
-            return self.series("unnest", vec![first.time_series(last, step)?.into()]);
+        // A month has no fixed length, and nor has a day in most zones. Such a series is made one step at a time.
+        let has_uneven_days = ty == Type::TimestampTz && self.times.has_uneven_days();
+        if step.as_interval().is_none_or(|step| step.months != 0 || step.days != 0 && has_uneven_days) {
+            return self.series("unnest", vec![self.times.time_series(first, last, step)?.into()]);
         }
         let seconds = |span| Expr::call("extract", vec![Expr::parse("epoch", Type::Text)?, span]);
         let count = steps(seconds(call("-", &last, &first)?)?, seconds(step.clone())?)?;

@@ -111,12 +111,13 @@ impl<'a> Binder<'a> {
             return Ok(value.failing_if(Expr::boolean(true), Code::NotSupported, message));
         };
         let local = local == Expr::boolean(true);
+        let shown = value.as_text().and_then(|value| self.settings?.spelled(&name.to_lowercase(), value).ok()?);
         self.assignments.push(Control::Set {
             name: name.to_lowercase(),
             value: value.as_text().map(Into::into),
             local,
         });
-        Ok(value)
+        Ok(shown.map_or(value, |shown| Expr::Literal((*shown).into(), Type::Text)))
     }
 
     pub(super) fn process_id(&self) -> Result<Expr> {

@@ -75,8 +75,9 @@ impl Binder<'_> {
         // A plain view's copy of the table has the limits from when that view was created.
         let table = column.and_then(|column| self.catalog.table(table_timed_by(&query.relation, column)?));
         let table = table.map(|table| with_lateness_as_of(table, self.catalog.resolution().lateness_as_of));
-        let slide = self.length(lengths[0])?;
-        let size = self.length(lengths[1])?;
+        let is_aligned = name != "session" && time.ty() == Type::TimestampTz;
+        let slide = self.length(lengths[0], is_aligned)?;
+        let size = self.length(lengths[1], is_aligned)?;
         let stand_in = slide.or(size).unwrap_or(1);
         let slide = self.or_stand_in(slide, stand_in).ok_or_else(bad_length)?;
         let size = self.or_stand_in(size, stand_in).ok_or_else(bad_length)?;
@@ -173,11 +174,17 @@ impl Binder<'_> {
         Ok(rows.filter(Expr::and(terms.into_iter().flatten().unique())))
     }
 
-    /// Binds the length of a window, in microseconds. It is `None` for a null.
-    fn length(&mut self, interval: &ast::Expr) -> Result<Option<i64>> {
+    /// Binds the length of a window, in microseconds. It is `None` for a null. A window that `is_aligned` to the days of
+    /// UTC cannot have the days of another zone.
+    fn length(&mut self, interval: &ast::Expr, is_aligned: bool) -> Result<Option<i64>> {
         let interval = self.folded(interval, Type::Interval)?;
         if interval == Expr::null(Type::Interval) {
             return Ok(None);
+        }
+        if is_aligned && !self.times.is_utc() && interval.as_interval().is_some_and(|it| it.days != 0) {
+            return Err(unsupported("a window of days in a time zone other than UTC")
+                .with_detail("Its bounds would be the midnights of UTC, and not those of the session's zone.")
+                .with_hint("For local days, group by date_trunc. For the days of UTC, give the length in hours."));
         }
         let fixed = interval.as_interval().filter(|interval| interval.months == 0);
         let micros = fixed.and_then(|interval| interval.span().try_into().ok());

@@ -1,7 +1,7 @@
 //! Binds the statements about roles, grants and tokens. The gateway checks whether the caller may run them.
 
 use deltaflow_catalog::{Access, AccessEdit, Catalog, Edit, Item, Limits, Privilege, Role};
-use deltaflow_model::{Code, CommitTime, Error, Field, Result, Type, Value, ValueRef};
+use deltaflow_model::{Code, CommitTime, Error, Field, Locale, Result, Type, Value, ValueRef};
 use deltaflow_scalar::{Expr, text};
 use itertools::Itertools;
 
@@ -35,7 +35,7 @@ pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax, now: CommitTime) 
         AccessSyntax::Grant(grant) => ("GRANT", regrant(catalog, grant, true)?),
         AccessSyntax::Revoke(grant) => ("REVOKE", regrant(catalog, grant, false)?),
         AccessSyntax::CreateTokens { names, role, or_replace, validity } => {
-            let expires_at = validity.as_ref().map(|validity| expiry(validity, now)).transpose()?;
+            let expires_at = validity.as_ref().map(|validity| expiry(validity, now, catalog.locale())).transpose()?;
             return issue(access, names, role, *or_replace, expires_at);
         }
         AccessSyntax::DropTokens { names, if_exists } => {
@@ -92,7 +92,7 @@ fn issue(
 }
 
 /// The time at which a token that is created `now` expires.
-fn expiry(validity: &TokenValidity, now: CommitTime) -> Result<CommitTime> {
+fn expiry(validity: &TokenValidity, now: CommitTime, locale: &Locale) -> Result<CommitTime> {
     let micros = match validity {
         TokenValidity::For(span) => {
             spans::interval(span).ok_or_else(|| {
@@ -105,10 +105,12 @@ fn expiry(validity: &TokenValidity, now: CommitTime) -> Result<CommitTime> {
                 _ => unreachable!("a timestamp is a word"),
             }
         }
-        TokenValidity::Until(time) => match text::parse(time, Type::TimestampTz, &mut Vec::new())? {
-            ValueRef::Word(micros) => micros,
-            _ => unreachable!("a timestamp is a word"),
-        },
+        TokenValidity::Until(time) => {
+            match text::LocalTime::of(locale).parse(time, Type::TimestampTz, &mut Vec::new())? {
+                ValueRef::Word(micros) => micros,
+                _ => unreachable!("a timestamp is a word"),
+            }
+        }
     };
     let expiry = u64::try_from(micros / 1000).ok().map(CommitTime).filter(|&expiry| expiry > now);
     expiry.ok_or_else(|| invalid("the token would have expired already"))

@@ -11,7 +11,9 @@ use deltaflow_catalog::{
     Archive, ArchivedWindows, Catalog, Connector, ConnectorEndpoint, ConnectorId, Edit, Flow, Item, View, full_name,
     split_name,
 };
-use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, EventTime, Field, Result, Table, TableId, Type};
+use deltaflow_model::{
+    ADMISSION_WINDOW, Code, CommitTime, Error, EventTime, Field, Locale, Result, Table, TableId, Type,
+};
 use deltaflow_scalar::postgres::have_same_columns;
 use itertools::Itertools;
 
@@ -252,5 +254,7 @@ fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventT
          WHERE NOT EXISTS (SELECT FROM progress \
            WHERE CASE WHEN {has_expired} THEN raise_error('{complaint}' || next_window) END)"
     );
+    // A window's start may be a `timestamp`, which expires by UTC whatever the session's zone is.
+    let catalog = &catalog.clone().in_locale(Locale::default());
     with_view_syntax(&sql, false, |syntax| bind_view(catalog, &archive.union, syntax))
 }

@@ -68,7 +68,7 @@ fn set(parser: &mut Parser<'_>) -> Result<Control, ParserError> {
         "timezone" if take_words(parser, &["interval"]) => {
             let offset = string(parser)?;
             take_words(parser, &["hour", "to", "minute"]);
-            Some(offset)
+            Some(format!("INTERVAL '{offset}'"))
         }
         // Only these two settings are lists. A schema's name keeps its case by being quoted in the text.
         "search_path" => Some(parser.parse_comma_separated(|parser| Ok(quoted(&constant(parser)?)))?.join(", ")),

@@ -4,7 +4,7 @@ mod sample;
 mod term;
 mod values;
 
-use deltaflow_model::{Type, Value};
+use deltaflow_model::{DateOrder, Locale, Type, Value};
 use deltaflow_scalar::{Expr, binary, text};
 use deltaflow_tests::dice::{Dice, seeds};
 use deltaflow_tests::postgres::Postgres;
@@ -182,6 +182,52 @@ fn time_zones_agree() {
             }
         }
     });
+}
+
+#[test]
+fn functions_and_casts_agree_in_a_sessions_zone_and_date_order() {
+    let locales = [
+        ("Europe/Berlin", Some(DateOrder::DayFirst)),
+        ("Asia/Kolkata", Some(DateOrder::YearFirst)),
+        ("Australia/Lord_Howe", None),
+        ("America/Sao_Paulo", None),
+    ];
+    let postgres = &Postgres::start();
+    std::thread::scope(|scope| {
+        for ((zone, date_order), seed) in iproduct!(locales, seeds(0..1)) {
+            let locale = Locale { zone: Some(zone.into()), date_order, ..Locale::STANDARD };
+            scope.spawn(move || compare_times(Sample::in_locale(postgres, &Dice::new(seed), 120, &locale), zone));
+        }
+    });
+}
+
+fn compare_times(mut sample: Sample, zone: &str) {
+    let instants = [Type::Date, Type::Timestamp, Type::TimestampTz];
+    let types = [&instants[..], &[Type::Time, Type::Interval, Type::Text]].concat();
+    for (from, to) in iproduct!(*TYPES, instants).flat_map(|(any, instant)| [(any, instant), (instant, any)]) {
+        sample.compare(&Term::column(from, 0).cast(to), Agreement::Exact);
+    }
+    for (count, names) in (1..).zip(FUNCTIONS) {
+        let choices = |at| {
+            let literals = ["2024-10-27 02:30", "1 day", "-1 mon 1 day 1 hour"].map(Term::quoted);
+            Vec::from_iter(types.iter().map(|&ty| Term::column(ty, at)).chain(literals))
+        };
+        let lists = (0..count).map(choices).multi_cartesian_product();
+        let has_instant =
+            |list: &Vec<Term>| list.iter().any(|it| it.expr().is_ok_and(|it| instants.contains(&it.ty())));
+        for (arguments, name) in iproduct!(lists.filter(has_instant), names.split(' ')) {
+            let call = Term::call(name, &arguments);
+            if call.expr().is_ok() {
+                sample.compare(&call, Agreement::Exact);
+            }
+        }
+    }
+    let units =
+        "microseconds second minute hour day week month year century dow epoch timezone timezone_hour timezone_minute";
+    for (name, unit, ty) in iproduct!(["date_trunc", "extract"], units.split(' '), instants) {
+        sample.compare(&Term::call(name, &[Term::quoted(unit), Term::column(ty, 0)]), Agreement::Exact);
+    }
+    sample.finish(&format!(" in {zone}"));
 }
 
 #[test]

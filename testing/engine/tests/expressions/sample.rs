@@ -1,13 +1,14 @@
 //! The same rows in a chunk and in PostgreSQL, and the comparison of an expression's results over them.
 
-use deltaflow_model::{Chunk, Code, Error, Type, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, Error, Locale, Type, Value, ValueRef};
+use deltaflow_scalar::text::LocalTime;
 use deltaflow_scalar::{Expr, MAX_PRECISION, Map, Mapped, text};
 use deltaflow_tests::dice::Dice;
 use deltaflow_tests::postgres::Postgres;
 use itertools::Itertools;
 use postgres::Client;
 
-use crate::term::Term;
+use crate::term::{TIMES, Term, times};
 use crate::values::{self, CREATE_ENUM, TYPES};
 
 /// Gives an expression's text for each row, or `!` and the SQLSTATE of the row's error.
@@ -43,8 +44,21 @@ pub(crate) enum Agreement {
 
 impl Sample {
     pub(crate) fn new(postgres: &Postgres, dice: &Dice, rows: usize) -> Self {
+        Self::of_values(postgres, dice, rows, values::of)
+    }
+
+    /// A sample whose terms are built, computed and printed in `locale` on this thread. It has times near changes of clocks.
+    pub(crate) fn in_locale(postgres: &Postgres, dice: &Dice, rows: usize, locale: &Locale) -> Self {
+        let mut sample = Self::of_values(postgres, dice, rows, |ty| [values::of(ty), values::of_zones(ty)].concat());
+        let settings = format!("SET TIME ZONE '{}'; SET DateStyle = {}", locale.zone_name(), locale.date_order_name());
+        sample.client.batch_execute(&settings).expect("PostgreSQL has the zone");
+        TIMES.set(LocalTime::of(locale));
+        sample
+    }
+
+    fn of_values(postgres: &Postgres, dice: &Dice, rows: usize, values: fn(Type) -> Vec<&'static str>) -> Self {
         let types = TYPES.repeat(3);
-        let cell = |&ty: &Type| (!dice.percent(7)).then(|| dice.pick(&values::of(ty)));
+        let cell = |&ty: &Type| (!dice.percent(7)).then(|| dice.pick(&values(ty)));
         let texts: Vec<Vec<Option<&str>>> = (0..rows).map(|_| types.iter().map(cell).collect()).collect();
 
         let columns = types.iter().enumerate().map(|(index, ty)| format!("c{index} {ty}")).join(", ");
@@ -179,13 +193,17 @@ impl Sample {
                 return Err(format!("{claim}() is wrong about {expr}, which gave {result:?}"));
             }
             results.push(
-                result.map(
-                    |value| if value == ValueRef::Null { "NULL".into() } else { text::to_string(value, expr.ty()) },
-                ),
+                result.map(|value| if value == ValueRef::Null { "NULL".into() } else { printed(value, expr.ty()) }),
             );
         }
         Ok(results)
     }
+}
+
+fn printed(value: ValueRef<'_>, ty: Type) -> String {
+    let mut text = Vec::new();
+    times().print(value, ty, &mut text);
+    String::from_utf8(text).expect("values print as UTF-8")
 }
 
 fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreement) -> bool {

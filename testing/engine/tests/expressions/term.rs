@@ -1,6 +1,9 @@
 //! An expression in both forms at once: as SQL for PostgreSQL, and as whatever our typing rules make of it.
 
+use std::cell::RefCell;
+
 use deltaflow_model::{Result, Type};
+use deltaflow_scalar::text::LocalTime;
 use deltaflow_scalar::{Coercion, Expr, Signature, common_type};
 use itertools::Itertools;
 
@@ -25,6 +28,15 @@ pub(crate) const FUNCTIONS: [&str; 3] = [
 /// Those whose last digit depends on whose library computes them.
 pub(crate) const INEXACT: [&str; 2] =
     ["exp ln log cbrt sin cos tan asin acos atan radians degrees sinh cosh tanh asinh acosh atanh", "^ log atan2"];
+
+thread_local! {
+    /// The time zone and the date order in which this thread builds terms.
+    pub(crate) static TIMES: RefCell<LocalTime> = RefCell::default();
+}
+
+pub(crate) fn times() -> LocalTime {
+    TIMES.with_borrow(Clone::clone)
+}
 
 #[derive(Clone)]
 pub(crate) struct Term {
@@ -56,7 +68,7 @@ impl Term {
 
     pub(crate) fn cast(&self, to: Type) -> Self {
         let unconstrained = if let Type::Varchar(_) | Type::Char(_) = to { Type::Text } else { to };
-        let cast = self.as_type(unconstrained).and_then(|expr| expr.cast(to, Coercion::Explicit));
+        let cast = self.as_type(unconstrained).and_then(|expr| times().cast(expr, to, Coercion::Explicit));
         Self::typed(format!("CAST({} AS {to})", self.sql), cast)
     }
 
@@ -73,8 +85,8 @@ impl Term {
         };
         let bind = || {
             let signature = Signature::resolve(name, &types(arguments)?)?;
-            signature
-                .call(arguments.iter().zip(&signature.parameters).map(|(term, &ty)| term.as_type(ty)).try_collect()?)
+            let typed = arguments.iter().zip(&signature.parameters).map(|(term, &ty)| term.as_type(ty));
+            times().call(name, &signature, typed.try_collect()?)
         };
         Self::typed(sql, bind())
     }
@@ -82,7 +94,8 @@ impl Term {
     pub(crate) fn case(condition: &Self, then: &Self, otherwise: &Self) -> Self {
         let bind = || {
             let ty = common_type("CASE", &types(&[otherwise.clone(), then.clone()])?)?;
-            let [then, otherwise] = [then, otherwise].map(|result| result.as_type(ty)?.cast(ty, Coercion::Implicit));
+            let [then, otherwise] =
+                [then, otherwise].map(|result| times().cast(result.as_type(ty)?, ty, Coercion::Implicit));
             Ok(Expr::Case(vec![(condition.as_type(Type::Bool)?, then?)], Box::new(otherwise?)))
         };
         Self::typed(format!("CASE WHEN {} THEN {} ELSE {} END", condition.sql, then.sql, otherwise.sql), bind())
@@ -114,7 +127,7 @@ impl Term {
     fn as_type(&self, if_untyped: Type) -> Result<Expr> {
         match &self.form {
             Form::Typed(expr) => expr.clone(),
-            Form::Untyped(text) => Expr::parse(text, if_untyped),
+            Form::Untyped(text) => times().literal(text, if_untyped),
         }
     }
 }

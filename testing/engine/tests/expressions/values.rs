@@ -110,6 +110,20 @@ pub(crate) fn of(ty: Type) -> Vec<&'static str> {
     list.split('|').collect()
 }
 
+/// More values of `ty`, which a time zone or a date order can trip over.
+pub(crate) fn of_zones(ty: Type) -> Vec<&'static str> {
+    let list = match ty {
+        Type::Date => "2018-11-04|2018-02-18|2024-03-31|2024-10-27",
+        Type::Timestamp | Type::TimestampTz | Type::Text => {
+            "2024-03-31 01:00|2024-03-31 02:30|2024-03-30 01:30|2024-10-27 00:30|2024-10-27 01:30|2024-10-27 02:30|\
+             2018-11-03 03:30|2018-11-04 00:30|2018-02-18 02:30|2024-04-06 15:10|2024-10-06 02:15|2024-09-27 00:30"
+        }
+        Type::Char(None) => "03.01.27|13/01/27 04:05|01/13/27",
+        _ => return Vec::new(),
+    };
+    list.split('|').collect()
+}
+
 /// More texts to read as every type. Most make sense for one at most.
 pub(crate) const ODD_TEXTS: &str = "+5| 5 |5 5|--5|5.|.5|1e|1e+2|1E-2|1e400|1e-400|1e1000000|0e5|-0|32768|2147483648|\
     32768x|2147483648.5|2 days3 hours|2 days+3 hours|2d3h|1mon2d|2d-3h|\

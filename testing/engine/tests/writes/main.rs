@@ -24,6 +24,7 @@ mod rewritten;
 mod savepoints;
 mod schemas;
 mod stored_forms;
+mod time_zones;
 mod transaction_time;
 mod untyped;
 mod values;

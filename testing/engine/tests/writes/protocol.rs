@@ -17,13 +17,15 @@ struct Wire {
     key: Vec<u8>,
     /// How many notices have been read.
     notices: usize,
+    /// The settings that the server has reported, each as a name and a value that end in zero bytes.
+    reported: Vec<String>,
 }
 
 impl Wire {
     /// Connects with these `parameters`, each a name and a value that end in zero bytes. Fails with a SQLSTATE.
     fn connect(race: &Race, parameters: &str) -> Result<Self, String> {
         let socket = BufReader::new(TcpStream::connect(race.server.postgres()).unwrap());
-        let mut wire = Self { socket, key: Vec::new(), notices: 0 };
+        let mut wire = Self { socket, key: Vec::new(), notices: 0, reported: Vec::new() };
         wire.write(&[], format!("\0\x03\0\0user\0deltaflow\0{parameters}\0").as_bytes());
         wire.finish().map(|_| wire)
     }
@@ -56,6 +58,7 @@ impl Wire {
                 b'E' => error = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C")).map(text),
                 b'K' => self.key = body,
                 b'N' => self.notices += 1,
+                b'S' => self.reported.push(text(&body)),
                 _ => {}
             }
         }
@@ -85,6 +88,7 @@ fn a_write_that_has_committed_is_not_cancelled() {
         socket: BufReader::new(TcpStream::connect(race.server.postgres()).unwrap()),
         key: Vec::new(),
         notices: 0,
+        reported: Vec::new(),
     };
     canceller.write(&[], &[&80_877_102_u32.to_be_bytes()[..], &wire.key].concat());
     assert_eq!(canceller.read(), None);
@@ -126,13 +130,7 @@ fn a_setting_that_is_given_on_connecting_is_honoured_or_refused() {
             Wire::connect(&race, &format!("options\0{option}\0DateStyle\0ISO\0TimeZone\0Asia/Tokyo\0")).unwrap();
         assert_eq!(wire.send(&[(b'Q', b"SHOW transaction_isolation\0")]).finish(), Ok(vec!["repeatable read".into()]));
     }
-    for parameters in [
-        "client_encoding\0LATIN1\0",
-        "timezone\0Asia/Tokyo\0",
-        "TimeZone\0Asia/Tokyo\0",
-        "options\0-c timezone=Asia/Tokyo\0",
-        "options\0-c DateStyle=ISO,DMY\0",
-    ] {
+    for parameters in ["client_encoding\0LATIN1\0", "DateStyle\0German\0"] {
         assert_eq!(Wire::connect(&race, parameters).err(), Some("0A000".into()), "{parameters}");
     }
 }
@@ -154,58 +152,40 @@ fn nothing_that_is_asked_for_on_connecting_is_dropped_in_silence() {
     let parameters = "database\0any\0replication\0false\0options\0 -capp.my-name=a=b  -c  app.other=c\0";
     let mut wire = Wire::connect(&race, parameters).unwrap();
     assert_eq!(wire.send(&[(b'Q', b"SHOW app.my_name\0")]).finish(), Ok(vec!["a=b".into()]));
-
-    // JDBC connects whatever its machine's zone is, and is warned unless that is UTC. It would discard a later warning.
-    for (zone, notices) in [("Asia/Tokyo", 1), ("Etc/UTC", 0)] {
-        let mut wire = Wire::connect(&race, &format!("DateStyle\0ISO\0TimeZone\0{zone}\0")).unwrap();
-        assert_eq!(wire.notices, notices, "{zone}");
-        assert_eq!(wire.send(&[(b'Q', b"SHOW TimeZone\0")]).finish(), Ok(vec!["UTC".into()]));
-        assert_eq!(wire.notices, notices, "{zone}");
-    }
 }
 
 #[test]
-fn a_driver_in_another_zone_gets_no_value_that_depends_on_it_until_it_accepts_utc() {
-    let race = Race::new();
-    let in_tokyo = "DateStyle\0ISO\0TimeZone\0Asia/Tokyo\0";
-    let mut wire = Wire::connect(&race, in_tokyo).unwrap();
-    let mut accepting = Wire::connect(&race, &format!("{in_tokyo}options\0-c TimeZone=UTC\0")).unwrap();
-    let run = |wire: &mut Wire, sql: &str| wire.send(&[(b'Q', format!("{sql}\0").as_bytes())]).finish().map(drop);
-    run(&mut wire, "CREATE TABLE t (at timestamptz, day date, note text, wall timestamp)").unwrap();
-    let dependent = "at::date; date(at); current_date; localtime; localtimestamp; at > day; at > '2027-01-01'; note::timestamptz; \
-        at IN ('2027-01-01 09:00Z', '2027-01-01 09:00'); '{2027-01-01}'::timestamptz[]; coalesce(at, day); date_trunc('day', at); \
-        extract(hour FROM at); at - interval '1 day'; to_char(at, 'HH'); age(at); to_timestamp(note, 'YYYY'); \
-        make_timestamptz(2027, 1, 1, 0, 0, 0); generate_series(at, at, '1 month'); at FROM t UNION SELECT day; \
-        at < wall; wall = at; at BETWEEN wall AND wall; at IN (wall); wall IN (wall, at); nullif(wall, at); nullif(at, wall); \
-        at IS DISTINCT FROM wall; (at, 1) < (wall, 1); (at, 1) = (wall, 1); at = ANY (ARRAY[wall]); wall < ALL (ARRAY[at]); \
-        day = ANY (ARRAY[at]); at IN (SELECT wall FROM t); at > ALL (SELECT day FROM t); CASE at WHEN wall THEN 1 END; \
-        at - wall; greatest(at, wall); (at, at) OVERLAPS (wall, wall); array_position(ARRAY[at], wall); ARRAY[at] || wall; \
-        lag(at, 1, wall) OVER (); (SELECT 1 FROM t a JOIN (SELECT wall AS at FROM t) b USING (at)); \
-        (SELECT 1 FROM t a JOIN (SELECT day AS at FROM t) b USING (at)); extract(minute FROM at); \
-        count(*) OVER (ORDER BY at RANGE interval '1 day' PRECEDING); date_bin('1 hour', at, wall)";
-    let independent = "at; now(); at::text; at > '2027-01-01T09:00:00.5Z'; at > '2027-01-01 +09'; at - interval '1 hour'; at - at; \
-        (at AT TIME ZONE 'Asia/Tokyo')::date; date_trunc('day', at, 'UTC'); extract(epoch FROM at); day + interval '1 day'; \
-        wall > day; wall > '2027-01-01'; at < NULL::timestamp; concat(at, wall); date_trunc('minute', at); \
-        count(*) OVER (ORDER BY at RANGE interval '1 hour' PRECEDING)";
-    for (values, expected) in [(dependent, Err("0A000".to_owned())), (independent, Ok(()))] {
-        for sql in values.split("; ").map(|value| format!("SELECT {value} FROM t")) {
-            assert_eq!([run(&mut wire, &sql), run(&mut accepting, &sql)], [expected.clone(), Ok(())], "{sql}");
-        }
-    }
-    for (time, is_taken) in [("2027-01-01 09:00:00+09", true), ("2027-01-01 09:00:00", false)] {
-        let bind = [&[0, 0, 0, 0, 0, 1, 0, 0, 0, time.len() as u8], time.as_bytes(), &[0, 0]].concat();
-        let parse = parse("", b"INSERT INTO t VALUES ($1)");
-        assert_eq!(
-            wire.send(&[(b'P', &parse), (b'B', &bind), (b'E', &[0; 5]), (b'S', b"")]).finish().is_ok(),
-            is_taken
-        );
-    }
-    for (setting, is_taken) in [("SELECT 1", false), ("SET TIME ZONE 'UTC'", true), ("RESET ALL", false)] {
-        run(&mut wire, setting).unwrap();
-        for write in
-            ["INSERT INTO t (day) VALUES (now())", "INSERT INTO t (day) SELECT at FROM t", "UPDATE t SET at = day"]
-        {
-            assert_eq!(run(&mut wire, write).is_ok(), is_taken, "{setting}; {write}");
+fn a_zone_that_is_given_on_connecting_is_reported_and_used() {
+    let mut race = Race::new();
+    let rows = "CREATE TABLE t (at timestamptz); INSERT INTO t VALUES ('2027-01-01 20:00Z');
+                CREATE MATERIALIZED VIEW v AS TABLE t";
+    ask(&mut race.first, rows).unwrap();
+    for (parameters, zone, printed) in [
+        ("timezone\0Asia/Tokyo\0", "Asia/Tokyo", "2027-01-02 05:00:00+09"),
+        ("options\0-c timezone=asia/kolkata\0", "Asia/Kolkata", "2027-01-02 01:30:00+05:30"),
+        // This is how JDBC sends its machine's zone. One that its user has chosen is preferred.
+        ("DateStyle\0ISO\0TimeZone\0GMT-05:00\0", "GMT-05:00", "2027-01-02 01:00:00+05"),
+        ("DateStyle\0ISO\0TimeZone\0Asia/Tokyo\0options\0-c TimeZone=UTC\0", "UTC", "2027-01-01 20:00:00+00"),
+    ] {
+        let mut wire = Wire::connect(&race, parameters).unwrap();
+        assert!(wire.reported.contains(&format!("TimeZone\0{zone}\0")), "{parameters}");
+        wire.reported.clear();
+        wire.send(&[(b'Q', b"SET TIME ZONE 'CET'; SET DateStyle = DMY\0")]).finish().unwrap();
+        assert_eq!(wire.reported, ["DateStyle\0ISO, DMY\0", "TimeZone\0CET\0"]);
+        wire.send(&[(b'Q', b"RESET ALL\0")]).finish().unwrap();
+
+        let local = &printed.as_bytes()[..19];
+        let values = [&[0, 0, 0, 0, 0, 1, 0, 0, 0, local.len() as u8], local, &[0, 0]].concat();
+        let query = parse("", b"SELECT at FROM t WHERE at = $1");
+        assert_eq!(wire.send(&[(b'P', &query), (b'B', &values), EXECUTE, SYNC]).finish(), Ok(vec![printed.into()]));
+
+        // Subscribers in different zones share neither their rows' texts nor their queries.
+        let day = &printed[..10];
+        for (statement, ending) in [("SUBSCRIBE v\0", printed), ("SUBSCRIBE (SELECT at::date FROM t)\0", day)] {
+            let mut wire = Wire::connect(&race, parameters).unwrap();
+            wire.send(&[(b'Q', statement.as_bytes())]);
+            let (_, row) = std::iter::from_fn(|| wire.read()).find(|(kind, _)| b"DE".contains(kind)).unwrap();
+            assert!(row.ends_with(ending.as_bytes()), "{parameters}: {}", row.escape_ascii());
         }
     }
 }

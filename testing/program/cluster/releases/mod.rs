@@ -97,7 +97,14 @@ async fn open_cluster(archive: &Path) {
 /// Checks that the rows, roles, receipts, positions and rules have survived, and that the views and the archive go on.
 async fn check(sql: &Sql, answers: &Answers) {
     for (query, rows) in &answers.rows {
-        assert_eq!(&sql.rows(query).await, rows, "{query}");
+        let mut found = sql.rows(query).await;
+        // Releases before 0.5.0 listed three columns, and their views are in UTC with the month first.
+        if query == "SHOW VIEWS" && rows[0].get(3).is_none() {
+            for row in found.as_array_mut().unwrap() {
+                assert_eq!(row.as_array_mut().unwrap().split_off(3)[..2], ["UTC", "MDY"]);
+            }
+        }
+        assert_eq!(&found, rows, "{query}");
     }
     for (source, offsets) in &answers.offsets {
         assert_eq!(&sql.shows(source, |_| true).await["offsets"], offsets, "{source}");

@@ -122,12 +122,18 @@ impl Cells<'_, '_> {
             }
             (Arrow::Date32, Type::Date) => self.words::<Date32Type>(|days| Some(days.into())),
             (Arrow::Date64, Type::Date) => self.words::<Date64Type>(|millis| Some(millis.div_euclid(MILLIS_PER_DAY))),
-            (&Arrow::Timestamp(unit, _), Type::Timestamp | Type::TimestampTz) => match unit {
-                Second => self.words::<TimestampSecondType>(|time| micros(time, Second)),
-                Millisecond => self.words::<TimestampMillisecondType>(|time| micros(time, Millisecond)),
-                Microsecond => self.words::<TimestampMicrosecondType>(Some),
-                Nanosecond => self.words::<TimestampNanosecondType>(|time| micros(time, Nanosecond)),
-            },
+            (Arrow::Timestamp(unit, own_zone), Type::Timestamp | Type::TimestampTz) => {
+                let zone = self.builder.times.zone.clone().filter(|_| own_zone.is_none() && ty == Type::TimestampTz);
+                let instant =
+                    |time, unit| micros(time, unit).map(|at| zone.as_ref().map_or(at, |zone| zone.instant(at)));
+                match unit {
+                    Second => self.words::<TimestampSecondType>(|time| instant(time, Second)),
+                    Millisecond => self.words::<TimestampMillisecondType>(|time| instant(time, Millisecond)),
+                    Microsecond if zone.is_none() => self.words::<TimestampMicrosecondType>(Some),
+                    Microsecond => self.words::<TimestampMicrosecondType>(|time| instant(time, Microsecond)),
+                    Nanosecond => self.words::<TimestampNanosecondType>(|time| instant(time, Nanosecond)),
+                }
+            }
             (number, Type::Timestamp | Type::TimestampTz) if number.is_numeric() => match self.builder.times.epoch_unit
             {
                 Some(_) => self.numbers(),

@@ -430,7 +430,7 @@ impl Records {
 fn decoder<'a>(op: Op, inflow: &Inflow, table: &'a Table, now: CommitTime) -> Objects<'a> {
     let mut objects = Objects::new(table, op);
     objects.set_now(now);
-    objects.set_times(TimeFormat { date_order: inflow.date_order, epoch_unit: inflow.epoch_unit });
+    objects.set_times(TimeFormat { date_order: inflow.date_order, epoch_unit: inflow.epoch_unit, zone: None });
     objects
 }
 

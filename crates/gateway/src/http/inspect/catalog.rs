@@ -51,6 +51,7 @@ fn definition(item: &Item, catalog: &Catalog) -> Value {
         "kind": kind,
         "columns": columns,
         "sql": catalog.visible_text(view),
+        "time_zone": view.resolution.locale.zone_name(),
         "has_hidden_order": order.len() < view.order.len(),
         "order": order,
         "reads": reads,

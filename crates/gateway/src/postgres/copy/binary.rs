@@ -3,6 +3,7 @@
 use bytes::Buf;
 use deltaflow_codec::decode::Quota;
 use deltaflow_model::{Result, Type, Value};
+use deltaflow_scalar::text::LocalTime;
 
 use super::read::malformed;
 use crate::postgres::types;
@@ -47,7 +48,7 @@ impl<'a> BinaryRows<'a> {
             -1 => None,
             length => Some(self.take(usize::try_from(length).map_err(|_| malformed("invalid field size"))?)?),
         };
-        types::parse(bytes, ty, true, quota)
+        types::parse(bytes, ty, true, &LocalTime::default(), quota)
     }
 
     fn take(&mut self, count: usize) -> Result<&'a [u8]> {

@@ -69,7 +69,8 @@ impl Connection {
         let mut room = Some(room);
         loop {
             let sent = sent.clone();
-            let decode = move |quota| read::rows(&sent.0, &sent.1, now, quota);
+            let times = self.times.clone();
+            let decode = move |quota| read::rows(&sent.0, &sent.1, now, &times, quota);
             let rows = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
             // From here on the rows count instead of their lines.
             drop(room.take());
@@ -96,6 +97,7 @@ impl Connection {
             copy_row(
                 fields.iter().map(|field| (ValueRef::Bytes(field.name.as_bytes()), Type::Text)),
                 spelling,
+                &self.times,
                 &mut piece,
             );
         }
@@ -107,10 +109,10 @@ impl Connection {
             if spelling.is_binary {
                 message(MESSAGE_TYPE_BYTE_COPY_DATA, &mut piece, |out| {
                     out.extend_from_slice(header(count));
-                    Formats::All { is_binary: true }.write_values(values, out);
+                    Formats::All { is_binary: true }.write_values(values, &self.times, out);
                 });
             } else {
-                copy_row(values, spelling, &mut piece);
+                copy_row(values, spelling, &self.times, &mut piece);
             }
             count += 1;
             if piece.len() >= PIECE_BYTES {

@@ -2,6 +2,7 @@
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota, variable_bytes, with_defaults};
 use deltaflow_model::{Chunk, Code, ColumnBuilder, CommitTime, Error, Result, ValueRef};
+use deltaflow_scalar::text::LocalTime;
 use deltaflow_sql::{CopyIn, Quotes, Spelling};
 
 use super::binary::BinaryRows;
@@ -13,6 +14,7 @@ pub(super) fn rows(
     input: &[u8],
     CopyIn { table, columns, spelling }: &CopyIn,
     now: CommitTime,
+    times: &LocalTime,
     mut quota: Quota,
 ) -> Result<Chunk> {
     let mut lines = CopyLines { input, spelling, content: Vec::new(), line_ending: None };
@@ -39,7 +41,7 @@ pub(super) fn rows(
                 decoded = binary.next_value(field.ty, &mut quota).map_err(locate)?;
                 decoded.as_ref()
             } else if let Some(text) = lines.next_text(columns.len() - position - 1).map_err(locate)? {
-                quota.parse(text, field.ty, table, &mut scratch)?.map_err(locate)?
+                quota.parse(times, text, field.ty, table, &mut scratch)?.map_err(locate)?
             } else {
                 ValueRef::Null
             };

@@ -1,7 +1,7 @@
 //! Writes a row as one line of a `COPY`, in a message of its own.
 
 use deltaflow_model::{Type, ValueRef};
-use deltaflow_scalar::text;
+use deltaflow_scalar::text::LocalTime;
 use deltaflow_sql::{Quotes, Spelling};
 use pgwire::messages::copy::MESSAGE_TYPE_BYTE_COPY_DATA;
 
@@ -10,6 +10,7 @@ use crate::postgres::rows::message;
 pub(in crate::postgres) fn copy_row<'a>(
     values: impl Iterator<Item = (ValueRef<'a>, Type)>,
     spelling: &Spelling,
+    times: &LocalTime,
     out: &mut Vec<u8>,
 ) {
     message(MESSAGE_TYPE_BYTE_COPY_DATA, out, |out| {
@@ -22,7 +23,7 @@ pub(in crate::postgres) fn copy_row<'a>(
                 continue;
             }
             let start = out.len();
-            text::print(value, ty, out);
+            times.print(value, ty, out);
             if !is_plain(&out[start..], spelling) {
                 let printed = out.split_off(start);
                 match spelling.quotes {
