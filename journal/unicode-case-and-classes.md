@@ -15,7 +15,7 @@ A language's order would put a collation key into every index, top-k and range, 
 | ICU4X 2.0, with the Unicode 16 of PostgreSQL 18 | `url` already needs a later `icu_properties`, and Cargo allows only one 2.x. |
 | **ICU4X 2.4, pinned** | It has Unicode 18, so it knows characters that PostgreSQL does not. |
 
-A test compares every character that PostgreSQL 18 knows. Another, in `crates/dataflow/src/built_in_data.rs`, holds a digest of the data and the name of the zone rules, and fails unless new data comes with
+A test compares every character that PostgreSQL 18 knows, but for seven phonetic letters whose case Unicode has changed since. Another, in `crates/dataflow/src/built_in_data.rs`, holds a digest of the data and the name of the zone rules, and fails unless new data comes with
 a higher state version, oldest peer version and binder version. The test that it replaced asked only for the state version. That would have let two gateways fold `upper('ß')` or a local time differently,
 and left the constants in views as the old data had made them. Sending the digest between nodes was not built: the versions are sent already, and the pins leave no build with the same versions and other data.
 
@@ -27,7 +27,7 @@ The library's automaton reads bytes, so each use of a class with hundreds of ran
 | --- | --- |
 | give the library the whole classes | Ordinary patterns become too complex, and the ends of words stay wrong. |
 | translate the text to one byte for each class of characters that the pattern tells apart | Every match must be mapped back, and the library's test for a word still sees only ASCII. |
-| **the library for texts of ASCII, and our own automaton for the others** | Those texts are searched more slowly, which was not timed. |
+| **the library for texts of ASCII, and our own automaton for the others** | Those texts are searched more slowly. One run of `\w+ \d5$` over 300,000 short texts took 880 ms against 110 ms in `"C"`, in a test build on a busy machine. |
 
 Only the last was built. Our automaton, which already found the ends of matches, reads characters and holds each class once. It needed one more function, to find the leftmost start.
 Patterns without a large class or a word's end go to the library for every text, as before.

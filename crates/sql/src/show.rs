@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, ConnectorKind, Item, Limits, View};
 use deltaflow_ir::Operator;
-use deltaflow_model::{Field, Result, SortKey, Type, Value};
+use deltaflow_model::{Collation, Field, Result, SortKey, Type, Value};
 use itertools::Itertools;
 
 use crate::bind::Query;
@@ -20,6 +20,8 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
     let flag = |flag: bool| Value::from(i64::from(flag));
     let zone = |view: &View| text(view.resolution.locale.zone_name());
     let order = |view: &View| text(view.resolution.locale.date_order_name());
+    let collation =
+        |view: &View| text(if view.resolution.locale.is_unicode { Collation::CUtf8 } else { Collation::C }.name());
     Ok(match listing {
         Listing::Tables => {
             answer([("name", Type::Text)], items.filter_map(Item::as_table).map(|table| [text(&table.name)]))
@@ -31,14 +33,23 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
                 ("definition", Type::Text),
                 ("time_zone", Type::Text),
                 ("date_order", Type::Text),
+                ("collation", Type::Text),
             ],
-            views.map(|view| [text(&view.name), flag(view.materialized), definition(view), zone(view), order(view)]),
+            views.map(|view| {
+                [text(&view.name), flag(view.materialized), definition(view), zone(view), order(view), collation(view)]
+            }),
         ),
         Listing::MaterializedViews => answer(
-            [("name", Type::Text), ("definition", Type::Text), ("time_zone", Type::Text), ("date_order", Type::Text)],
+            [
+                ("name", Type::Text),
+                ("definition", Type::Text),
+                ("time_zone", Type::Text),
+                ("date_order", Type::Text),
+                ("collation", Type::Text),
+            ],
             views
                 .filter(|view| view.materialized)
-                .map(|view| [text(&view.name), definition(view), zone(view), order(view)]),
+                .map(|view| [text(&view.name), definition(view), zone(view), order(view), collation(view)]),
         ),
         Listing::Indexes => answer(
             [("name", Type::Text), ("on", Type::Text), ("method", Type::Text), ("columns", Type::Text)],

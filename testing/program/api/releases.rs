@@ -166,6 +166,10 @@ async fn the_definitions_of_the_fourth_release_know_only_ascii_until_they_are_re
     }
     assert_eq!(client.rows("INSERT INTO towns VALUES ('kÖln') RETURNING call").await, json!([["KöLN"]]));
 
+    let views = client.rows("SHOW VIEWS").await;
+    let in_unicode = views.as_array().unwrap().iter().filter(|view| view[5] != "C").map(|view| &view[0]);
+    assert_eq!(Vec::from_iter(in_unicode), ["plain_towns"]);
+
     // A new text knows Unicode, even of the columns of an earlier view.
     assert_eq!(client.rows("SELECT count(*) FROM folded WHERE town ILIKE 'köln'").await, json!([[2]]));
     client

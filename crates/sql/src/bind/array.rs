@@ -7,7 +7,7 @@ use deltaflow_scalar::{Coercion, Comparison, Expr, array, work};
 use itertools::Itertools;
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
-use super::collation::Derivation;
+use super::collation::DerivedCollation;
 use super::operand::BoundOperand;
 use super::series::gives_records;
 use super::subquery::SubqueryKind;
@@ -69,7 +69,7 @@ impl Binder<'_> {
                 return self.is_element(value, list.into());
             }
             list => {
-                let arguments = vec![(list.clone().into(), Derivation::None)];
+                let arguments = vec![(list.clone().into(), DerivedCollation::None)];
                 let (rows, scope) = self.table_function("unnest", arguments, false, None)?;
                 let field = Field { name: scope.columns[0].name.clone(), ty: element, nullable: true };
                 let found = self.any_of(vec![value], how, &Query::unordered(rows.relation, vec![field]))?;

@@ -18,7 +18,7 @@ use crate::names;
 
 /// The collation of an expression, and where it comes from. The variants are in the order of their rank.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Derivation {
+pub(crate) enum DerivedCollation {
     /// The expression is not text, or has whatever collation its type has.
     #[default]
     None,
@@ -34,7 +34,7 @@ pub(crate) enum Derivation {
     ExplicitConflict,
 }
 
-impl Derivation {
+impl DerivedCollation {
     /// The collation of an expression that has parts with these two.
     pub(super) fn with(self, other: Self) -> Self {
         match (self, other) {
@@ -92,7 +92,7 @@ impl Derivation {
 
 impl Query {
     /// The collation of one of the query's columns.
-    pub(super) fn collation(&self, column: usize) -> Derivation {
+    pub(super) fn collation(&self, column: usize) -> DerivedCollation {
         self.collations.get(column).copied().unwrap_or_default().of_result(self.fields[column].ty)
     }
 }
@@ -100,7 +100,7 @@ impl Query {
 impl Binder<'_> {
     /// Runs `bind`, and also returns what the expressions that it binds have together. That does not count for the
     /// enclosing expression.
-    pub(super) fn deriving<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, Derivation)> {
+    pub(super) fn deriving<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, DerivedCollation)> {
         let enclosing = self.derived.take();
         let bound = bind(self);
         let own = self.derived.replace(enclosing);
@@ -116,7 +116,7 @@ impl Binder<'_> {
     pub(super) fn collated(&mut self, bind: impl FnOnce(&mut Self) -> Result<BoundOperand>) -> Result<BoundOperand> {
         let (operand, inputs) = self.deriving(bind)?;
         let own = operand.ty().map_or(inputs, |ty| inputs.of_result(ty));
-        if own == Derivation::ExplicitConflict {
+        if own == DerivedCollation::ExplicitConflict {
             self.resolve(own)?;
         }
         self.note_collation(own);
@@ -127,12 +127,12 @@ impl Binder<'_> {
     pub(super) fn collated_operands<'s>(
         &mut self,
         list: impl IntoIterator<Item = &'s ast::Expr>,
-    ) -> Result<Vec<(BoundOperand, Derivation)>> {
+    ) -> Result<Vec<(BoundOperand, DerivedCollation)>> {
         list.into_iter().map(|syntax| self.deriving(|binder| binder.operand(syntax))).collect()
     }
 
     /// Counts `input` among the collations of the node that is being bound.
-    pub(super) fn note_collation(&self, input: Derivation) {
+    pub(super) fn note_collation(&self, input: DerivedCollation) {
         self.derived.set(self.derived.get().with(input));
     }
 
@@ -140,7 +140,7 @@ impl Binder<'_> {
     pub(super) fn collate(&mut self, value: &ast::Expr, name: &ast::ObjectName) -> Result<BoundOperand> {
         let value = self.aside(|binder| binder.operand(value))?;
         let ty = value.ty().filter(|_| self.has_collations()).unwrap_or(Type::Text);
-        self.note_collation(Derivation::Explicit(collation_named(name, ty)?));
+        self.note_collation(DerivedCollation::Explicit(collation_named(name, ty)?));
         Ok(value)
     }
 
@@ -159,7 +159,7 @@ impl Binder<'_> {
     }
 
     /// The collation, or `None` for the default. Fails if there is a conflict that matters.
-    pub(super) fn resolve(&self, derivation: Derivation) -> Result<Option<Collation>> {
+    pub(super) fn resolve(&self, derivation: DerivedCollation) -> Result<Option<Collation>> {
         derivation.resolved().or_else(|conflict| if self.has_collations() { Err(conflict) } else { Ok(None) })
     }
 

@@ -58,7 +58,7 @@ use deltaflow_scalar::text::LocalTime;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
 
-use self::collation::Derivation;
+use self::collation::DerivedCollation;
 use self::declared::DeclaredType;
 use self::list::ListCall;
 use self::scope::Scope;
@@ -136,7 +136,7 @@ pub(crate) struct Binder<'a> {
     /// Those windows, of whatever kind.
     pub windows: Option<deltaflow_catalog::FinalWindows>,
     /// The collation that the operands so far have together, in the node of an expression that is being bound.
-    derived: Cell<Derivation>,
+    derived: Cell<DerivedCollation>,
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,

@@ -6,7 +6,7 @@ use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SetExpr};
 
 use super::clauses::QueryClauses;
-use super::collation::Derivation;
+use super::collation::DerivedCollation;
 use super::from::renamed;
 use super::{Binder, Clause, QueryParameters};
 use crate::algebra::{Variable, check_size, project};
@@ -19,7 +19,7 @@ pub(crate) struct Query {
     pub relation: Relation,
     pub fields: Vec<Field>,
     /// The collations of the first few `fields`. The others have those of their types.
-    pub collations: Vec<Derivation>,
+    pub collations: Vec<DerivedCollation>,
     /// The order of the rows, which the query's own `ORDER BY` declares or its input provides.
     pub order: Vec<SortKey>,
     /// How many of the first keys of `order` come from the query's own `ORDER BY`.

@@ -5,7 +5,7 @@ use deltaflow_scalar::{Expr, work};
 use itertools::Itertools;
 
 use super::Binder;
-use super::collation::Derivation;
+use super::collation::DerivedCollation;
 use super::input_order::InputOrder;
 use crate::names;
 
@@ -48,13 +48,13 @@ pub(super) enum Presence {
 pub(super) struct ScopeColumn {
     pub name: String,
     pub expr: Expr,
-    pub collation: Derivation,
+    pub collation: DerivedCollation,
 }
 
 impl ScopeColumn {
     /// A column with the collation of its type.
     pub(super) fn new(name: String, expr: Expr) -> Self {
-        Self { name, expr, collation: Derivation::None }
+        Self { name, expr, collation: DerivedCollation::None }
     }
 }
 

@@ -6,7 +6,7 @@ use deltaflow_scalar::{Coercion, Comparison, Expr, array};
 use sqlparser::ast;
 
 use super::call::arguments;
-use super::collation::Derivation;
+use super::collation::DerivedCollation;
 use super::operand::BoundOperand;
 use super::scope::{Scope, ScopeColumn};
 use super::{Binder, Clause, Query};
@@ -58,13 +58,13 @@ impl Binder<'_> {
     pub(super) fn table_function(
         &mut self,
         name: &str,
-        arguments: Vec<(BoundOperand, Derivation)>,
+        arguments: Vec<(BoundOperand, DerivedCollation)>,
         ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(LogicalRows, Scope)> {
         let (arguments, each): (Vec<_>, Vec<_>) = arguments.into_iter().unzip();
         let (function, together) = self.deriving(|binder| {
-            binder.note_collation(Derivation::of_all(each.iter().copied()));
+            binder.note_collation(DerivedCollation::of_all(each.iter().copied()));
             binder.series(name, arguments)
         })?;
         let collations = if name == "unnest" { each } else { vec![together; function.columns.len()] };
@@ -100,7 +100,7 @@ impl Binder<'_> {
         &mut self,
         name: &str,
         SeriesFunction { count, mut columns }: SeriesFunction,
-        collations: Vec<Derivation>,
+        collations: Vec<DerivedCollation>,
         ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(LogicalRows, Scope)> {

@@ -6,7 +6,7 @@ use deltaflow_scalar::{Coercion, Expr, common_type};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SelectItem, SetExpr, SetOperator, SetQuantifier};
 
-use super::collation::Derivation;
+use super::collation::DerivedCollation;
 use super::operand::BoundOperand;
 use super::{Binder, Query};
 use crate::algebra::{check_dimensions, equality, project};
@@ -83,7 +83,7 @@ impl Binder<'_> {
         let mut collations = Vec::new();
         for column in 0..fields.len() {
             let together = left.collation(column).with(right.collation(column));
-            if together == Derivation::ExplicitConflict || !(all && operator == SetOperator::Union) {
+            if together == DerivedCollation::ExplicitConflict || !(all && operator == SetOperator::Union) {
                 self.resolve(together)?;
             }
             collations.push(together.of_column());

@@ -11,7 +11,7 @@ use deltaflow_model::{Field, Result, SortKey, Table, TableId, Type};
 use deltaflow_scalar::Expr;
 use sqlparser::ast;
 
-use super::collation::Derivation;
+use super::collation::DerivedCollation;
 use super::{Binder, Query};
 use crate::algebra::position_or_push;
 use crate::{budget, names, types};
@@ -30,7 +30,7 @@ impl Binder<'_> {
         let view = match item {
             Item::Table(table) => {
                 let query = Query::unordered(Operator::Table(table.clone()).into(), resolution.written_fields(item));
-                return Ok(Query { collations: Derivation::of_columns(table), ..query });
+                return Ok(Query { collations: DerivedCollation::of_columns(table), ..query });
             }
             Item::View(view) => view,
         };
@@ -53,8 +53,10 @@ impl Binder<'_> {
         let fields = known.iter().zip(&positions).map(field).collect();
         self.view_columns.insert(view.name.clone(), known);
         let collation = |at: &Option<usize>| view.resolution.collations.get(at.as_ref()?).copied();
-        let collations =
-            positions.iter().map(|at| collation(at).map_or(Derivation::None, Derivation::Implicit)).collect();
+        let collations = positions
+            .iter()
+            .map(|at| collation(at).map_or(DerivedCollation::None, DerivedCollation::Implicit))
+            .collect();
         let query = Query { collations, order: view.order.clone(), ..Query::unordered(relation, fields) };
         let is_unchanged = positions.iter().copied().eq((0..view.fields.len()).map(Some));
         Ok(if is_unchanged { query } else { self.rearranged(query, &positions) })

@@ -6,7 +6,7 @@ use deltaflow_scalar::{Coercion, Expr, common_type, rules};
 use itertools::Itertools;
 use sqlparser::ast;
 
-use super::collation::Derivation;
+use super::collation::DerivedCollation;
 use super::operand::BoundOperand;
 use super::{Binder, Clause, Query};
 use crate::algebra::{LogicalRows, Variable, check_size, project};
@@ -19,7 +19,7 @@ impl Binder<'_> {
             let mut rows: Vec<Vec<BoundOperand>> = Vec::new();
             for row in &values.rows {
                 let (row, own): (_, Vec<_>) = binder.collated_operands(&row.content)?.into_iter().unzip();
-                collations.resize(own.len(), Derivation::None);
+                collations.resize(own.len(), DerivedCollation::None);
                 collations.iter_mut().zip(own).for_each(|(together, own)| *together = together.with(own));
                 rows.push(row);
             }

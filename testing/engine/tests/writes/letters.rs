@@ -15,7 +15,7 @@ fn every_character_has_the_cases_and_the_classes_that_it_has_in_postgresql() {
     let postgres = Postgres::start_with_unicode();
     let mut pair = Pair::new(&postgres);
     // PostgreSQL has an earlier version of Unicode. It lacks some characters, and these have been changed since.
-    let changed = "'\u{295}', '\u{a7d3}', '\u{a7d5}'";
+    let changed = "'\u{277}', '\u{27c}', '\u{295}', '\u{a7d3}', '\u{a7d5}', '\u{ab4b}', '\u{ab4c}'";
     let known = format!(
         "SELECT min(n), max(n) FROM (SELECT n, n - row_number() OVER (ORDER BY n) AS run FROM generate_series(1, 983050) n
          WHERE CASE WHEN n BETWEEN 55296 AND 57343 THEN false ELSE unicode_assigned(chr(n)) AND chr(n) NOT IN ({changed}) END
@@ -55,10 +55,14 @@ fn pair_with_towns(postgres: &Postgres) -> Pair {
     pair
 }
 
-/// Both give the same rows, or both refuse the statement.
-fn agree(pair: &mut Pair, sql: &str) {
-    let [ours, theirs] = [&mut pair.ours, &mut pair.theirs].map(|client| ask(client, sql).ok());
-    assert_eq!(ours, theirs, "{sql}");
+/// To each statement both give the same rows, or both refuse it.
+fn agree(pair: &mut Pair, statements: impl IntoIterator<Item = String>) {
+    let differs = |sql: String| {
+        let [ours, theirs] = [&mut pair.ours, &mut pair.theirs].map(|client| ask(client, &sql).ok());
+        (ours != theirs).then(|| format!("{sql}: {ours:?}, and in PostgreSQL {theirs:?}"))
+    };
+    let wrong = statements.into_iter().filter_map(differs).join("\n");
+    assert!(wrong.is_empty(), "{wrong}");
 }
 
 #[test]
@@ -67,7 +71,7 @@ fn each_function_knows_the_letters_of_its_collation() {
     let mut pair = pair_with_towns(&postgres);
     let calls = r#"lower(#); upper(#); initcap(#); # ILIKE 'KÖ%'; # NOT ILIKE '_ber É%'; # ~~* 'kÖln%'; # !~~* 'kÖln%'
         # ILIKE ANY (ARRAY['%Ö%', 'x']); # ILIKE 'kÖÖl%' ESCAPE 'Ö'; 'KÖLN' ILIKE #; # LIKE 'KÖ%'; # ~ '^\w+\s*$'; # ~* 'Ö'; # !~* 'Ö'
-        # !~ '\W\w\w'; # SIMILAR TO '[[:alpha:]]+ *'; substring(# FROM '\w+'); substring(# FROM '_!"\w+!"%' FOR '!')
+        # !~ '\W\w\w'; # SIMILAR TO '[[:alpha:]]+ *'; substring(# FROM '\w+'); regexp_like(#, '[[:upper:]]{2}')
         regexp_like(#, 'Ö', 'i'); regexp_match(#, '(\w)(\w)'); regexp_matches(#, '\w+', 'g'); regexp_count(#, '\m')
         regexp_replace(#, '\y', '|', 'g'); regexp_substr(#, '[[:upper:]]+'); regexp_instr(#, '\M'); regexp_split_to_array(#, '\W')
         regexp_split_to_table(#, '\W'); # ~ '^\w{1,200}$'; (SELECT string_agg(m[1], '|') FROM regexp_matches(#, '\w', 'g') m)
@@ -91,13 +95,13 @@ fn the_collation_of_an_expression_is_derived_as_in_postgresql() {
         (SELECT c); (SELECT d COLLATE "C") || u; (SELECT d COLLATE "C") || '' COLLATE "default"; (SELECT d WHERE c > '' ORDER BY c)
         (ARRAY(SELECT c))[1]; lag(c) OVER (ORDER BY id); max(d) OVER (PARTITION BY c ORDER BY u); first_value(c) OVER (ORDER BY id)"#;
     for text in texts.split([';', '\n']) {
-        agree(&mut pair, &format!("SELECT upper({text}) FROM towns"));
-        agree(&mut pair, &format!("SELECT upper(x) FROM (SELECT {text} AS x FROM towns) AS inside"));
+        let nested = format!("SELECT upper(x) FROM (SELECT {text} AS x FROM towns) AS inside");
+        agree(&mut pair, [format!("SELECT upper({text}) FROM towns"), nested]);
     }
     let queries = r#"SELECT min(c) FROM towns; SELECT string_agg(d, '' ORDER BY c) FROM towns; SELECT (array_agg(c ORDER BY d))[1] FROM towns
         SELECT max(d) FILTER (WHERE c > '') FROM towns; SELECT mode() WITHIN GROUP (ORDER BY c) FROM towns
         SELECT c FROM towns GROUP BY ROLLUP (c); SELECT DISTINCT c FROM towns ORDER BY 1 LIMIT 2; SELECT d FROM towns ORDER BY c
-        SELECT d FROM towns UNION SELECT c FROM towns; SELECT u FROM towns UNION ALL SELECT c FROM towns
+        SELECT d FROM towns UNION SELECT c FROM towns; SELECT u::text FROM towns UNION ALL SELECT c FROM towns
         SELECT u FROM towns INTERSECT SELECT d COLLATE "C" FROM towns; SELECT 'é' UNION SELECT c FROM towns ORDER BY 1
         VALUES ('é'), ('ö' COLLATE "C"); SELECT y FROM (VALUES ('é' COLLATE "C", 'ö')) v (z, y)
         SELECT y FROM towns, unnest(list, ARRAY[d]) AS pair (z, y); SELECT z FROM towns, unnest(list, ARRAY[d]) AS pair (z, y)
@@ -106,9 +110,7 @@ fn the_collation_of_an_expression_is_derived_as_in_postgresql() {
         SELECT z FROM (towns JOIN (SELECT 1 AS id) a USING (id)) AS j (x, y, z); WITH w AS (SELECT * FROM towns) SELECT c FROM w
         WITH RECURSIVE r (t, n) AS (SELECT c, 0 FROM towns UNION SELECT lower(t), n + 1 FROM r WHERE n < 1) SELECT t FROM r
         WITH RECURSIVE r (t, n) AS (SELECT d, 0 FROM towns UNION SELECT c, n + 1 FROM r, towns WHERE n < 1) SELECT t FROM r"#;
-    for query in queries.split([';', '\n']) {
-        agree(&mut pair, &format!("SELECT upper(x) FROM ({query}) AS inside (x)"));
-    }
+    agree(&mut pair, queries.split([';', '\n']).map(|query| format!("SELECT upper(x) FROM ({query}) AS inside (x)")));
 }
 
 #[test]
@@ -128,7 +130,7 @@ fn tables_and_views_keep_the_collations_of_their_columns() {
         SELECT attname, collname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'towns'::regclass
         SELECT collname, collprovider, collctype, colllocale FROM pg_collation WHERE oid IN (100, 811, 950, 951, 962)
         SELECT datlocprovider, datlocale FROM pg_database WHERE datname = current_database()"#;
-    statements.split([';', '\n']).for_each(|statement| agree(&mut pair, statement));
+    agree(&mut pair, statements.split([';', '\n']).map(String::from));
 
     pair.ours
         .batch_execute("CREATE MATERIALIZED VIEW kept AS SELECT c, upper(c) AS x, upper(d) AS y FROM plain")

@@ -103,7 +103,8 @@ fn compare_readings(postgres: &Postgres, collation: &str) {
         [
             uses(&pattern, dice.pick(&["", "", "i", "x", "n", "q"])),
             format!("SELECT t, t SIMILAR TO '{pattern}%', similar_to_escape('{pattern}', '#') FROM texts"),
-            format!("SELECT t, substring(t FROM '{parts}' FOR '#') FROM texts"),
+            // PostgreSQL defines this form in SQL, and so always gives it the default collation.
+            format!(r#"SELECT t, substring(t COLLATE "default" FROM '{parts}' FOR '#') FROM texts"#),
         ]
     };
     let wrong = differing(&mut pair, seeds(0..300).flat_map(queries));

@@ -91,7 +91,7 @@ impl Binder<'_> {
         // Rows that are being inserted have not been checked for nulls yet.
         let is_stored = matches!(relation.operator(), Operator::Table(_));
         let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
-        let collations = super::collation::Derivation::of_columns(&target.table);
+        let collations = super::collation::DerivedCollation::of_columns(&target.table);
         let query = Query { collations, ..Query::unordered(relation, target.table.fields.iter().map(field).collect()) };
         let (mut rows, scope) = self.name_columns(&query, Some(name.into()), None)?;
         rows.relation = query.relation;
