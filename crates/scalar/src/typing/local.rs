@@ -9,6 +9,7 @@ use deltaflow_model::{Element, Result, ValueRef};
 
 use super::cast::Category;
 use crate::text::LocalTime;
+use crate::zones::is_one_of;
 use crate::{Coercion, Expr, Function, SessionZone, Signature, TimeFunction, Unit};
 
 /// The operators that compare a `timestamptz` with a `timestamp` or a `date`, whatever parameters they are resolved to.
@@ -272,6 +273,8 @@ impl Expr {
             let function = if *ty == Timestamp { TimeFunction::LocalCrossing } else { TimeFunction::InstantCrossing };
             Self::Call(Function::Time(function(which)), vec![value.clone(), operands[1].clone()], TimestampTz).fold()
         };
-        crate::zones::is_one_of(&operands[1], &|zone| zone.has_own_rules()).then(|| [0, 1, 2].map(crossing))
+        // The planner looks for first crossings to find the rows that have several, which none has in a fixed zone.
+        let which = if is_one_of(&operands[1], &|zone| zone.is_fixed()) { [2; 3] } else { [0, 1, 2] };
+        is_one_of(&operands[1], &|zone| zone.has_own_rules()).then(|| which.map(crossing))
     }
 }

@@ -145,16 +145,17 @@ fn windows_and_frames_of_local_days_are_refused() {
 
 #[test]
 fn views_of_now_are_right_while_the_clocks_are_changed() {
-    // Each has a zone, and the instants at which it goes forward and back.
-    for (zone, changes) in [
-        ("Europe/Berlin", ["2030-03-31T01:00:00Z", "2030-10-27T01:00:00Z"]),
-        ("America/Havana", ["2030-03-10T05:00:00Z", "2030-11-03T05:00:00Z"]),
-    ] {
-        follow_the_clock(zone, changes.map(|at| DateTime::parse_from_rfc3339(at).unwrap().timestamp()));
-    }
+    follow_the_clock("Europe/Berlin", ["2030-03-31T01:00:00Z", "2030-10-27T01:00:00Z"]);
 }
 
-fn follow_the_clock(zone: &str, changes: [i64; 2]) {
+#[test]
+fn views_of_now_are_right_where_the_clocks_are_changed_at_midnight() {
+    follow_the_clock("America/Havana", ["2030-03-10T05:00:00Z", "2030-11-03T05:00:00Z"]);
+}
+
+/// Compares views with PostgreSQL's answers around the instants at which `zone` goes forward and back.
+fn follow_the_clock(zone: &str, changes: [&str; 2]) {
+    let changes = changes.map(|at| DateTime::parse_from_rfc3339(at).unwrap().timestamp());
     // Each condition comes with whether its plan is free of any clock that would compute rows again.
     let conditions = [
         ("at > now() - interval '1 day'", true),
