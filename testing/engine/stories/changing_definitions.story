@@ -116,9 +116,9 @@ ok
 
 SHOW MATERIALIZED VIEWS
 ---
-name text, definition text
-(busy, SELECT hub FROM loads WHERE parcels > 20)
-(how_many, SELECT count(id) FROM named)
+name text, definition text, time_zone text, date_order text
+(busy, SELECT hub FROM loads WHERE parcels > 20, UTC, MDY)
+(how_many, SELECT count(id) FROM named, UTC, MDY)
 
 CREATE OR REPLACE VIEW named AS SELECT hub AS id FROM loads
 ---

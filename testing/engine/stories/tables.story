@@ -66,6 +66,6 @@ name text, type text, nullable boolean
 
 SHOW VIEWS
 ---
-name text, materialized boolean, definition text
-(all_hubs, true, TABLE hubs)
-(all_notes, true, TABLE notes)
+name text, materialized boolean, definition text, time_zone text, date_order text
+(all_hubs, true, TABLE hubs, UTC, MDY)
+(all_notes, true, TABLE notes, UTC, MDY)

@@ -53,7 +53,7 @@ late_comer ends: the view has been dropped
 
 SHOW VIEWS
 ---
-name text, materialized boolean, definition text
+name text, materialized boolean, definition text, time_zone text, date_order text
 
 # A table of the same name is a new table.
 CREATE TABLE parcels (parcel text);
