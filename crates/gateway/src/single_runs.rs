@@ -1,7 +1,8 @@
 //! Refuses a second run of a script that has an identity. A browser sends a request again if its connection closes.
 //!
-//! Invariant: of the requests with one identity, at most one runs a statement that writes, since it first uses up a producer's
-//! sequence in the log. A gateway also refuses at once the identities that it has seen itself, so a script that was stopped stays so.
+//! Invariant: of the requests with one identity, at most one runs, since it first uses up a producer's sequence in the log.
+//! Only a script that reads, or that just removes and stops things while the log takes no input, does without that. A gateway
+//! also refuses at once the identities that it has seen itself, so a script that was stopped stays so.
 
 use std::collections::{HashSet, VecDeque};
 use std::num::NonZeroU64;
@@ -41,15 +42,15 @@ impl Gateway {
         Ok(Origin { producer, sequence, digest: 0, note: None })
     }
 
-    /// Records in the log that the run with this `origin` has begun, and fails if another has done so. Unless the run
-    /// `writes` rows, it may begin although the log has no room for that record, since it may be what makes room. It then
-    /// gets the refusal, with which to fail if it has rows to commit after all.
-    pub(crate) async fn claim_run(&self, origin: Origin, writes: bool) -> Result<Option<Error>> {
+    /// Records in the log that the run with this `origin` has begun, and fails if another has done so. A script that
+    /// [`is_remedy`](deltaflow_sql::Parsed::is_remedy) may begin although the log takes no such record, since it may be
+    /// what makes room.
+    pub(crate) async fn claim_run(&self, origin: Origin, is_remedy: bool) -> Result<()> {
         match self.writer.mark(None, origin, BatchFingerprint { content: [0; 16], table_name: NonZeroU64::MIN }).await {
             Ok(receipt) if receipt.duplicate => Err(repeated()),
             Err(error) if matches!(error.code, Code::AlreadyApplied | Code::SequenceConflict) => Err(repeated()),
-            Err(error) if !writes && matches!(error.code, Code::DiskFull | Code::Overloaded) => Ok(Some(error)),
-            outcome => outcome.map(|_| None),
+            Err(error) if is_remedy && matches!(error.code, Code::DiskFull | Code::Overloaded) => Ok(()),
+            outcome => outcome.map(drop),
         }
     }
 }

@@ -111,6 +111,15 @@ impl Settings {
         SETTINGS.iter().filter(|setting| setting.reported).map(move |setting| (setting.name, value(setting)))
     }
 
+    /// The lower-case names and the values that, if set in a new session, give it the settings that outlast a transaction.
+    pub fn differences(&self) -> BTreeMap<String, String> {
+        let defaults = Self::default();
+        let built_in = SETTINGS.iter().map(|setting| setting.name.to_lowercase());
+        let names = built_in.chain(self.changed.keys().filter(|name| name.contains('.')).cloned());
+        let differs = |name: &String| ![ISOLATION, READ_ONLY].contains(&&**name) && self.get(name) != defaults.get(name);
+        names.filter(differs).filter_map(|name| Some((name.clone(), self.get(&name).ok()?.into()))).collect()
+    }
+
     /// The name of a setting as `SHOW` heads its column, such as `TimeZone` for `timezone`.
     pub fn heading(name: &str) -> &str {
         find(name).map_or(name, |setting| setting.name)

@@ -8,8 +8,8 @@ use deltaflow_log::Refusal;
 use deltaflow_model::{Code, Error};
 use serde::Serialize;
 
+use super::sql::ScriptEffects;
 use crate::budget::error_text;
-use crate::session::CommittedWork;
 
 /// An error together with the HTTP status that it is sent with.
 #[derive(Clone, Debug)]
@@ -18,18 +18,18 @@ pub(super) struct HttpFailure {
     pub error: Error,
     /// For a batch of which nothing was applied, the rows that were at fault.
     pub rows: Vec<Refusal>,
-    /// For a script, what it had committed before it failed.
-    committed: Option<Box<CommittedWork>>,
+    /// For a script, what it leaves behind although it failed.
+    effects: Option<Box<ScriptEffects>>,
 }
 
 impl HttpFailure {
     pub(super) fn new(status: StatusCode, error: Error) -> Self {
-        Self { status, error, rows: Vec::new(), committed: None }
+        Self { status, error, rows: Vec::new(), effects: None }
     }
 
-    /// The same failure, of a script that had `committed` this before it.
-    pub(super) fn after(self, committed: CommittedWork) -> Self {
-        Self { committed: (!committed.is_empty()).then(|| Box::new(committed)), ..self }
+    /// The same failure, of a script that had these `effects` before it.
+    pub(super) fn after(self, effects: ScriptEffects) -> Self {
+        Self { effects: Some(Box::new(effects)), ..self }
     }
 
     /// The failure for a batch that was refused because of these `rows`.
@@ -96,7 +96,7 @@ impl IntoResponse for HttpFailure {
     /// A failure that lists no rows is also put in the extensions, for the connection to audit or explain.
     fn into_response(self) -> Response {
         let rows = self.rows.iter().map(RefusalJson::from).collect();
-        let error = ErrorJson { rows, committed: self.committed.as_deref(), ..(&self.error).into() };
+        let error = ErrorJson { rows, effects: self.effects.as_deref(), ..(&self.error).into() };
         let mut response = (self.status, Json(ErrorEnvelope { error })).into_response();
         if self.rows.is_empty() {
             response.extensions_mut().insert(self);
@@ -126,8 +126,8 @@ pub(super) struct ErrorJson<'a> {
     hint: Option<&'a str>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rows: Vec<RefusalJson<'a>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    committed: Option<&'a CommittedWork>,
+    #[serde(flatten)]
+    effects: Option<&'a ScriptEffects>,
 }
 
 #[derive(Serialize)]
@@ -140,7 +140,7 @@ pub(super) struct RefusalJson<'a> {
 impl<'a> From<&'a Error> for ErrorJson<'a> {
     fn from(Error { code, message, detail, hint }: &'a Error) -> Self {
         let [detail, hint] = [detail, hint].map(|text| text.as_deref().map(error_text));
-        Self { code: code.name(), message: error_text(message), detail, hint, rows: Vec::new(), committed: None }
+        Self { code: code.name(), message: error_text(message), detail, hint, rows: Vec::new(), effects: None }
     }
 }
 

@@ -260,6 +260,7 @@ impl ConnectionGuard {
             || self.connection_permit.lock().as_ref().is_some_and(|it| self.gateway.rights(&it.holder()).is_err());
         loop {
             if is_revoked() {
+                self.session.secrets_sent().await;
                 sleep(REVOCATION_GRACE).await;
                 if is_revoked() {
                     return;

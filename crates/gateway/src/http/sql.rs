@@ -1,5 +1,6 @@
 //! `POST /v1/sql`: runs a script in a session of its own, and responds with the result of its last statement.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -8,7 +9,7 @@ use axum::response::Response;
 use deltaflow_codec::json::Bigints;
 use deltaflow_log::Origin;
 use deltaflow_model::{Chunk, Code, Error, Result};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::answer;
 use super::body::{self, ChargedBody};
@@ -18,7 +19,7 @@ use crate::Gateway;
 use crate::access::Principal;
 use crate::operations::SessionActivity;
 use crate::read::Answer;
-use crate::session::{self, Block, Settings, SqlSession, StatementOutcome};
+use crate::session::{self, Block, CommittedWork, Settings, SqlSession, StatementOutcome};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +30,8 @@ pub(super) struct SqlOptions {
     application: Option<String>,
     /// An identity with which no second script is run.
     once: Option<String>,
+    /// The settings with which the script starts, as a JSON object. The response then has those that it leaves.
+    settings: Option<String>,
 }
 
 pub(super) async fn run(
@@ -53,34 +56,70 @@ pub(super) async fn run(
     if let Some(name) = &options.application {
         activity.name_request(name);
     }
+    let carries_settings = options.settings.is_some();
+    let settings = options.settings.as_deref().map_or_else(|| Ok(Settings::default()), starting_settings)?;
     let run = options.once.map(|identity| gateway.begin_run(&caller, &identity)).transpose()?;
-    let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);
-    let response = respond(script, run, &mut session, options.bigint).await;
-    response.map_err(|failure| failure.after(session.committed))
+    let mut session = SqlSession::new(gateway, caller, settings, activity);
+    let response = respond(script, run, carries_settings, &mut session, options.bigint).await;
+    session.activity.owes_secrets.send_if_modified(std::mem::take);
+    response.map_err(|failure| failure.after(ScriptEffects::of(&session, carries_settings)))
+}
+
+/// What a script leaves behind, whether or not it has failed.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct ScriptEffects {
+    #[serde(skip_serializing_if = "CommittedWork::is_empty")]
+    committed: CommittedWork,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    settings: Option<BTreeMap<String, String>>,
+}
+
+impl ScriptEffects {
+    fn of(session: &SqlSession, carries_settings: bool) -> Self {
+        let settings = carries_settings.then(|| session.committed_settings().differences());
+        Self { committed: session.committed.clone(), settings }
+    }
+}
+
+/// The settings of a session that has run `SET` for each member of the object in `json`.
+fn starting_settings(json: &str) -> Result<Settings> {
+    let values: BTreeMap<String, String> = serde_json::from_str(json)
+        .map_err(|_| Error::new(Code::BadRequest, "settings must be a JSON object whose values are strings"))?;
+    let mut settings = Settings::default();
+    values.iter().try_for_each(|(name, value)| settings.set(&name.to_lowercase(), Some(value)))?;
+    Ok(settings)
 }
 
 async fn respond(
     script: String,
     run: Option<Origin>,
+    carries_settings: bool,
     session: &mut SqlSession,
     bigints: Bigints,
 ) -> Result<Response, HttpFailure> {
-    let answer = run_script(script, run, session).await.map_err(HttpFailure::of_statement)?;
+    let answer = run_script(script, run, carries_settings, session).await.map_err(HttpFailure::of_statement)?;
     let notices = (!session.notices.is_empty()).then(|| ("notices", serde_json::json!(session.notices)));
-    let committed = (!session.committed.is_empty()).then(|| ("committed", serde_json::json!(session.committed)));
+    let ScriptEffects { committed, settings } = ScriptEffects::of(session, carries_settings);
+    let committed = (!committed.is_empty()).then(|| ("committed", serde_json::json!(committed)));
+    let settings = settings.map(|settings| ("settings", serde_json::json!(settings)));
     // The script has one answer, so a refusal would also hide the commits of its earlier statements.
     session.has_committed |= session.has_ever_committed;
     let room = session.room_to_send(&answer)?;
-    Ok(answer::respond(answer, [notices, committed].into_iter().flatten(), bigints, (None, room)).await?)
+    Ok(answer::respond(answer, [notices, committed, settings].into_iter().flatten(), bigints, (None, room)).await?)
 }
 
-async fn run_script(script: String, run: Option<Origin>, session: &mut SqlSession) -> Result<Answer> {
+async fn run_script(script: String, run: Option<Origin>, carries_settings: bool, session: &mut SqlSession) -> Result<Answer> {
     let calls = session.parse(script).await?;
     let Some((last, earlier)) = calls.split_last() else {
         return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));
     };
-    if calls.iter().any(|call| call.parsed.declared_cursor().is_some()) {
+    if calls.iter().any(|call| call.parsed.uses_cursor()) {
         return Err(no_cursors());
+    }
+    // A client that carries settings from script to script would expect this one to last too.
+    if carries_settings && calls.iter().rev().take_while(|it| it.parsed.controls_session()).any(|it| it.parsed.sets_locally()) {
+        let error = Error::new(Code::BadRequest, "SET LOCAL and SET TRANSACTION last only until the script ends");
+        return Err(error.with_hint("Put the statements that they are meant for after them, or use a plain SET."));
     }
     if let Some(origin) = run {
         session.claim_run(origin, &calls).await?;

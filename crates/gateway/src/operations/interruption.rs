@@ -9,6 +9,8 @@ use crate::Gateway;
 use crate::access::Principal;
 
 const USER_REQUEST: &str = "user request";
+/// How long a revoked token's connection is kept for new secrets. It outlasts the wait for other gateways to hear of them.
+const SECRETS_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Gateway {
     /// The shorter of the timeout of the caller's role and the one that its session has `set`.
@@ -44,6 +46,12 @@ impl Gateway {
 }
 
 impl SessionActivity {
+    /// Waits until the client has been sent the tokens that it has created. If it has replaced its own, it needs them more
+    /// than ever, so its connection is closed only after this. It can run nothing meanwhile.
+    pub(crate) async fn secrets_sent(&self) {
+        tokio::time::timeout(SECRETS_TIMEOUT, self.owes_secrets.subscribe().wait_for(|&owes| !owes)).await.ok();
+    }
+
     /// Fails if what the session is running has been cancelled.
     pub(crate) fn check_not_cancelled(&self) -> Result<()> {
         if *self.cancelled.borrow() { Err(cancellation(USER_REQUEST)) } else { Ok(()) }

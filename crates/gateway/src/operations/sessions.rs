@@ -51,6 +51,8 @@ pub(crate) struct SessionActivity {
     connected_at_ms: u64,
     /// Set to cancel the statement that is running.
     pub cancelled: watch::Sender<bool>,
+    /// Set from when a request has generated tokens until it has been answered.
+    pub owes_secrets: watch::Sender<bool>,
     /// Cancelled to close the connection.
     pub ended: CancellationToken,
     current: Mutex<CurrentWork>,
@@ -156,6 +158,7 @@ impl Gateway {
             protocol,
             connected_at_ms: wall_clock_ms(),
             cancelled: watch::Sender::new(false),
+            owes_secrets: watch::Sender::new(false),
             ended: CancellationToken::new(),
             current: Mutex::new(current),
             audit_write: Mutex::default(),

@@ -10,7 +10,6 @@ use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionS
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 
 use super::connection::Connection;
-use super::portal::PortalLifetime;
 use super::rows::Formats;
 use super::socket::{MAX_IDLE_OUTPUT_BYTES, Stop, error_info, fill, receive_checked, shrink_output};
 use crate::operations::SessionPhase;
@@ -24,9 +23,15 @@ impl Connection {
     /// then is rolled back.
     pub(super) async fn run(mut self) -> PgWireResult<()> {
         let activity = self.session.activity.clone();
+        let revocation = self.gateway.revocation(&self.session.caller);
+        let revoked = async {
+            let error = revocation.await;
+            activity.secrets_sent().await;
+            error
+        };
         let ending = tokio::select! {
             biased;
-            revoked = self.gateway.revocation(&self.session.caller) => revoked,
+            error = revoked => error,
             () = activity.ended.cancelled() => {
                 Error::new(Code::SessionEnded, "terminating connection due to administrator command")
             }
@@ -106,7 +111,7 @@ impl Connection {
             Frontend::Describe(describe) => self.describe(describe).await,
             Frontend::Execute(execute) => self.execute(execute).await,
             Frontend::Close(close) => self.close(close).await,
-            Frontend::Sync(_) => Ok(self.session.finish().await?),
+            Frontend::Sync(_) => self.finish_request().await,
             Frontend::Flush(_) => Ok(self.socket.flush().await?),
             Frontend::CopyData(_) | Frontend::CopyDone(_) | Frontend::CopyFail(_) => Ok(()),
             _ => Err(Error::new(Code::BadRequest, "that message has no place in a conversation under way").into()),
@@ -118,8 +123,11 @@ impl Connection {
         if calls.is_empty() {
             return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
+        self.session.is_implicit_block |= calls.len() > 1;
+        // What is done with a cursor may fail after its statement has run, so the commit comes after that.
+        let commits_afterwards = calls.last().is_some_and(|call| call.parsed.uses_cursor());
         for (position, call) in calls.iter().enumerate() {
-            let outcome = self.run_call(call, position + 1 == calls.len(), false).await?;
+            let outcome = self.run_call(call, position + 1 == calls.len() && !commits_afterwards, false).await?;
             let own = || (super::statement::columns(&outcome).map(Into::into), Formats::default());
             let (fields, formats) = self.fetched(call).map_or_else(own, |(fields, formats)| (Some(fields), formats));
             if let Some(fields) = fields {
@@ -129,11 +137,19 @@ impl Connection {
                 self.send_rows(&mut cursor, None).await?;
             }
         }
-        Ok(())
+        if commits_afterwards { self.finish_request().await } else { Ok(()) }
+    }
+
+    async fn finish_request(&mut self) -> Result<(), Stop> {
+        self.session.finish().await?;
+        self.send_notices().await
     }
 
     async fn refuse(&mut self, error: Error) -> PgWireResult<()> {
         self.session.fail();
+        if self.session.block() == Block::Outside {
+            self.end_portals(false);
+        }
         self.gateway.audit.failure(&self.session.activity, &error);
         self.session.activity.audited().await;
         let error = self.gateway.monitor.explain(error);
@@ -149,9 +165,13 @@ impl Connection {
         let is_outside = self.session.block() == Block::Outside;
         self.session.activity.enter(if is_outside { SessionPhase::Idle } else { SessionPhase::IdleInTransaction });
         if is_outside {
-            self.portals.retain(|_, portal| portal.lifetime == PortalLifetime::Session);
+            self.end_portals(true);
+            self.portals.remove("");
         }
+        self.session.is_implicit_block = false;
         self.report_settings().await?;
-        Ok(self.socket.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?)
+        self.socket.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?;
+        self.session.activity.owes_secrets.send_if_modified(std::mem::take);
+        Ok(())
     }
 }

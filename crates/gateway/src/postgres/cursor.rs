@@ -14,7 +14,7 @@ use super::portal::{Portal, PortalLifetime, RowCursor, Stage};
 use super::rows::Formats;
 use super::socket::Stop;
 use crate::read::Answer;
-use crate::session::{Block, StatementCall};
+use crate::session::StatementCall;
 
 /// `MOVE` lets other work run after this many rows, which take well under a millisecond.
 const SKIPPED_ROWS_PER_TURN: usize = 16 << 10;
@@ -22,14 +22,10 @@ const SKIPPED_ROWS_PER_TURN: usize = 16 << 10;
 impl Connection {
     /// Keeps the `answer` to a cursor's query.
     pub(super) fn declare(&mut self, cursor: &CursorDeclaration, answer: Answer) -> Result<()> {
-        let lifetime = match (cursor.is_held, self.session.block()) {
-            (false, Block::Outside) => {
-                return Err(Error::new(Code::BadRequest, "DECLARE CURSOR can only be used in transaction blocks"));
-            }
-            (false, _) => PortalLifetime::Transaction,
-            (true, Block::Outside) => PortalLifetime::Session,
-            (true, _) => PortalLifetime::SessionIfCommitted,
-        };
+        if !cursor.is_held && !self.session.is_in_block() {
+            return Err(Error::new(Code::BadRequest, "DECLARE CURSOR can only be used in transaction blocks"));
+        }
+        let lifetime = if cursor.is_held { PortalLifetime::SessionIfCommitted } else { PortalLifetime::Transaction };
         if self.portals.contains_key(&cursor.name) {
             return Err(Error::new(Code::DuplicateObject, format!("cursor \"{}\" already exists", cursor.name)));
         }
@@ -92,7 +88,7 @@ impl Connection {
         self.portals.retain(|_, it| it.savepoints_made <= savepoint || !matches!(it.stage, Stage::Listing(_)));
     }
 
-    /// Closes the portals of a transaction block that has ended, but for the cursors `WITH HOLD` if it `has_committed`.
+    /// Closes the portals of a transaction that has ended, but for the cursors `WITH HOLD` if it `has_committed`.
     pub(super) fn end_portals(&mut self, has_committed: bool) {
         self.portals.retain(|name, portal| {
             if has_committed && portal.lifetime == PortalLifetime::SessionIfCommitted {

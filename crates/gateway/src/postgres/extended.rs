@@ -161,8 +161,11 @@ impl Connection {
         let Stage::Bound(mut call) = std::mem::replace(&mut portal.stage, Stage::Done) else {
             unreachable!("a portal is started once")
         };
-        // If a `Sync` follows, this statement ends its request, and a write can commit before it is answered.
-        let is_last = (call.parsed.writes() || call.parsed.fills_table()) && self.is_sync_next().await?;
+        let ends_request = self.is_sync_next().await?;
+        self.session.is_implicit_block |= !ends_request;
+        // The last statement commits its request before it is answered, unless it uses a cursor, which may yet fail.
+        let may_commit = !call.parsed.changes_nothing() || call.parsed.is_query() && !self.session.has_nothing_to_commit();
+        let is_last = ends_request && may_commit && !call.parsed.uses_cursor();
         call.described = columns.clone();
         let outcome = self.run_call(&call, is_last, true).await?;
         let fetched = self.fetched(&call).map(|(fields, _)| fields.to_vec());

@@ -37,13 +37,14 @@ impl Connection {
             self.session
                 .show_cursors(named.map(|(name, it)| (name.clone(), it.lifetime != PortalLifetime::Transaction)));
         }
-        let was_in_block = self.session.block() != Block::Outside;
         let outcome = self.execute_with_notices(call, is_last).await?;
         self.send_notices().await?;
-        if was_in_block && self.session.block() == Block::Outside {
-            self.end_portals(matches!(&outcome, StatementOutcome::Done(tag) if tag == "COMMIT"));
-        } else if matches!(&outcome, StatementOutcome::Done(tag) if tag == "ROLLBACK") {
-            self.undo_cursors();
+        if let StatementOutcome::Done(tag) = &outcome {
+            match (tag.as_str(), self.session.block()) {
+                ("COMMIT" | "ROLLBACK", Block::Outside) => self.end_portals(tag == "COMMIT"),
+                ("ROLLBACK", _) => self.undo_cursors(),
+                _ => {}
+            }
         }
         let copy = match (outcome, call.parsed.declared_cursor()) {
             (StatementOutcome::CopyIn(copy), _) => copy,
@@ -53,7 +54,7 @@ impl Connection {
             }
             (outcome, _) => return Ok(outcome),
         };
-        let count = self.copy_in(copy, is_last, is_extended).await?;
+        let count = self.copy_in(copy, is_last && !is_extended, is_extended).await?;
         self.send_notices().await?;
         Ok(StatementOutcome::Done(format!("COPY {count}")))
     }

@@ -11,6 +11,7 @@ use deltaflow_model::{EnumType, Error, Field, Result, Type, Value};
 use deltaflow_sql::{Invocation, Parsed, Settings, Statement};
 
 use super::prepared::PlanCache;
+use super::tokens::IssuedToken;
 use crate::budget::AccountCharge;
 
 /// A charge against a role's memory limit, if it has one, and a reservation of the gateway's memory.
@@ -34,6 +35,8 @@ pub(crate) struct StatementCall {
     pub(super) room: Vec<CallRoom>,
     /// Why the call may not be kept under a name, if it runs beyond its role's limit.
     pub(super) refusal: Option<Error>,
+    /// The tokens that the statement has generated, if it is a `CREATE TOKEN` that has run.
+    pub(super) issued: Option<Arc<[IssuedToken]>>,
 }
 
 /// A call that has been bound against its transaction's catalog.

@@ -45,10 +45,10 @@ const MAX_SHADOW_BUILDS: usize = 3;
 
 impl SqlSession {
     /// Uses up the [identity](crate::single_runs) of the script with these `calls`, unless it only reads.
-    pub(crate) async fn claim_run(&mut self, origin: Origin, calls: &[StatementCall]) -> Result<()> {
+    pub(crate) async fn claim_run(&self, origin: Origin, calls: &[StatementCall]) -> Result<()> {
         if !calls.iter().all(|call| call.parsed.changes_nothing()) {
-            let writes = calls.iter().any(|call| call.parsed.writes() || call.parsed.fills_table());
-            self.refused_claim = self.interruptible(self.gateway.claim_run(origin, writes)).await?;
+            let is_remedy = calls.iter().all(|call| call.parsed.changes_nothing() || call.parsed.is_remedy());
+            self.interruptible(self.gateway.claim_run(origin, is_remedy)).await?;
         }
         Ok(())
     }
@@ -88,9 +88,6 @@ impl SqlSession {
         {
             let rows = self.transaction.changes.writes().iter().map(|(_, _, rows)| rows.len()).sum();
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
-        }
-        if let Some(refusal) = self.refused_claim.clone().filter(|_| !self.transaction.changes.is_empty()) {
-            return Err(refusal);
         }
         let mut last = self.backfill_shadow_views().await?;
         self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;

@@ -9,12 +9,28 @@ use deltaflow_log::Write;
 use deltaflow_model::Op;
 use serde::Serialize;
 
+use super::call::StatementCall;
+use super::trail::Trail;
+
 /// The net effect of some commits.
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct CommittedWork {
     /// The number of statements that changed the catalog.
     definitions: usize,
     tables: BTreeMap<String, CommittedRows>,
+    /// The secret of each new token, by its name. A script answers only for its last statement, so they are shown here.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    tokens: BTreeMap<String, ShownSecret>,
+}
+
+/// A token's secret, which only its response may contain.
+#[derive(Clone, Serialize)]
+struct ShownSecret(String);
+
+impl std::fmt::Debug for ShownSecret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("...")
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -25,19 +41,22 @@ struct CommittedRows {
 }
 
 impl CommittedWork {
-    /// The effect of a commit of this many `definitions`, and of `writes` to the tables of `catalog`.
-    pub(super) fn of(definitions: usize, writes: &[Write], catalog: &Catalog) -> Self {
+    /// The effect of a commit of these `definitions`, and of `writes` to the tables of `catalog`.
+    pub(super) fn of(definitions: &Trail<StatementCall>, writes: &[Write], catalog: &Catalog) -> Self {
         let mut tables = BTreeMap::<_, CommittedRows>::new();
         for (id, op, rows) in writes {
             let Some(table) = catalog.table(*id) else { continue };
             let counts = tables.entry(table.name.clone()).or_default();
             *(if *op == Op::Delete { &mut counts.deleted } else { &mut counts.written }) += rows.len();
         }
-        Self { definitions, tables }
+        let issued = definitions.iter().flat_map(|call| call.issued.as_deref().unwrap_or_default());
+        let tokens = issued.map(|token| (token.stored.name.to_string(), ShownSecret(token.secret.clone()))).collect();
+        Self { definitions: definitions.len(), tables, tokens }
     }
 
     pub(super) fn add(&mut self, later: Self) {
         self.definitions += later.definitions;
+        self.tokens.extend(later.tokens);
         for (name, CommittedRows { written, deleted }) in later.tables {
             let counts = self.tables.entry(name).or_default();
             counts.written += written;

@@ -5,7 +5,8 @@
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_sql::{Control, Settings};
 
-use super::state::{Block, SqlSession, StatementOutcome};
+use super::state::{Block, SqlNotice, SqlSession, StatementOutcome};
+use crate::operations::ClientProtocol;
 use crate::read::Answer;
 
 impl SqlSession {
@@ -54,6 +55,14 @@ impl SqlSession {
                 self.finish().await.map(|()| "COMMIT")?
             }
             Control::Commit | Control::Rollback => {
+                let has_set = self.settings_on_commit != self.settings_on_rollback;
+                let is_idle = self.block == Block::Outside && self.transaction.is_empty() && !has_set;
+                if is_idle && self.activity.protocol == ClientProtocol::Http {
+                    self.notices.push(SqlNotice {
+                        message: "there is no transaction in progress, so nothing was rolled back".into(),
+                        hint: "Put BEGIN and ROLLBACK in one script: a transaction can't span requests.",
+                    });
+                }
                 self.block = Block::Outside;
                 self.savepoints = Vec::new();
                 self.fail();
@@ -67,7 +76,8 @@ impl SqlSession {
     }
 
     fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
-        if self.block == Block::Outside {
+        // A request that has read keeps its modes, as a block does.
+        if self.block == Block::Outside && !(self.is_implicit_block && self.transaction.has_read) {
             self.settings.set(name, value)
         } else {
             self.settings.set_in_block(name, value)

@@ -1,9 +1,10 @@
 //! Carries out one client's statements, for either protocol.
 //!
 //! Invariant: what a transaction defines and changes is held here, unseen by others, until it commits. Outside `BEGIN`
-//! and `COMMIT`, a run of such statements is a transaction too, which commits at the next read or at
-//! [`SqlSession::finish`]. Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED`
-//! does. See `journal/transactions-held-in-the-gateway.md`.
+//! and `COMMIT`, the statements of one request are a transaction too, which commits at [`SqlSession::finish`]. Only a
+//! script over HTTP, whose response lists its commits, also commits before each read. Each read sees all that was committed
+//! before it began, as PostgreSQL's `READ COMMITTED` does. See `journal/transactions-held-in-the-gateway.md` and
+//! `journal/a-request-is-one-transaction.md`.
 
 mod call;
 mod changes;
@@ -41,6 +42,7 @@ use prometheus::HistogramTimer;
 
 use self::call::BoundCall;
 use self::commit::keeps_changing;
+use self::purge::{purge_among, purge_in_transaction};
 use self::transaction::{MAX_RACES, Step};
 use crate::access::{RateUnit, ReadGrants};
 use crate::follow::suspended_views;
@@ -88,8 +90,11 @@ impl SqlSession {
         let mut outcome = self.conclude(false).await?.filter(|_| is_step).unwrap_or(outcome);
         self.has_committed |= commits;
         self.room_for_answer = room;
-        if let StatementOutcome::Returned(answer, _) = &mut outcome {
-            answer.time = answer.time.max(self.time());
+        match &mut outcome {
+            StatementOutcome::Returned(answer, _) => answer.time = answer.time.max(self.time()),
+            // These are new tokens, which take effect at the commit.
+            StatementOutcome::Rows(answer) if is_step && !call.parsed.changes_nothing() => answer.time = self.time(),
+            _ => {}
         }
         Ok(outcome)
     }
@@ -125,6 +130,9 @@ impl SqlSession {
     /// Binds and executes a statement, or returns `None` if it has done nothing and must be bound again.
     async fn attempt(&mut self, call: &StatementCall, is_told: bool) -> Result<Option<StatementOutcome>> {
         let call = &StatementCall { settings: self.settings.clone(), ..call.clone() };
+        if purge_among(self.transaction.edits()).is_some() {
+            return Err(purge_in_transaction());
+        }
         let was_ticking = self.gateway.writer.is_ticking();
         let bound = self.bind(call).await?;
         self.read_grants = ReadGrants::of(&self.caller, &self.transaction.head().catalog, &bound.mentions);
@@ -137,7 +145,7 @@ impl SqlSession {
             self.transaction.check_now().await?;
         }
         let is_lone_query =
-            self.block == Block::Outside && matches!(bound.statement, Statement::Select { locks: false, .. });
+            !self.is_in_block() && matches!(bound.statement, Statement::Select { locks: false, .. });
         if !is_lone_query && !matches!(bound.statement, Statement::Session(_)) {
             self.transaction.fix_now(bound.invocation.now, was_ticking);
         }
@@ -156,16 +164,11 @@ impl SqlSession {
             }
             Statement::Session(control) => self.control(control).await,
             Statement::Define { tag, edits } if !call.parsed.fills_table() => {
-                // A purge removes only committed rows, so it would neither see the transaction's other statements nor
-                // be seen by them.
-                let purge =
-                    edits.iter().find_map(|edit| if let Edit::Purge(purge) = edit { Some(purge) } else { None });
-                let purge = purge.map(|purge| (purge.clone(), self.transaction.head().catalog.clone()));
-                if purge.is_some() && (self.block != Block::Outside || !self.transaction.is_empty()) {
-                    return Err(Error::new(Code::NotSupported, "PURGE cannot run inside a transaction")
-                        .with_hint("Send it by itself."));
-                }
-                if let Some((purge, _)) = &purge {
+                let purge = purge_among(&edits).cloned();
+                if let Some(purge) = &purge {
+                    if self.block != Block::Outside || !self.transaction.is_empty() {
+                        return Err(purge_in_transaction());
+                    }
                     let method = self.interruptible(self.gateway.least_purge_method(purge)).await?;
                     self.transaction.least_purge_method = method;
                 }
@@ -174,10 +177,8 @@ impl SqlSession {
                 self.transaction.define(call.clone(), edits)?;
                 self.transaction.note(Step::Define(call.clone()))?;
                 self.notices.extend(notices);
-                if let Some((purge, before)) = purge {
+                if purge.is_some() {
                     self.commit_early().await?;
-                    let notice = self.purge_notice(&purge, &before).await;
-                    self.notices.extend(notice);
                 }
                 Ok(StatementOutcome::Done(tag.into()))
             }
@@ -302,11 +303,14 @@ impl SqlSession {
         self.conclude(false).await.map(drop)
     }
 
-    /// Like [`Self::finish`], within a request. `now()` and what `SET LOCAL` has set last to its end, as in PostgreSQL.
+    /// Commits within a script over HTTP. `now()` and what `SET LOCAL` has set last to its end, as in PostgreSQL. The
+    /// PostgreSQL protocol has no way to report such a commit beside a later error, so there this does nothing.
     async fn commit_early(&mut self) -> Result<()> {
-        let local = self.settings.clone();
-        self.conclude(true).await?;
-        self.settings = local;
+        if self.activity.protocol == ClientProtocol::Http {
+            let local = self.settings.clone();
+            self.conclude(true).await?;
+            self.settings = local;
+        }
         Ok(())
     }
 
@@ -315,12 +319,17 @@ impl SqlSession {
             return Ok(None);
         }
         let has_changes = !self.transaction.is_empty();
+        let purge = purge_among(self.transaction.edits()).map(|it| (it.clone(), self.transaction.head().catalog.clone()));
         let last = self.commit(is_early).await?;
         if has_changes {
             self.has_ever_committed = true;
             self.seen = self.seen.max(self.time());
         }
         self.settle(self.settings_on_commit.clone());
+        if let Some((purge, before)) = purge {
+            let notice = Box::pin(self.purge_notice(&purge, &before)).await;
+            self.notices.extend(notice);
+        }
         Ok(last)
     }
 
@@ -339,8 +348,8 @@ impl SqlSession {
     /// Binds a statement against the head of the log, unless it only adds to a transaction that already has changes.
     /// The commit detects a stale catalog, so a long run of inserts need not ask the log for each one.
     async fn bind(&mut self, call: &StatementCall) -> Result<BoundCall> {
-        let is_in_block = self.block != Block::Outside;
-        if is_in_block || !self.transaction.is_empty() {
+        let is_in_block = self.is_in_block();
+        if self.block != Block::Outside || !self.transaction.is_empty() {
             let held = self.transaction.bind(call, is_in_block).await;
             let has_changes = !self.transaction.is_empty();
             match held.as_ref().map(|bound| &bound.statement) {

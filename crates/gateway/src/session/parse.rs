@@ -55,6 +55,7 @@ impl SqlSession {
             settings: Settings::default(),
             room: room.clone(),
             refusal: refusal.clone(),
+            issued: None,
         };
         Ok(statements.into_iter().map(call).collect())
     }

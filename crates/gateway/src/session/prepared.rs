@@ -83,7 +83,7 @@ impl SqlSession {
         };
         // The usual way of running a statement gives the notices, since it knows the names that the caller may see.
         let is_stale = !deltaflow_connectors::stale_among(self.transaction.head(), tables).is_empty();
-        if is_stale || *reads_clock && (self.block == Block::Open || self.transaction.now.is_some()) {
+        if is_stale || *reads_clock && (self.is_in_block() || self.transaction.now.is_some()) {
             return Ok(None);
         }
 

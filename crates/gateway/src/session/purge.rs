@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, Edit, Purge, PurgeMethod, View};
-use deltaflow_model::{Op, Result};
+use deltaflow_model::{Code, Error, Op, Result};
 use tokio::time::timeout;
 
 use super::{SqlNotice, SqlSession};
@@ -72,6 +72,17 @@ impl Gateway {
         }
         timeout(BASE_TIMEOUT, Box::pin(self.writer.base_tick())).await.ok()?.ok().map(Edit::RestartFrom)
     }
+}
+
+/// The purge that these `edits` make, if they make one.
+pub(super) fn purge_among(edits: &[Edit]) -> Option<&Arc<Purge>> {
+    // A purge is the last edit of its statement, and no statement may follow it.
+    if let Edit::Purge(purge) = edits.last()? { Some(purge) } else { None }
+}
+
+/// A purge removes only committed rows, so it would neither see its transaction's other statements nor be seen by them.
+pub(super) fn purge_in_transaction() -> Error {
+    Error::new(Code::NotSupported, "PURGE cannot run inside a transaction").with_hint("Send it by itself.")
 }
 
 impl SqlSession {

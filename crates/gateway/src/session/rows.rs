@@ -17,7 +17,7 @@ use super::changes::{RowOrigin, gather_within_limits};
 use super::commit::conflict;
 use super::overlay;
 use super::read_set::ReadSet;
-use super::state::{Block, SqlNotice, SqlSession, StatementOutcome};
+use super::state::{SqlNotice, SqlSession, StatementOutcome};
 use super::transaction::Step;
 use crate::access::{Rights, privileges};
 use crate::follow::ReaderRoom;
@@ -69,6 +69,10 @@ impl SqlSession {
         let mut written = None;
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks, assignments } => {
+                // It would be too late to refuse the result once its request has committed.
+                if call.described.is_some() {
+                    check_unchanged(call.described.as_deref(), Some(&fields))?;
+                }
                 let matters = self.note_read(&source, &mentions, &lookups, locks, false);
                 let reads_rows = !matches!(source, SelectSource::Rows(_));
                 let answer = self.read(fields, source, matters).await?;
@@ -186,7 +190,7 @@ impl SqlSession {
         let Content { time, rows, .. } = self.query(relation, true).await?;
         self.check_names_held(names, time).await?;
         self.seen = self.seen.max(time);
-        if self.settings.reads_from_snapshot() && self.block == Block::Open {
+        if self.settings.reads_from_snapshot() && self.is_in_block() {
             let catalog = self.transaction.head().catalog.clone();
             self.transaction.snapshot.get_or_insert((time, catalog));
         }

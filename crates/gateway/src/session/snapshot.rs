@@ -21,7 +21,7 @@ use super::call::{BoundCall, StatementCall};
 use super::commit::conflict;
 use super::expiry::{clocked_tables, ids_under, reads_clock};
 use super::overlay::constant_of;
-use super::state::{Block, SqlSession, StatementOutcome};
+use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
 use crate::read::Answer;
 
@@ -34,7 +34,7 @@ impl SqlSession {
     /// Whether `statement` must be answered by [`Self::read_snapshot`].
     pub(super) fn is_in_snapshot(&self, statement: &Statement) -> bool {
         self.settings.reads_from_snapshot()
-            && self.block == Block::Open
+            && self.is_in_block()
             && self.transaction.is_empty()
             && matches!(statement, Statement::Select { .. } | Statement::CopyOut { .. })
     }

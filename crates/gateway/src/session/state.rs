@@ -27,6 +27,9 @@ pub(crate) struct SqlSession {
     pub caller: Principal,
     pub(super) transaction: Transaction,
     pub(super) block: Block,
+    /// Whether the current request of the PostgreSQL protocol has several statements. As in PostgreSQL, they then share
+    /// `now()`, a snapshot and their cursors as if `BEGIN` had come first.
+    pub is_implicit_block: bool,
     pub(super) settings: Settings,
     /// The settings that take effect if the transaction commits.
     pub(super) settings_on_commit: Settings,
@@ -51,8 +54,6 @@ pub(crate) struct SqlSession {
     pub read_grants: ReadGrants,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
-    /// Why the log has not recorded the script's [identity](crate::single_runs).
-    pub(super) refused_claim: Option<Error>,
     /// The session's entry in the gateway's list, through which its statements are shown and cancelled.
     pub activity: Arc<SessionActivity>,
 }
@@ -135,6 +136,7 @@ impl SqlSession {
             gateway,
             caller,
             block: Block::Outside,
+            is_implicit_block: false,
             settings_on_commit: settings.clone(),
             settings_on_rollback: settings.clone(),
             settings,
@@ -147,7 +149,6 @@ impl SqlSession {
             committed: CommittedWork::default(),
             read_grants: ReadGrants::default(),
             notices: Vec::new(),
-            refused_claim: None,
             activity,
         }
     }
@@ -163,6 +164,16 @@ impl SqlSession {
 
     pub(crate) fn block(&self) -> Block {
         self.block
+    }
+
+    /// Whether the statement that is running is in a transaction block, be that explicit or implicit.
+    pub(crate) fn is_in_block(&self) -> bool {
+        self.block != Block::Outside || self.is_implicit_block
+    }
+
+    /// The settings that the session would be left with if its transaction were rolled back.
+    pub(crate) fn committed_settings(&self) -> &Settings {
+        &self.settings_on_rollback
     }
 
     /// The time of the last commit, or of the last head that was seen.

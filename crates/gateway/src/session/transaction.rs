@@ -25,6 +25,7 @@ use super::read_basis::{ReadBasis, define_the_same};
 use super::read_set::ReadSet;
 use super::shadow_lease::ShadowViews;
 use super::snapshot::items_behind;
+use super::tokens::issuing;
 use super::trail::Trail;
 use super::written::WrittenRows;
 use crate::Gateway;
@@ -191,6 +192,7 @@ impl Transaction {
     pub(super) async fn bind_definition(&self, call: &StatementCall) -> Result<Vec<Edit>> {
         match self.bind(call, true).await?.statement {
             Statement::Define { edits, .. } => Ok(self.with_purge_method(edits)),
+            Statement::Issue(_) => Ok(issuing(call.issued.as_deref().expect("it has run before"))),
             _ => unreachable!("a definition means a definition in any catalog"),
         }
     }
@@ -420,7 +422,7 @@ impl Transaction {
             // The copy of a table's rows that a definition makes is no input.
             let arrivals = self.changes.arrivals();
             self.effect =
-                CommittedWork::of(self.definitions.len(), arrivals.as_ref().unwrap_or(&writes), &self.catalog);
+                CommittedWork::of(&self.definitions, arrivals.as_ref().unwrap_or(&writes), &self.catalog);
             let needs_check = !writes.is_empty() || !self.edits.is_empty() || self.read_set.spans_time();
             let reading = self.read_set.reading().filter(|_| needs_check);
             if needs_check && self.has_outlived_reads() {

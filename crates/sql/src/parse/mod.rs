@@ -260,6 +260,34 @@ impl Parsed {
             || matches!(self.syntax, List(_) | ListConnectors(_) | ListBackfills)
     }
 
+    /// Whether the statement only removes, stops or limits something, so that a second run of it adds nothing to the first.
+    /// These are the statements with which an operator relieves an engine that takes no input.
+    pub fn is_remedy(&self) -> bool {
+        use {AccessSyntax::*, ObjectSyntax::*, Syntax::*};
+        match &self.syntax {
+            Standard(statement) => matches!(**statement, ast::Statement::Drop { .. }),
+            Object(object) => matches!(object, DropSchemas(_) | DropTypes(_) | AlterOptions { .. }),
+            Access(access) => matches!(access, DropRole { .. } | DropTokens { .. } | Revoke(_)),
+            Connector(statement) => matches!(statement.action, Action::Drop { .. } | Action::Pause(true)),
+            other => matches!(other, Purge { .. } | SuspendView(_) | CancelQuery(_)),
+        }
+    }
+
+    /// Whether the statement is a `SET` that lasts only until the end of its transaction.
+    pub fn sets_locally(&self) -> bool {
+        let is_local = |control: &Control| matches!(control, Control::Set { local: true, .. });
+        match &self.syntax {
+            Syntax::Session(Control::SetModes(modes)) => modes.iter().any(is_local),
+            Syntax::Session(control) => is_local(control),
+            _ => false,
+        }
+    }
+
+    /// Whether the statement is a `DECLARE`, a `FETCH`, a `MOVE` or a `CLOSE`.
+    pub fn uses_cursor(&self) -> bool {
+        self.cursor.is_some() || matches!(self.syntax, Syntax::Session(Control::Cursor(_)))
+    }
+
     /// Whether the statement binds to a [`Statement::Write`](crate::Statement::Write).
     pub fn writes(&self) -> bool {
         use ast::{SetExpr, Statement::*};
