@@ -66,6 +66,8 @@ export function matches(text: string, sought: string): boolean {
 
 /** Starts each clause of a query's outermost level on a line of its own. */
 export function byClause(sql: string) {
+  // A break could change the meaning of a comment, or of a string in dollar quotes or with escapes.
+  if (/--|\/\*|\$|\\/.test(sql)) return sql;
   let depth = 0;
   const marks =
     /'[^']*'|"[^"]*"|[()]| (?=(?<!DISTINCT )FROM |WHERE |GROUP BY |HAVING |ORDER BY |LIMIT |UNION |EMIT FINAL|(?:LEFT |RIGHT |FULL |CROSS |(?<!(?:LEFT|RIGHT|FULL|CROSS|OUTER|INNER) ))JOIN )/g;

@@ -1,9 +1,10 @@
 // The frame around the pages. It handles signing in, loads the catalog and routes between pages.
 
 import { render } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { client } from "./api/client";
 import { usePoll } from "./api/poll";
+import { type Outcome, useRunner } from "./api/runner";
 import type { Catalog } from "./api/types";
 import { Audit } from "./pages/Audit";
 import { Board, BOARD_VIEWS } from "./pages/Board";
@@ -11,10 +12,11 @@ import { Cluster } from "./pages/Cluster";
 import { Sinks, Sources } from "./pages/Connectors";
 import { Lineage } from "./pages/Lineage";
 import { Sessions } from "./pages/Sessions";
-import { Sql, useRunner } from "./pages/Sql";
+import { Sql } from "./pages/Sql";
 import { Tables } from "./pages/Tables";
 import { Track } from "./pages/Track";
 import { Views } from "./pages/Views";
+import { Effects } from "./parts/Effects";
 import { Waiting } from "./parts/states";
 import "./style/base.css";
 import "./style/parts.css";
@@ -48,7 +50,8 @@ function Console({ signIn }: { signIn(token: string | null): void }) {
   const [title, chosen] = usePlace(titles);
   const runner = useRunner();
 
-  if (head.failure?.status === 401) return <SignIn wasWrong={token !== null} onToken={signIn} />;
+  if (head.failure?.status === 401)
+    return <SignIn wasWrong={token !== null} outcome={runner.outcome} onToken={signIn} />;
   // Without the log there is no catalog. The Cluster page needs none, and says what is wrong.
   const isOutage = !catalog && head.failure;
   const Page = PAGES[title];
@@ -89,24 +92,39 @@ function Console({ signIn }: { signIn(token: string | null): void }) {
   );
 }
 
-function SignIn({ wasWrong, onToken }: { wasWrong: boolean; onToken(token: string): void }) {
-  const submit = (event: SubmitEvent) => {
+type SignInProps = { wasWrong: boolean; outcome: Outcome; onToken(token: string): void };
+
+/** Asks for a token. It shows the `outcome` of the last script, which may be what has replaced or outlived the former one. */
+function SignIn({ wasWrong, outcome, onToken }: SignInProps) {
+  const [isWrong, setWrong] = useState(wasWrong);
+  const field = useRef<HTMLInputElement>(null);
+  useEffect(() => field.current!.focus(), []);
+  const submit = async (event: SubmitEvent) => {
     event.preventDefault();
-    onToken(new FormData(event.target as HTMLFormElement).get("token") as string);
+    const { value } = field.current!;
+    // Taking another user's token erases what the tab has stored, which a typing mistake must not do.
+    if (!(await client.refuses(value))) return onToken(value);
+    setWrong(true);
+    field.current?.focus();
   };
   return (
-    <form class="sign-in panel" onSubmit={submit}>
-      <span class="brand">DeltaFlow</span>
-      <label>
-        Token <input name="token" type="password" required autofocus />
-      </label>
-      {wasWrong && (
-        <p class="bad" role="alert">
-          That token was not accepted.
-        </p>
-      )}
-      <button class="primary">Sign in</button>
-    </form>
+    <>
+      <form class="sign-in panel" onSubmit={submit}>
+        <span class="brand">DeltaFlow</span>
+        <label>
+          Token <input ref={field} name="token" type="password" required />
+        </label>
+        {isWrong && (
+          <p class="bad" role="alert">
+            That token was not accepted.
+          </p>
+        )}
+        <button class="primary">Sign in</button>
+      </form>
+      <div class="left-behind column">
+        <Effects outcome={outcome} />
+      </div>
+    </>
   );
 }
 

@@ -39,11 +39,16 @@ fn main() {
     });
     let filling_disk = (0..FILLING_DISK_PARTS)
         .map(|part| Trial::test(format!("filling-disk-{part}"), move || fill_disk(part)).with_ignored_flag(is_skipped));
-    libtest_mimic::run(&arguments, filling_disk.chain(trials).collect()).exit();
+    let once = Trial::test("once-on-full-disk", || expect_ok("once_on_full_disk.py", &[])).with_ignored_flag(is_skipped);
+    libtest_mimic::run(&arguments, filling_disk.chain([once]).chain(trials).collect()).exit();
 }
 
 fn fill_disk(part: usize) -> Result<(), Failed> {
-    let output = run(&Path::new(FOLDER).join("filling_disk.py"), &[format!("{part}/{FILLING_DISK_PARTS}")]);
+    expect_ok("filling_disk.py", &[format!("{part}/{FILLING_DISK_PARTS}")])
+}
+
+fn expect_ok(script: &str, arguments: &[String]) -> Result<(), Failed> {
+    let output = run(&Path::new(FOLDER).join(script), arguments);
     if output.lines().any(|line| line.starts_with("OK:")) { Ok(()) } else { Err(output.into()) }
 }
 

@@ -23,8 +23,12 @@ export type Answer = {
   /** Present in a read while a source of its rows is failing. SQL gets a notice instead. */
   stale?: true;
 };
-/** What a script has committed: its statements that changed the catalog, and its rows by their table. */
-export type Committed = { definitions: number; tables: Record<string, { written: number; deleted: number }> };
+/** What a script has committed: its statements that changed the catalog, its rows by their table, and its new tokens by name. */
+export type Committed = {
+  definitions: number;
+  tables: Record<string, { written: number; deleted: number }>;
+  tokens?: Record<string, string>;
+};
 /** An error as the engine words it. `rows` lists the rows that a batch was refused for. */
 export type Problem = {
   code: string;

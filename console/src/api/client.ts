@@ -1,6 +1,6 @@
 // The console's client. It learns the gateways from the engine, so the page outlives the gateway that served it.
 
-import { Client, type Failure } from "deltaflow-client";
+import { asFailure, Client, type Failure } from "deltaflow-client";
 import { keepJsonText } from "./cells";
 import type { Answer, Head, Status } from "./types";
 
@@ -25,6 +25,17 @@ class ConsoleClient extends Client {
     const nameOf = (it: string) => it.split("~")[0];
     if (!token || (this.token && nameOf(this.token) !== nameOf(token))) sessionStorage.clear();
     if (token) sessionStorage.setItem("token", token);
+  }
+
+  /** Whether the engine turns `token` away. Asking changes nothing that the tab has stored. */
+  async refuses(token: string): Promise<boolean> {
+    const asking = new Client({ urls: [this.origin], token }).request("/v1/head", {
+      signal: AbortSignal.timeout(3000),
+    });
+    return asking.then(
+      () => false,
+      (error) => asFailure(error).status === 401,
+    );
   }
 
   override get origins() {

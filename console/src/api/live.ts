@@ -14,6 +14,8 @@ export type Live = {
   views?: Record<string, Copy>;
   complete: number;
   sealed: number | null;
+  /** Whether a source of the views' rows is failing, so that they may be out of date however recent `complete` is. */
+  lacksRows: boolean;
   /** When `complete` last advanced, by `performance.now()`. */
   advancedAt: number;
   /** How often the subscription has begun from the views' whole content. The names may mean other views each time. */
@@ -33,12 +35,12 @@ export function useRedraws() {
 /** Keeps views up to date. `notice` is called with each change after the opening content, and its complete time. */
 export function useLive(names: string[], notice?: (changes: Changes, complete: number) => void): Live {
   useRedraws();
-  const [live] = useState<Live>({ complete: 0, sealed: null, advancedAt: 0, openings: 0 });
+  const [live] = useState<Live>({ complete: 0, sealed: null, lacksRows: false, advancedAt: 0, openings: 0 });
   useEffect(() => {
     const stop = new AbortController();
     Object.assign(live, { views: undefined, failure: undefined });
     let timer = 0;
-    const advance = ({ complete, sealed, isOpening, changes }: Progress) => {
+    const advance = ({ complete, sealed, stale, isOpening, changes }: Progress) => {
       if (isOpening) {
         live.views = Object.fromEntries(names.map((name) => [name, new Copy()]));
         live.openings += 1;
@@ -48,7 +50,7 @@ export function useLive(names: string[], notice?: (changes: Changes, complete: n
         live.views![change.view].apply(change);
         if (!isOpening) notice?.(change, complete);
       }
-      Object.assign(live, { complete, sealed, failure: undefined });
+      Object.assign(live, { complete, sealed, lacksRows: !!stale, failure: undefined });
     };
     const open = (): Promise<void> =>
       follow(client, { views: names }, stop.signal, advance).catch((error) => {

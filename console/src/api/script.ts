@@ -2,21 +2,22 @@
 
 import { client } from "./client";
 import { list } from "./poll";
-import type { Answer, Session } from "./types";
+import type { Answer, Session, Settings } from "./types";
 
 const CANCEL_AGAIN_MS = 1000;
 const TAB = crypto.getRandomValues(new Uint32Array(2)).join("");
 let runs = 0;
 
 export class RunningScript {
-  readonly answer: Promise<Answer>;
+  readonly answer: Promise<Answer & { settings?: Settings }>;
   /** The name by which the request is found among the sessions, and is refused if the browser sends it again. */
   private readonly name = `console ${TAB}-${++runs}`;
   private readonly connection = new AbortController();
   private hasEnded = false;
 
-  constructor(text: string) {
-    this.answer = this.send(text).finally(() => (this.hasEnded = true));
+  /** If the script starts with `settings`, its answer or its error has those that it leaves. */
+  constructor(text: string, settings?: Settings) {
+    this.answer = this.send(text, settings).finally(() => (this.hasEnded = true));
   }
 
   /** Asks the engine to stop the script until it has. The request may not be listed yet, or its gateway may be slow. */
@@ -33,8 +34,9 @@ export class RunningScript {
     this.connection.abort();
   }
 
-  private async send(body: string): Promise<Answer> {
+  private async send(body: string, settings?: Settings): Promise<Answer> {
     const options = new URLSearchParams({ bigint: "string", application: this.name, once: this.name });
+    if (settings) options.set("settings", JSON.stringify(settings));
     const init = { method: "POST", body, signal: this.connection.signal };
     return client.parse(await (await client.request(`/v1/sql?${options}`, init)).text());
   }

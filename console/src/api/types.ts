@@ -3,6 +3,8 @@
 import type { Column } from "deltaflow-client";
 
 export type { Answer, Column, Committed, Problem, Row } from "deltaflow-client";
+/** The values that `SET` has changed, by name. */
+export type Settings = Record<string, string>;
 export type SortKey = { column: number; descending: boolean; nulls_first: boolean };
 
 export type Head = { time: number; catalog_version: number; log: string; gateways: string[] };
@@ -51,6 +53,7 @@ export type Connector = {
   status: "starting" | "snapshotting" | "running" | "failing" | "paused";
   is_stalled: boolean;
   refused_table: string | null;
+  archive_table: string | null;
   refused_rows: number | null;
   lag_records: number | null;
   lag_bytes: number | null;

@@ -2,12 +2,11 @@
 // on it is of one complete time.
 
 import type { Changes } from "deltaflow-client";
-import { useState } from "preact/hooks";
 import { client } from "../api/client";
 import { useLive } from "../api/live";
 import { RunningScript } from "../api/script";
 import { clock, count, span, sum } from "../format";
-import { Bar, Freshness, Panel, STALE_MS } from "../parts/figures";
+import { Bar, Freshness, LACKS_ROWS, Panel, STALE_MS } from "../parts/figures";
 import { isConfirmed } from "../parts/Problems";
 import { Empty, Trouble, Waiting } from "../parts/states";
 
@@ -24,9 +23,11 @@ type News = [topic: string, words: string, route: number | null, takesRequests: 
 /** For each hour, the number of scans that it has gained since it ended, and the time of the latest gain. */
 type Corrections = Map<string, { scans: number; time: number }>;
 
+/** The marks outlast a visit to another page. Corrections that come during that visit are not counted. */
+const corrections: Corrections = new Map();
+
 export function Board() {
-  const [corrections] = useState<Corrections>(new Map());
-  const { views, complete, advancedAt, sealed, failure } = useLive(BOARD_VIEWS, (changes, time) =>
+  const { views, complete, lacksRows, advancedAt, sealed, failure } = useLive(BOARD_VIEWS, (changes, time) =>
     note(corrections, changes, time),
   );
   if (!views || failure) return <Waiting what="Opening the board" failure={failure} />;
@@ -42,15 +43,16 @@ export function Board() {
     News[],
   ];
   const ageMs = client.ageOf(complete, advancedAt);
+  const isStale = lacksRows || ageMs > STALE_MS;
   return (
-    <main class={`board ${ageMs > STALE_MS ? "stale" : ""}`}>
+    <main class={`board ${isStale ? "stale" : ""}`}>
       <header>
         <h1>Marrow dispatch</h1>
-        <Freshness complete={complete} ageMs={ageMs} />
+        <Freshness complete={complete} ageMs={ageMs} lacksRows={lacksRows} />
       </header>
-      {ageMs > STALE_MS && (
+      {isStale && (
         <p class="alarm" role="alert">
-          Do not act on this board. It shows how things stood {span(ageMs)} ago.
+          Do not act on this board. {ageMs > STALE_MS ? `It shows how things stood ${span(ageMs)} ago.` : LACKS_ROWS}
         </p>
       )}
       <div class="news">

@@ -10,6 +10,7 @@ import { Problems } from "../parts/Problems";
 import { Refused } from "../parts/Refused";
 import { PolledPage, Waiting } from "../parts/states";
 import { Zones } from "../parts/Zones";
+import { areCostsKnown } from "./costs";
 import { isDiskLow, isFaulty, isLogFaulty, type Problem, problemsOf } from "./problems";
 
 /** With more shards than this, each shard is shown as a line instead of a card, and only faulty workers are listed. */
@@ -22,6 +23,12 @@ export function Cluster({ catalog }: { catalog?: Catalog }) {
   const status = useStatus();
   const nodes = useNodes();
   const inputs = useInputs();
+  if (!status.latest && status.failure?.status === 0)
+    return (
+      <main class="cluster">
+        <Problems problems={[unreachable(status.failure.message)]} />
+      </main>
+    );
   if (!status.latest || !nodes.latest)
     return <Waiting what="Asking the nodes" failure={status.failure ?? nodes.failure} />;
 
@@ -33,9 +40,13 @@ export function Cluster({ catalog }: { catalog?: Catalog }) {
   const facts = [
     `${count(nodes.latest.filter((node) => node.state === "up").length)} of ${plural(nodes.latest.length, "node")} up`,
     plural(status.latest.views.length, "view"),
-    `${bytes(sum(shards.flat().map(bytesOf)))} of state`,
-    `${sum(loads).toFixed(1)} cores at work`,
-    `busiest thread ${percent(Math.min(Math.max(0, ...loads), 1))}`,
+    ...(areCostsKnown(status.latest)
+      ? [
+          `${bytes(sum(shards.flat().map(bytesOf)))} of state`,
+          `${sum(loads).toFixed(1)} cores at work`,
+          `busiest thread ${percent(Math.min(Math.max(0, ...loads), 1))}`,
+        ]
+      : ["state and load unknown"]),
   ];
   return (
     <PolledPage class="cluster" polled={[status]}>
@@ -74,7 +85,8 @@ function Verdict({ status, problems, facts }: { status: Polled<Status>; problems
 }
 
 function unreachable(evidence: string): Problem {
-  const advice = "The rest of this page is out of date. Check your own connection, and then that a gateway is running.";
+  const advice =
+    "Check your own connection, and then that a gateway is running. Any figures on this page are out of date.";
   return { tone: "bad", title: "No gateway answers", evidence, advice };
 }
 

@@ -12,6 +12,7 @@ import { connectorStanding } from "./standing";
 
 type Props = { catalog: Catalog; chosen?: string };
 
+const SYSTEMS = { kafka: "Kafka", postgres: "PostgreSQL", archive: "Archive" };
 const EXAMPLES = {
   source: "CREATE SOURCE trucks INTO scans FROM KAFKA (brokers = 'kafka:9092', topic = 'scans');",
   sink: "CREATE SINK alerts FROM delayed_routes INTO KAFKA (brokers = 'kafka:9092', topic = 'alerts');",
@@ -26,7 +27,7 @@ function Connectors({ kind, catalog, chosen }: Props & { kind: Connector["kind"]
   const connectors = status.latest.connectors.filter((connector) => connector.kind === kind);
   const shown = connectors.find(({ name }) => name === chosen) ?? connectors[0];
   const line = (connector: Connector) => {
-    const { name, system, relations, address, resource, gateway, status } = connector;
+    const { name, system, relations, address, resource, archive_table, gateway, status } = connector;
     const { text, tone } = connectorStanding(connector);
     const label = status === "paused" ? "Resume" : "Pause";
     return (
@@ -39,7 +40,7 @@ function Connectors({ kind, catalog, chosen }: Props & { kind: Connector["kind"]
         </td>
         <td class="clipped">{some(relations)}</td>
         <td class="clipped">
-          {system === "kafka" ? "Kafka" : "PostgreSQL"} <strong>{resource}</strong> <span class="quiet">{address}</span>
+          {SYSTEMS[system]} <strong>{archive_table ?? resource}</strong> <span class="quiet">{address}</span>
         </td>
         <td class="quiet">{gateway ?? "–"}</td>
         <td class="number">{lagOf(connector)}</td>

@@ -149,7 +149,9 @@ function stagesOf({ items }: Catalog, cluster: Status): Stage[] {
   const { views, connectors } = cluster;
   const statuses = new Map(views.map((view) => [view.name, view]));
   const feeding = (table: string) =>
-    connectors.filter(({ kind, relations }) => kind === "source" && relations.includes(table));
+    connectors.filter(({ kind, relations, archive_table }) =>
+      kind === "source" ? relations.includes(table) : archive_table === table,
+    );
   const stages = [
     ...connectors.map((connector): Stage => {
       const { kind, name, relations } = connector;
@@ -169,7 +171,7 @@ function stagesOf({ items }: Catalog, cluster: Status): Stage[] {
           id: name,
           kind,
           name,
-          inputs: feeding(name).map((source) => `source ${source.name}`),
+          inputs: feeding(name).map((connector) => `${connector.kind} ${connector.name}`),
           href: link("tables", name),
         };
       }

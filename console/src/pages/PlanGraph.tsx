@@ -12,11 +12,16 @@ const WIDTH = 210;
 const HEIGHT = 46;
 const UNITS_PER_REM = 13;
 const MAX_NAMED = 12;
-/** The operators that the graph leaves out, because they keep no state and cost little. */
+/** The operators that the graph leaves out, because they keep no state, unless they have been seen to take `MIN_CORES`. */
 const SLIGHT = /^(Map|Union|Failures|Repeat)\b/;
+/** The least cost that shows in two decimals. */
+const MIN_CORES = 0.005;
 
 export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sharing; status: Polled<Status> }) {
-  const graph = useMemo(() => lay(view, sharing), [view, sharing]);
+  // An operator stays once it has been drawn, so that the graph does not jump about.
+  const [costly] = useState(new Set<string>());
+  for (const id of sharing.needs.get(view) ?? []) if (costOf(id, status).cores >= MIN_CORES) costly.add(id);
+  const graph = useMemo(() => lay(view, sharing, costly), [view, sharing, costly.size]);
   const [chosen, choose] = useState<string>();
   const others = (id: string) => sharing.users.get(id)!.filter((user) => user !== view);
 
@@ -90,9 +95,9 @@ export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sh
 }
 
 /** Lays out the graph, with the tables at the top and the view at the bottom. */
-function lay(view: string, { plans, needs }: Sharing) {
+function lay(view: string, { plans, needs }: Sharing, costly: Set<string>) {
   const graph = new Graph().setGraph({ nodesep: 16, ranksep: 26, marginx: 4, marginy: 4 });
-  const isDrawn = (id: string) => !SLIGHT.test(plans.operators[id].label);
+  const isDrawn = (id: string) => costly.has(id) || !SLIGHT.test(plans.operators[id].label);
   const drawnInputs = (id: string): string[] =>
     plans.operators[id].inputs.flatMap((input) => (isDrawn(input) ? [input] : drawnInputs(input)));
   const drawn = (needs.get(view) ?? []).filter(isDrawn);

@@ -1,10 +1,11 @@
 // "Where is my parcel?", for the tables that `deltaflow demo` makes. The page subscribes to a query whose parameter is
 // the parcel, so the engine sends it that parcel's scans and no others.
 
-import { client } from "../api/client";
+import { useState } from "preact/hooks";
+import { asFailure, client, type Failure } from "../api/client";
 import { useLiveQuery } from "../api/live";
 import { span } from "../format";
-import { Panel } from "../parts/figures";
+import { LackingRows, Panel } from "../parts/figures";
 import { RowTable } from "../parts/Rows";
 import { Empty, Trouble, Waiting } from "../parts/states";
 
@@ -23,7 +24,15 @@ export function Track({ chosen }: { chosen: string }) {
     event.preventDefault();
     track(new FormData(event.target as HTMLFormElement).get("parcel"));
   };
-  const trackNewest = async () => track((await client.sql("SELECT max(parcel_id) FROM manifests")).rows[0][0]);
+  const [newestFailure, setNewestFailure] = useState<Failure>();
+  const trackNewest = async () => {
+    setNewestFailure(undefined);
+    try {
+      track((await client.sql("SELECT max(parcel_id) FROM manifests")).rows[0][0] ?? "");
+    } catch (error) {
+      setNewestFailure(asFailure(error));
+    }
+  };
   const scans = live?.rows.toSorted((a, b) => Date.parse(b.scanned_at) - Date.parse(a.scanned_at)) ?? [];
   return (
     <main class={`track ${live?.complete && live.stalenessMs > STALE_MS ? "stale" : ""}`}>
@@ -35,10 +44,11 @@ export function Track({ chosen }: { chosen: string }) {
         <button type="button" onClick={trackNewest}>
           Track the newest parcel
         </button>
+        {newestFailure && <Trouble problem={newestFailure.problem} />}
       </form>
       <Panel
         title={chosen ? `Parcel ${chosen}` : "Track a parcel"}
-        aside={live?.complete && <Age ms={live.stalenessMs} />}
+        aside={live?.complete && (live.isStale ? <LackingRows /> : <Age ms={live.stalenessMs} />)}
       >
         {!chosen ? (
           <Empty>Enter a parcel's number, and its scans appear here as they happen.</Empty>

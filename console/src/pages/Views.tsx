@@ -91,7 +91,9 @@ function Ranking({ lines }: { lines: Line[] }) {
       title="Which view is costing us?"
       aside={
         <>
-          <span class="quiet">Shared work is divided equally.</span>
+          <span class="quiet">
+            {found.some(urgency) && "Views that are broken or behind come first. "}Shared work is divided equally.
+          </span>
           {search}
         </>
       }

@@ -35,9 +35,13 @@ export class Sharing {
   }
 }
 
-/** The cost is not known while some shard has no worker that answers. */
+/** Costs are not known while some shard has no worker that answers. */
+export function areCostsKnown({ shards }: Status): boolean {
+  return shards.every((nodes) => nodes.some(({ workers }) => workers.length));
+}
+
 export function costOf(operator: string, { latest, earlier }: Polled<Status>): Cost {
-  if (!latest?.shards.every((nodes) => nodes.some(({ workers }) => workers.length))) return { cores: NaN, bytes: NaN };
+  if (!latest || !areCostsKnown(latest)) return { cores: NaN, bytes: NaN };
   const now = latest?.operators[operator];
   const then = earlier?.value.operators[operator];
   const cores = now && then ? Math.max(now.busy_s - then.busy_s, 0) / earlier!.seconds : 0;

@@ -58,6 +58,10 @@ export function problemsOf(status: Status, nodes: ClusterNode[], catalog?: Catal
     ...(isLogStalled ? [] : lateViews(status)),
     ...certificates(nodes),
   ];
+  // A role that sees no view in the catalog, such as `monitor`, may not open their pages.
+  if (catalog && !catalog.items.length) {
+    for (const problem of problems) if (problem.href?.startsWith("#views")) delete problem.href;
+  }
   return problems.sort((a, b) => Number(a.tone === "warn") - Number(b.tone === "warn"));
 }
 
@@ -126,7 +130,7 @@ export function viewProblems(views: ViewStatus[], catalog?: Catalog, listed = vi
         return [{ ...common, title: `View ${name} reads ${cause}, which a row breaks`, advice }];
       }
       const advice =
-        "Its page shows the error and the query. Find the row with a SELECT, and correct or delete it. The view then recovers by itself.";
+        "Its page shows an administrator the error and the query. Find the row with a SELECT, and correct or delete it. The view then recovers by itself.";
       return is_broken ? [{ ...common, title: `A row breaks view ${name}`, advice }] : [];
     });
 }

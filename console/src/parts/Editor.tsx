@@ -5,7 +5,7 @@ import { PostgreSQL, sql } from "@codemirror/lang-sql";
 import { HighlightStyle, syntaxHighlighting } from "@codemirror/language";
 import { setDiagnostics } from "@codemirror/lint";
 import { Compartment, type EditorState, Prec } from "@codemirror/state";
-import { EditorView } from "@codemirror/view";
+import { EditorView, tooltips } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import { basicSetup } from "codemirror";
 import { useEffect, useRef } from "preact/hooks";
@@ -47,6 +47,10 @@ export function Editor(props: Props) {
       basicSetup,
       // Enter begins a new line, unless a completion has been chosen with the arrow keys.
       autocompletion({ selectOnOpen: false }),
+      // The list of completions keeps clear of the buttons below the editor.
+      tooltips({
+        tooltipSpace: ({ dom }) => ({ top: 0, left: 0, right: innerWidth, bottom: dom.getBoundingClientRect().bottom }),
+      }),
       language.of([]),
       syntaxHighlighting(colours),
       EditorView.lineWrapping,

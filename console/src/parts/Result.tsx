@@ -9,7 +9,7 @@ import { usePoll } from "../api/poll";
 import { useSubscriptionSlot } from "../api/slots";
 import type { Answer, Catalog, Column, Item, Row } from "../api/types";
 import { clock, count, link, plural } from "../format";
-import { Freshness, Panel, STALE_MS, Switch } from "./figures";
+import { Freshness, LackingRows, Panel, STALE_MS, Switch } from "./figures";
 import { isSortable, PAGE_ROWS, RowChart, RowTable, sorted } from "./Rows";
 import { Trouble, Waiting } from "./states";
 
@@ -126,7 +126,7 @@ function PagedView({ view: { name } }: { view: Item }) {
   const advancedAt = useMemo(() => performance.now(), [latest?.time]);
   useRedraws();
   if (!latest || (failure && !failure.isRetryable)) return <Waiting what={`Opening ${name}`} failure={failure} />;
-  const isStale = !!failure || client.ageOf(latest.time, advancedAt) > REREAD_MS + STALE_MS;
+  const isStale = !!failure || !!latest.stale || client.ageOf(latest.time, advancedAt) > REREAD_MS + STALE_MS;
   const paging = {
     page: latest.cursors.length,
     hasNext: !!latest.next,
@@ -139,13 +139,14 @@ function PagedView({ view: { name } }: { view: Item }) {
   );
   return (
     <div class={`fill ${isStale ? "stale" : ""}`}>
+      {latest.stale && <LackingRows />}
       <Result title={name} note={note} columns={latest.columns} rows={latest.rows} paging={paging} />
     </div>
   );
 }
 
 function CopiedView({ name, onGrowth }: { name: string; onGrowth(): void }) {
-  const { views, complete, advancedAt, openings, failure } = useLive([name]);
+  const { views, complete, lacksRows, advancedAt, openings, failure } = useLive([name]);
   // The name may mean another view each time that the subscription opens, so its definition is read after that.
   const define = async () => ({ openings, items: openings ? (await client.get<Catalog>("/v1/catalog")).items : [] });
   const defined = usePoll(define, Infinity, openings);
@@ -162,10 +163,11 @@ function CopiedView({ name, onGrowth }: { name: string; onGrowth(): void }) {
   if (message)
     return <Trouble problem={{ message, hint: "A row breaks this view. It recovers when that row goes." }} />;
   return (
-    <div class={`fill ${ageMs > STALE_MS ? "stale" : ""}`}>
+    <div class={`fill ${lacksRows || ageMs > STALE_MS ? "stale" : ""}`}>
+      {lacksRows && <LackingRows />}
       <Result
         title={name}
-        note={<Freshness complete={complete} ageMs={ageMs} />}
+        note={<Freshness complete={complete} ageMs={ageMs} lacksRows={lacksRows} />}
         columns={columns}
         rows={sorted(copy.rows(), columns, order)}
       />

@@ -1,13 +1,17 @@
 // Small components that each show one number.
 
-import type { ComponentChildren } from "preact";
+import type { ComponentChildren, JSX } from "preact";
 import { clock, span } from "../format";
 
 /** The age beyond which an answer is shown as stale. Dispatchers need answers that are under a second old. */
 export const STALE_MS = 1000;
 
-export function Freshness({ complete, ageMs }: { complete: number; ageMs: number }) {
-  const stale = ageMs > STALE_MS;
+/** What is said of an answer while a source of its rows is failing, paused or loading. */
+export const LACKS_ROWS =
+  "This may be out of date, since it may lack some rows of a source. The Sources page says why.";
+
+export function Freshness({ complete, ageMs, lacksRows }: { complete: number; ageMs: number; lacksRows: boolean }) {
+  const stale = lacksRows || ageMs > STALE_MS;
   return (
     <span class={`freshness ${stale ? "bad" : "good"}`} data-complete={complete}>
       <span class="dot" />
@@ -15,6 +19,14 @@ export function Freshness({ complete, ageMs }: { complete: number; ageMs: number
       <span class="age">{span(ageMs)} old</span>
       <span class="quiet">complete to {clock(complete)} UTC</span>
     </span>
+  );
+}
+
+export function LackingRows(): JSX.Element {
+  return (
+    <p class="problem warn" role="alert">
+      {LACKS_ROWS}
+    </p>
   );
 }
 

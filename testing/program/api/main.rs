@@ -28,6 +28,7 @@ mod rebuilds;
 mod releases;
 mod reloads;
 mod replaced_views;
+mod requests;
 mod restart;
 mod roles;
 mod routes;

@@ -31,7 +31,8 @@ async fn psql_psycopg_sqlalchemy_jdbc_and_node_all_work() {
     let ours = &cluster.listing().pg[0];
     let theirs = &format!("127.0.0.1:{}", ports.first);
 
-    for tour in ["schema.sql", "tour.psql", "arrays.psql", "cursors.psql", "tour.py", "Tour.java", "tour.js"] {
+    let tours = ["schema.sql", "tour.psql", "arrays.psql", "cursors.psql", "tour.py", "Tour.java", "tour.js"];
+    for tour in tours.into_iter().chain(["whole_requests.py", "Requests.java"]) {
         let (found, expected) = tokio::join!(run(tour, ours), run(tour, theirs));
         assert_same(tour, &found, &expected);
     }

@@ -104,6 +104,33 @@ fn a_lone_write_does_not_conflict_because_its_sync_is_late() {
 }
 
 #[test]
+fn a_query_that_ends_its_request_is_answered_after_the_commit_and_so_cannot_conflict() {
+    let mut race = Race::new();
+    let mut wire = Wire::connect(&race, "").unwrap();
+    wire.send(&[(b'P', &parse("", b"UPDATE stock SET n = n + 1")), (b'B', &bind("")), EXECUTE, (b'H', &[])]);
+    wait_while!(wire.read().unwrap().0 != b'C');
+    wire.send(&[(b'P', &parse("", b"SELECT n FROM stock")), (b'B', &bind("")), EXECUTE]);
+    ask(&mut race.second, "UPDATE stock SET n = n * 2").unwrap();
+    assert_eq!(wire.send(&[SYNC]).finish(), Ok(vec!["21".into()]));
+    race.holds("stock", &["1,21"]);
+}
+
+#[test]
+fn a_pipeline_that_is_never_synced_commits_nothing() {
+    let mut race = Race::new();
+    for statements in [&["INSERT INTO orders VALUES (1)", "TABLE orders"][..], &["PURGE FROM stock WHERE n > 0"]] {
+        let mut wire = Wire::connect(&race, "").unwrap();
+        for sql in statements {
+            wire.send(&[(b'P', &parse("", sql.as_bytes())), (b'B', &bind("")), EXECUTE, (b'H', &[])]);
+            wait_while!(wire.read().unwrap().0 != b'C');
+        }
+        assert_eq!(wire.send(&[(b'X', &[])]).read(), None);
+    }
+    race.holds("orders", &[]);
+    race.holds("stock", &["1,10"]);
+}
+
+#[test]
 fn a_statement_that_is_not_utf8_or_has_a_zero_byte_is_refused() {
     let mut race = Race::new();
     ask(&mut race.first, "CREATE TABLE names (name text)").unwrap();
