@@ -28,7 +28,11 @@ paths:
         - $ref: "#/components/parameters/bigint"
         - name: once
           in: query
-          description: A name, a hyphen and a number. A second request with the same value gets 409, and changes no rows.
+          description: A name, a hyphen and a number. A second request with the same value gets 409, and changes nothing.
+          schema: { type: string }
+        - name: settings
+          in: query
+          description: A JSON object of the settings with which the script starts. The answer or the error then has those that it leaves.
           schema: { type: string }
         - name: application
           in: query
@@ -592,6 +596,7 @@ components:
             required: [message, hint]
             properties: { message: { type: string }, hint: { type: string } }
         committed: { $ref: "#/components/schemas/Committed" }
+        settings: { $ref: "#/components/schemas/Settings" }
         stale: { type: boolean, description: Present while a source of these rows is failing. }
         next:
           description: For a read with a `limit`, the `cursor` of the next page, or null if this is the last.
@@ -610,6 +615,14 @@ components:
             type: object
             required: [written, deleted]
             properties: { written: { type: integer }, deleted: { type: integer } }
+        tokens:
+          type: object
+          description: The secret of each token that was created, by its name. It is absent if there is none.
+          additionalProperties: { type: string }
+    Settings:
+      description: The settings that a script leaves changed, if its request had the option `settings`.
+      type: object
+      additionalProperties: { type: string }
 
     Acknowledgement:
       type: object
@@ -639,6 +652,7 @@ components:
         hint: { type: string, description: What to do about it. }
         rows: { type: array, items: { $ref: "#/components/schemas/Refusal" } }
         committed: { $ref: "#/components/schemas/Committed" }
+        settings: { $ref: "#/components/schemas/Settings" }
     Failure:
       type: object
       required: [error]
@@ -769,6 +783,7 @@ components:
               relations: { type: array, items: { type: string }, description: The tables that it writes or the views that it reads. }
               status: { type: string, enum: [starting, snapshotting, running, failing, paused] }
               refused_table: { type: [string, "null"], description: A source's dead-letter table. }
+              archive_table: { type: [string, "null"], description: The table that an archive fills. }
               refused_rows: { type: [integer, "null"], description: How many rows that table has. }
               lag_records: { type: [integer, "null"] }
               lag_bytes: { type: [integer, "null"] }

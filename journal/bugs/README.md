@@ -940,4 +940,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [sable-02](bug-sable-02-jdbc-cannot-roll-back-at-a-roles-limit.md): JDBC could not roll back at a role's memory limit
 - [sable-03](bug-sable-03-column-is-renamed-to-a-stored-name.md): A column that took its stored name by a renaming was null in older rows (fixed in part)
 - [sable-04](bug-sable-04-cancelled-insert-runs-again.md): A cancelled `INSERT` ran again and committed
-- [sable-05](bug-sable-05-insert-beside-truncate-is-told-dropped.md): An `INSERT` beside a `TRUNCATE` is told that its table was dropped (open)
+- [sable-05](bug-sable-05-insert-beside-truncate-is-told-dropped.md): An `INSERT` beside a `TRUNCATE` is told that its table was dropped

@@ -116,7 +116,8 @@ impl Settings {
         let defaults = Self::default();
         let built_in = SETTINGS.iter().map(|setting| setting.name.to_lowercase());
         let names = built_in.chain(self.changed.keys().filter(|name| name.contains('.')).cloned());
-        let differs = |name: &String| ![ISOLATION, READ_ONLY].contains(&&**name) && self.get(name) != defaults.get(name);
+        let differs =
+            |name: &String| ![ISOLATION, READ_ONLY].contains(&&**name) && self.get(name) != defaults.get(name);
         names.filter(differs).filter_map(|name| Some((name.clone(), self.get(&name).ok()?.into()))).collect()
     }
 

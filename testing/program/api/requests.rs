@@ -45,7 +45,10 @@ async fn no_statement_commits_a_query_string_halfway() {
     assert_eq!(owner.rows(counts).await, json!([[0, 1]]));
     assert_eq!(owner.rows("SHOW TOKENS").await, json!([]));
 
-    client.batch_execute(&format!("{insert}; COMMIT; VERIFY by_hub; SET statement_timeout = 0; {purge}")).await.unwrap();
+    client
+        .batch_execute(&format!("{insert}; COMMIT; VERIFY by_hub; SET statement_timeout = 0; {purge}"))
+        .await
+        .unwrap();
     assert_eq!(owner.rows(counts).await, json!([[1, 0]]));
 }
 
@@ -76,7 +79,9 @@ async fn a_script_shows_each_secret_that_it_has_committed() {
     let answer = owner.sql(script).await.expect(200);
     let script = "CREATE TOKEN d FOR ROLE r; SELECT 1; CREATE TOKEN e FOR ROLE r; DROP TABLE missing";
     let error = owner.sql(script).await.fails(400, "undefined_table");
-    for (committed, definitions, names) in [(&answer["committed"], 4, &["a", "b", "c"][..]), (&error["committed"], 1, &["d"])] {
+    for (committed, definitions, names) in
+        [(&answer["committed"], 4, &["a", "b", "c"][..]), (&error["committed"], 1, &["d"])]
+    {
         assert_eq!(committed["definitions"], definitions);
         let tokens = committed["tokens"].as_object().unwrap();
         assert!(tokens.keys().eq(names));

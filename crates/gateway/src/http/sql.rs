@@ -108,7 +108,12 @@ async fn respond(
     Ok(answer::respond(answer, [notices, committed, settings].into_iter().flatten(), bigints, (None, room)).await?)
 }
 
-async fn run_script(script: String, run: Option<Origin>, carries_settings: bool, session: &mut SqlSession) -> Result<Answer> {
+async fn run_script(
+    script: String,
+    run: Option<Origin>,
+    carries_settings: bool,
+    session: &mut SqlSession,
+) -> Result<Answer> {
     let calls = session.parse(script).await?;
     let Some((last, earlier)) = calls.split_last() else {
         return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));
@@ -117,7 +122,9 @@ async fn run_script(script: String, run: Option<Origin>, carries_settings: bool,
         return Err(no_cursors());
     }
     // A client that carries settings from script to script would expect this one to last too.
-    if carries_settings && calls.iter().rev().take_while(|it| it.parsed.controls_session()).any(|it| it.parsed.sets_locally()) {
+    if carries_settings
+        && calls.iter().rev().take_while(|it| it.parsed.controls_session()).any(|it| it.parsed.sets_locally())
+    {
         let error = Error::new(Code::BadRequest, "SET LOCAL and SET TRANSACTION last only until the script ends");
         return Err(error.with_hint("Put the statements that they are meant for after them, or use a plain SET."));
     }

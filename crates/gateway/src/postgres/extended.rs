@@ -164,7 +164,8 @@ impl Connection {
         let ends_request = self.is_sync_next().await?;
         self.session.is_implicit_block |= !ends_request;
         // The last statement commits its request before it is answered, unless it uses a cursor, which may yet fail.
-        let may_commit = !call.parsed.changes_nothing() || call.parsed.is_query() && !self.session.has_nothing_to_commit();
+        let may_commit =
+            !call.parsed.changes_nothing() || call.parsed.is_query() && !self.session.has_nothing_to_commit();
         let is_last = ends_request && may_commit && !call.parsed.uses_cursor();
         call.described = columns.clone();
         let outcome = self.run_call(&call, is_last, true).await?;

@@ -137,15 +137,17 @@ impl SqlSession {
         let bound = self.bind(call).await?;
         self.read_grants = ReadGrants::of(&self.caller, &self.transaction.head().catalog, &bound.mentions);
         // The head can be read while nobody ticks, and its time is then that at which the outage began.
-        if matches!(bound.statement, Statement::Write(_) | Statement::CopyIn(_) | Statement::Define { .. }) {
+        if matches!(
+            bound.statement,
+            Statement::Write(_) | Statement::CopyIn(_) | Statement::Define { .. } | Statement::Issue(_)
+        ) {
             if !was_ticking && self.transaction.now.is_none() {
                 self.interruptible(self.gateway.writer.wait_until_ticking()).await?;
                 return Ok(None);
             }
             self.transaction.check_now().await?;
         }
-        let is_lone_query =
-            !self.is_in_block() && matches!(bound.statement, Statement::Select { locks: false, .. });
+        let is_lone_query = !self.is_in_block() && matches!(bound.statement, Statement::Select { locks: false, .. });
         if !is_lone_query && !matches!(bound.statement, Statement::Session(_)) {
             self.transaction.fix_now(bound.invocation.now, was_ticking);
         }
@@ -319,7 +321,8 @@ impl SqlSession {
             return Ok(None);
         }
         let has_changes = !self.transaction.is_empty();
-        let purge = purge_among(self.transaction.edits()).map(|it| (it.clone(), self.transaction.head().catalog.clone()));
+        let purge =
+            purge_among(self.transaction.edits()).map(|it| (it.clone(), self.transaction.head().catalog.clone()));
         let last = self.commit(is_early).await?;
         if has_changes {
             self.has_ever_committed = true;

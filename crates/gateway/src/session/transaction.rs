@@ -421,8 +421,7 @@ impl Transaction {
             let writes = self.changes.writes();
             // The copy of a table's rows that a definition makes is no input.
             let arrivals = self.changes.arrivals();
-            self.effect =
-                CommittedWork::of(&self.definitions, arrivals.as_ref().unwrap_or(&writes), &self.catalog);
+            self.effect = CommittedWork::of(&self.definitions, arrivals.as_ref().unwrap_or(&writes), &self.catalog);
             let needs_check = !writes.is_empty() || !self.edits.is_empty() || self.read_set.spans_time();
             let reading = self.read_set.reading().filter(|_| needs_check);
             if needs_check && self.has_outlived_reads() {
@@ -433,6 +432,12 @@ impl Transaction {
                     return Ok(true);
                 }
                 let definitions = self.read_set.definitions();
+                // A statement may have written to the successor of a table that an earlier step or attempt relied on.
+                // The log would not know that successor's definition, and so could not tell that it has been replaced too.
+                let is_known = |(id, ..): &Write| definitions.iter().any(|item| item.id() == id.0);
+                if !writes.iter().all(is_known) && !self.read_set.holds_in(&self.head.catalog) {
+                    return Ok(false);
+                }
                 let may_move = !self.is_now_committed && self.steps.iter().all(Step::is_unseen);
                 let as_of = self.now.filter(|_| may_move).map(|now| (now, self.now_read.0));
                 let premises = Premises { as_of, ..self.read_basis.premises(&self.head.catalog) };

@@ -169,6 +169,15 @@ fn a_statement_that_a_migration_overtakes_sees_all_of_it_or_nothing() {
 }
 
 #[test]
+fn a_write_between_two_truncates_is_not_told_that_its_table_was_dropped() {
+    let mut race = Race::new();
+    ask(&mut race.first, "BEGIN; INSERT INTO orders SELECT n FROM stock WHERE n < 0").unwrap();
+    ask(&mut race.second, "TRUNCATE orders").unwrap();
+    assert_eq!(race.commit("INSERT INTO orders SELECT n FROM stock", "TRUNCATE orders"), Ok(()));
+    race.holds("orders", &["10"]);
+}
+
+#[test]
 fn a_query_that_is_overtaken_again_and_again_is_answered_or_has_a_conflict() {
     let race = Race::new();
     let list = (2..20_000).map(|id| id.to_string()).collect::<Vec<_>>().join(",");
