@@ -139,7 +139,11 @@ impl Connection {
         match portal.stage {
             Stage::Empty => return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await,
             Stage::Done => return Err(Error::new(Code::BadRequest, "the portal has been run already").into()),
-            Stage::Listing(_) => self.gateway.check_grants(&self.session.caller, &portal.grants)?,
+            Stage::Listing(_) => {
+                // A revoked token's connection stays open for as long as it is owed new secrets.
+                self.gateway.rights(&self.session.caller)?;
+                self.gateway.check_grants(&self.session.caller, &portal.grants)?;
+            }
             Stage::Bound(_) => self.start(message.name.as_deref()).await?,
         }
         // A statement that has no rows may have closed its own portal, as `COMMIT` does.
