@@ -77,7 +77,7 @@ for rows in 10_000, 5_000_000:
             with repeating("updates", updates) if updates else contextlib.nullcontext():
                 time.sleep(8)
 
-admin.execute(f"CREATE {VIEW.format(0)}; TABLE v")
+admin.execute(f"CREATE {VIEW.format(0)}; COMMIT; TABLE v")
 for change in (
     f"DROP MATERIALIZED VIEW v; CREATE {VIEW.format(1)}",
     f"CREATE OR REPLACE {VIEW.format(2)}",
