@@ -10,5 +10,4 @@
 
 **Test.** `a_server_without_a_token_serves_other_users_of_the_machine_only_if_it_is_told_to` in `testing/program/api/disclosure.rs`.
 
-**What remains.** Without `--tls`, a cluster's other ports are open to local users. One of them is etcd's, which cannot be given this check.
-Whoever can write to etcd can append to the log, so guarding only the other ports would keep nobody out. Certificates by default would close them all, but that is a new feature for clusters whose nodes are started by hand.
+**The other ports.** A cluster's nodes and etcd were still open to local users in 0.4.0. They now [ask for certificates by default](../other-users-of-the-machine.md), which the tests of `testing/program/cluster/secure.rs` check at every port.

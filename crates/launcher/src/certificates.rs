@@ -112,6 +112,17 @@ impl Certificates<'_> {
 
     /// Creates the certificate authority, unless there is one.
     pub fn create_authority(&self) -> Result<()> {
+        self.create_authority_with(CertificateDates::from_now(AUTHORITY_VALIDITY))
+    }
+
+    /// Creates the authority and the host's certificate, where they are missing, with dates that no clock is outside.
+    /// They are for links within one machine, which must not depend on a renewal or on the time.
+    pub(crate) fn certify_for_good(&self, host: &str) -> Result<()> {
+        self.create_authority_with(CertificateDates::always())?;
+        self.certify_host_with(host, CertificateDates::always())
+    }
+
+    fn create_authority_with(&self, dates: CertificateDates) -> Result<()> {
         if self.authority().try_exists()? {
             return Ok(());
         }
@@ -122,11 +133,17 @@ impl Certificates<'_> {
         }
         self.create(&self.authority_key(), SECRET, &new_key()?.serialize_pem())?;
         let key = KeyPair::from_pem(&self.read(&self.authority_key())?)?;
-        self.create(&self.authority(), PUBLIC, &authority().self_signed(&key)?.pem())
+        let mut authority = authority();
+        dates.apply_to(&mut authority);
+        self.create(&self.authority(), PUBLIC, &authority.self_signed(&key)?.pem())
     }
 
     /// Makes the host's certificate, unless it has one.
     pub fn certify_host(&self, host: &str, validity: Duration) -> Result<()> {
+        self.certify_host_with(host, CertificateDates::from_now(validity))
+    }
+
+    fn certify_host_with(&self, host: &str, dates: CertificateDates) -> Result<()> {
         ensure!(
             ![AUTHORITY, NODES, CLIENTS].contains(&host) && !host.contains('/'),
             "\"{host}\" can't be a host's name"
@@ -135,13 +152,13 @@ impl Certificates<'_> {
         let aliases = if is_loopback(host) { &["localhost", "127.0.0.1", "::1"][..] } else { &[] };
         let names = aliases.iter().copied().filter(|&alias| alias != bare(host));
         let names = Vec::from_iter([bare(host)].into_iter().chain(names).map(String::from));
-        self.certify(&self.pem(bare(host)), names, validity)
+        self.certify(&self.pem(bare(host)), names, dates)
     }
 
     /// Makes a certificate for all the names by which clients know the gateways. It admits nobody to the cluster.
     pub fn certify_for_clients(&self, names: &[String], validity: Duration) -> Result<()> {
         let file = self.pem(CLIENTS);
-        self.certify(&file, names.to_vec(), validity)?;
+        self.certify(&file, names.to_vec(), CertificateDates::from_now(validity))?;
         // The file may be from an earlier call, with other names.
         let certificate = CertificateDer::from_pem_slice(self.read(&file)?.as_bytes())?;
         let certificate = ParsedCertificate::try_from(&certificate)?;
@@ -227,11 +244,11 @@ impl Certificates<'_> {
         Ok(key)
     }
 
-    fn certify(&self, file: &Path, names: Vec<String>, validity: Duration) -> Result<()> {
+    fn certify(&self, file: &Path, names: Vec<String>, dates: CertificateDates) -> Result<()> {
         if file.try_exists()? {
             return Ok(());
         }
-        self.create(file, SECRET, &self.sign(file, names, CertificateDates::from_now(validity), true)?)
+        self.create(file, SECRET, &self.sign(file, names, dates, true)?)
     }
 
     /// Makes the content of `file`: a certificate for these `names`, and its new key. Only if it `may_call` nodes
@@ -287,7 +304,6 @@ impl Certificates<'_> {
 fn authority() -> CertificateParams {
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, AUTHORITY_NAME);
-    CertificateDates::from_now(AUTHORITY_VALIDITY).apply_to(&mut authority);
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     authority
@@ -323,6 +339,12 @@ struct CertificateDates {
 impl CertificateDates {
     /// Comes before the validity in a certificate's subject.
     const VALIDITY_LABEL: &str = "renewal seconds ";
+
+    /// From 1970 until the last second of the year 9999, by which X.509 means that a certificate does not expire.
+    fn always() -> Self {
+        let validity = Duration::from_secs(253_402_300_799);
+        Self { start: SystemTime::UNIX_EPOCH, expiry: SystemTime::UNIX_EPOCH + validity, validity }
+    }
 
     fn from_now(validity: Duration) -> Self {
         let now = SystemTime::now();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
@@ -78,6 +78,13 @@ pub struct ClusterConfig {
     #[arg(long = "zone", value_name = "NAME=HOSTS")]
     #[serde(with = "crate::zones", skip_serializing_if = "Vec::is_empty")]
     pub zones: Vec<ClusterZone>,
+    /// Where nodes on one machine keep the certificates that they make without --tls [default: ~/.deltaflow/node-certificates].
+    #[arg(long, value_name = "DIR")]
+    pub node_certificates: Option<PathBuf>,
+    /// Has nodes on one machine use no certificates without --tls, which lets every user of the machine speak to them.
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub plain_links: bool,
     /// The version of the keys that the log records. Raising it asks the cluster to change them.
     #[arg(skip)]
     pub layout_version: Option<u64>,
@@ -298,12 +305,6 @@ impl ClusterConfig {
     /// The numbers of the nodes that run the witnesses.
     pub(crate) fn witness_numbers(&self) -> [usize; Witnesses::COUNT] {
         self.witnesses.unwrap_or([0, 1, 2])
-    }
-
-    /// The client URLs of the etcd nodes in `layout`, or of the operator's etcd if the cluster has none.
-    pub fn etcd_client_urls(&self, layout: &ClusterLayout) -> Vec<String> {
-        let scheme = if self.security.tls.is_some() { "https" } else { "http" };
-        layout.etcd.iter().map(|member| format!("{scheme}://{member}")).chain(self.etcd_urls.clone()).collect()
     }
 
     fn addresses(&self, role: NodeRole) -> &[Address] {

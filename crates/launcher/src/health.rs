@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{NodeLiveness, NodeUsage};
-use deltaflow_quorum::etcd::Etcd;
 use deltaflow_quorum::{ClusterLayout, CurrentLayout, Witnesses};
 use deltaflow_wire::release::OLDEST_PEER_VERSION;
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies, WireError};
@@ -306,7 +305,7 @@ pub(crate) async fn is_left_out_of_etcd(config: &ClusterConfig, node: NodeName) 
 }
 
 async fn has_damaged_data(config: &ClusterConfig, member: NodeName) -> bool {
-    Etcd::new(&config.etcd_client_urls(&config.layout()), &config.name).is_at_odds(member.number).await
+    config.etcd_client(&config.layout()).is_at_odds(member.number).await
 }
 
 /// Waits for a node's answer for at most `limit`, and otherwise fails with how far the node has got.

@@ -9,6 +9,7 @@ mod certificate_watch;
 mod certificates;
 mod config;
 pub mod health;
+mod links;
 mod listing;
 mod local;
 mod machine;

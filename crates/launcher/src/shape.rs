@@ -213,6 +213,7 @@ impl ClusterShape {
             bucket: self.bucket.clone(),
             restore: self.restore()?,
             keep_tokens: self.keep_tokens,
+            plain_links: self.security.insecure,
             // Isolated nodes are on a bridge that leads nowhere but to this machine.
             security: Security {
                 tls: self.tls()?,

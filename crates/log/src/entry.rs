@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use deltaflow_catalog::CatalogChange;
 use deltaflow_model::CommitTime;
-use deltaflow_wire::Format;
+use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 
 use crate::answer::BatchAnswer;
@@ -23,6 +24,9 @@ pub(crate) const ADMISSION_BYTES: usize = 192;
 /// The most that a tick takes to say why a batch is passed over, apart from a list of refused rows.
 pub(crate) const PASSED_OVER_BYTES: usize = 160;
 
+/// A tick of more bytes than this is compressed. Only connectors' offsets make one so large, and they repeat themselves.
+const COMPRESS_ABOVE_BYTES: usize = 2048;
+
 /// The most that one batch, with this connector `record`, adds to a tick, apart from a list of refused rows.
 pub(crate) fn max_batch_bytes(record: Option<&ConnectorRecord>) -> usize {
     PASSED_OVER_BYTES + record.map_or(0, |record| record.note.len())
@@ -30,7 +34,7 @@ pub(crate) fn max_batch_bytes(record: Option<&ConnectorRecord>) -> usize {
 
 /// The time of a `tick` as a [`TickStore`](crate::TickStore) holds it, if it can be read.
 pub fn time_of_tick(tick: &[u8]) -> Option<CommitTime> {
-    TickEntry::FORMAT.decode(tick).ok().map(|entry: TickEntry| entry.time)
+    TickEntry::decode(tick).ok().map(|entry| entry.time)
 }
 
 /// The stored form of one tick.
@@ -124,6 +128,29 @@ impl CompactionState {
 
 impl TickEntry {
     pub(crate) const FORMAT: Format = Format::tagged("tick");
+    /// An envelope around a frame of Zstandard, which holds a tick in [`Self::FORMAT`].
+    const COMPRESSED: Format = Format::new("compressed tick", 1);
+
+    /// The bytes that a [`TickStore`](crate::TickStore) is given. In a cluster, six nodes keep each tick in memory.
+    pub(crate) fn encode(&self) -> Bytes {
+        let plain = Self::FORMAT.encode(self);
+        if plain.len() <= COMPRESS_ABOVE_BYTES {
+            return plain;
+        }
+        Self::COMPRESSED.seal(&zstd::bulk::compress(&plain, 1).expect("compressing in memory cannot fail"))
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub(crate) fn decode(stored: &[u8]) -> Result<Self, FormatError> {
+        match Self::COMPRESSED.open(stored) {
+            Ok(frame) => {
+                let plain = zstd::bulk::decompress(frame, 16 * MAX_TICK_BYTES).map_err(|_| FormatError::Damaged)?;
+                Self::FORMAT.decode(&plain)
+            }
+            Err(FormatError::WrongKind { .. }) => Self::FORMAT.decode(stored),
+            Err(error) => Err(error),
+        }
+    }
 
     /// The first tick of a restored log, which only publishes the restored snapshot.
     pub(crate) fn first(time: CommitTime, compaction: CompactionState) -> Self {
@@ -158,5 +185,29 @@ impl Admission {
     pub(crate) fn passed_over(&self, batch: u32) -> Option<PassedOver> {
         let found = self.passed_over.binary_search_by_key(&batch, |&(place, _)| place);
         found.ok().map(|at| self.passed_over[at].1.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_catalog::ConnectorId;
+
+    use super::*;
+    use crate::ConnectorRecordId;
+
+    #[test]
+    fn a_tick_with_many_offsets_is_stored_in_a_fraction_of_their_text() {
+        let record = |source: u64| {
+            let offsets = Vec::from_iter((0..128).map(|partition| 5_000_000_000 + source * 31 + partition * 7 % 40));
+            let id = ConnectorRecordId::offsets(ConnectorId(source));
+            Arc::new(ConnectorRecord { id, revision: 9, note: format!("{offsets:?}").into(), read_from: None })
+        };
+        let small = TickEntry::first(CommitTime(5), CompactionState::default());
+        let large = TickEntry { connector_records: (0..16).map(record).collect(), ..small.clone() };
+        assert!(4 * large.encode().len() < TickEntry::FORMAT.encode(&large).len());
+        for entry in [small, large] {
+            assert_eq!(TickEntry::decode(&entry.encode()).as_ref(), Ok(&entry));
+            assert_eq!(TickEntry::decode(&TickEntry::FORMAT.encode(&entry)), Ok(entry));
+        }
     }
 }

@@ -221,7 +221,7 @@ pub(crate) fn unreadable(what: impl Display) -> impl FnOnce(FormatError) -> Erro
 }
 
 fn decode_entry(index: TickIndex, bytes: &[u8]) -> Result<TickEntry> {
-    let entry: TickEntry = TickEntry::FORMAT.decode(bytes).map_err(unreadable(tick(index)))?;
+    let entry = TickEntry::decode(bytes).map_err(unreadable(tick(index)))?;
     if entry.index == index { Ok(entry) } else { Err(damaged(format!("tick {} stands at {index}", entry.index))) }
 }
 

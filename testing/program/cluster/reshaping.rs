@@ -106,7 +106,8 @@ async fn every_store_is_replaced_and_an_etcd_node_moved_and_nothing_is_lost() {
 
 #[tokio::test]
 async fn the_log_takes_up_a_layout_from_any_nodes_file_and_a_gateway_says_if_it_lacks_the_new_pool() {
-    let cluster = Cluster::up("--nodes 12", &[]).await;
+    // The links are plain, since this process asks the nodes itself.
+    let cluster = Cluster::up("--nodes 12 --insecure", &[]).await;
     // One worker has a file of its own, as if its machine had been the first to name another pool.
     let ahead = ClusterConfig { layout_version: Some(1), shards: Some(2), ..cluster.config() };
     let file = cluster.config_file().with_file_name("ahead.toml");

@@ -1,9 +1,11 @@
 //! Tests that a secured cluster refuses every peer and client that cannot authenticate itself.
 
-use std::path::Path;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use deltaflow_launcher::{Certificates, NodeRole, USUAL_VALIDITY};
+use deltaflow_launcher::{Certificates, ClusterConfig, NodeRole, USUAL_VALIDITY};
 use reqwest::Client;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -15,7 +17,7 @@ use crate::rig::{Cluster, deltaflow};
 #[tokio::test]
 async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
     let folder = TempDir::new().unwrap();
-    let [ours, theirs] = ["ours", "theirs"].map(|name| folder.path().join(name));
+    let ours = folder.path().join("ours");
     let shape = format!("--nodes 14 --processes-per-replica 2 --tls {} --token sesame", ours.display());
     let cluster = Cluster::up(&shape, &[]).await;
     let load = Load::start(&cluster).await;
@@ -26,12 +28,49 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
         cluster.start(node).await;
     }
 
-    Certificates(&theirs).create_authority().unwrap();
-    Certificates(&theirs).certify_host("127.0.0.2", USUAL_VALIDITY).unwrap();
     Certificates(&ours).certify_for_clients(&["127.0.0.2".into()], USUAL_VALIDITY).unwrap();
+    assert_only_members_are_heard(&cluster.config(), &ours, &[ours.join("clients.pem")]).await;
+    load.finish().await;
+    cluster.run("status", &[]).await;
+    assert!(!cluster.log("gateway-0").contains("sesame"));
+}
+
+#[tokio::test]
+async fn by_default_a_cluster_hears_only_those_who_can_read_its_keys_even_after_its_folder_has_moved() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let folder = cluster.config_file().with_file_name("node-certificates");
+    assert_only_members_are_heard(&cluster.config(), &folder, &[]).await;
+    for secret in ["authority.key", "127.0.0.1.pem", "127.0.0.2.pem"] {
+        assert_eq!(fs::metadata(folder.join(secret)).unwrap().mode() & 0o077, 0, "{secret}");
+    }
+
+    cluster.run("down", &[]).await;
+    let before = ClusterConfig { node_certificates: Some("/proc/gone/node-certificates".into()), ..cluster.config() };
+    fs::write(cluster.config_file(), toml::to_string(&before).unwrap()).unwrap();
+    cluster.run("up", &[]).await;
+    assert_only_members_are_heard(&cluster.config(), &folder, &[]).await;
+}
+
+#[tokio::test]
+async fn nodes_whose_configuration_names_no_certificates_use_those_in_their_users_home() {
+    let home = TempDir::new().unwrap();
+    let cluster = Cluster::up("--nodes 12 --insecure", &[("HOME", home.path().to_str().unwrap().into())]).await;
+    cluster.run("down", &[]).await;
+    // The configuration is now like one that is written by hand, or by an earlier release.
+    let unnamed = ClusterConfig { plain_links: false, ..cluster.config() };
+    fs::write(cluster.config_file(), toml::to_string(&unnamed).unwrap()).unwrap();
+    cluster.run("up", &[]).await;
+    assert_only_members_are_heard(&unnamed, &home.path().join(".deltaflow/node-certificates"), &[]).await;
+}
+
+/// Checks that each port between nodes takes a host's certificate from the folder `ours`, and refuses a caller with none,
+/// with another authority's, or with one of the `impostors`.
+async fn assert_only_members_are_heard(config: &ClusterConfig, ours: &Path, impostors: &[PathBuf]) {
+    let theirs = TempDir::new().unwrap();
+    Certificates(theirs.path()).create_authority().unwrap();
+    Certificates(theirs.path()).certify_host("127.0.0.2", USUAL_VALIDITY).unwrap();
+    let foreign = theirs.path().join("127.0.0.2.pem");
     let member = ours.join("127.0.0.2.pem");
-    let impostors = [theirs.join("127.0.0.2.pem"), ours.join("clients.pem")];
-    let config = cluster.config();
     for (name, address) in config.nodes() {
         let ports = match name.role {
             NodeRole::Gateway => vec![address.health()],
@@ -42,14 +81,11 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
         };
         for port in ports {
             assert!(is_heard(&port, Some(&member)).await, "{name} at {port}");
-            for impostor in [None, Some(&*impostors[0]), Some(&*impostors[1])] {
+            for impostor in impostors.iter().chain([&foreign]).map(|it| Some(&**it)).chain([None]) {
                 assert!(!is_heard(&port, impostor).await, "{name} at {port} let in {impostor:?}");
             }
         }
     }
-    load.finish().await;
-    cluster.run("status", &[]).await;
-    assert!(!cluster.log("gateway-0").contains("sesame"));
 }
 
 #[tokio::test]
@@ -86,8 +122,8 @@ async fn a_cluster_outlives_its_certificates_without_a_restart() {
 }
 
 #[tokio::test]
-async fn without_tls_etcd_answers_nothing_that_a_browser_could_send() {
-    let cluster = Cluster::up("--nodes 12", &[]).await;
+async fn with_plain_links_etcd_answers_nothing_that_a_browser_could_send() {
+    let cluster = Cluster::up("--nodes 12 --insecure", &[]).await;
     let put =
         Client::builder().no_proxy().build().unwrap().post(format!("http://{}/v3/kv/put", cluster.config().etcd[0]));
     assert_eq!(put.body(r#"{"key": "eA==", "value": "eA=="}"#).send().await.unwrap().status(), 421);

@@ -159,7 +159,12 @@ impl LiveConfiguration {
 
     fn adopt(&self, next: ClusterConfig) -> anyhow::Result<()> {
         let present = self.get();
-        let next = ClusterConfig { security: present.security.clone(), ..next };
+        let next = ClusterConfig {
+            security: present.security.clone(),
+            node_certificates: present.node_certificates.clone(),
+            plain_links: present.plain_links,
+            ..next
+        };
         if next != present {
             present.check_adoptable(&next, self.own_name)?;
             next.check_layout(&self.layout.get())?;

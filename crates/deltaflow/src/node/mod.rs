@@ -88,9 +88,7 @@ impl NodeOptions {
         cluster_config.security.allow_origins.extend_from_slice(&self.security.allow_origins);
         cluster_config.check()?;
         let address = cluster_config.address(self.node)?.clone();
-        if let Some(certificates) = cluster_config.security.certificates() {
-            certificates.assume_identity(&address.host)?;
-        }
+        cluster_config.assume_identity(&address.host)?;
         Ok((cluster_config, address))
     }
 

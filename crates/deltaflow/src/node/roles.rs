@@ -10,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress, NodeReports};
-use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER, check_reach};
+use deltaflow_launcher::{
+    Address, CertificateWatch, Certificates, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER, check_reach,
+};
 use deltaflow_log::local::{Folder, await_clock_after_boot, keep_recording_time, recorded_time};
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
@@ -89,9 +91,9 @@ impl NodeProcess {
             interface,
             folder: self.data.join("etcd"),
             cluster_name: self.cluster_config.name.clone(),
-            tls: self.cluster_config.security.certificates().map(|certificates| MemberTls {
-                authority: certificates.authority(),
-                own: certificates.of_host(&self.address.host),
+            tls: self.cluster_config.certificates_for_links(&self.address.host)?.map(|folder| MemberTls {
+                authority: Certificates(&folder).authority(),
+                own: Certificates(&folder).of_host(&self.address.host),
             }),
         };
         let mut command = member.prepare(&self.witnesses(), refound).await?;
@@ -140,6 +142,11 @@ impl NodeProcess {
 
     pub(super) async fn run_sequencer(&self) -> Result<()> {
         let witness = self.start_witness(NodeRole::Sequencer).await?;
+        if self.cluster_config.etcd_urls.is_empty() {
+            let etcd = self.etcd();
+            let witnesses = self.witnesses();
+            tokio::spawn(async move { etcd.keep_small(&witnesses).await });
+        }
         let clock = Arc::new(MedianClock::start(Arc::new(SystemClock), &self.witnesses()));
         let tick = self.cluster_config.tick_ms.map_or(TICK, Duration::from_millis);
         if let Some(backup) = self.cluster_config.restore.as_ref().filter(|_| self.name.number == 0) {
@@ -411,8 +418,9 @@ impl NodeProcess {
 
     /// A client of etcd that follows its members when they move.
     fn etcd(&self) -> Etcd {
-        let urls = self.cluster_config.etcd_client_urls(&self.live.layout.get());
-        let etcd = Etcd::new(&urls, &self.cluster_config.name);
+        let layout = self.live.layout.get();
+        let urls = self.cluster_config.etcd_client_urls(&layout);
+        let etcd = self.cluster_config.etcd_client(&layout);
         let followed = etcd.clone();
         let mut changes = self.live.derive(|config, layout| config.etcd_client_urls(layout));
         tokio::spawn(async move {

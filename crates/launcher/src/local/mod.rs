@@ -2,10 +2,11 @@
 //! process, with its own folder and its own sockets.
 //!
 //! ```text
-//! DIR/cluster.toml    the cluster's configuration, which every node reads
-//! DIR/cluster.json    the processes, for other programs
-//! DIR/worker-0/       a node's data
-//! DIR/worker-0.log    that node's output
+//! DIR/cluster.toml         the cluster's configuration, which every node reads
+//! DIR/cluster.json         the processes, for other programs
+//! DIR/node-certificates/   without --tls, the certificates by which the nodes of one machine know each other
+//! DIR/worker-0/            a node's data
+//! DIR/worker-0.log         that node's output
 //! ```
 //!
 //! Invariant: a process that was started here acts as a node only once `cluster.json` lists it, so a command that is
@@ -44,6 +45,7 @@ use crate::{
     Status, cores, health, layout_on_disk, machine,
 };
 
+const CERTIFICATES_FOLDER: &str = "node-certificates";
 const CONFIG_FILE: &str = "cluster.toml";
 /// Tells a node the folder of the listing that must name it. It is no flag, since an earlier release would refuse that.
 const LAUNCHED_FROM_VARIABLE: &str = "DELTAFLOW_LAUNCHED_FROM";
@@ -77,8 +79,14 @@ impl LocalCluster {
         ensure!(config_file.exists(), "{} holds no cluster; `deltaflow cluster up` makes one", folder.display());
         let config = ClusterConfig::read(&config_file)?;
         config.check()?;
-        let cluster = Self { folder: folder.canonicalize()?, network: IsolatedNetwork::of(&config), config };
+        let mut cluster = Self { folder: folder.canonicalize()?, network: IsolatedNetwork::of(&config), config };
         cluster.check_is_no_copy()?;
+        // The configuration has the certificates' whole path, so that it can be copied. They move with the folder.
+        let within = cluster.folder.join(CERTIFICATES_FOLDER);
+        if within.is_dir() && cluster.config.node_certificates.as_ref().is_some_and(|named| *named != within) {
+            cluster.config.node_certificates = Some(within);
+            write_config(&cluster.folder, &cluster.config)?;
+        }
         Ok(cluster)
     }
 
@@ -113,13 +121,16 @@ impl LocalCluster {
                 None if node < shape.gateways => GATEWAYS_HOST.into(),
                 None => OTHERS_HOST.into(),
             };
-            let config = shape.config(name, cores(), host)?;
+            let mut config = shape.config(name, cores(), host)?;
             config.check_exposure()?;
             // On several machines, each would create an authority of its own, so the operator must provide one.
             if let Some(certificates) = config.security.certificates().filter(|_| !shape.names_machines()) {
                 certificates.create_authority()?;
             }
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+            if config.security.tls.is_none() && !config.plain_links && !shape.names_machines() {
+                config.node_certificates = Some(folder.canonicalize()?.join(CERTIFICATES_FOLDER));
+            }
             write_config(folder, &config)?;
             if let Some((network, lock)) = network.zip(lock) {
                 network.reserve(&lock)?;
@@ -166,7 +177,10 @@ impl LocalCluster {
         }
         let Some(recorded) = recorded else { return Ok(()) };
         if recorded.cluster_version < OLDEST_PEER_VERSION {
-            self.certify()?;
+            // Those releases have plain links unless they were given certificates.
+            if self.config.security.tls.is_some() {
+                self.certify()?;
+            }
             health::check_no_old_node(&self.config, &recorded, self.config.nodes().map(|(name, _)| name)).await?;
         }
         let outcome = self.config.check_layout(&recorded);
@@ -320,12 +334,13 @@ impl LocalCluster {
 
     /// Creates any certificates that this machine's hosts lack, and uses one of them for this process's health checks.
     fn certify(&self) -> Result<()> {
-        let Some(certificates) = self.config.security.certificates() else { return Ok(()) };
         let hosts = self.config.nodes().map(|(_, address)| &address.host).unique();
         let here = Vec::from_iter(hosts.filter(|host| self.is_here(host)));
-        here.iter().try_for_each(|host| certificates.certify_host(host, crate::USUAL_VALIDITY))?;
-        certificates.renew_due()?;
-        here.first().map_or(Ok(()), |host| certificates.assume_identity(host))
+        if let Some(certificates) = self.config.security.certificates() {
+            here.iter().try_for_each(|host| certificates.certify_host(host, crate::USUAL_VALIDITY))?;
+            certificates.renew_due()?;
+        }
+        here.first().map_or(Ok(()), |host| self.config.assume_identity(host))
     }
 
     async fn wait_for_one(&self, name: NodeName, report: impl Fn(&str) + Copy) -> Result<()> {

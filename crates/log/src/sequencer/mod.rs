@@ -158,7 +158,7 @@ impl SequencerShell {
                     let time = self.clock.tick_time(last_tick, followed_at.elapsed());
                     if let Some(entry) = proposer.propose(time, Instant::now()) {
                         let ticks = self.log.ticks.clone();
-                        let tick = TickEntry::FORMAT.encode(&entry);
+                        let tick = entry.encode();
                         appending = async move { ticks.append(entry.index, tick).await }.boxed().fuse();
                     }
                 }

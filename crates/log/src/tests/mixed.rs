@@ -17,7 +17,7 @@ struct DiesAfterChange(Arc<dyn TickStore>);
 #[async_trait]
 impl TickStore for DiesAfterChange {
     async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
-        let last: TickEntry = TickEntry::FORMAT.decode(&self.0.read(index - 1).await?[0]).unwrap();
+        let last = TickEntry::decode(&self.0.read(index - 1).await?[0]).unwrap();
         if last.change.is_some() { std::future::pending().await } else { self.0.append(index, tick).await }
     }
 

@@ -36,10 +36,13 @@ impl dyn Endpoint {
     }
 }
 
-pub(super) fn endpoint_at(url: &str) -> Box<dyn Endpoint> {
-    let identity = deltaflow_wire::tls::caller_config();
+/// Gives the certificate to present to a member, with the authority to trust. Without one, the system's are trusted.
+pub(super) type FindIdentity = fn() -> Option<Arc<ClientConfig>>;
+
+pub(super) fn endpoint_at(url: &str, find_identity: FindIdentity) -> Box<dyn Endpoint> {
+    let identity = find_identity();
     let client = Mutex::new((http_client(url, identity.as_deref()), identity));
-    Box::new(Http { url: url.trim_end_matches('/').into(), client })
+    Box::new(Http { url: url.trim_end_matches('/').into(), find_identity, client })
 }
 
 fn http_client(url: &str, identity: Option<&ClientConfig>) -> reqwest::Client {
@@ -57,6 +60,7 @@ fn http_client(url: &str, identity: Option<&ClientConfig>) -> reqwest::Client {
 
 struct Http {
     url: String,
+    find_identity: FindIdentity,
     /// The client, and the identity that it presents.
     client: Mutex<(reqwest::Client, Option<Arc<ClientConfig>>)>,
 }
@@ -64,7 +68,7 @@ struct Http {
 impl Http {
     /// Returns the client, which is made anew if the process has loaded another certificate.
     fn client(&self) -> reqwest::Client {
-        let identity = deltaflow_wire::tls::caller_config();
+        let identity = (self.find_identity)();
         let mut client = self.client.lock();
         if client.1.as_ref().map(Arc::as_ptr) != identity.as_ref().map(Arc::as_ptr) {
             *client = (http_client(&self.url, identity.as_deref()), identity);
@@ -144,6 +148,42 @@ pub(super) struct ListedMember {
     pub(super) name: String,
     #[serde(rename = "peerURLs")]
     pub(super) peer_urls: Vec<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub(super) struct MemberStatus {
+    pub(super) header: StoreRevision,
+    /// The bytes of the database's file that are not free to be used again.
+    #[serde(deserialize_with = "from_digits")]
+    pub(super) db_size_in_use: u64,
+    /// A line for each alarm, and one if the member knows of no leader.
+    pub(super) errors: Vec<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct StoreRevision {
+    pub(super) revision: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct AlarmList {
+    pub(super) alarms: Vec<Alarm>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Alarm {
+    #[serde(rename = "memberID")]
+    pub(super) member_id: String,
+    /// The kind of alarm, such as `NOSPACE`.
+    pub(super) alarm: String,
+}
+
+fn from_digits<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
 }
 
 pub(super) fn base64(bytes: impl AsRef<[u8]>) -> String {

@@ -30,9 +30,8 @@ const PROGRAM: &str = "etcd";
 /// With these timeouts, a dead or frozen leader is replaced in about a quarter of a second.
 const TIMING: [&str; 4] =
     ["--heartbeat-interval=15", "--election-timeout=150", "--pre-vote=true", "--initial-election-tick-advance=false"];
-/// Without compaction, forty ticks a second would fill etcd's history, and lengthen the log that a new member replays.
-const COMPACTION: [&str; 3] =
-    ["--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=10000"];
+/// A member keeps this many entries of its log in memory, and a new one replays them. The default is ten times as many.
+const LOG_LENGTH: &str = "--snapshot-count=10000";
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the running members get to elect a leader, before this member concludes that they need its vote.
@@ -94,7 +93,7 @@ impl MemberAddress {
     }
 
     async fn call<T: DeserializeOwned>(&self, method: &str, request: Value) -> Result<T> {
-        let endpoint = endpoint_at(&client_url(&self.client));
+        let endpoint = endpoint_at(&client_url(&self.client), deltaflow_wire::tls::caller_config);
         let answer = timeout(CALL_TIMEOUT, endpoint.call(method, &request)).await;
         answer.unwrap_or_else(|_| Err(unavailable(format!("etcd at {} has no quorum", self.client))))
     }
@@ -209,7 +208,7 @@ impl Member {
             format!("--initial-cluster-token={}", self.cluster_name),
         ]);
         // The strict check makes a new member wait until the others have been in touch for five seconds.
-        command.args(TIMING).args(COMPACTION).args(["--strict-reconfig-check=false", "--logger=zap"]);
+        command.args(TIMING).args([LOG_LENGTH, "--strict-reconfig-check=false", "--logger=zap"]);
         match &self.tls {
             Some(MemberTls { authority, own }) => {
                 for side in ["--", "--peer-"] {

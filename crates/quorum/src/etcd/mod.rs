@@ -7,6 +7,7 @@
 
 mod api;
 mod member;
+mod upkeep;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::api::Endpoint;
 pub(crate) use self::api::MemberTerm;
-use self::api::{RangeResponse, Txn, base64, endpoint_at};
+use self::api::{FindIdentity, RangeResponse, Txn, base64, endpoint_at};
 pub use self::member::{Member, MemberAddress, MemberTls, check_installed};
 use crate::hedge::hedged;
 use crate::unavailable;
@@ -46,6 +47,7 @@ pub struct Etcd {
     /// The endpoint that answered the last call, which is tried first.
     favourite: Arc<AtomicUsize>,
     prefix: Arc<str>,
+    find_identity: FindIdentity,
 }
 
 /// The value of the head key as one member has it, if it has the key. A damaged one need not be a number.
@@ -73,20 +75,30 @@ impl EtcdHead {
 impl Etcd {
     /// Creates a client of the members whose client URLs are `urls`.
     pub fn new(urls: &[String], cluster_name: &str) -> Self {
-        Self::with_endpoints(urls.iter().map(|url| endpoint_at(url)).collect(), cluster_name)
+        Self::presenting(deltaflow_wire::tls::caller_config, urls, cluster_name)
+    }
+
+    /// Like [`Self::new`], but it presents no certificate, and trusts the system's authorities in place of the nodes'.
+    pub fn anonymous(urls: &[String], cluster_name: &str) -> Self {
+        Self::presenting(|| None, urls, cluster_name)
+    }
+
+    fn presenting(find_identity: FindIdentity, urls: &[String], cluster_name: &str) -> Self {
+        let endpoints = urls.iter().map(|url| endpoint_at(url, find_identity)).collect();
+        Self { find_identity, ..Self::with_endpoints(endpoints, cluster_name) }
     }
 
     /// Creates a client that reaches the members through `endpoints`, which a simulation can supply.
     pub fn with_endpoints(endpoints: Endpoints, cluster_name: &str) -> Self {
         assert!(!endpoints.is_empty(), "etcd has at least one member");
         let prefix = format!("/deltaflow/{cluster_name}").into();
-        Self { endpoints: Arc::new(Mutex::new(endpoints)), favourite: Arc::default(), prefix }
+        Self { endpoints: Arc::new(Mutex::new(endpoints)), favourite: Arc::default(), prefix, find_identity: || None }
     }
 
     /// Has this client and its clones use the members at `urls` from now on.
     pub fn set_urls(&self, urls: &[String]) {
         assert!(!urls.is_empty(), "etcd has at least one member");
-        *self.endpoints.lock() = urls.iter().map(|url| endpoint_at(url)).collect();
+        *self.endpoints.lock() = urls.iter().map(|url| endpoint_at(url, self.find_identity)).collect();
     }
 
     /// Stores `tick` at `index` and makes it the last tick, if etcd's head is `head`. The operation is idempotent.

@@ -115,7 +115,7 @@ impl Witnesses {
 
     /// An index past every tick that stands. Such a tick is held by two witnesses, and so by one of any two that have
     /// caught up.
-    pub(super) async fn head(&self) -> Result<TickIndex> {
+    pub(crate) async fn head(&self) -> Result<TickIndex> {
         let [one, other] = self.first_two(&WitnessRequest::Status, |status| status.has_caught_up).await?;
         Ok(one.head.max(other.head))
     }

@@ -31,6 +31,8 @@ struct Rig {
     witnesses: Witnesses,
     ticks: Arc<dyn TickStore>,
     folder: TempDir,
+    /// The quota of the members that are started from now on, in place of etcd's own.
+    quota_bytes: Option<u64>,
 }
 
 impl Rig {
@@ -55,8 +57,17 @@ impl Rig {
         let processes = Default::default();
         let running = Default::default();
         let folder = TempDir::new().unwrap();
-        let mut rig =
-            Self { members: members.into(), processes, witness_addresses, running, etcd, witnesses, ticks, folder };
+        let mut rig = Self {
+            members: members.into(),
+            processes,
+            witness_addresses,
+            running,
+            etcd,
+            witnesses,
+            ticks,
+            folder,
+            quota_bytes: None,
+        };
         (0..3).for_each(|number| rig.start_witness(number));
         rig.start_members(&[0, 1, 2]).await;
         rig
@@ -83,6 +94,7 @@ impl Rig {
         let commands = join_all(numbers.iter().map(prepare)).await;
         for (&number, command) in numbers.iter().zip(commands) {
             let mut command = tokio::process::Command::from(command.unwrap());
+            command.args(self.quota_bytes.map(|bytes| format!("--quota-backend-bytes={bytes}")));
             self.processes[number] = Some(command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap());
         }
         for &number in numbers {
@@ -591,6 +603,41 @@ async fn the_log_goes_on_whatever_has_become_of_the_head_in_etcd() {
         rig.append_all(index..index + 1).await;
     }
     rig.assert_holds(0..3).await;
+}
+
+#[tokio::test]
+async fn the_log_goes_on_after_etcd_has_reached_its_quota_and_the_witnesses_keep_every_tick() {
+    let mut rig = Rig::new().await;
+    rig.quota_bytes = Some(16 << 20);
+    rig.refound().await;
+    (0..3).for_each(|number| rig.start_witness(number));
+    let tick = |index: TickIndex| format!("{index:50000}");
+    let is_full = async || {
+        let status = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let status = status.post(format!("http://{}/v3/maintenance/status", rig.members[0].client));
+        status.header("host", "etcd.invalid").send().await.unwrap().text().await.unwrap().contains("NOSPACE")
+    };
+    let mut filled = 0;
+    loop {
+        match rig.ticks.append(filled, tick(filled).into()).await.unwrap() {
+            Appended::InDoubt if is_full().await => break,
+            Appended::InDoubt => {}
+            _ => filled += 1,
+        }
+    }
+
+    // The log trims nothing, so these ticks fill etcd once more.
+    let appending = async {
+        for index in filled..2 * filled {
+            assert_eq!(rig.append(index, &tick(index)).await, Appended::Won);
+        }
+    };
+    tokio::select! {
+        () = rig.etcd.keep_small(&rig.witnesses) => unreachable!("it never returns"),
+        () = appending => {}
+    }
+    assert_eq!(rig.append(1, "a stale sequencer's").await, Appended::Lost);
+    assert_eq!(rig.ticks.read(0).await.unwrap()[0], tick(0));
 }
 
 #[tokio::test]
