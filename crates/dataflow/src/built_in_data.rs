@@ -9,10 +9,13 @@ use itertools::Itertools;
 
 use crate::STATE_VERSION;
 
-/// The digest of the Unicode data and the name of the zone rules, with the first state version, oldest peer version and
-/// binder version that had them. Never change a row that has been released.
-const HISTORY: &[((u64, &str), (u32, u32, BinderVersion))] =
-    &[((6945318279021886200, "2026f"), (19, 6, BinderVersion::new(3)))];
+/// The digest of the Unicode data, and the name of the zone rules.
+type BuiltInData = (u64, &'static str);
+/// The state version, the oldest peer version and the binder version.
+type BuildVersions = (u32, u32, BinderVersion);
+
+/// Each set of data, with the first versions that had it. Never change a row that has been released.
+const HISTORY: &[(BuiltInData, BuildVersions)] = &[((6945318279021886200, "2026f"), (19, 6, BinderVersion::new(3)))];
 
 #[test]
 fn new_data_comes_with_new_versions() {
