@@ -24,6 +24,7 @@ use std::time::SystemTime;
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use deltaflow_model::Field;
+use deltaflow_scalar::SessionZone;
 use itertools::Itertools;
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -61,8 +62,8 @@ pub struct LoadOptions {
     #[arg(long, value_name = "ORDER", value_parser = ["dmy", "mdy", "ymd"], ignore_case = true)]
     date_order: Option<String>,
     /// The time zone of the times in a timestamptz column that have no offset, such as Europe/Berlin. By default it is UTC.
-    #[arg(long, value_name = "ZONE", value_parser = deltaflow_scalar::SessionZone::parse)]
-    time_zone: Option<deltaflow_scalar::SessionZone>,
+    #[arg(long, value_name = "ZONE", value_parser = time_zone)]
+    time_zone: Option<SessionZone>,
     /// What a number in a timestamp column counts since 1970. Without it, such a number is refused.
     #[arg(long, value_name = "UNIT", value_parser = ["seconds", "milliseconds", "microseconds", "nanoseconds"])]
     epoch_unit: Option<String>,
@@ -104,6 +105,10 @@ struct Loader {
     label: Option<u64>,
     /// Each file that was left out because it may repeat rows, with the reason.
     doubts: Vec<String>,
+}
+
+fn time_zone(name: &str) -> Result<SessionZone, String> {
+    SessionZone::parse(name).map_err(|error| error.hint.unwrap_or(error.message))
 }
 
 /// Loads the files. Fails if rows were refused without `--skip-bad-rows`, if it is not clear which rows of a file are new, or
