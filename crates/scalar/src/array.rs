@@ -84,7 +84,7 @@ pub(crate) fn push(element: ValueRef<'_>, array: &mut Vec<u8>) {
 }
 
 /// Parses an array literal such as `{1,"a b",NULL}`, or `1 2` for an `int2vector`, and appends it to `array`.
-pub(crate) fn parse_text(
+pub fn parse_text(
     literal: &str,
     ty: Type,
     array: &mut Vec<u8>,

@@ -11,6 +11,7 @@ use deltaflow_scalar::text::TimeFormat;
 use deltaflow_scalar::{Cost, rules};
 
 use super::defaults::Defaults;
+use super::exact::ValueFit;
 use super::limits::{MAX_ROWS, too_large};
 use super::names::ColumnMatcher;
 use super::quota::{Cell, Quota};
@@ -47,6 +48,8 @@ pub(super) struct BatchBuilder<'a> {
     /// How many names that fill no column are passed over.
     pub(super) max_extra_names: usize,
     pub(super) times: TimeFormat,
+    /// Whether the values that the input gives may be rounded. Defaults always may.
+    pub(super) fit: ValueFit,
     /// The bytes that the cells of one row take, apart from their values of variable length.
     cell_bytes_per_row: usize,
     /// The bytes of variable-length values that each row has so far.
@@ -73,6 +76,7 @@ impl<'a> BatchBuilder<'a> {
             matcher: ColumnMatcher::new(table),
             max_extra_names: 0,
             times: TimeFormat::default(),
+            fit: ValueFit::Rounded,
             given_defaults: Vec::new(),
             cell_bytes_per_row: table.layouts().into_iter().map(cell_bytes).sum(),
             row_bytes: Vec::new(),
@@ -177,9 +181,20 @@ impl<'a> BatchBuilder<'a> {
         };
         let mut scratch = std::mem::take(&mut self.scratch);
         let cell = self.quota.parse_as(self.times, text, self.ty(column), self.table, &mut scratch)?;
-        self.push(column, cell)?;
+        if self.fit == ValueFit::Rounded {
+            self.push(column, cell)?;
+        } else {
+            let cell = cell.and_then(|value| self.fit.check(text, value, self.ty(column), self.times).map(|()| value));
+            self.push_given(column, cell)?;
+        }
         self.scratch = scratch;
         Ok(())
+    }
+
+    /// Like [`Self::push`], for a value of the input that may be a time with more decimals than its column keeps.
+    pub(super) fn push_given(&mut self, column: usize, cell: Cell<'_>) -> Result<()> {
+        let Some(&decimals) = self.table.precisions.get(&column) else { return self.push(column, cell) };
+        self.push(column, cell.and_then(|time| self.fit.check_decimals(time, self.ty(column), decimals).map(|()| time)))
     }
 
     /// Fails if a JSON value is an array that is too long for any row. It must not be split into its elements then,

@@ -208,7 +208,7 @@ impl Notation {
         match (self, ty) {
             (Self::Epoch(_), Type::Timestamp | Type::TimestampTz)
             | (Self::TimeOfDay(_), Type::Time)
-            | (Self::Days, Type::Date) => builder.push(column, self.word(json, ty)),
+            | (Self::Days, Type::Date) => builder.push_given(column, self.word(json, ty)),
             (Self::Base64, Type::Bytea) => {
                 let bytes = base64(json);
                 builder.push(column, bytes.as_deref().map(ValueRef::Bytes).ok_or_else(|| invalid(json, ty)))

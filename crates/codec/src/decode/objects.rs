@@ -1,13 +1,15 @@
 //! Reads JSON objects that were not written for our table, such as the records of a Kafka topic.
 //!
-//! Unlike in a batch, a member that names no column is ignored, and a value may be in another system's notation.
+//! Unlike in a batch, a member that names no column is ignored, a value may be in another system's notation, and no
+//! value is rounded or cut to fit.
 
 use std::borrow::Cow;
 
-use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table, Value};
+use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table, Type, Value};
 use deltaflow_scalar::text::TimeFormat;
 
 use super::builder::{BatchBuilder, Decoded};
+use super::exact::ValueFit;
 use super::limits::MAX_BYTES;
 use super::ndjson::{MAX_MEMBERS, Object, text};
 use super::notation::{Notation, NotationAmbiguity, Notations};
@@ -97,6 +99,7 @@ impl<'a> Objects<'a> {
     }
 
     fn fill_row(&mut self, json: &'a [u8], notations: &Notations) -> Result<()> {
+        self.builder.fit = ValueFit::Exact;
         match (self.object.read(json), &self.table.key[..], str::from_utf8(json)) {
             (Ok(()), ..) => {}
             // The key of a record is often the bare value of the one key column, with or without quotes.
@@ -116,6 +119,9 @@ impl<'a> Objects<'a> {
             let json = json.get();
             let ty = self.builder.ty(column);
             let notation = notations.of(name, json, ty);
+            let has_bare_numbers =
+                matches!(ty.element().unwrap_or(ty), Type::Float4 | Type::Float8) && !json.contains('"');
+            self.builder.fit = if has_bare_numbers { ValueFit::ExactFromJsonNumber } else { ValueFit::Exact };
             let is_left_out = is_unavailable(json, notations);
             let may_be_left_out = notation == Some(Notation::Ambiguous(NotationAmbiguity::NullOrUnchanged));
             let needs_earlier = notations.evidence.is_update && (is_left_out || may_be_left_out);

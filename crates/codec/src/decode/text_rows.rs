@@ -3,10 +3,11 @@
 use deltaflow_model::{Op, Result, Table};
 
 use super::builder::{BatchBuilder, Decoded};
+use super::exact::ValueFit;
 use super::limits::MAX_BYTES;
 use super::quota::Quota;
 
-/// Decodes rows of text values, one at a time, into rows of a table.
+/// Decodes rows of text values, one at a time, into rows of a table. No value is rounded or cut to fit.
 pub struct TextRows<'a> {
     builder: BatchBuilder<'a>,
 }
@@ -14,7 +15,9 @@ pub struct TextRows<'a> {
 impl<'a> TextRows<'a> {
     /// Starts with no rows. `op` says whether they are rows to upsert or keys to delete.
     pub fn new(table: &'a Table, op: Op) -> Self {
-        Self { builder: BatchBuilder::new(table, op, Quota::for_input(MAX_BYTES)) }
+        let mut builder = BatchBuilder::new(table, op, Quota::for_input(MAX_BYTES));
+        builder.fit = ValueFit::Exact;
+        Self { builder }
     }
 
     /// Adds a row, given the text of each of the table's columns, `None` for a null, or the reason why a value is not

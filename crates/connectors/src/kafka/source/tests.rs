@@ -305,7 +305,7 @@ fn a_declared_value_keeps_its_meaning_in_a_column_of_another_type() {
         ("text", time("Date"), json!(20455), r#""2026-01-02""#),
         ("jsonb", time("Date"), json!(20455), r#""2026-01-02""#),
         ("int", time("Date"), json!(20455), "20455"),
-        ("date", time("Timestamp"), json!(86_400_001), r#""1970-01-02""#),
+        ("date", time("Timestamp"), json!(86_400_000), r#""1970-01-02""#),
         ("text[]", json!({"items": time("MicroTimestamp")}), json!([1]), r#"["1970-01-01 00:00:00.000001"]"#),
         ("interval", time("Time"), json!(90_000), r#""00:01:30""#),
         ("text", json!({"type": "bytes"}), json!("AQI="), r#""\\x0102""#),
@@ -315,6 +315,7 @@ fn a_declared_value_keeps_its_meaning_in_a_column_of_another_type() {
     }
     let bits = json!({"type": "bytes", "name": "io.debezium.data.Bits"});
     assert!(decode_member("text", bits, json!("BQ=="), json!(null)).contains("make the column a bytea"));
+    assert!(decode_member("date", time("Timestamp"), json!(86_400_001), json!(null)).contains("would round or cut"));
 }
 
 #[test]
