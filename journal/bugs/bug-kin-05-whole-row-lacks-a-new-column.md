@@ -6,6 +6,7 @@
 
 **Cause.** A definition is bound to the columns that it was written for.
 
-**Fix.** An attempt bound such views and checks again at `ADD COLUMN`, and passed the reproduction. It was left out: a view of `t = (1, 2)` then became empty in silence, it replaces views that the contract says a new column does not disturb, and nobody else had time to test it. Replace the view or the check meanwhile.
+**Fix.** A first attempt bound such views and checks again at `ADD COLUMN`, and was left out, because a view of `t = (1, 2)` then became empty in silence.
+[The second](../whole-rows-follow-their-tables.md) refuses that statement, and also follows a source's new columns.
 
-**Test.** `testing/known_issues/found/kin-05-whole-row-misses-a-new-column.py`, which is expected to fail.
+**Test.** `a_whole_row_gains_later_columns_and_nothing_else_does` and `no_column_is_added_beneath_a_comparison_of_whole_rows` in `testing/engine/tests/writes/kept_meanings.rs`.

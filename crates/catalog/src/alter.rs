@@ -42,10 +42,16 @@ impl Catalog {
             if known.table(*id).is_some_and(|table| table.fields.len() > width)
                 && let Some(Item::Table(table)) = Arc::make_mut(&mut known.items).get_mut(&id.0)
             {
+                Arc::make_mut(&mut known.whole_tables).insert(*id, table.clone());
                 Arc::make_mut(table).fields.truncate(width);
             }
         }
         known
+    }
+
+    /// The table with all its columns, if this copy was made by [`Self::known_to`] and lacks some.
+    pub fn whole_table(&self, id: deltaflow_model::TableId) -> Option<&Arc<Table>> {
+        self.whole_tables.get(&id)
     }
 
     /// Rewrites `view` to select its columns from the current definitions of its tables. Workers then need not keep an

@@ -68,6 +68,9 @@ pub struct Catalog {
     /// This is set only in the copies that statements are bound against.
     #[serde(skip)]
     pub(crate) resolution: Arc<NameResolution>,
+    /// The present form of each table that a copy for binding a view again has without its later columns.
+    #[serde(skip)]
+    pub(crate) whole_tables: Arc<BTreeMap<TableId, Arc<Table>>>,
     /// The views that are being backfilled in slices, and have yet to declare their first time.
     pub(crate) backfilling: Arc<BTreeSet<ViewId>>,
     /// For each table that has been reloaded, the value that its last reload gave to `restarts`, and its definition then.

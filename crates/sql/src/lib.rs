@@ -26,7 +26,7 @@ mod types;
 mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
-pub use define::{Rebinding, bind_stored_text, rebind, review_limits};
+pub use define::{Rebinding, bind_stored_text, follow_new_columns, rebind, review_limits};
 pub use dispatch::CatalogUse;
 pub use live_query::{bind_live_query, widths_read};
 pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit, Item, View};
+use deltaflow_catalog::{Catalog, Connector, Edit, Flow, Item, ReplicatedTable, UpstreamTable, View};
 use deltaflow_model::{CommitTime, Result, Type, Value};
 use deltaflow_sql::{Control, SelectSource, Statement, Subscribed, WriteStatement, parse, rebind};
 
@@ -179,6 +179,41 @@ fn a_suspended_view_stays_so_when_it_is_bound_again() {
 }
 
 #[test]
+fn an_upgrade_drops_a_default_that_a_source_never_applies() {
+    let mut catalog = catalog_of(
+        "CREATE TABLE t (n int DEFAULT 0, origin text DEFAULT 'erp');
+         CREATE SOURCE erp FROM POSTGRES (host = 'db:5432', database = 'erp', username = 'erp', publication = 'erp')",
+    );
+    let mut source = Connector::clone(catalog.connector("erp").unwrap());
+    let Flow::PostgresSource(inflow) = &mut source.flow else { panic!() };
+    let upstream = UpstreamTable {
+        oid: 1,
+        schema: "public".into(),
+        name: "t".into(),
+        file: None,
+        last_column: 1,
+        filter: None,
+        columns: Vec::new(),
+        descendants: Vec::new(),
+    };
+    let table = ReplicatedTable {
+        name: "t".into(),
+        staging: None,
+        is_filled: true,
+        upstream,
+        targets: vec![Some(0)],
+        union: None,
+    };
+    inflow.state.tables.push(table);
+    catalog.edit(&Edit::Connect(source.into())).unwrap();
+
+    let rebinding = rebind(&catalog);
+    let table = rebinding.draft.get("t").and_then(Item::as_table).unwrap();
+    assert_eq!(Vec::from_iter(table.defaults.keys()), [&0]);
+    assert!(rebinding.warnings.concat().contains("'erp' of column \"origin\""), "{:?}", rebinding.warnings);
+}
+
+#[test]
 fn a_view_with_an_apostrophe_outlasts_the_correction_of_another_constant() {
     let stored = view_of("CREATE VIEW w AS SELECT 'it''s' AS s, id + 1 AS n FROM v");
     for bound_by in [Default::default(), stored.bound_by] {
@@ -195,13 +230,14 @@ fn the_name_of_a_type_keeps_its_meaning_when_a_text_is_bound_again() {
         CREATE TABLE notes (s text CHECK (s::mood < 'b')); CREATE VIEW w AS SELECT s::mood < 'b' AS low FROM notes";
     for changes in [
         "CREATE TYPE dev.mood AS ENUM ('b', 'a')",
-        "DROP TYPE mood",
-        "DROP TYPE mood; CREATE TYPE mood AS ENUM ('b', 'a')",
+        "DROP TYPE mood CASCADE",
+        "DROP TYPE mood CASCADE; CREATE TYPE mood AS ENUM ('b', 'a')",
     ] {
         let mut catalog = Catalog::default();
         for parsed in parse(&format!("{definitions}; {changes}")).unwrap() {
             let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
-            for mut edit in edits {
+            // Releases before 0.5.0 dropped a type, and kept the views and the constraints that named it.
+            for mut edit in edits.into_iter().filter(|edit| !matches!(edit, Edit::Drop(_) | Edit::SetRules(_))) {
                 if let Edit::Create(Item::View(view)) = &mut edit {
                     std::sync::Arc::make_mut(view).resolution.search_path = Some(vec!["dev".into(), "public".into()]);
                 }

@@ -118,7 +118,7 @@ impl Binder<'_> {
         match factor {
             TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } => {
                 let (query, key) = self.named(name)?;
-                let (rows, mut scope) = self.name_with_order(&query, names::parts(name).pop(), alias.as_ref())?;
+                let (rows, mut scope) = self.name_stored(name, &query, alias.as_ref())?;
                 scope.ranges[0].key = key;
                 scope.ranges[0].present_names = self.present_names(name);
                 Ok((rows, scope))

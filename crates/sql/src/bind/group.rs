@@ -130,7 +130,8 @@ impl Binder<'_> {
         let ranges = self.level().scope.ranges.iter();
         let pinned =
             ranges.filter(|range| !range.key.is_empty() && range.key.iter().all(|&i| is_key(&range.columns[i])));
-        let found = pinned.flat_map(|range| &range.columns).find(|column| Variable::of(&column.expr) == Some(variable));
+        let mut columns = pinned.flat_map(|range| range.columns.iter().chain(range.later_columns.iter().flatten()));
+        let found = columns.find(|column| Variable::of(&column.expr) == Some(variable));
         found.map(|column| column.expr.clone()).ok_or_else(|| {
             let label = &self.facts(variable).label;
             let message =

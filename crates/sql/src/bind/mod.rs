@@ -20,6 +20,7 @@ mod group;
 mod grouping_sets;
 mod hypothetical;
 mod input_order;
+pub(crate) mod later_columns;
 mod list;
 mod operand;
 mod order;
@@ -92,6 +93,8 @@ pub(crate) struct Binder<'a> {
     pub limits_since: Option<CommitTime>,
     /// If this is set, the columns that views have lost are read from made-up tables, which are listed here.
     pub lost_columns: Option<Vec<Arc<Table>>>,
+    /// Whether whole rows get the columns that were added after the text was written.
+    pub later_columns: later_columns::LaterColumns,
     /// The last name that was taken for a column's, and that no column has.
     pub missing_column: Cell<Option<String>>,
     /// The role that a live query is bound for.
@@ -220,6 +223,7 @@ impl<'a> Binder<'a> {
             named_types: BTreeMap::new(),
             limits_since: None,
             lost_columns: None,
+            later_columns: later_columns::LaterColumns::Hidden,
             missing_column: Cell::default(),
             subscriber: None,
             reads_catalog: false,

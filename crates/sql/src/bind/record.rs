@@ -9,6 +9,7 @@ use deltaflow_scalar::{Expr, work};
 use itertools::Itertools;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
+use super::later_columns::LaterColumns;
 use super::operand::BoundOperand;
 use super::scope::Presence;
 use super::{Binder, RecordFields};
@@ -117,8 +118,14 @@ impl Binder<'_> {
         let range = self.range(path)?;
         let own_names = range.columns.iter().map(|column| &column.name).skip(range.present_names.len());
         let names = range.present_names.iter().chain(own_names).cloned();
-        let columns = names.zip(range.columns.iter().map(|column| column.expr.clone())).collect();
-        match range.presence.clone() {
+        let known = names.zip(range.columns.iter().map(|column| column.expr.clone()));
+        let later = range.later_columns.iter().flatten().map(|column| (column.name.clone(), column.expr.clone()));
+        let columns = known.chain(later).collect();
+        let presence = range.presence.clone();
+        if range.later_columns.is_none() {
+            self.later_columns = LaterColumns::Missed;
+        }
+        match presence {
             Presence::Always => Ok(WrittenRow { columns, marker: None }),
             Presence::Marked(marker) => Ok(WrittenRow { columns, marker: Some(marker) }),
             // The outermost `SELECT` is now bound again, with markers.

@@ -30,6 +30,9 @@ pub(super) struct Range {
     pub presence: Presence,
     /// For a table or a view, the present names of its columns. A whole row has those, whatever the query calls them.
     pub present_names: Vec<String>,
+    /// The columns that only a whole row has, since they were added after the text was written. It is `None` if there are
+    /// some that the binder does not read.
+    pub later_columns: Option<Vec<ScopeColumn>>,
     /// Whether this is a function whose rows are single values, so that its name stands for the value and not for a row.
     pub is_scalar: bool,
 }
@@ -67,6 +70,7 @@ impl Scope {
                     key,
                     presence: Presence::Always,
                     present_names: Vec::new(),
+                    later_columns: Some(Vec::new()),
                     is_scalar: false,
                 })
                 .into_iter()

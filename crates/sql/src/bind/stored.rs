@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Item, KnownColumn};
+use deltaflow_catalog::{Item, KnownColumn, View};
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Field, Result, SortKey, Table, TableId, Type};
 use deltaflow_scalar::Expr;
@@ -15,7 +15,7 @@ use super::{Binder, Query};
 use crate::algebra::position_or_push;
 use crate::{budget, names, types};
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     /// Resolves the target of a cast.
     pub(super) fn type_named(&mut self, name: &ast::DataType) -> Result<Type> {
         let ty = types::of_value(self.catalog, name)?;
@@ -32,13 +32,11 @@ impl Binder<'_> {
             }
             Item::View(view) => view,
         };
-        let relation = if view.materialized {
-            Operator::View { id: view.id, types: view.relation.types().to_vec() }.into()
-        } else {
+        if !view.materialized {
             crate::define::check_may_inline(self.catalog, view)?;
             budget::add_view(self.catalog, view, &mut self.inlined_views);
-            view.relation.clone()
-        };
+        }
+        let relation = rows_of_view(view);
         for (&column, fields) in &view.resolution.record_fields {
             self.record_columns.insert((Relation::clone(&relation), column), fields.clone());
         }
@@ -56,7 +54,7 @@ impl Binder<'_> {
     }
 
     /// Takes each of the fields of `query` from its position in the query's relation. One without a position is null.
-    fn rearranged(&mut self, query: Query, positions: &[Option<usize>]) -> Query {
+    pub(super) fn rearranged(&mut self, query: Query, positions: &[Option<usize>]) -> Query {
         let mut relation = query.relation.clone();
         let mut lost = Vec::from_iter(query.fields.iter().map(|field| Expr::null(field.ty)));
         if let Some(tables) = &mut self.lost_columns {
@@ -76,14 +74,26 @@ impl Binder<'_> {
     /// The present names of the columns of the table or view that the text has mentioned as `name`. There are none if it
     /// is the name of a `WITH` query.
     pub(super) fn present_names(&self, name: &ast::ObjectName) -> Vec<String> {
-        let path = names::parts(name);
-        let is_query = self.named_queries.iter().any(|(known, _)| path == std::slice::from_ref(known));
-        let Some(item) = self.mentions.get(&path).and_then(|name| self.catalog.get(name)).filter(|_| !is_query) else {
-            return Vec::new();
-        };
+        let Some(item) = self.mentioned_item(name) else { return Vec::new() };
         match self.view_columns.get(item.name()) {
             Some(known) => known.iter().map(|it| it.present.as_ref().unwrap_or(&it.written).clone()).collect(),
             None => item.fields().iter().map(|field| field.name.clone()).collect(),
         }
+    }
+
+    /// The table or view that the text has mentioned as `name`, unless that is the name of a `WITH` query.
+    pub(super) fn mentioned_item(&self, name: &ast::ObjectName) -> Option<&'a Item> {
+        let path = names::parts(name);
+        let is_query = self.named_queries.iter().any(|(known, _)| path == std::slice::from_ref(known));
+        self.mentions.get(&path).and_then(|name| self.catalog.get(name)).filter(|_| !is_query)
+    }
+}
+
+/// The rows of a view, which for a plain one are its query.
+pub(super) fn rows_of_view(view: &View) -> Relation {
+    if view.materialized {
+        Operator::View { id: view.id, types: view.relation.types().to_vec() }.into()
+    } else {
+        view.relation.clone()
     }
 }

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, ColumnOption, TableConstraint};
 
 use super::invalid;
+use super::replace::follow_new_columns;
 use super::table::{MAX_COLUMNS, add_column, add_constraint, drop_constraint, set_default};
 use super::time_limits::{check_may_refuse_rows, final_view_of};
 use crate::errors::{no_sequences, refuse_any, unsupported};
@@ -49,7 +50,10 @@ pub(crate) fn alter_table(catalog: &Catalog, syntax: &ast::AlterTable) -> Result
     } else if is_wider {
         // Rows in flight or in a checkpoint were partitioned by the table's old columns, so the partitioning must not
         // change.
-        vec![Edit::Widen(Arc::new(Table { partition_by: old.placement(), ..table }))]
+        let widen = Edit::Widen(Arc::new(Table { partition_by: old.placement(), ..table }));
+        let mut after = catalog.clone();
+        after.edit(&widen)?;
+        [vec![widen], follow_new_columns(catalog, &after, old)?].concat()
     } else {
         Vec::from_iter((table != **old).then(|| Edit::SetRules(Arc::new(table))))
     })
@@ -122,12 +126,17 @@ fn apply(catalog: &Catalog, table: &mut Table, operation: &AlterTableOperation) 
     Ok(())
 }
 
+/// Whether a PostgreSQL source writes to `table`, and fills `column` from no published one.
+pub(super) fn is_left_null_by_source(catalog: &Catalog, table: &Table, column: usize) -> bool {
+    let mut replicated = catalog.connectors().flat_map(|source| source.replicated_tables());
+    replicated.any(|it| {
+        (it.name == table.name || it.staging.as_ref() == Some(&table.name)) && !it.targets.contains(&Some(column))
+    })
+}
+
 /// Fails if `column` has a default, and a PostgreSQL source would leave it null all the same.
 fn check_default_applies(catalog: &Catalog, table: &Table, column: usize) -> Result<()> {
-    let mut replicated = catalog.connectors().flat_map(|source| source.replicated_tables());
-    if table.defaults.contains_key(&column)
-        && replicated.any(|it| it.name == table.name && !it.targets.contains(&Some(column)))
-    {
+    if table.defaults.contains_key(&column) && is_left_null_by_source(catalog, table, column) {
         let name = &table.fields[column].name;
         return Err(invalid(format!("column \"{name}\" is not published, so its source would not apply a default")));
     }

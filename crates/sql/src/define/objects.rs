@@ -9,6 +9,7 @@ use deltaflow_scalar::postgres::TYPES;
 use sqlparser::ast::ObjectName;
 
 use super::drop::drop_all;
+use super::drop_type::drop_types;
 use super::index::move_indexes;
 use super::replace::{redefine_enum, rename_column};
 use super::time_limits::alter_limits;
@@ -33,10 +34,10 @@ pub(crate) fn object(catalog: &Catalog, syntax: &ObjectSyntax, now: CommitTime) 
             let is_needed = !(*if_not_exists && old.value(label).is_some());
             ("ALTER TYPE", if is_needed { add_label(catalog, old, label, neighbour.as_ref())? } else { Vec::new() })
         }
-        ObjectSyntax::DropTypes(DropList { names, if_exists, .. }) => {
+        ObjectSyntax::DropTypes(DropList { names, if_exists, cascade }) => {
             let found =
                 names.iter().map(|name| types::enum_named(catalog, name)).filter(|found| found.is_ok() || !if_exists);
-            ("DROP TYPE", found.map(|definition| drop_type(catalog, definition?)).collect::<Result<_>>()?)
+            ("DROP TYPE", drop_types(catalog, &found.collect::<Result<Vec<_>>>()?, *cascade)?)
         }
         ObjectSyntax::Comment { kind, name, text } => {
             if text.as_ref().is_some_and(|text| text.len() > MAX_COMMENT_BYTES || text.contains('\0')) {
@@ -101,7 +102,8 @@ fn drop_schemas(catalog: &Catalog, list: &DropList) -> Result<Vec<Edit>> {
     let is_inside = |name: &&str| schemas.contains(split_name(name).0);
     let items: BTreeSet<&str> =
         catalog.items().map(Item::name).filter(|name| is_inside(name) && catalog.get(name).is_some()).collect();
-    let types = Vec::from_iter(catalog.namespace().types.values().filter(|definition| is_inside(&definition.name())));
+    let types =
+        Vec::from_iter(catalog.namespace().types.values().copied().filter(|definition| is_inside(&definition.name())));
     if let Some(member) =
         items.first().copied().or(types.first().map(|definition| definition.name())).filter(|_| !list.cascade)
     {
@@ -113,9 +115,7 @@ fn drop_schemas(catalog: &Catalog, list: &DropList) -> Result<Vec<Edit>> {
     let mut edits = drop_all(catalog, items, "relation", true)?;
     let mut draft = catalog.clone();
     edits.iter().try_for_each(|edit| draft.edit(edit))?;
-    for definition in types {
-        edits.push(drop_type(&draft, definition)?);
-    }
+    edits.extend(drop_types(&draft, &types, true)?);
     edits.extend(schemas.iter().cloned().map(NameEdit::DropSchema).map(Edit::Names));
     Ok(edits)
 }
@@ -137,24 +137,6 @@ fn add_label(catalog: &Catalog, old: &EnumType, label: &str, neighbour: Option<&
         }
     };
     redefine_enum(catalog, old.with_label(position, label)?)
-}
-
-/// Drops a type that no column has. A column cannot be dropped, so `CASCADE` makes no difference.
-fn drop_type(catalog: &Catalog, definition: &EnumType) -> Result<Edit> {
-    let name = definition.name();
-    for item in catalog.items() {
-        if let Some(field) =
-            item.fields().iter().find(|field| field.ty.enum_type().is_some_and(|it| it.id() == definition.id()))
-        {
-            return Err(Error::new(
-                Code::DependentObjects,
-                format!("cannot drop type \"{name}\" because other objects depend on it"),
-            )
-            .with_detail(format!("Column \"{}\" of \"{}\" has that type.", field.name, item.name()))
-            .with_hint(format!("Drop that {} first.", names::kind_of(item))));
-        }
-    }
-    Ok(Edit::Names(NameEdit::DropType(name.into())))
 }
 
 fn commented(catalog: &Catalog, kind: &str, name: &ObjectName) -> Result<Commented> {

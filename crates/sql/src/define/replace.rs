@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Doubt, Edit, Flow, Item, KnownColumn, NameEdit, SinkFormat, SuspensionCause, View};
 use deltaflow_ir::Relation;
-use deltaflow_model::{Code, EnumType, Error, Result, Table, ViewId};
+use deltaflow_model::{Code, EnumType, Error, Result, Table, Type, ViewId};
 use deltaflow_scalar::{Expr, Function};
 
 use super::archive::check_replacement;
@@ -19,6 +19,7 @@ use super::invalid;
 use super::rules::{RulePlace, follow_change};
 use super::time_limits::is_final_view_of;
 use super::view::{bind_query, bind_text};
+use crate::bind::later_columns::check_query_compares_no_rows;
 use crate::bind::{Binder, QueryParameters};
 use crate::parse::{ViewSyntax, with_view_syntax};
 use crate::system::read_columns::read_columns;
@@ -32,7 +33,7 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     check_replacement(catalog, &view)?;
     check_expired_windows_stay(catalog, &view)?;
     let refusal = format!("cannot replace \"{}\" because other objects depend on it", view.name);
-    with_dependents(catalog, Edit::Replace(Arc::new(view)), dependents, &refusal)
+    with_dependents(catalog, Some(Edit::Replace(Arc::new(view))), dependents, &refusal)
 }
 
 /// Fails if `view` lacks the `EMIT FINAL` by which a sink keeps the expired windows of the view that it replaces. The sink would
@@ -63,7 +64,7 @@ fn check_expired_windows_stay(catalog: &Catalog, view: &View) -> Result<()> {
 pub(super) fn with_final_views(catalog: &Catalog, change: Edit, table: &Table) -> Result<Vec<Edit>> {
     let (_, dependents) = affected_views(catalog, |view| !view.is_shadow() && is_final_view_of(view, table));
     let refusal = format!("cannot alter \"{}\" because other objects rely on its limits", table.name);
-    with_dependents(catalog, change, dependents, &refusal)
+    with_dependents(catalog, Some(change), dependents, &refusal)
 }
 
 /// The edits that give an enum type a new `definition`, and that bind again each view and rule with the old labels in it.
@@ -73,7 +74,7 @@ pub(super) fn redefine_enum(catalog: &Catalog, definition: &'static EnumType) ->
     after.edit(&change)?;
     let (_, dependents) = affected_views(catalog, |view| !view.is_shadow() && lists_labels(view, definition));
     let refusal = format!("cannot alter type \"{}\" because other objects depend on it", definition.name());
-    let mut edits = with_dependents(catalog, change, dependents, &refusal)?;
+    let mut edits = with_dependents(catalog, Some(change), dependents, &refusal)?;
     let has_type = |table: &&Arc<Table>| {
         let named = RulePlace::all_in(table).flat_map(|(_, rule)| &rule.names).flat_map(|names| names.types.values());
         let of_columns = table.fields.iter().filter_map(|field| field.ty.enum_type());
@@ -91,20 +92,48 @@ pub(super) fn rename_column(catalog: &Catalog, item: &Item, column: usize, to: &
     let change = Edit::Names(NameEdit::RenameColumn { relation: item.name().into(), column, to: to.into() });
     let mut after = catalog.clone();
     after.edit(&change)?;
-    let meaning = |catalog: &Catalog, id| {
-        let view = catalog.view(id)?;
-        let bound = with_view_syntax(&view.sql, view.materialized, |text| bind_query(&catalog.known_to(view), text));
-        Some(bound.ok()?.query.relation)
-    };
+    let meaning = |catalog: &Catalog, id| meaning_in(catalog, catalog.view(id)?);
     let (_, dependents) = affected_views(catalog, |view| {
         view.dependencies.contains(item.name()) && meaning(catalog, view.id) != meaning(&after, view.id)
     });
     let refusal = format!("cannot rename a column of \"{}\" because other objects depend on it", item.name());
-    let mut edits = with_dependents(catalog, change, dependents, &refusal)?;
+    let mut edits = with_dependents(catalog, Some(change), dependents, &refusal)?;
     if let Some(table) = item.as_table() {
         edits.extend(follow_change(catalog, &after, table)?);
     }
     Ok(edits)
+}
+
+/// The edits that bind again each view and constraint with the whole row of the table `old`, if a change that turned the
+/// catalog `before` into `after` has given that table more columns.
+pub fn follow_new_columns(before: &Catalog, after: &Catalog, old: &Table) -> Result<Vec<Edit>> {
+    let new = after.get(&old.name).and_then(Item::as_table).expect("the change keeps the name");
+    if new.fields.len() == old.fields.len() {
+        return Ok(Vec::new());
+    }
+    let is_new = |&(table, column): &_| table == new.id && column >= old.fields.len();
+    let is_stale = |view: &View| match meaning_in(after, view) {
+        Some(relation) => read_columns(&relation).iter().any(is_new),
+        None => before.get(&view.name).and_then(Item::as_view).is_some_and(|view| meaning_in(before, view).is_some()),
+    };
+    let (_, dependents) =
+        affected_views(after, |view| !view.is_shadow() && view.dependencies.contains(&old.name) && is_stale(view));
+    let refusal = format!("cannot add a column to \"{}\" because other objects depend on it", old.name);
+
+    // A view may compare a whole row that the view beneath it only passes on.
+    let passing = Vec::from_iter(dependents.iter().filter(|view| view.fields.iter().any(|it| it.ty == Type::Record)));
+    for reader in dependents.iter().filter(|view| passing.iter().any(|it| view.dependencies.contains(&it.name))) {
+        check_query_compares_no_rows(&reader.relation).map_err(|error| would_fail(reader, &refusal, &error))?;
+    }
+    let mut edits = with_dependents(after, None, dependents, &refusal)?;
+    edits.extend(follow_change(before, after, &Table { id: new.id, ..old.clone() })?);
+    Ok(edits)
+}
+
+/// What the text of `view` means in `catalog`, unless it cannot be bound there.
+fn meaning_in(catalog: &Catalog, view: &View) -> Option<Relation> {
+    let bound = with_view_syntax(&view.sql, view.materialized, |text| bind_query(&catalog.known_to(view), text));
+    Some(bound.ok()?.query.relation)
 }
 
 /// The views for which `is_stale` holds and those that depend on them, as a set of names and in the catalog's order.
@@ -125,7 +154,7 @@ fn affected_views(catalog: &Catalog, is_stale: impl Fn(&View) -> bool) -> (BTree
 /// Those that are in doubt, or that an administrator has suspended, stay suspended.
 fn with_dependents(
     catalog: &Catalog,
-    change: Edit,
+    change: Option<Edit>,
     mut dependents: Vec<&Arc<View>>,
     refusal: &str,
 ) -> Result<Vec<Edit>> {
@@ -133,15 +162,16 @@ fn with_dependents(
     let shadow_views = Vec::from_iter(dependents.extract_if(.., |other| other.is_shadow()));
     let mut edits = Vec::from_iter(shadow_views.iter().rev().map(|other| Edit::Drop(other.name.clone())));
     let mut draft = catalog.clone();
-    edits.iter().try_for_each(|edit| draft.edit(edit))?;
-    edits.push(change);
+    let mut applied = 0;
+    edits.extend(change);
     let mut suspensions = Vec::new();
     for dependent in dependents {
         // A role cannot replace such a view, and binding it would name what is hidden from the role.
         if catalog.visible_text(dependent).is_none() {
             return Err(Error::new(Code::DependentObjects, refusal).with_hint("Ask an administrator."));
         }
-        draft.edit(&edits[edits.len() - 1])?;
+        edits[applied..].iter().try_for_each(|edit| draft.edit(edit))?;
+        applied = edits.len();
         if let Some(doubt) = dependent.doubt {
             let view = dependent.in_doubt(ViewId(draft.next_id()), doubt);
             suspensions.push(Edit::suspend(view.id, SuspensionCause::InDoubt, doubt.cause()));
@@ -150,11 +180,8 @@ fn with_dependents(
         }
         // The draft's copy has followed any renaming.
         let bind = |syntax: &_| bind_again(draft.view(dependent.id).unwrap_or(dependent), syntax, &draft);
-        let view = with_view_syntax(&dependent.sql, dependent.materialized, bind).map_err(|error| {
-            Error::new(Code::DependentObjects, refusal)
-                .with_detail(format!("View \"{}\" would fail: {error}.", dependent.name))
-                .with_hint("Keep the columns that it reads, or drop it first.")
-        })?;
+        let view = with_view_syntax(&dependent.sql, dependent.materialized, bind)
+            .map_err(|error| would_fail(dependent, refusal, &error))?;
         check_replacement(&draft, &view)?;
         suspensions.extend(catalog.carry_suspension(dependent.id, view.id, |it| it == SuspensionCause::Administrator));
         edits.push(Edit::Replace(Arc::new(view)));
@@ -162,6 +189,12 @@ fn with_dependents(
     // These come last, since no view can be created on a suspended one. A reader goes first, so as to keep its own reason.
     edits.extend(suspensions.into_iter().rev());
     Ok(edits)
+}
+
+fn would_fail(dependent: &View, refusal: &str, error: &Error) -> Error {
+    Error::new(Code::DependentObjects, refusal)
+        .with_detail(format!("View \"{}\" would fail: {error}.", dependent.name))
+        .with_hint("Keep the columns that it reads, or drop it first.")
 }
 
 /// Whether the view's query parses text as this enum, as a cast and `array_agg` do, or may call a function such as

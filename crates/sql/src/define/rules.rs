@@ -1,6 +1,7 @@
 //! Binds a table's defaults and `CHECK` constraints, which are its *rules*, and records what their names meant.
 //!
-//! Invariant: a rule that is bound again sees its table with the columns and the names that it was written for.
+//! Invariant: a rule that is bound again sees its table with the columns and the names that it was written for. Only a
+//! whole row has the later columns too.
 
 use std::sync::Arc;
 
@@ -9,12 +10,13 @@ use deltaflow_model::{Error, Result, RuleNames, StoredExpr, Table};
 use deltaflow_scalar::Expr;
 use sqlparser::ast;
 
+use crate::bind::later_columns::LaterColumns;
 use crate::bind::{Binder, QueryParameters};
 use crate::errors::syntax;
 use crate::parse::with_view_syntax;
 
 /// Which of a table's rules a text is.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RulePlace<'a> {
     /// The default of the column at this position.
     Default(usize),
@@ -57,6 +59,14 @@ impl<'a> RulePlace<'a> {
         };
     }
 
+    /// Takes this rule away from `table`.
+    pub(super) fn remove(self, table: &mut Table) {
+        match self {
+            Self::Default(column) => table.defaults.remove(&column),
+            Self::Check(name) => table.checks.remove(name),
+        };
+    }
+
     /// What messages call this rule of `table`.
     pub(super) fn title(self, table: &Table) -> String {
         match self {
@@ -72,7 +82,12 @@ impl<'a> RulePlace<'a> {
         self.bind_with(&mut Binder::new(catalog, QueryParameters::Given(&[])), table, text)
     }
 
-    /// Binds the stored text `sql`, whose names meant what `names` says.
+    /// Binds the stored text `sql`, whose names meant what `names` says. A whole row has the columns that it has now.
+    pub(super) fn bind_now(self, catalog: &Catalog, table: &Table, sql: &str, names: &RuleNames) -> Result<BoundRule> {
+        self.bind_stored(catalog, table, sql, names, LaterColumns::Read).map_err(|it| it.error)
+    }
+
+    /// The same, but a whole row has the columns that it had.
     pub(super) fn bind_again(
         self,
         catalog: &Catalog,
@@ -80,8 +95,20 @@ impl<'a> RulePlace<'a> {
         sql: &str,
         names: &RuleNames,
     ) -> Result<BoundRule, Box<UnboundRule>> {
+        self.bind_stored(catalog, table, sql, names, LaterColumns::Hidden)
+    }
+
+    fn bind_stored(
+        self,
+        catalog: &Catalog,
+        table: &Table,
+        sql: &str,
+        names: &RuleNames,
+        later_columns: LaterColumns,
+    ) -> Result<BoundRule, Box<UnboundRule>> {
         let catalog = catalog.with_named_types(&names.types);
         let mut binder = Binder::new(&catalog, QueryParameters::Given(&[]));
+        binder.later_columns = later_columns;
         let bound = with_view_syntax(&format!("SELECT 1 WHERE {sql}"), false, |written| {
             let text = written.statement.query.body.as_select().and_then(|select| select.selection.as_ref());
             let text = text.ok_or_else(|| syntax("its text does not read back as an expression"))?;
@@ -108,10 +135,13 @@ impl<'a> RulePlace<'a> {
 pub(super) fn follow_change(before: &Catalog, after: &Catalog, table: &Table) -> Result<Option<Edit>> {
     let changed = after.table(table.id).expect("the change drops no table");
     let mut followed = Table::clone(changed);
-    for ((place, old), (_, rule)) in RulePlace::all_in(table).zip(RulePlace::all_in(changed)) {
-        let Some((old_names, names)) = old.names.as_ref().zip(rule.names.as_ref()) else { continue };
-        let new = place.bind_again(after, changed, &rule.sql, names).map_err(|it| it.error);
-        let old = place.bind_again(before, table, &rule.sql, old_names);
+    for (place, rule) in RulePlace::all_in(changed) {
+        let old = RulePlace::all_in(table).find(|(it, old)| *it == place && old.sql == rule.sql);
+        let Some((old_names, names)) = old.and_then(|(_, old)| old.names.as_ref()).zip(rule.names.as_ref()) else {
+            continue;
+        };
+        let new = place.bind_now(after, changed, &rule.sql, names);
+        let old = place.bind_now(before, table, &rule.sql, old_names);
         if new.as_ref().ok().map(|it| &it.expr) != old.as_ref().ok().map(|it| &it.expr) {
             let explain =
                 |it: Error| Error { message: format!("{} would fail: {}", place.title(table), it.message), ..it };

@@ -11,6 +11,7 @@ use sqlparser::ast::{self, Ident, ViewColumnDef};
 use super::create;
 use super::replace::replace;
 use crate::algebra::limit_drift;
+use crate::bind::later_columns::{LaterColumns, check_query_compares_no_rows};
 use crate::bind::{Binder, Query, QueryParameters};
 use crate::errors::{refuse_any, syntax};
 use crate::parse::ViewSyntax;
@@ -55,8 +56,17 @@ pub(super) fn bind_query(
     catalog: &Catalog,
     ViewSyntax { statement, is_final, .. }: &ViewSyntax,
 ) -> Result<BoundViewQuery> {
-    let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
-    let query = if *is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
+    let bind = |later_columns| {
+        let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
+        binder.later_columns = later_columns;
+        let query = if *is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
+        Ok::<_, Error>((query, binder))
+    };
+    let (mut query, mut binder) = bind(LaterColumns::Hidden)?;
+    if binder.later_columns == LaterColumns::Missed {
+        (query, binder) = bind(LaterColumns::Read)?;
+        check_query_compares_no_rows(&query.relation)?;
+    }
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
     let fields_of = |column| Some((column, binder.fields_of_column(&query.relation, column)?.clone()));
     let resolution = NameResolution {

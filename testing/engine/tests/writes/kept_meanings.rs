@@ -84,14 +84,14 @@ fn a_rule_follows_the_new_labels_of_an_enum() {
 }
 
 #[test]
-fn a_constant_of_an_enum_follows_its_labels_and_outlives_its_name() {
+fn a_constant_of_an_enum_follows_its_labels_and_keeps_its_type() {
     expect(
         "CREATE TYPE state AS ENUM ('moving')
         CREATE MATERIALIZED VIEW valid AS VALUES (pg_input_is_valid('held', 'state'), TRY_CAST('held' AS state)::text)
         CREATE MATERIALIZED VIEW first AS VALUES (enum_first(NULL::state)::text)
         ALTER TYPE state ADD VALUE 'held'
         TABLE valid => t,held
-        DROP TYPE state; CREATE TYPE state AS ENUM ('other')
+        DROP TYPE state => 2BP01
         VERIFY valid
         VERIFY first",
     );
@@ -197,4 +197,69 @@ fn a_prepared_statement_fails_once_its_columns_have_other_names() {
         (errors, ask(client, "TABLE t"))
     });
     assert_eq!(ours, theirs);
+}
+
+#[test]
+fn a_whole_row_gains_later_columns_and_nothing_else_does() {
+    let reads =
+        "TABLE docs\n TABLE above\n TABLE complete\n TABLE padded\n TABLE grouped\n TABLE frozen\n TABLE of_view";
+    play(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, CHECK (to_jsonb(t) ->> 'n' <> '13')); CREATE TABLE u (k int, n int)
+        INSERT INTO t VALUES (1); INSERT INTO u VALUES (1, 5), (9, 6)
+        CREATE VIEW docs AS SELECT *, to_jsonb(p) AS body, p::text AS line FROM t p (key)
+        CREATE VIEW above AS SELECT body ->> 'n' FROM docs
+        CREATE VIEW complete AS SELECT id FROM t WHERE t IS NOT NULL
+        CREATE VIEW padded AS SELECT n, to_jsonb(t), t IS NULL AS is_missing FROM u LEFT JOIN t ON id = k
+        CREATE VIEW grouped AS SELECT to_jsonb(t), count(*) FROM t GROUP BY id
+        CREATE VIEW frozen AS SELECT ROW(t.*)::text AS line, to_jsonb(q) FROM t, (SELECT * FROM t) q
+        CREATE VIEW base AS SELECT k FROM u; CREATE VIEW of_view AS SELECT *, to_jsonb(b) FROM base b
+        ALTER TABLE t ADD n int; CREATE OR REPLACE VIEW base AS SELECT k, n FROM u
+        INSERT INTO t VALUES (2, 20)
+        !INSERT INTO t VALUES (3, 13)
+        {reads}
+        ALTER TABLE t ADD note text; ALTER TABLE t RENAME n TO m
+        INSERT INTO t VALUES (3, 13, 'x')
+        {reads}"
+    ));
+}
+
+#[test]
+fn no_column_is_added_beneath_a_comparison_of_whole_rows() {
+    for definition in [
+        "CREATE MATERIALIZED VIEW v AS SELECT a FROM t WHERE t = (1, 2)",
+        "CREATE VIEW v AS SELECT t.a FROM t JOIN u ON t = u",
+        "CREATE VIEW v AS SELECT a FROM t WHERE t IN (SELECT u FROM u)",
+        "CREATE VIEW v AS SELECT t FROM t EXCEPT SELECT u FROM u",
+        "CREATE VIEW passed AS SELECT t AS r FROM t; CREATE VIEW v AS SELECT 1 FROM passed WHERE r = (1, 2)",
+    ] {
+        expect(&format!(
+            "CREATE TABLE t (a int, b int); CREATE TABLE u (a int, b int)
+            {definition}
+            ALTER TABLE t ADD c int => 2BP01"
+        ));
+    }
+    expect(
+        "CREATE TABLE t (a int, b int, CONSTRAINT odd CHECK (t <> (1, 2)))
+        ALTER TABLE t ADD c int => 42P16
+        ALTER TABLE t ADD c int, DROP CONSTRAINT odd
+        CREATE MATERIALIZED VIEW docs AS SELECT to_jsonb(t) ->> 'd' FROM t
+        ALTER TABLE t ADD d int; INSERT INTO t (d) VALUES (4)
+        TABLE docs => 4
+        VERIFY docs",
+    );
+}
+
+#[test]
+fn a_type_is_dropped_only_with_what_names_it() {
+    play(
+        "CREATE SCHEMA away; CREATE TYPE a AS ENUM ('x'); CREATE TYPE b AS ENUM ('x'); CREATE TYPE away.c AS ENUM ('x')
+        CREATE TABLE t (s text CHECK (s::b = 'x'), d text DEFAULT 'x'::away.c::text)
+        CREATE VIEW v AS SELECT s::a > 'x' AS is_later FROM t; CREATE VIEW w AS TABLE v
+        !DROP TYPE a
+        !DROP TYPE b
+        !DROP TYPE away.c
+        DROP TYPE a, b CASCADE; DROP SCHEMA away CASCADE
+        !TABLE w
+        INSERT INTO t (s) VALUES ('y') RETURNING d",
+    );
 }

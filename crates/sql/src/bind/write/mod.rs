@@ -13,6 +13,7 @@ use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr};
 
+use super::later_columns::{LaterColumns, check_compares_no_rows};
 use super::scope::{Scope, ScopeColumn};
 use super::values::is_default;
 use super::{Binder, Clause, Query};
@@ -64,14 +65,23 @@ impl Binder<'_> {
 
     /// Binds the condition of `construct`, which may depend on nothing but one row of `table`.
     pub(crate) fn row_condition(&mut self, table: &Arc<Table>, condition: &ast::Expr, construct: &str) -> Result<Expr> {
+        let known = table.fields.len();
+        let present = self.catalog.table(table.id).filter(|_| self.later_columns == LaterColumns::Read);
+        let later = present.into_iter().flat_map(|present| present.fields.iter().skip(known));
+        let table =
+            &Arc::new(Table { fields: table.fields.iter().chain(later).cloned().collect(), ..Table::clone(table) });
         let target = Target { table: table.clone(), name: split_name(&table.name).1.into() };
         let condition = self.in_new_level(Clause::From, |binder| {
             let (rows, mut scope) = binder.rows_named(&target, &target.name, Operator::Table(table.clone()).into())?;
             let present = binder.catalog.table(table.id).into_iter().flat_map(|table| &table.fields);
             scope.ranges[0].present_names = present.map(|field| field.name.clone()).collect();
+            scope.hide_later_columns(known);
             binder.level().scope = scope;
             Ok(rows.place(Expr::and(binder.optional_condition(Some(condition), Clause::Where)?)))
         })?;
+        if condition.columns().into_iter().any(|column| column >= known) {
+            check_compares_no_rows([&condition])?;
+        }
         // Whatever is still a variable stands for a subquery.
         if condition.mentions_now() || Variable::all_in(&condition).next().is_some() {
             return Err(unsupported(format_args!("a subquery or now() in {construct}"))

@@ -8,6 +8,7 @@
 
 mod prints;
 mod rules;
+mod unapplied_defaults;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -54,6 +55,7 @@ pub fn rebind(catalog: &Catalog) -> Rebinding {
     shadow_views.iter().rev().for_each(|view| rebinding.add(Edit::Drop(view.name.clone())));
 
     for table in catalog.tables().filter(|table| !(table.defaults.is_empty() && table.checks.is_empty())) {
+        let table = &unapplied_defaults::without_unapplied_defaults(catalog, table, &mut rebinding.warnings);
         let table = rules::rebind_rules(catalog, table, &mut rebinding.warnings);
         rebinding.add(Edit::SetRules(Arc::new(table)));
     }

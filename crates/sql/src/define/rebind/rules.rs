@@ -51,7 +51,7 @@ fn rebind_rule(
     rule: &StoredExpr,
 ) -> Result<StoredExpr, Objection> {
     let bound = match &rule.names {
-        Some(names) => place.bind_again(catalog, table, &rule.sql, names).map_err(|it| it.error)?,
+        Some(names) => place.bind_now(catalog, table, &rule.sql, names)?,
         None => {
             let old = Expr::from_stored(rule);
             let mended = StoredExpr { sql: constants_of_rule(&old).mend(&rule.sql), ..rule.clone() };
