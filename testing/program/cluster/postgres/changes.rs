@@ -29,7 +29,7 @@ pub(super) async fn replicating(schema: &str, published: &str) -> (Database, Eng
     (database, engine)
 }
 
-async fn pause(database: &Database, sql: &Sql) {
+pub(super) async fn pause(database: &Database, sql: &Sql) {
     sql.run("ALTER SOURCE erp PAUSE").await;
     database
         .comes_to("SELECT count(*) FROM pg_stat_activity WHERE application_name ~ '^deltaflow'", &json!([["0"]]))
@@ -209,8 +209,36 @@ async fn a_source_whose_snapshot_gets_no_answer_is_not_shown_as_snapshotting() {
 async fn a_table_follows_the_one_that_has_taken_its_name() {
     let schema = format!("{PLAIN}; CREATE TABLE t_new (LIKE t INCLUDING ALL); INSERT INTO t_new VALUES (2, 20)");
     let (database, engine) = replicating(&schema, "TABLE t, t_new").await;
-    catches_up_after(&database, &engine.sql, &["ALTER TABLE t RENAME TO t_old; ALTER TABLE t_new RENAME TO t"]).await;
+    database.run("ALTER TABLE t RENAME TO t_old; ALTER TABLE t_new RENAME TO t").await;
+    engine.sql.fails_with("erp", "another table has taken its name").await;
+    engine.sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    database.is_replicated(&engine.sql, "t", "id n").await;
     database.is_replicated(&engine.sql, "t_old", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_that_leaves_its_publication_stops_the_source_until_that_is_accepted() {
+    let schema = format!("{PLAIN}; CREATE TABLE marks (n int); CREATE SCHEMA away");
+    let copy = "CREATE TABLE copy (LIKE t INCLUDING ALL); INSERT INTO copy VALUES (2, 2)";
+    let remade = format!("{copy}; DROP TABLE t; ALTER TABLE copy RENAME TO t");
+    let swapped = format!("{copy}; ALTER TABLE t RENAME TO old; ALTER TABLE copy RENAME TO t");
+    let add = "ALTER PUBLICATION erp ADD TABLE t";
+    for (change, words, cure, ids) in [
+        (&*remade, "has left the publication", add, json!([[2]])),
+        (&swapped, "is now called public.old", add, json!([[2]])),
+        ("ALTER PUBLICATION erp DROP TABLE t", "has left the publication", "", json!([[1], [11]])),
+        ("ALTER TABLE t SET SCHEMA away", "is now called away.t", "DELETE FROM away.t WHERE id = 1", json!([[11]])),
+        ("ALTER PUBLICATION erp SET TABLE marks, t WHERE (id < 5)", "row filter has changed", "", json!([[1]])),
+    ] {
+        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t, marks").await;
+        database.run(&format!("{change}; INSERT INTO marks VALUES (1)")).await;
+        sql.fails_with("erp", words).await;
+        assert_eq!(sql.rows("SELECT count(*) FROM marks").await, json!([[0]]));
+        database.run(cure).await;
+        sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+        sql.comes_to("TABLE marks", json!([[1]])).await;
+        assert_eq!(sql.rows("SELECT id FROM t ORDER BY id").await, ids, "{change}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -82,7 +82,7 @@ async fn a_type_that_text_cannot_stand_for_is_replicated_only_on_request() {
 
     println!("a name cannot identify a row");
     sql.run("CREATE TABLE keyless (n text)").await;
-    database.run("CREATE TABLE keyless (n regclass); ALTER PUBLICATION erp SET TABLE keyless").await;
+    database.run("CREATE TABLE keyless (n regclass); ALTER PUBLICATION erp ADD TABLE keyless").await;
     sql.fails_with("erp", "the table needs a primary key without it").await;
 }
 
@@ -172,4 +172,15 @@ async fn a_snapshot_needs_rights_on_only_the_published_columns() {
     sql.run(&database.source()).await;
     database.is_replicated(sql, "t", "id").await;
     database.is_replicated(sql, "parted", "id").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_row_in_a_view_gains_the_columns_that_are_added_upstream() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
+    let (database, Engine { sql, .. }) = &replicating(schema, "TABLE t").await;
+    sql.run("CREATE MATERIALIZED VIEW docs AS SELECT *, to_jsonb(t)::text AS doc FROM t").await;
+    database.run("ALTER TABLE t ADD a int; UPDATE t SET a = 2").await;
+    sql.comes_to("TABLE docs", json!([[1, r#"{"a": 2, "id": 1}"#]])).await;
+    database.run("ALTER TABLE t ADD b int DEFAULT 3").await;
+    sql.comes_to("TABLE docs", json!([[1, r#"{"a": 2, "b": 3, "id": 1}"#]])).await;
 }

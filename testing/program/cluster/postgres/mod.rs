@@ -1,6 +1,7 @@
 //! Sources and sinks, between real engines and a real PostgreSQL.
 
 mod changes;
+mod failover;
 mod faults;
 mod meaning;
 mod refused;

@@ -133,6 +133,8 @@ async fn the_count_of_refused_rows_follows_snapshots_truncations_and_options() {
     lacks(sql, "TABLE days", "days", 1).await;
     database.run("ALTER PUBLICATION erp DROP TABLE days").await;
     sql.fails_with("erp", "has left the publication").await;
+    sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    sql.fails_with("erp", "has left the publication while it lacks refused rows").await;
     lacks(sql, "TABLE days", "days", 1).await;
     lacks(sql, "TABLE counted", "offers", 1).await;
     assert!(sql.0.sql("DROP SOURCE erp").await.is_err_and(|error| error.to_string().contains("lacks rows")));
@@ -194,4 +196,46 @@ async fn a_row_is_refused_if_the_type_here_would_change_its_key() {
         database.run(&format!("DELETE FROM {table} WHERE n = 2")).await;
         database.is_replicated(sql, &table, "n").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_value_is_rounded_or_cut_once_its_column_has_been_widened_upstream() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let cases = [
+        ("numeric(6, 2)", "numeric(8, 4)", "0.02", "0.0149"),
+        ("varchar(3)", "varchar(9)", "abc", "abc  "),
+        ("timestamptz(0)", "timestamptz", "2027-01-04 06:00", "2027-01-04 06:00:00.4"),
+        ("real", "float8", "0.5", "0.123456789"),
+        ("date", "timestamp", "2027-01-04", "2027-01-04 06:00"),
+        ("numeric(6, 2)[]", "numeric[]", "{1.5}", "{1.5,1.555}"),
+    ];
+    let tables = || cases.into_iter().enumerate().map(|(n, case)| (format!("t{n}"), case));
+    database.run("CREATE PUBLICATION erp").await;
+    for (table, (narrow, _, fit, _)) in tables() {
+        // Without a key, a delete names its row by the value that does not fit.
+        let create = format!("CREATE TABLE {table} (id int, v {narrow}); ALTER TABLE {table} REPLICA IDENTITY FULL");
+        database.run(&format!("{create}; INSERT INTO {table} VALUES (1, '{fit}')")).await;
+        database.run(&format!("ALTER PUBLICATION erp ADD TABLE {table}")).await;
+        sql.run(&format!("CREATE TABLE {table} (id int, v {narrow})")).await;
+    }
+    sql.run(&database.source()).await;
+    slot(sql).await;
+    for (table, (_, wide, _, unfit)) in tables() {
+        database
+            .run(&format!("ALTER TABLE {table} ALTER v TYPE {wide}; INSERT INTO {table} VALUES (2, '{unfit}')"))
+            .await;
+    }
+    sql.fails_with("erp", "given another type").await;
+    sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    for (table, (_, _, _, unfit)) in tables() {
+        let query = format!("TABLE {table}");
+        lacks(sql, &query, &table, 1).await;
+        database.run(&format!("INSERT INTO {table} VALUES (1, '{unfit}')")).await;
+        lacks(sql, &query, &table, 2).await;
+        database.run(&format!("DELETE FROM {table} WHERE v = '{unfit}'")).await;
+        database.is_replicated(sql, &table, "id").await;
+    }
+    let reasons = sql.rows("SELECT DISTINCT message LIKE '%would round or cut%' FROM erp_refused").await;
+    assert_eq!(reasons, json!([[true]]));
 }

@@ -42,3 +42,26 @@ async fn a_published_generated_column_is_streamed_without_another_snapshot() {
     assert_eq!(slot(sql).await, first);
     database.is_replicated(sql, "t", "id net gross").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slot_may_be_synchronized_to_standbys_even_if_it_was_created_without_that() {
+    let database = version_18().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE TABLE t (n int); CREATE PUBLICATION erp FOR TABLE t").await;
+    sql.run(&database.source()).await;
+    let name = slot(sql).await;
+    let flag = "SELECT failover FROM pg_replication_slots";
+    database.comes_to(flag, &json!([["t"]])).await;
+
+    // A copy of a slot does not have the flag.
+    sql.run("ALTER SOURCE erp PAUSE").await;
+    database.comes_to("SELECT active FROM pg_replication_slots", &json!([["f"]])).await;
+    for (from, to) in [(&*name, "spare"), ("spare", &name)] {
+        database.run(&format!("SELECT pg_copy_logical_replication_slot('{from}', '{to}')")).await;
+        database.run(&format!("SELECT pg_drop_replication_slot('{from}')")).await;
+    }
+    assert_eq!(database.rows(flag).await, json!([["f"]]));
+    sql.run("ALTER SOURCE erp RESUME").await;
+    database.comes_to(flag, &json!([["t"]])).await;
+    assert_eq!(slot(sql).await, name);
+}

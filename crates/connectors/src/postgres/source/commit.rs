@@ -12,7 +12,7 @@ use std::sync::Arc;
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_log::Write;
-use deltaflow_model::{Chunk, Code, CommitTime, Field, Op, Result, Table, Value, ValueRef, round_time};
+use deltaflow_model::{Chunk, Code, CommitTime, Field, Op, Result, Table, Value, ValueRef};
 use deltaflow_scalar::{Comparison, Expr, text};
 
 use super::PostgresSource;
@@ -200,12 +200,7 @@ impl PostgresSource<'_> {
 /// The values that `table` stores for a key, or `None` if it can hold no row with that key.
 fn parse_key(table: &Table, key: &[TupleValue]) -> Option<Vec<Value>> {
     let parse = |(value, column): (&TupleValue, &usize)| {
-        let ty = table.fields[*column].ty;
-        let value = text::parse(value.text(table).ok()??, ty, &mut Vec::new()).ok()?.to_value();
-        Some(match (value, table.precisions.get(column)) {
-            (Value::Word(micros), Some(&decimals)) => Value::Word(round_time(micros, ty, decimals)),
-            (value, _) => value,
-        })
+        Some(text::parse(value.text(table).ok()??, table.fields[*column].ty, &mut Vec::new()).ok()?.to_value())
     };
     key.iter().zip(&table.key).map(parse).collect()
 }

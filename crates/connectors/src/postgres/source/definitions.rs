@@ -46,6 +46,9 @@ impl PostgresSource<'_> {
             }
 
             let is_requested = inflow.snapshots_requested != inflow.state.requests_served;
+            if !is_requested {
+                inflow.state.tables.iter().try_for_each(|known| check_is_still_published(known, published))?;
+            }
             check_text_is_confirmed(&head.catalog, inflow, published)?;
             let mut tables: Vec<ReplicatedTable> = Vec::new();
             for PublishedTable { definition, .. } in published {
@@ -91,9 +94,7 @@ impl PostgresSource<'_> {
             };
             draft.apply(self.recording(inflow, state.clone()))?;
             // Try the end of the snapshot now, so that no rows are copied in vain.
-            if state.tables.iter().any(|table| table.union.is_some()) {
-                self.swapping(&draft.catalog, inflow, state)?;
-            }
+            self.swapping(&draft.catalog, inflow, state)?;
             if let Some(position) = draft.commit(self.context).await? {
                 let named = position.catalog.connector(&self.connector.name).filter(|_| inflow.state.slot.is_none());
                 self.context.slot_owners.lock().expect("nothing panics under this lock").extend(named.cloned());
@@ -135,11 +136,13 @@ impl PostgresSource<'_> {
                 return Err(Error::new(Code::Unavailable, format!("table \"{}\" has been altered", table.name)));
             }
             table.is_filled = true;
-            swaps.push(Edit::SwapIn { name: table.name.clone(), staging });
+            swaps.push((table.name.clone(), staging));
         }
         let mut draft = CatalogDraft::of(catalog);
         draft.apply(self.recording(inflow, state.clone()))?;
-        swaps.into_iter().try_for_each(|swap| draft.apply(swap))?;
+        for (name, staging) in swaps {
+            draft.apply_widening(&name, Edit::SwapIn { name: name.clone(), staging })?;
+        }
         define_unions(&mut draft, &state.tables)?;
         Ok(draft)
     }
@@ -162,7 +165,7 @@ impl PostgresSource<'_> {
                     return Err(Error::new(Code::Unavailable, format!("table \"{}\" has been altered", known.name)));
                 }
                 if new.fields != old.fields {
-                    draft.apply(Edit::Widen(Arc::new(new)))?;
+                    draft.apply_widening(&known.name, Edit::Widen(Arc::new(new)))?;
                 }
                 known.targets = targets;
                 known.upstream = definition.clone();
@@ -408,14 +411,40 @@ fn check_fit(table: &Table, upstream: &UpstreamTable, targets: &[Option<usize>])
     Err(unfit(upstream, &table.name, &why))
 }
 
+/// Fails unless the table that fills `known` is published under the same name and with the same row filter. Views would
+/// otherwise go on with old rows, with some of the rows, or with those of a table that has been put aside.
+fn check_is_still_published(known: &ReplicatedTable, published: &[PublishedTable]) -> Result<()> {
+    let old = &known.upstream;
+    let find = |test: &dyn Fn(&UpstreamTable) -> bool| published.iter().map(|it| &it.definition).find(|it| test(it));
+    let namesake = find(&|new| (&new.schema, &new.name) == (&old.schema, &old.name));
+    let why = match (namesake, find(&|new| new.oid == old.oid)) {
+        (Some(new), _) if new.oid != old.oid => "another table has taken its name. To load that one".into(),
+        (Some(new), _) if new.filter != old.filter => {
+            "its row filter has changed. To load the rows that are published now".into()
+        }
+        (Some(_), _) => return Ok(()),
+        (None, Some(new)) => format!(
+            "it is now called {}.{}. If another table has taken its place, publish that one first. To carry on",
+            new.schema, new.name
+        ),
+        (None, None) => {
+            "it has left the publication. Publish it again, or the table that has taken its place, or else it \
+            keeps its last rows here as an ordinary table. To carry on"
+                .into()
+        }
+    };
+    Err(unfit(old, &known.name, &format!("{why}, run ALTER SOURCE ... RESNAPSHOT")))
+}
+
 /// Fails if a column that is being replicated has been dropped, renamed or given another type. Views would otherwise
-/// find nulls or rounded values in it without anyone having been told.
+/// find nulls in it, or compare it in another way than PostgreSQL, without anyone having been told.
 fn check_columns_remain(known: &ReplicatedTable, upstream: &UpstreamTable) -> Result<()> {
     let mut replicated = known.upstream.columns.iter().zip(&known.targets).filter(|(_, target)| target.is_some());
     let Some((column, _)) = replicated.find(|(old, _)| same_column(upstream, old).is_none()) else { return Ok(()) };
     let why = format!(
-        "column \"{}\" was dropped, renamed or given another type. To carry on with the table as it is here, with null \
-         in any column that is gone, run ALTER SOURCE ... RESNAPSHOT",
+        "column \"{}\" was dropped, renamed or given another type. To carry on with the table as it is here, run \
+         ALTER SOURCE ... RESNAPSHOT: a column that is gone is then null, and a row is refused if a type here would round \
+         or cut one of its values. To get the new definition, drop the source and its tables, and create it again",
         column.name
     );
     Err(unfit(upstream, &known.name, &why))

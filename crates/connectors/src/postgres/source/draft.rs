@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, split_name};
 use deltaflow_log::Position;
-use deltaflow_model::Result;
+use deltaflow_model::{Error, Result};
 use deltaflow_sql::Statement;
 
-use crate::context::ConnectorContext;
+use crate::context::{ConnectorContext, required_table};
 use crate::postgres::{identifier, offload};
 
 /// A catalog with edits that have yet to be committed.
@@ -25,6 +25,18 @@ impl CatalogDraft {
         self.catalog.edit(&edit)?;
         self.edits.push(edit);
         Ok(())
+    }
+
+    /// Applies an edit that may give the table called `name` more columns, and has its whole rows follow.
+    pub(super) fn apply_widening(&mut self, name: &str, edit: Edit) -> Result<()> {
+        let before = self.catalog.clone();
+        self.apply(edit)?;
+        let old = required_table(&before, name)?;
+        let edits = deltaflow_sql::follow_new_columns(&before, &self.catalog, &old).map_err(|error| Error {
+            message: format!("{}. {}", error.message, error.detail.as_deref().unwrap_or_default()),
+            ..error
+        })?;
+        edits.into_iter().try_for_each(|edit| self.apply(edit))
     }
 
     /// Applies the edits of one definition in SQL.

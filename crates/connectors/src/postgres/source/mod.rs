@@ -15,6 +15,7 @@ mod commit;
 mod definitions;
 mod draft;
 mod encoding;
+mod history;
 mod identity;
 mod inheritance;
 mod missing;
@@ -83,6 +84,8 @@ enum StreamEnd {
     LacksValues,
     /// One of the source's tables has been altered here.
     AlteredHere,
+    /// An earlier release left the tables, and may have rounded their values or followed a failover that lost changes.
+    Unproven,
 }
 
 /// Runs one instance of a source until it fails.
@@ -106,6 +109,7 @@ pub(crate) async fn run(
             _ if !inflow.state.is_loaded => Some("it has none yet"),
             _ if inflow.snapshots_requested != inflow.state.requests_served => Some("one was requested"),
             _ if !inflow.state.is_text_confirmed => Some("an earlier release chose the types of its columns"),
+            (_, Some(StreamEnd::Unproven)) => Some("an earlier release may have rounded values or missed a failover"),
             (_, Some(StreamEnd::TooLarge)) => Some("a transaction is too large to apply at one stamp"),
             (_, Some(StreamEnd::LacksValues)) => Some("the stream says too little of a row that is missing here"),
             _ if !definitions::tables_can_follow(&head.catalog, inflow)? => {

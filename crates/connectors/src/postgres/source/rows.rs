@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, ReplicatedTable, TableGuard, UpstreamColumn};
-use deltaflow_codec::decode::{Decoded, TextRows};
+use deltaflow_codec::decode::{Decoded, TextRows, may_round};
 use deltaflow_log::Write;
 use deltaflow_model::{CommitTime, Error, Op, Result, Table, Type, Value, ranges_within, round_time};
 use deltaflow_scalar::text;
@@ -75,6 +75,20 @@ impl TargetTable {
         };
         let retyped_keys = replicated.upstream.columns.iter().zip(&replicated.targets).filter_map(retyped).collect();
         Ok(Self { retyped_keys, guard: catalog.guard(table.id), table, replicated: replicated.clone() })
+    }
+
+    /// Whether a column has another type here than upstream, by which releases before 0.5.0 may have rounded its values.
+    pub(super) fn has_narrowing_column(&self, catalog: &Catalog) -> bool {
+        self.replicated.upstream.columns.iter().zip(&self.replicated.targets).any(|(upstream, &target)| {
+            let Some(column) = target else { return false };
+            let ty = self.table.fields[column].ty;
+            match self.table.precisions.get(&column) {
+                Some(&decimals) => {
+                    !upstream.type_name.as_ref().is_some_and(|it| it.contains(&format!("({decimals}) with")))
+                }
+                None => may_round(ty) && local_type(catalog, upstream) != Some(ty),
+            }
+        })
     }
 
     /// Arranges the values of the published columns as a row of the table. Other columns are null.

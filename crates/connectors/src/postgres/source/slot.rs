@@ -13,6 +13,7 @@ use deltaflow_model::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::history::HistoryMark;
 use crate::postgres::connection::{PostgresConnection, malformed};
 use crate::postgres::literal;
 use crate::postgres::startup::{ConnectionMode, connect};
@@ -44,6 +45,8 @@ pub(super) struct SlotOffsets {
     /// The members of the last [`AppliedCommit`]. Release 0.1.0 wrote neither.
     last_commit: Option<String>,
     last_commit_time: Option<u64>,
+    /// The [`HistoryMark`] of the WAL that `lsn` is in. Releases before 0.5.0 did not write it.
+    history: Option<String>,
 }
 
 /// The last transaction that has changed the tables. A server that has been restored from a copy reuses positions in
@@ -97,6 +100,22 @@ pub(super) async fn status(control: &mut PostgresConnection, slot: &str) -> Resu
     let Some([wal_status, confirmed]) = reply.rows.first().map(Vec::as_slice) else { return Ok(None) };
     let confirmed = confirmed.as_deref().map_or(Ok(Lsn(0)), str::parse)?;
     Ok(Some(SlotStatus { is_invalidated: wal_status.as_deref() == Some("lost"), confirmed }))
+}
+
+/// Creates a slot in a transaction that has just begun, which gets the slot's snapshot. Returns the slot's position.
+pub(super) async fn create(connection: &mut PostgresConnection, slot: &str, has_failover: bool) -> Result<Lsn> {
+    let options = if has_failover { "(SNAPSHOT 'use', FAILOVER)" } else { "USE_SNAPSHOT" };
+    let created = connection.query(&format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput {options}")).await?;
+    created.rows.first().and_then(|row| row.get(1)?.as_ref()).ok_or_else(malformed)?.parse()
+}
+
+/// Lets standbys synchronize a slot that was created without that option, by an earlier release or on a standby.
+pub(super) async fn enable_failover(connection: &mut PostgresConnection, slot: &str) -> Result<()> {
+    let lacks_it = format!("SELECT 1 FROM pg_replication_slots WHERE slot_name = {} AND NOT failover", literal(slot));
+    if connection.query_value(&lacks_it).await?.is_some() {
+        connection.query(&format!("ALTER_REPLICATION_SLOT {slot} (FAILOVER)")).await?;
+    }
+    Ok(())
 }
 
 /// Ends the connection of whichever instance is using a slot, and waits until the slot is free.
@@ -203,10 +222,19 @@ pub(crate) async fn release_slot(connector: Arc<Connector>) {
 
 impl SlotOffsets {
     /// Returns the JSON that records that the slot has been read up to `lsn`.
-    pub(super) fn encode(slot: &str, lsn: Lsn, last: AppliedCommit) -> String {
-        let last_commit = Some(last.start.to_string());
-        let offsets = Self { slot: slot.into(), lsn: lsn.to_string(), last_commit, last_commit_time: last.time };
+    pub(super) fn encode(slot: &str, lsn: Lsn, last: AppliedCommit, history: HistoryMark) -> String {
+        let offsets = Self {
+            slot: slot.into(),
+            lsn: lsn.to_string(),
+            last_commit: Some(last.start.to_string()),
+            last_commit_time: last.time,
+            history: Some(history.to_string()),
+        };
         serde_json::to_string(&offsets).expect("it is plain data")
+    }
+
+    pub(super) fn history(&self) -> Result<Option<HistoryMark>> {
+        self.history.as_deref().map(str::parse).transpose()
     }
 
     pub(super) fn last_commit(&self) -> Result<AppliedCommit> {

@@ -12,15 +12,16 @@ use itertools::Itertools;
 use tokio::sync::mpsc;
 
 use super::encoding::DatabaseEncoding;
+use super::history::ServerHistory;
 use super::identity::UpstreamIdentity;
 use super::missing::MissingRows;
 use super::publication::{self, PublishedTable};
 use super::rows::{SourceWrites, TargetTable, Tuple, TupleValue, tuple_bytes};
-use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
+use super::slot::{self, AppliedCommit, SlotOffsets};
 use super::{PostgresSource, ReloadedRows};
 use crate::context::required_table;
 use crate::offsets::SourceCommitter;
-use crate::postgres::connection::{PostgresConnection, ServerMessage, malformed};
+use crate::postgres::connection::{PostgresConnection, ServerMessage};
 use crate::postgres::startup::ConnectionMode;
 use crate::postgres::{identifier, literal, offload};
 
@@ -50,10 +51,9 @@ impl PostgresSource<'_> {
 
         // Create the slot, which waits for the transactions that are writing to end.
         let slot = slot::current(state);
+        let history = ServerHistory::read(&mut connection).await?;
         connection.query("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
-        let created =
-            connection.query(&format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput USE_SNAPSHOT")).await?;
-        let lsn: Lsn = created.rows.first().and_then(|row| row.get(1)?.as_ref()).ok_or_else(malformed)?.parse()?;
+        let lsn = slot::create(&mut connection, &slot, history.has_failover_slots).await?;
 
         // A table that is truncated or rewritten after a snapshot was taken looks empty in that snapshot. The lock
         // prevents that from now on, and the table's file shows whether it has happened already.
@@ -69,7 +69,7 @@ impl PostgresSource<'_> {
         }
         let refused = required_table(&begun.catalog, &inflow.refused)?;
         let mut committer = SourceCommitter::at(self.context, self.connector.id, &begun);
-        let offsets = SlotOffsets::encode(&slot, lsn, AppliedCommit { start: lsn, time: None });
+        let offsets = SlotOffsets::encode(&slot, lsn, AppliedCommit { start: lsn, time: None }, history.mark);
         let identity = UpstreamIdentity::of(&slot, published).encode();
         SourceCommitter::of_identity(self.context, self.connector.id, &begun).commit_rows(identity, Vec::new()).await?;
         committer.commit_rows(offsets.clone(), Vec::new()).await?;

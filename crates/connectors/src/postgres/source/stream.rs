@@ -16,11 +16,12 @@ use std::time::Duration;
 use bytes::BufMut;
 use deltaflow_catalog::ReplicatedTable;
 use deltaflow_log::Position;
-use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_model::{Code, Error, Result};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::history::{HistoryMark, ServerHistory};
 use super::identity::UpstreamIdentity;
 use super::missing::MissingRows;
 use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamTransaction};
@@ -66,6 +67,16 @@ struct ResumptionPoint {
     last_commit: AppliedCommit,
     /// The position up to which the slot has been confirmed, which is not after `lsn`.
     confirmed: Lsn,
+    /// The history that `lsn` is in, unless an earlier release recorded it.
+    history: Option<HistoryMark>,
+}
+
+/// Says which history the transactions that have been received are in.
+enum StreamHistory {
+    /// A primary keeps its timeline for as long as a connection lasts.
+    OfPrimary(HistoryMark),
+    /// A standby may be promoted, or follow one that was, so it is asked each time over this connection.
+    OfStandby(PostgresConnection),
 }
 
 impl PostgresSource<'_> {
@@ -85,6 +96,26 @@ impl PostgresSource<'_> {
         }
         slot::take_over(control, slot).await?;
         let mut connection = self.connect(ConnectionMode::Replication).await?;
+        let target = |replicated: &ReplicatedTable| TargetTable::new(&head.catalog, &replicated.name, replicated);
+        let targets: Arc<[TargetTable]> = inflow.state.tables.iter().map(target).collect::<Result<_>>()?;
+
+        // The history is read over the stream's own connection, since the next one may reach another server.
+        let server = ServerHistory::read(&mut connection).await?;
+        if let Some(why) = start.history.and_then(|recorded| server.divergence(recorded, start.lsn)) {
+            return Err(slot::lost(&self.connector.name, slot, &why));
+        }
+        let may_be_rounded = || targets.iter().any(|target| target.has_narrowing_column(&head.catalog));
+        if start.history.is_none() && (server.has_branched_before(start.lsn) || may_be_rounded()) {
+            return Ok(StreamEnd::Unproven);
+        }
+        if server.has_failover_slots {
+            slot::enable_failover(&mut connection, slot).await?;
+        }
+        let history = match server.is_standby {
+            true => StreamHistory::OfStandby(self.connect(ConnectionMode::Replication).await?),
+            false => StreamHistory::OfPrimary(server.mark),
+        };
+
         let publication = literal(&identifier(&inflow.publication));
         let options = format!("proto_version '1', publication_names {publication}");
         let from = start.last_commit.start;
@@ -96,10 +127,6 @@ impl PostgresSource<'_> {
         let confirmed = self.resumption_point(control).await?.confirmed;
         let start = ResumptionPoint { confirmed, ..start.clone() };
 
-        let target = |replicated: &ReplicatedTable| TargetTable::new(&head.catalog, &replicated.name, replicated);
-        let targets: Arc<[TargetTable]> = inflow.state.tables.iter().map(target).collect::<Result<_>>()?;
-        let refused = required_table(&head.catalog, &inflow.refused)?;
-
         // Whichever part ends first stops the others at a point where no commit and no query is under way.
         let (hand_over, received) = mpsc::unbounded_channel();
         let (publish, progress) = watch::channel(StreamProgress { lsn: start.lsn, bytes: 0 });
@@ -108,7 +135,7 @@ impl PostgresSource<'_> {
         let control = Mutex::new(control);
         let (of_receiver, of_committer, of_monitor) = tokio::try_join!(
             stopping(&stop, self.receive(&start, connection, assembler, hand_over, progress.clone(), &stop)),
-            stopping(&stop, self.commit_received(&start, &control, &targets, &refused, received, publish)),
+            stopping(&stop, self.commit_received(&start, &control, &targets, history, received, publish)),
             stopping(&stop, self.monitor(&control, progress, &stop)),
         )?;
         Ok(of_committer.or(of_receiver).or(of_monitor).expect("a part stops the others only for a reason"))
@@ -132,7 +159,14 @@ impl PostgresSource<'_> {
         };
         let lsn: Lsn = offsets.lsn.parse()?;
         let confirmed = slot::check_resumable(&self.connector.name, &slot, status, lsn, slot::wal_end(control).await?)?;
-        Ok(ResumptionPoint { head, slot, lsn, last_commit: offsets.last_commit()?, confirmed })
+        Ok(ResumptionPoint {
+            head,
+            slot,
+            lsn,
+            last_commit: offsets.last_commit()?,
+            confirmed,
+            history: offsets.history()?,
+        })
     }
 
     /// Reads the stream, hands over each whole transaction, and confirms what has been committed.
@@ -244,12 +278,14 @@ impl PostgresSource<'_> {
         start: &ResumptionPoint,
         control: &Mutex<&mut PostgresConnection>,
         targets: &Arc<[TargetTable]>,
-        refused: &Arc<Table>,
+        mut history: StreamHistory,
         mut received: mpsc::UnboundedReceiver<UpstreamTransaction>,
         publish: watch::Sender<StreamProgress>,
     ) -> Result<Option<StreamEnd>> {
         let ResumptionPoint { head, slot, .. } = start;
-        let state = &self.inflow(head)?.state;
+        let inflow = self.inflow(head)?;
+        let state = &inflow.state;
+        let refused = &required_table(&head.catalog, &inflow.refused)?;
         let mut committer = SourceCommitter::at(self.context, self.connector.id, head);
         let mut recorder = SourceCommitter::of_identity(self.context, self.connector.id, head);
         let mut identity = UpstreamIdentity::at(head, self.connector.id, slot);
@@ -319,7 +355,13 @@ impl PostgresSource<'_> {
             let lsn = waiting[count - 1].end;
             last_commit = waiting.range(..count).rfind(|it| !it.changes.is_empty()).map_or(last_commit, |it| it.commit);
             let bytes: usize = waiting.drain(..count).map(|transaction| transaction.bytes).sum();
-            committer.commit_rows(missing.noted_with(&SlotOffsets::encode(slot, lsn, last_commit)), writes).await?;
+            let mark = match &mut history {
+                StreamHistory::OfPrimary(mark) => *mark,
+                StreamHistory::OfStandby(connection) => ServerHistory::read(connection).await?.mark,
+            };
+            committer
+                .commit_rows(missing.noted_with(&SlotOffsets::encode(slot, lsn, last_commit, mark)), writes)
+                .await?;
             self.context.rows.add(accepted, refused);
             publish.send_modify(|progress| *progress = StreamProgress { lsn, bytes: progress.bytes + bytes });
         }
