@@ -166,7 +166,7 @@ mod tests {
     #[test]
     fn a_source_refuses_what_a_batch_rounds() {
         let cents = Type::Numeric(Some((6, 2)));
-        let cases: [(Type, Option<u8>, &[&str], &[&str]); 11] = [
+        let cases: [(_, _, &[_], &[_]); 11] = [
             (cents, None, &["0.02", "1.5000", "149e-2", "0e-9", "100", "-.1"], &["0.0149", "1e-3", "-1.005"]),
             (Type::Numeric(Some((6, 0))), None, &["100", "1.0", "1.5e1"], &["0.5", "15e-1"]),
             (Type::Varchar(Some(3)), None, &["äöü", "a  "], &["abc ", "a   "]),
