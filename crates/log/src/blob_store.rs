@@ -37,6 +37,11 @@ pub trait BlobStore: Send + Sync + 'static {
     /// Deletes blobs. A copy that is missed, or that comes back with an old disk, will be listed and deleted again.
     async fn delete(&self, names: &[BlobName]) -> Result<()>;
 
+    /// Whether the store is short of room, and would not be without blobs of this size. A bucket never is.
+    async fn needs_room_of(&self, _bytes: u64) -> bool {
+        false
+    }
+
     /// Whether another log could be given the same place by mistake. Such a store's listings miss no blob that was put.
     fn may_be_shared(&self) -> bool {
         false

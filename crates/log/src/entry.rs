@@ -112,6 +112,8 @@ pub(crate) struct CompactionState {
     pub running: Option<Duration>,
     /// Whether rows may have been purged before the last snapshot.
     pub has_purged: bool,
+    /// The sinks that hold back expired rows as of this time, or an earlier one, lose them, because the stores need the room.
+    pub holds_lapsed_through: CommitTime,
 }
 
 impl CompactionState {

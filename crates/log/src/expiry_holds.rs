@@ -1,7 +1,8 @@
 //! Keeps expired rows in the log's files until the windows that they belong to have reached every sink.
 //!
 //! An archive holds back the rows from its next window on. A sink of a view with `EMIT FINAL` holds back all that have
-//! expired since the time that it has delivered, for a limited while.
+//! expired since the time that it has delivered. Neither hold has a time limit, but a sink's lapses if the stores need
+//! its room, which a tick then says.
 //!
 //! Invariant: what may be discarded only grows, so a row that may not be discarded now never has been. See
 //! `journal/final-windows-reach-every-sink.md`.
@@ -17,9 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ConnectorRecord, ConnectorRecordId, Position};
 
-/// A sink that delivers nothing holds a table's rows back for as much running time as their retention, so that they take
-/// at most twice their room, or for this long if that is more. An outage of the log brings no rows, and does not count.
-const SHORTEST_HOLD: Duration = Duration::from_secs(3600);
+/// The running time at which a hold lapses, unless the stores run short of room.
+const NEVER: Duration = Duration::MAX;
 
 /// What one sink holds back of one table, for the sake of one view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct ExpiryHold {
     table: TableId,
     /// The log has every row that had not expired at this time.
     time: CommitTime,
-    /// The running time after which nothing is held back, until the sink delivers again.
+    /// The running time after which nothing is held back, until the sink delivers again. It is past or [`NEVER`].
     lapses_at: Duration,
     /// The longest [wait](KeptWindows::wait) that a view of this name has had since the sink last delivered.
     wait: Duration,
@@ -163,6 +163,28 @@ impl Position {
         Some(archived.map(EventTime).chain(delivered).fold(table.expired_through(self.time)?, Ord::min))
     }
 
+    /// The times of the holds that have not lapsed, oldest first.
+    pub(crate) fn held_times(&self) -> Vec<CommitTime> {
+        let holds = self.expiry_holds.iter().filter(|hold| self.running < hold.lapses_at);
+        holds.map(|hold| hold.time).sorted().dedup().collect()
+    }
+
+    /// Whether a hold has lapsed within the last `span` of running time.
+    pub(crate) fn has_hold_lapsed_within(&self, span: Duration) -> bool {
+        self.expiry_holds.iter().any(|hold| self.running.checked_sub(hold.lapses_at).is_some_and(|age| age < span))
+    }
+
+    /// Ends the holds whose time is no later than `through`. The others lose the time limit that release 0.4.0 gave them.
+    pub(crate) fn lapse_holds(&mut self, through: CommitTime) {
+        for at in 0..self.expiry_holds.len() {
+            let hold = &self.expiry_holds[at];
+            let lapses_at = if hold.time <= through { self.running } else { NEVER };
+            if self.running < hold.lapses_at && hold.lapses_at != lapses_at {
+                Arc::make_mut(&mut self.expiry_holds)[at].lapses_at = lapses_at;
+            }
+        }
+    }
+
     /// Moves the holds of a sink on, if `record` says how far it has delivered.
     pub(crate) fn release_delivered(&mut self, record: &ConnectorRecord) {
         for at in 0..self.expiry_holds.len() {
@@ -226,9 +248,8 @@ impl Position {
     }
 
     fn hold(&self, sink: ConnectorId, view: &str, table: &Table, time: CommitTime) -> ExpiryHold {
-        let lapses_at = self.running.saturating_add(table.retention.unwrap_or_default().max(SHORTEST_HOLD));
         let wait = self.windows_of(view).map_or(Duration::ZERO, |windows| windows.wait);
-        ExpiryHold { sink, view: view.into(), table: table.id, time, lapses_at, wait, next_window: None }
+        ExpiryHold { sink, view: view.into(), table: table.id, time, lapses_at: NEVER, wait, next_window: None }
     }
 
     fn windows_of(&self, view: &str) -> Option<KeptWindows> {
@@ -242,6 +263,6 @@ impl Position {
     }
 
     fn held_at(&self, hold: &ExpiryHold) -> CommitTime {
-        if self.running > hold.lapses_at { self.time } else { hold.time }
+        if self.running >= hold.lapses_at { self.time } else { hold.time }
     }
 }

@@ -58,6 +58,7 @@ impl Position {
         if entry.index == 0 {
             self.restored_at = self.time;
         }
+        self.lapse_holds(entry.compaction.holds_lapsed_through);
         self.note_tick(entry);
         self.next += 1;
         self.running += entry.time.since(self.time).min(MAX_GAP);

@@ -176,3 +176,16 @@ dbt("run", "--select", "doors_per_hub", "--full-refresh", fails_with="would drop
 flow("DROP SINK outside")
 dbt("seed", "--full-refresh")
 assert flow("SELECT count(area) FROM marrow.hubs") == [(3,)]
+
+# An archive is left alone while its model is the same, and another retention is not passed over.
+limits = "{'append_only': true, 'event_time': 'at', 'lateness': '1 minute'}"
+Path("models/sales.sql").write_text("{{ config(materialized='input_table', options=" + limits + ") }} at timestamptz not null")
+hourly = "select window_start, count(*) from tumble({{ ref('sales') }}, at, '1 hour') group by window_start, window_end"
+Path("models/hourly.sql").write_text("{{ config(materialized='materialized_view') }} " + hourly)
+Path("models/totals.sql").write_text("{{ config(materialized='sink') }} from {{ ref('hourly') }} into archive (retention = '7 days')")
+dbt("run", "--select", "sales+")
+assert dbt("run", "--select", "totals") == {"totals": "EXISTS"}
+edit("models/totals.sql", "7 days", "70 days")
+dbt("run", "--select", "totals", fails_with="differs from its model in its retention")
+flow("ALTER TABLE marrow.marrow_totals_archive SET (retention = '70 days')")
+assert dbt("run", "--select", "totals") == {"totals": "EXISTS"}

@@ -161,12 +161,6 @@ impl Consumer {
         })
     }
 
-    /// Returns the hosts and ports that the brokers give as their own.
-    pub(super) fn brokers(&self) -> Result<Vec<(String, i32)>> {
-        let metadata = self.client.fetch_metadata(Some(&self.topic), BROKER_TIMEOUT).map_err(|it| self.failure(it))?;
-        Ok(metadata.brokers().iter().map(|broker| (broker.host().into(), broker.port())).collect())
-    }
-
     /// Returns the offset after the last readable record of each partition, with one request to each broker.
     pub(super) fn fetch_ends(&self) -> Result<Vec<i64>> {
         let ask = |count| {
@@ -276,6 +270,17 @@ pub(super) fn count_partitions(client: &rdkafka::client::Client<Context>, topic:
         Some((None, count @ 1..)) => Ok(count),
         _ => Err(KafkaError::MetadataFetch(RDKafkaErrorCode::UnknownTopicOrPartition)),
     }
+}
+
+/// Asks the brokers for the id of the topic of a sink's `connector`, which is the same through every listener.
+pub(super) fn fetch_topic_id(connector: &Connector) -> Result<Option<String>> {
+    let consumer = Consumer::new(connector, &[("debug", "topic")])?;
+    let counted = count_partitions(consumer.client.client(), &consumer.topic);
+    // The client has logged the id or the reason for a failure by now, and polling delivers its log in order.
+    while consumer.client.poll(ERROR_POLL_TIME).is_some() && consumer.topic_id().is_none() && counted.is_ok() {}
+    let failure =
+        |error| consumer.client.context().failure(format_args!("write to topic \"{}\"", consumer.topic), error);
+    counted.map(|_| consumer.topic_id()).map_err(failure)
 }
 
 /// Asks the brokers for the settings of the connector's topic. There are none if it has no right to see them.

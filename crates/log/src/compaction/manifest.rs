@@ -26,7 +26,7 @@ const FORMAT: Format = Format::tagged("manifest");
 /// A base is at least this old, so that a replica that starts from it can rebuild its views' last minute of changes.
 const BASE_AGE: Duration = Duration::from_secs(60);
 /// A base is kept for one more snapshot interval, which gives a replica that has just chosen it the time to pin it.
-const KEPT_AGE: Duration = BASE_AGE.saturating_add(SNAPSHOT_EVERY);
+pub(super) const KEPT_AGE: Duration = BASE_AGE.saturating_add(SNAPSHOT_EVERY);
 /// A pin on a snapshot of this age is ignored, so that a stuck replica can't make the log grow for ever. The replica
 /// can start again from a base.
 const MAX_PINNED_AGE: Duration = Duration::from_hours(2);
@@ -122,6 +122,7 @@ impl Manifest {
             oldest: self.oldest().next,
             has_purged: self.position.catalog.may_have_purged(),
             running,
+            holds_lapsed_through: CommitTime::default(),
         }
     }
 

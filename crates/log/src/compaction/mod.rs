@@ -13,6 +13,7 @@ mod base;
 mod deferred;
 mod duckdb;
 mod file_store;
+mod held_rows;
 mod key_bounds;
 mod key_filter;
 mod layers;
@@ -170,20 +171,25 @@ impl CompactionTask {
         outcome
     }
 
-    /// Publishes the last snapshot again, if earlier ones have become too old to keep. The next may need the room that they hold.
+    /// Publishes the last snapshot again, if earlier ones have become too old to keep or a sink's hold must lapse. The next may
+    /// need the room that they take.
     async fn release_old_snapshots(&self) -> Result<()> {
         let last = self.log.last_manifest().await?;
         if last.name.is_none() {
             return Ok(());
         }
-        let now = self.status.borrow().head.running;
-        let mut next = last.repeated_at(now, self.status.borrow().pinned_from);
-        if next.oldest().next == last.oldest().next {
+        let head = self.status.borrow().head.clone();
+        let mut next = last.repeated_at(head.running, self.status.borrow().pinned_from);
+        let holds_lapsed_through = self.log.holds_to_lapse(&last, &head).await;
+        if next.oldest().next == last.oldest().next && holds_lapsed_through.is_none() {
             return Ok(());
         }
         let epoch = self.grant.epoch;
         next.name = Some(self.log.put_snapshot(next.generation, epoch, MANIFEST_EXTENSION, next.encode()).await?);
-        self.offer.send(SnapshotOffer { epoch, compaction: next.compaction() }).await.ok();
+        self.offer
+            .send(SnapshotOffer { epoch, compaction: next.compaction().lapsing(holds_lapsed_through) })
+            .await
+            .ok();
         while self.log.compaction().await?.generation < next.generation {
             tokio::time::sleep(TICK).await;
         }
@@ -242,10 +248,9 @@ impl CompactionTask {
                     self.status.borrow().head.time.since(ledger.position.time)
                 );
                 tables.next_generation();
-                self.offer
-                    .send(SnapshotOffer { epoch: self.grant.epoch, compaction: manifest.compaction() })
-                    .await
-                    .ok();
+                let head = self.status.borrow().head.clone();
+                let compaction = manifest.compaction().lapsing(self.log.holds_to_lapse(&manifest, &head).await);
+                self.offer.send(SnapshotOffer { epoch: self.grant.epoch, compaction }).await.ok();
                 offered = Some(manifest);
                 offered_at = Instant::now();
             }

@@ -48,4 +48,8 @@ impl BlobStore for TimedReads {
     async fn delete(&self, names: &[BlobName]) -> Result<()> {
         self.0.delete(names).await
     }
+
+    async fn needs_room_of(&self, bytes: u64) -> bool {
+        self.0.needs_room_of(bytes).await
+    }
 }

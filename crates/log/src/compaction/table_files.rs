@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::Purge;
-use deltaflow_model::{Chunk, Result};
+use deltaflow_model::{Chunk, EventTime, Result};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,11 @@ impl TableFiles {
 
     pub(super) fn row_files(&self) -> impl Iterator<Item = &BlobName> {
         self.parts().flat_map(|part| &part.files).map(|file| &file.blob)
+    }
+
+    /// The size of the files that have no row later than this event `time`.
+    pub(super) fn bytes_through(&self, time: EventTime) -> u64 {
+        self.parts().flat_map(|part| &part.files).filter(|file| file.newest <= time).map(|file| file.bytes as u64).sum()
     }
 
     #[cfg(test)]

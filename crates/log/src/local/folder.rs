@@ -14,7 +14,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_model::Result;
 
-use super::{check_room, check_room_for_compaction, create_folder, failed, has_room, sync_folder, write_whole};
+use super::{
+    check_room, check_room_for_compaction, create_folder, failed, has_room, needs_room_of, space_of, sync_folder,
+    write_whole,
+};
 use crate::compaction::{MANIFEST_EXTENSION, SNAPSHOTS, TABLES};
 use crate::tasks::{offload, unique_id};
 use crate::{BlobName, BlobStore};
@@ -107,6 +110,13 @@ impl BlobStore for Folder {
         let paths: Vec<PathBuf> = names.iter().map(|name| self.0.path(name)).collect();
         let delete = |path: &PathBuf| unless_missing(fs::remove_file(path)).map(drop).map_err(failed("delete", path));
         offload(move || paths.iter().try_for_each(delete)).await
+    }
+
+    async fn needs_room_of(&self, bytes: u64) -> bool {
+        let files = self.0.clone();
+        let needs = move |disk| needs_room_of(disk, files.uncompacted_bytes.load(Ordering::Relaxed), bytes);
+        let root = self.0.root.clone();
+        offload(move || space_of(&root).is_ok_and(needs)).await
     }
 }
 

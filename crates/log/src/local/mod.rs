@@ -94,9 +94,21 @@ pub fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
     check_room_leaving(folder, bytes, |reserve| reserve)
 }
 
+/// A disk that has no room for a batch of this size counts as full.
+const SMALL_BATCH_BYTES: u64 = 1 << 20;
+
+/// Whether `disk` is short of room, and would not be with `bytes` more. Compaction is about to write `uncompacted_bytes`.
+///
+/// It is short if it refuses rows, and also somewhat earlier, since room takes two minutes to free. A sixteenth of what
+/// has piled up over half an hour or more is at least what arrives meanwhile.
+fn needs_room_of(disk: DiskSpace, uncompacted_bytes: u64, bytes: u64) -> bool {
+    let for_rows = disk.reserve_bytes() + uncompacted_bytes + SMALL_BATCH_BYTES;
+    let with_slack = for_rows + disk.reserve_bytes() + bytes / 16;
+    [for_rows, with_slack].into_iter().any(|wanted| disk.free_bytes < wanted && wanted <= disk.free_bytes + bytes)
+}
+
 /// Whether this much and a small batch could be written under `folder`, as far as its free space goes.
 pub fn has_room(folder: &Path, bytes: u64) -> bool {
-    const SMALL_BATCH_BYTES: u64 = 1 << 20;
     !check_room(folder, bytes + SMALL_BATCH_BYTES).is_err_and(|error| is_full(&error))
 }
 
@@ -110,14 +122,15 @@ fn check_room_for_compaction(folder: &Path, bytes: u64) -> io::Result<()> {
 
 /// Fails unless `bytes` fit on the disk. `left` says how many bytes must stay free, given the size of the reserve.
 fn check_room_leaving(folder: &Path, bytes: u64, left: impl FnOnce(u64) -> u64) -> io::Result<()> {
-    let disk = rustix::fs::statvfs(folder)?;
-    let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-    if free.saturating_sub(left(reserve_of(&disk))) < bytes { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    let disk = space_of(folder)?;
+    let spare_bytes = disk.free_bytes.saturating_sub(left(disk.reserve_bytes()));
+    if spare_bytes < bytes { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
 }
 
-fn reserve_of(disk: &rustix::fs::StatVfs) -> u64 {
+fn space_of(folder: &Path) -> io::Result<DiskSpace> {
+    let disk = rustix::fs::statvfs(folder)?;
     let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-    DiskSpace { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) }.reserve_bytes()
+    Ok(DiskSpace { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) })
 }
 
 /// Syncs `folder` and every folder below it. A killed process may have left names there that are not yet durable.
@@ -181,6 +194,15 @@ mod tests {
     use std::process::Command;
 
     use super::*;
+
+    #[test]
+    fn room_is_asked_for_only_if_it_ends_a_shortage() {
+        let needs = |free_mib: u64, held_mib: u64| {
+            needs_room_of(DiskSpace { total_bytes: 1 << 40, free_bytes: free_mib << 20 }, 0, held_mib << 20)
+        };
+        assert!(needs(250, 10) && needs(400, 200) && needs(5_000, 100_000));
+        assert!(!needs(100, 10) && !needs(400, 10) && !needs(10_000, 100_000));
+    }
 
     #[test]
     fn a_failed_sync_on_any_thread_stops_the_process() {

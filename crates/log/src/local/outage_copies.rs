@@ -16,7 +16,7 @@ use std::{fs, io};
 use deltaflow_model::{CommitTime, Result};
 use tokio::sync::watch;
 
-use super::{TICKS, create_folder, has_room, reserve_of, sync_folder};
+use super::{TICKS, create_folder, has_room, space_of, sync_folder};
 use crate::clock::LONG_OUTAGE;
 use crate::compaction::{SNAPSHOTS, TABLES};
 use crate::tasks::offload;
@@ -146,7 +146,7 @@ pub(crate) async fn expire_outage_copies(folder: &Path, clock: &dyn Clock) {
     for (made, copy) in list_copies(folder) {
         let is_old = || started.elapsed() > SETTLED_AFTER && clock.now().is_some_and(|now| now.since(made) > KEPT_FOR);
         // Input is refused a little before the disk is full, so a copy goes while the log's reserve is there twice.
-        while has_room(folder, rustix::fs::statvfs(folder).map_or(0, |disk| reserve_of(&disk))) && !is_old() {
+        while has_room(folder, space_of(folder).map_or(0, |disk| disk.reserve_bytes())) && !is_old() {
             tokio::time::sleep(CHECK_EVERY).await;
         }
         tracing::warn!("deleting {}, which is a week old or takes room that is needed", copy.display());

@@ -118,9 +118,14 @@ async fn cleared_rows_leave_the_files_and_older_ones_that_arrive_later_stay() {
 
 /// Starts a log whose `scans` are kept for a minute, and have a view of final windows with a sink.
 async fn with_final_sink() -> (Server, ConnectorId) {
+    with_final_sink_on(&Memory::default()).await
+}
+
+async fn with_final_sink_on(stores: &Memory) -> (Server, ConnectorId) {
     let minute = Duration::from_secs(60);
     let table = Table { retention: Some(minute), ..scans() };
-    let server = Server::with(table.clone()).await;
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(table.clone()).await;
     let view = View {
         emits_final: true,
         windows: Some(FinalWindows {
@@ -188,7 +193,7 @@ async fn an_outage_is_remembered_until_every_sink_of_final_windows_has_passed_it
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_after_it_last_delivered() {
+async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_however_long_it_is_away() {
     let minute = Duration::from_secs(60);
     let (server, id) = with_final_sink().await;
     server.writer.submit(batch(rows([(1, START), (2, START.saturating_add(minute))]))).await.unwrap();
@@ -200,8 +205,45 @@ async fn a_sink_of_final_windows_keeps_expired_rows_in_the_files_for_an_hour_aft
     let head = server.writer.put_record(offset).await.unwrap().unwrap();
     // The record alone says which windows the sink has, as it must after an upgrade.
     assert!(crate::Position { expiry_holds: Arc::default(), ..head }.delivered_before(id, "v").is_some());
-    sleep(58 * minute).await;
+    sleep(65 * minute).await;
     assert_eq!(server.ids_in_files().await, [2]);
-    sleep(2 * minute).await;
-    assert_eq!(server.ids_in_files().await, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_sink_that_is_furthest_behind_loses_its_rows_when_the_stores_need_the_room() {
+    let minute = Duration::from_secs(60);
+    let stores = Memory::default();
+    let (server, absent) = with_final_sink_on(&stores).await;
+    let late = ConnectorId(3);
+    let sink = server.writer.latest().catalog.connector("s").unwrap().clone();
+    server.edit(Edit::Connect(Arc::new(Connector { id: late, name: "late".into(), ..Connector::clone(&sink) }))).await;
+    server.writer.submit(batch(rows([(1, START), (2, START.saturating_add(minute))]))).await.unwrap();
+    sleep(3 * minute).await;
+    let delivered = START.saturating_add(minute + minute / 2);
+    let note = delivered.to_string().into();
+    server
+        .writer
+        .put_record(ConnectorRecord { id: ConnectorRecordId::offsets(late), revision: 1, note, read_from: None })
+        .await
+        .unwrap();
+    let has_lost = |sink, delivered| {
+        let head = server.writer.latest();
+        let view = head.catalog.require_materialized_view("v").unwrap();
+        !head.lost_windows(sink, "v", &KeptWindows::of(&head.catalog, view).unwrap().unwrap(), delivered).is_empty()
+    };
+
+    println!("no row is given up for a shortage that it would not end");
+    stores.want_room_for(1 << 30);
+    assert_eq!(server.ids_in_files().await, [1, 2]);
+    assert!(!has_lost(absent, START));
+
+    stores.want_room_for(1);
+    assert_eq!(server.ids_in_files().await, [2]);
+    assert!(has_lost(absent, START) && !has_lost(late, delivered));
+
+    println!("the rows do not count as held again once there is room");
+    stores.want_room_for(0);
+    sleep(3 * minute).await;
+    assert_eq!(server.ids_in_files().await, [2]);
+    assert!(has_lost(absent, START) && !has_lost(late, delivered));
 }

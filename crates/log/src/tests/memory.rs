@@ -38,6 +38,7 @@ struct Contents {
     ticks: Vec<Bytes>,
     trimmed: TickIndex,
     capacity_bytes: Option<usize>,
+    wanted_bytes: u64,
 }
 
 impl Memory {
@@ -74,6 +75,11 @@ impl Memory {
     pub(super) fn leave_room_for(&self, bytes: usize) {
         let capacity_bytes = self.blob_bytes() + bytes;
         self.with(|contents| contents.capacity_bytes = Some(capacity_bytes));
+    }
+
+    /// Has the stores say that they are short of this much room.
+    pub(super) fn want_room_for(&self, bytes: u64) {
+        self.with(|contents| contents.wanted_bytes = bytes);
     }
 
     /// The stores as seen from a node that cannot read blobs, or cannot write them.
@@ -160,6 +166,10 @@ impl BlobStore for Memory {
             *contents.reads.entry(name.clone()).or_default() += 1;
             contents.blobs.get(name).or_else(|| contents.deleted.get(name).filter(|_| self.sees_everything)).cloned()
         }))
+    }
+
+    async fn needs_room_of(&self, bytes: u64) -> bool {
+        self.with(|contents| (1..=bytes).contains(&contents.wanted_bytes))
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {

@@ -21,7 +21,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{BlobRequest, BlobResponse, QUORUM, StoreProtocol, assigned_stores};
+use super::{BlobRequest, BlobResponse, COPIES, QUORUM, StoreProtocol, assigned_stores};
 use crate::hedge::{Hedging, hedged};
 use crate::layout::Connections;
 use crate::{ClusterLayout, CurrentLayout, unavailable};
@@ -34,6 +34,8 @@ const REDIALLED_WITHIN: Duration = Duration::from_millis(100);
 const MAX_TRAILING_BYTES: usize = 32 << 20;
 /// The least time for which a deletion waits for the last store, after all the others have answered.
 const LAST_DELETION_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a snapshot waits to hear whether a store is short of room.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// All of a cluster's stores, used as one.
 #[derive(Clone)]
@@ -288,6 +290,19 @@ impl BlobStore for Stores {
         // One stalled disk must not hold up compaction. Its deletion goes on, or is repeated by a later sweep.
         timeout(began.elapsed().max(LAST_DELETION_TIMEOUT), deletions.next()).await.ok();
         Ok(())
+    }
+
+    /// One store that is short of room stops no write, so a second must be short too, or out of reach.
+    async fn needs_room_of(&self, bytes: u64) -> bool {
+        let stores = self.current();
+        let count = stores.layout.active_stores().count().max(COPIES);
+        let request = BlobRequest::NeedsRoomOf(bytes * COPIES as u64 / count as u64);
+        let ask = async |store| match timeout(ROOM_TIMEOUT, stores.ask(store, &request)).await {
+            Ok(Ok(BlobResponse::NeedsRoom(needs))) => Some(needs),
+            _ => None,
+        };
+        let answers = join_all(stores.layout.active_stores().map(ask)).await;
+        answers.contains(&Some(true)) && answers.iter().filter(|&&it| it != Some(false)).count() > COPIES - QUORUM
     }
 }
 

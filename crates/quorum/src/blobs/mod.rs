@@ -74,6 +74,8 @@ pub(crate) enum BlobRequest {
     Ping,
     /// Fails unless the store holds, intact, its share of all that the log needs and all that the other stores hold.
     Repair,
+    /// Asks whether the disk is short of room, and would not be with so many bytes more.
+    NeedsRoomOf(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,4 +88,5 @@ pub(crate) enum BlobResponse {
     Shares(Vec<Bytes>),
     /// The sender chose this store by an earlier layout than this one, and must choose again.
     Outdated(Box<ClusterLayout>),
+    NeedsRoom(bool),
 }

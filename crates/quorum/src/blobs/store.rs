@@ -173,6 +173,7 @@ impl Store {
                 Err(unavailable(format!("store {} has yet to compare its log with the others'", self.number)))
             }
             BlobRequest::Delete(names) => self.delete(names).await.map(|()| BlobResponse::Done),
+            BlobRequest::NeedsRoomOf(bytes) => Ok(BlobResponse::NeedsRoom(self.disk.needs_room_of(bytes).await)),
             BlobRequest::Ping => Ok(BlobResponse::Done),
             BlobRequest::Repair => self.repair_own_share().await.map(|()| BlobResponse::Done),
         }

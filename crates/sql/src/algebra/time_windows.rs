@@ -21,7 +21,7 @@ pub(crate) fn fixed(
 ) -> Result<LogicalRows> {
     debug_assert!(slide > 0 && size > 0, "the lengths of windows are positive");
     let rows = rows.filter(!time.clone().test_null());
-    let latest = Expr::call("date_bin", vec![span(slide)?, time.clone(), Expr::Literal(Value::Word(0), time.ty())])?;
+    let latest = period_start(time, slide)?;
     let mut inputs = Vec::new();
     for earlier in (0..size).step_by(slide as usize) {
         let [start, end] = [later(&latest, -earlier)?, later(&latest, size - earlier)?];
@@ -62,6 +62,11 @@ pub(crate) fn sessions(
 
     over.partition.push(start.read(ty));
     Ok(over.add_totals(rows.clone(), &rows, vec![(end, greatest(later(time, gap)?))]))
+}
+
+/// The last multiple of so many microseconds since the epoch that is no later than `time`.
+pub(crate) fn period_start(time: &Expr, micros: i64) -> Result<Expr> {
+    Expr::call("date_bin", vec![span(micros)?, time.clone(), Expr::Literal(Value::Word(0), time.ty())])
 }
 
 /// Adds a constant number of microseconds to a timestamp.

@@ -79,6 +79,9 @@ impl Binder<'_> {
                 on = Expr::boolean(true);
             }
             self.note_window_join(&on);
+            if matches!(kind, FromJoinKind::Inner) {
+                on = self.joining_overlong(&rows, on)?;
+            }
             scope.order = match (kind, &step.join_operator) {
                 (_, JoinOperator::AsOf { .. }) => take(&mut scope.order),
                 (FromJoinKind::Inner | FromJoinKind::Left, _) => {
@@ -134,10 +137,10 @@ impl Binder<'_> {
             | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
                 let factor_name = name;
                 let name = names::builtin(name);
-                let arguments = plain_arguments(args)?;
                 if super::time_windows::NAMES.contains(&&*name) && !with_ordinality {
-                    return self.time_windows(&name, &arguments, alias.as_ref());
+                    return self.time_windows(&name, args, alias.as_ref());
                 }
+                let arguments = plain_arguments(args)?;
                 if name == "pg_get_keywords" && arguments.is_empty() && !with_ordinality {
                     return self.name_columns(&system::keywords(), Some(name), alias.as_ref());
                 }

@@ -66,6 +66,7 @@ impl Binder<'_> {
             let early = binder.is_only_described().then(|| list(binder)).transpose()?;
             binder.level().has_sets = false;
             if let Some(predicate) = binder.optional_condition(select.selection.as_ref(), Clause::Where)? {
+                let predicate = binder.sparing_overlong(&rows, predicate, false)?;
                 rows = binder.filter(rows, predicate)?;
             }
             binder.level().clause = Clause::Output;
@@ -133,6 +134,7 @@ impl Binder<'_> {
             input_order = InputOrder::default();
         }
         if let Some(predicate) = having {
+            let predicate = self.sparing_overlong(&rows, predicate, true)?;
             rows = self.filter(rows, predicate)?;
         }
         if self.levels.len() == 1 && std::mem::take(&mut self.emits_final) {

@@ -1,8 +1,8 @@
 //! `TUMBLE`, `HOP` and `SESSION`, and `EMIT FINAL`, which shows each of their windows once it can no longer change.
 //!
 //! Invariant: `EMIT FINAL` is only a filter on `now()`. It has no state, so the view is still a function of its table.
-//! A query is refused unless the table's options guarantee that a sealed window never changes. See
-//! `journal/windows.md`.
+//! A query is refused unless the table's options guarantee that a sealed window never changes. A session
+//! that loses rows before it is sealed is an error. See `journal/windows.md` and `journal/sessions-that-outlast-their-rows.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +14,10 @@ use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::call::plain_arguments;
 use super::scope::{Scope, ScopeColumn};
 use super::{Binder, Query};
-use crate::algebra::time_windows::{fixed, later, sessions};
+use crate::algebra::time_windows::{fixed, later, period_start, sessions};
 use crate::algebra::{LogicalRows, Variable, parts_reading_clock};
 use crate::errors::{syntax, too_complex, unsupported};
 use crate::names;
@@ -46,10 +47,12 @@ impl Binder<'_> {
     pub(super) fn time_windows(
         &mut self,
         name: &str,
-        arguments: &[&ast::Expr],
+        arguments: &[ast::FunctionArg],
         alias: Option<&ast::TableAlias>,
     ) -> Result<(LogicalRows, Scope)> {
-        let (source, time, lengths, keys) = match (name, arguments) {
+        let cut_every = arguments.last().filter(|_| name == "session").and_then(cut_length);
+        let arguments = plain_arguments(&arguments[..arguments.len() - usize::from(cut_every.is_some())])?;
+        let (source, time, lengths, keys) = match (name, &arguments[..]) {
             ("tumble", [source, time, size]) => (source, time, [size; 2], &[][..]),
             ("hop", [source, time, slide, size]) => (source, time, [slide, size], &[][..]),
             ("session", [source, time, gap, keys @ ..]) => (source, time, [gap; 2], keys),
@@ -84,6 +87,12 @@ impl Binder<'_> {
             return Err(too_complex(format!("It puts each row in more than {MAX_OVERLAPS} windows.")));
         }
 
+        // A session is cut by the clock. To cut it by its own age would make it depend on rows that have expired.
+        if let Some(length) = cut_every {
+            let length = self.length(length)?;
+            columns.push(period_start(&time, self.or_stand_in(length, stand_in).ok_or_else(bad_length)?)?);
+        }
+
         let names = ["window_start", "window_end"];
         let variables = names.map(|name| self.new_variable(name, false));
         let (rows, gap) = match name {
@@ -108,6 +117,31 @@ impl Binder<'_> {
             terms.contains(&equality(this, that)) || terms.contains(&equality(that, this))
         };
         last.is_tied = (0..2).all(|at| earlier.iter().any(|other| are_equated(&last.bounds[at], &other.bounds[at])));
+    }
+
+    /// Has each term of a `WHERE` or a `HAVING` that would judge a part of a window for the whole let the part through, so
+    /// that [`Self::only_final`] reports it. The `rows` are groups if `are_groups`.
+    pub(super) fn sparing_overlong(&mut self, rows: &LogicalRows, predicate: Expr, are_groups: bool) -> Result<Expr> {
+        let Some((is_overlong, bounds)) = self.overlong_among(rows)? else { return Ok(predicate) };
+        Ok(or_overlong(predicate, &is_overlong, |term| are_groups || term.any(&|part| bounds.contains(part))))
+    }
+
+    /// The same for the condition `on` which the `left` rows are inner-joined. Two long sessions that will end together may
+    /// have different ends for as long as they have all their rows.
+    pub(super) fn joining_overlong(&mut self, left: &LogicalRows, on: Expr) -> Result<Expr> {
+        let Some((is_overlong, _)) = self.overlong_among(left)? else { return Ok(on) };
+        let ends = self.level().time_windows.iter().map(|source| source.bounds[1].clone()).collect_vec();
+        Ok(or_overlong(on, &is_overlong, |term| term.any(&|part| ends.contains(part))))
+    }
+
+    /// The condition under which one of the `rows` is in a window that loses rows before it is sealed, and that window's
+    /// bounds. There is none unless this is the query that has `EMIT FINAL`.
+    fn overlong_among(&mut self, rows: &LogicalRows) -> Result<Option<(Expr, [Expr; 2])>> {
+        let is_final = self.levels.len() == 1 && self.emits_final;
+        let sources = &self.level().time_windows;
+        let has_bounds = |first: &&TimeWindows| first.bounds.iter().flat_map(Variable::all_in).all(|it| rows.has(it));
+        let Some(first) = sources.first().filter(|first| is_final && has_bounds(first)) else { return Ok(None) };
+        Ok(overlong(sources)?.map(|is_overlong| (is_overlong, first.bounds.clone())))
     }
 
     /// Binds a query that ends in `EMIT FINAL`. Fails if its windows could change after they appear.
@@ -138,7 +172,9 @@ impl Binder<'_> {
         let Some((TimeWindows { bounds, .. }, joined)) = sources.split_first() else { return Err(not_by_event_time()) };
         // Joined windows have the same bounds, so they are final once they are final in every table.
         let lateness = sources.iter().filter_map(|source| source.table.as_ref()?.lateness).max().unwrap_or_default();
-        let terms: Vec<Vec<Expr>> = sources.iter().map(|source| source.while_final(bounds, lateness)).try_collect()?;
+        let is_overlong = overlong(&sources)?;
+        let while_final = |source: &TimeWindows| source.while_final(bounds, lateness, is_overlong.as_ref());
+        let terms: Vec<Vec<Expr>> = sources.iter().map(while_final).try_collect()?;
         if !joined.iter().all(|source| source.is_tied) {
             return Err(could_change("It joins windows without saying that window_start and window_end are equal."));
         } else if has_window_functions || !bounds.iter().flat_map(Variable::all_in).all(|bound| rows.has(bound)) {
@@ -185,31 +221,87 @@ impl Binder<'_> {
     }
 }
 
+/// The length in an `argument` of the form `cut_every => length`.
+fn cut_length(argument: &ast::FunctionArg) -> Option<&ast::Expr> {
+    let (name, value) = match argument {
+        ast::FunctionArg::Named { name, arg, .. }
+        | ast::FunctionArg::ExprNamed { name: ast::Expr::Identifier(name), arg, .. } => (name, arg),
+        _ => return None,
+    };
+    match value {
+        ast::FunctionArgExpr::Expr(length) if names::folded(name) == "cut_every" => Some(length),
+        _ => None,
+    }
+}
+
 fn bad_length() -> Error {
     unsupported("a window whose length is not a positive constant").with_hint("For months, group by date_trunc.")
 }
 
 impl TimeWindows {
-    /// The conditions on `now()` under which a window with these bounds is sealed and still has all its rows.
-    fn while_final(&self, [start, end]: &[Expr; 2], longest_lateness: Duration) -> Result<Vec<Expr>> {
+    /// The conditions on `now()` under which a window with these bounds is sealed and still has all its rows. Each
+    /// fails for a window that `is_overlong`, so that none can rule it out in silence.
+    fn while_final(
+        &self,
+        [start, end]: &[Expr; 2],
+        longest_lateness: Duration,
+        is_overlong: Option<&Expr>,
+    ) -> Result<Vec<Expr>> {
+        let checked = |time: Expr| is_overlong.into_iter().fold(time, unless_overlong);
         let table = self.table.as_ref().ok_or_else(not_by_event_time)?;
         if table.lateness.is_none() || !table.only_grows() {
             return Err(could_change("Its table must be append_only, with a lateness and no primary key."));
         }
         let wait = micros(longest_lateness + ADMISSION_WINDOW);
-        let mut terms = vec![Expr::Now.compare(Comparison::Ge, sealed_at(table, end)?)];
+        let mut terms = vec![Expr::Now.compare(Comparison::Ge, checked(sealed_at(table, end)?))];
         if let Some(retention) = table.retention.map(micros) {
             if retention - self.gap <= self.size + wait {
                 return Err(outlived());
             }
-            terms.push(Expr::Now.compare(Comparison::Lt, later(start, retention - self.gap)?));
+            terms.push(Expr::Now.compare(Comparison::Lt, checked(later(start, retention - self.gap)?)));
         }
         if let Some(expired) = table.formerly_expired_through() {
             let last_incomplete = Expr::Literal(Value::Word(expired.0.saturating_add(self.gap)), start.ty());
-            terms.push(start.clone().compare(Comparison::Gt, last_incomplete));
+            terms.push(checked(start.clone()).compare(Comparison::Gt, last_incomplete));
         }
         Ok(terms)
     }
+}
+
+/// The condition under which a window of these joined `sources` would leave the view no later than it is sealed. There is
+/// none if no table has a retention, or if all the windows have one fixed length, which is checked when they are bound.
+///
+/// The part of a longer session that the table has meets it too, from before the first row expires until the session is
+/// sealed. For example, with a retention of 8 hours, a lateness of 6 and a gap of 10 minutes, that is any session whose
+/// rows span an hour and 40 minutes.
+fn overlong(sources: &[TimeWindows]) -> Result<Option<Expr>> {
+    let Some(first) = sources.first() else { return Ok(None) };
+    if sources.iter().all(|source| source.gap == 0 && source.size == first.size) {
+        return Ok(None);
+    }
+    let [start, end] = &first.bounds;
+    let mut seals = Vec::new();
+    let mut stays = Vec::new();
+    for (table, gap) in sources.iter().filter_map(|source| Some((source.table.as_ref()?, source.gap))) {
+        seals.extend(table.lateness.map(|_| sealed_at(table, end)).transpose()?);
+        stays.extend(table.retention.map(|retention| micros(retention) - gap));
+    }
+    let Some(stay) = stays.into_iter().min() else { return Ok(None) };
+    let departure = later(start, stay)?;
+    Ok(Some(Expr::or(seals.into_iter().unique().map(|seal| seal.compare(Comparison::Ge, departure.clone())))))
+}
+
+/// The `predicate`, with each term that `judges_window` made true for a window that `is_overlong`.
+fn or_overlong(predicate: Expr, is_overlong: &Expr, judges_window: impl Fn(&Expr) -> bool) -> Expr {
+    let widen = |term: Expr| if judges_window(&term) { Expr::or([is_overlong.clone(), term]) } else { term };
+    Expr::and(predicate.conjuncts().into_iter().map(widen))
+}
+
+/// This `value`, or the error of a window that `is_overlong`.
+fn unless_overlong(value: Expr, is_overlong: &Expr) -> Expr {
+    let message = "a window is too long to become final within its table's retention. Cut its sessions with cut_every, or \
+        lengthen the retention";
+    value.failing_if(is_overlong.clone(), Code::TooLarge, message)
 }
 
 /// The table whose event time is this `column` of `relation`, if the relation has just that table's rows. A plain view of
@@ -276,7 +368,7 @@ fn outlived() -> Error {
 
 fn misuse(name: &str) -> Error {
     syntax(format!("wrong arguments for {}", name.to_uppercase())).with_hint(
-        "Write TUMBLE(table, timestamp, size), HOP(table, timestamp, slide, size) or SESSION(table, timestamp, gap, key, ...).",
+        "Write TUMBLE(table, timestamp, size), HOP(table, timestamp, slide, size) or SESSION(table, timestamp, gap, key, ... [, cut_every => length]).",
     )
 }
 

@@ -52,7 +52,9 @@ pub(crate) fn table(name: &str, fields: &[Field], catalog: &Catalog, settings: &
         "pg_df_dependencies" => {
             catalog.items().filter_map(Item::as_view).flat_map(|view| dependencies(catalog, view)).collect()
         }
-        "pg_df_connectors" => catalog.connectors().map(|it| vec![text(&it.name), options_hash(it).into()]).collect(),
+        "pg_df_connectors" => {
+            catalog.connectors().map(|it| vec![text(&it.name), options_hash(catalog, it).into()]).collect()
+        }
         "pg_df_privileges" => catalog.items().flat_map(|item| privileges(item, settings)).collect(),
         "pg_df_grants" => grants(catalog, settings),
         "pg_df_indexes" => catalog
@@ -161,16 +163,22 @@ fn dependencies(catalog: &Catalog, view: &View) -> impl Iterator<Item = Vec<Valu
 }
 
 /// A hash of what a connector's statement says, without what it has learnt since. It is never stored.
-fn options_hash(connector: &Connector) -> i64 {
+fn options_hash(catalog: &Catalog, connector: &Connector) -> i64 {
+    let hash = |options: &dyn std::fmt::Debug| {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(format!("{options:?}")).cast_signed()
+    };
     let flow = match connector.flow.clone() {
         Flow::PostgresSource(inflow) => {
-            Some(Flow::PostgresSource(PostgresInflow { snapshots_requested: 0, state: Default::default(), ..inflow }))
+            Flow::PostgresSource(PostgresInflow { snapshots_requested: 0, state: Default::default(), ..inflow })
         }
-        // Its only option belongs to its table.
-        Flow::Archive(_) => None,
-        other => Some(other),
+        // An archive's only option belongs to its table.
+        Flow::Archive(archive) => {
+            let retention = catalog.get(&archive.table).and_then(Item::as_table).and_then(|table| table.retention);
+            return hash(&(archive.view, retention));
+        }
+        other => other,
     };
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(format!("{:?}", (&connector.endpoint, flow))).cast_signed()
+    hash(&(&connector.resource, &connector.endpoint, flow))
 }
 
 /// What the session's role may do with a table or a view.

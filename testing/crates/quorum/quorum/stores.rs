@@ -73,6 +73,10 @@ impl BlobStore for Disk {
         self.fate.subscribe().wait_for(|fate| *fate != Fate::Waits).await.unwrap();
         self.folder.delete(names).await
     }
+
+    async fn needs_room_of(&self, _: u64) -> bool {
+        *self.fate.borrow() == Fate::LacksRoom
+    }
 }
 
 impl Rig {
@@ -425,4 +429,24 @@ async fn a_store_deletes_nothing_until_its_witness_has_compared_its_history() {
     let name = rig.put("the last copy").await;
     rig.client.delete(std::slice::from_ref(&name)).await.unwrap();
     assert!(eventually(|| rig.client.get(&name)).await.is_some());
+}
+
+#[tokio::test]
+async fn the_stores_ask_for_room_only_when_one_lacks_it_and_a_write_could_fail() {
+    let mut rig = Rig::new().await;
+    rig.fates[0].send_replace(Fate::LacksRoom);
+    let answers = async |rig: &Rig, expected| {
+        let ask = || async {
+            let is_expected = rig.client.needs_room_of(1).await == expected;
+            if is_expected { Ok(()) } else { Err(Error::new(Code::Unavailable, "not yet")) }
+        };
+        eventually(ask).await;
+    };
+    answers(&rig, false).await;
+    rig.fates[1].send_replace(Fate::LacksRoom);
+    answers(&rig, true).await;
+    rig.stop(1);
+    answers(&rig, true).await;
+    rig.stop(0);
+    answers(&rig, false).await;
 }

@@ -5,6 +5,7 @@ mod debezium;
 mod final_windows;
 mod formats;
 mod history;
+mod placement;
 mod sinks;
 mod sources;
 mod strikes;

@@ -293,4 +293,9 @@ async fn a_sink_does_not_take_anothers_topic_under_another_name_of_its_brokers()
     let is_refused = |line: &serde_json::Value| line["error"].to_string().contains("already writes");
     assert!(is_refused(&sql.shows("rival", |line| line["complete"].is_u64() || is_refused(line)).await));
     sql.has_delivered("rival", sql.run("DROP SINK k").await).await;
+
+    println!("another listener of the same brokers");
+    let login = "sasl_mechanism = 'SCRAM-SHA-256', username = 'marrow', password = SECRET right";
+    sql.run(&format!("CREATE SINK locked FROM loads INTO KAFKA ({}, {login})", broker.locked_topic("loads"))).await;
+    assert!(is_refused(&sql.shows("locked", |line| line["complete"].is_u64() || is_refused(line)).await));
 }

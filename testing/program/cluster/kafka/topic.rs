@@ -71,7 +71,7 @@ impl Broker {
     }
 }
 
-fn committed(broker: &Broker, topic: &str, partition: i32) -> Vec<(Option<String>, Value)> {
+pub(super) fn committed(broker: &Broker, topic: &str, partition: i32) -> Vec<(Option<String>, Value)> {
     let settings = [("group.id", "test"), ("enable.auto.commit", "false"), ("enable.partition.eof", "true")];
     let consumer: BaseConsumer = broker.client(&settings).set("fetch.wait.max.ms", "10").create().unwrap();
     let mut start = TopicPartitionList::new();

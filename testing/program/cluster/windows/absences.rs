@@ -50,8 +50,10 @@ async fn every_kind_of_window_reaches_every_sink_after_an_outage_and_after_a_pau
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_session_that_is_final_only_between_two_ticks_reaches_every_sink() {
-    let sinks = Sinks::start(&[SALES, &final_view("sessions", START, SESSIONS)], &["sessions"]).await;
+    let sessions = final_view("sessions", START, &format!("{SESSIONS} WHERE shop < 3"));
+    let sinks = Sinks::start(&[SALES, &sessions], &["sessions"]).await;
     // A session is final if its rows span less than 6 s. That of shop 2 is so for a microsecond, and that of shop 4 never ends.
+    // Those of shops 3 and 4 would be errors of the view, if it did not leave them out.
     let sales = "INSERT INTO sales (shop, price, at)
         SELECT shop, 1, now() + interval '500 microseconds' + least(n * interval '1 second', span::interval)
         FROM (VALUES (1, '1 second', 6), (2, '5.999999 seconds', 6), (3, '6 seconds', 6), (4, '1 hour', 3600))
@@ -72,6 +74,29 @@ async fn a_session_that_is_final_only_between_two_ticks_reaches_every_sink() {
     }
     sinks.catch_up().await;
     sinks.check("sessions", &KINDS, &[1, 2], &[7]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_session_that_is_too_long_stops_its_sinks_until_the_view_cuts_it() {
+    let sinks = Sinks::start(&[SALES, &final_view("sessions", START, SESSIONS)], &["sessions"]).await;
+    let sql = sinks.sql();
+    // The session has eight rows a second apart, and is sealed only after the first has expired.
+    let first = "date_bin('2 seconds', now(), timestamptz 'epoch') + interval '2 seconds'";
+    sql.run(&format!("INSERT INTO sales SELECT 1, 1, {first} + n * interval '1 second' FROM generate_series(0, 7) n"))
+        .await;
+    let refusal = sql.0.sql("TABLE sessions").await.err().unwrap().to_string();
+    assert!(refusal.contains("too long to become final"), "{refusal}");
+    sinks.sales_expire().await;
+    assert_eq!(sql.rows("TABLE sessions").await, json!([]));
+    for kind in &KINDS[..2] {
+        sql.fails_with(&format!("sessions_{kind}"), "has left view \"sessions\": a window is too long").await;
+    }
+    let is_error = |(_, record): &(_, serde_json::Value)| record["error"].to_string().contains("too long");
+    assert!(sinks.broker.records("sessions_changes").iter().any(is_error));
+
+    sql.run(&final_view("sessions", START, &SESSIONS.replace("shop", "shop, cut_every => '2 seconds'"))).await;
+    sinks.catch_up().await;
+    sinks.check("sessions", &KINDS[..2], &[1], &[2; 4]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -150,7 +175,7 @@ async fn a_shorter_retention_stops_only_the_sinks_whose_windows_it_takes() {
     let sales = SALES.replace("16 seconds", "1 day");
     let views = ["present", "absent"];
     let [present, absent] = views.map(|name| final_view(name, START, SECONDS));
-    // No rows are held for a view that is not final yet, just as if its sinks had stood still for over an hour.
+    // No rows are held for a view that is not final yet, just as if the log had needed their room.
     let sinks = Sinks::start(&[&sales, &present, absent.trim_end_matches("EMIT FINAL")], &views).await;
     let sql = sinks.sql();
     sql.run(&KINDS.map(|kind| format!("ALTER SINK absent_{kind} PAUSE")).join("; ")).await;

@@ -6,6 +6,8 @@
 //! sends the difference.
 
 mod keyed;
+mod ownership;
+mod placement;
 mod progress;
 mod records;
 mod replay;
@@ -15,7 +17,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, Flow, KeptWindows, Outflow, SinkFormat};
+use deltaflow_catalog::{Connector, KeptWindows, Outflow, SinkFormat};
 use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, ViewFeed};
 use deltaflow_log::Watermark;
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result};
@@ -26,10 +28,9 @@ use self::records::{Encoder, KafkaMark, SinkTransaction};
 use self::topic_producer::TopicProducer;
 use crate::context::ConnectorContext;
 use crate::final_windows::{DepartedWindows, SinkWindows};
-use crate::kafka::client::Consumer;
 use crate::report::StatusReporter;
 use crate::status::is_stale;
-use crate::thread::{DedicatedThread, offload};
+use crate::thread::DedicatedThread;
 
 /// How often a mark is sent while the view does not change. Changes are sent at once, together with their mark.
 const IDLE_MARK_EVERY: Duration = Duration::from_secs(1);
@@ -55,7 +56,7 @@ pub(crate) async fn run(
     outflow: &Outflow,
     reporter: &StatusReporter,
 ) -> Result<Infallible> {
-    check_topic_is_free(context, sink).await?;
+    ownership::claim_topic(context, sink).await?;
     if outflow.format != SinkFormat::Changes {
         return keyed::run(context, sink, outflow, reporter).await;
     }
@@ -99,31 +100,6 @@ pub(crate) async fn run(
         }
     };
     sink.follow(subscription, mark, progress, reporter).await
-}
-
-/// Fails if an older sink writes the topic of `sink`. The two may name the same brokers in different ways.
-async fn check_topic_is_free(context: &ConnectorContext, sink: &Connector) -> Result<()> {
-    let catalog = context.writer.head().await?.catalog;
-    let is_namesake = |other: &Connector| {
-        matches!(other.flow, Flow::KafkaSink(_)) && other.resource == sink.resource && other.id < sink.id
-    };
-    for other in catalog.connectors().filter(|other| is_namesake(other)) {
-        let pair = [Connector::clone(sink), Connector::clone(other)];
-        let share_a_broker = move || {
-            let [own, others] = pair.map(|it| Consumer::new(&it, &[])?.brokers());
-            // The loss of another cluster must not stop this sink.
-            let others = others.unwrap_or_default();
-            own.map(|own| own.iter().any(|broker| others.contains(broker)))
-        };
-        if offload(share_a_broker).await?? {
-            let message = format!(
-                "sink \"{}\" already writes to topic \"{}\"; give each sink a topic of its own",
-                other.name, other.resource
-            );
-            return Err(Error::new(Code::InvalidDefinition, message));
-        }
-    }
-    Ok(())
 }
 
 impl KafkaSink<'_> {
@@ -193,7 +169,8 @@ impl KafkaSink<'_> {
             }
         }
         let deliver = move |topic_producer: &mut TopicProducer| {
-            let mark = KafkaMark::new(time, sealed, records::checksum(encoder.encode(&content)), is_stale);
+            let partitioner = last.map(|last| last.partitioner).unwrap_or_default();
+            let mark = KafkaMark::new(time, sealed, records::checksum(encoder.encode(&content)), is_stale, partitioner);
             let first_time = CommitTime(time.0 - u64::from(departed.is_some()));
             let departed = || departed.iter().flat_map(|rows| encoder.encode(rows));
             let whole = departed().chain(encoder.encode(&content));
@@ -275,7 +252,7 @@ impl KafkaSink<'_> {
                     false => records::checksum(kept.iter().map(|(_, change)| change)),
                 };
                 let checksum = mark.checksum.wrapping_add(sum);
-                let mark = KafkaMark::new(advance.complete, sealed, checksum, is_stale);
+                let mark = KafkaMark::new(advance.complete, sealed, checksum, is_stale, mark.partitioner);
                 let changes = kept.into_iter().chain(is_large.then(encode).into_iter().flatten());
                 topic_producer.deliver(SinkTransaction { reset: None, changes, mark }, &progress)
             };

@@ -47,12 +47,12 @@ impl SinkProgress {
         self.marks.iter().flatten().any(|mark| mark.complete >= time)
     }
 
-    /// The partition that a change must go to, in a topic that now has `partitions`, or `None` if it is there already.
-    pub(super) fn destination(&self, subject: &RecordSubject, time: CommitTime, partitions: usize) -> Option<usize> {
+    /// The partition that a change must go to, in a transaction that ends with `mark`, or `None` if it is there already.
+    pub(super) fn destination(&self, subject: &RecordSubject, time: CommitTime, mark: &KafkaMark) -> Option<usize> {
         if !self.has_reached(time) {
-            return Some(subject.partition(partitions));
+            return Some(subject.partition(mark.partitioner, mark.partitions));
         }
-        let partition = subject.partition(self.marks.len());
+        let partition = subject.partition(mark.partitioner, self.marks.len());
         self.marks[partition].is_none_or(|mark| mark.complete < time).then_some(partition)
     }
 }

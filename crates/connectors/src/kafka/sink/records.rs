@@ -3,7 +3,8 @@
 //! ```text
 //! {"reset":1000}                                                         on every partition
 //! {"time":1000,"diff":1,"row":{"hub":7,"scans":120}}                     on the partition that its key chooses
-//! {"complete":1000,"sealed":null,"partitions":3,"checksum":"5c1f..."}    on every partition
+//! {"complete":1000,"sealed":null,"partitions":3,"checksum":"5c1f...",    on every partition
+//!  "partitioner":"murmur2"}
 //! ```
 //!
 //! Rows are compared and summed as the very text that was sent, so nothing has to be parsed back into a value.
@@ -20,6 +21,8 @@ use deltaflow_scalar::text;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::placement::Partitioner;
 
 /// The columns in which a [`TopicSum`] keeps a subject: its key and its member.
 const SUBJECT_LAYOUTS: [Layout; 2] = [Layout::Bytes; 2];
@@ -45,6 +48,8 @@ pub(super) struct KafkaMark {
     sealed: Option<i64>,
     /// How many partitions the mark was sent to, or zero if it has not been sent yet.
     pub partitions: usize,
+    /// How the changes before the mark were placed.
+    pub partitioner: Partitioner,
     /// The checksum of the view's content at the time `complete`.
     pub checksum: u64,
     /// Whether a source of the view was failing or paused when the mark was sent. It is not read back.
@@ -120,8 +125,14 @@ impl Encoder {
 
 impl KafkaMark {
     /// A mark whose number of partitions is filled in when it is sent.
-    pub(super) fn new(complete: CommitTime, sealed: Option<i64>, checksum: u64, is_stale: bool) -> Self {
-        Self { complete, sealed, partitions: 0, checksum, is_stale }
+    pub(super) fn new(
+        complete: CommitTime,
+        sealed: Option<i64>,
+        checksum: u64,
+        is_stale: bool,
+        partitioner: Partitioner,
+    ) -> Self {
+        Self { complete, sealed, partitions: 0, partitioner, checksum, is_stale }
     }
 }
 
@@ -153,8 +164,8 @@ pub(super) fn checksum(changes: impl Iterator<Item = impl Borrow<Change>>) -> u6
 impl RecordSubject {
     /// The partition for this subject. It depends only on the subject, so a row is retracted on the partition where it
     /// was inserted.
-    pub(super) fn partition(&self, partitions: usize) -> usize {
-        (xxh3_64(self.key.as_ref().unwrap_or(&self.member)) % partitions as u64) as usize
+    pub(super) fn partition(&self, partitioner: Partitioner, partitions: usize) -> usize {
+        partitioner.partition(self.key.as_ref().unwrap_or(&self.member), partitions)
     }
 
     /// The JSON of the row, unless this is an error.
@@ -175,9 +186,10 @@ impl KafkaMark {
     pub(super) fn value(&self) -> String {
         let Self { complete, partitions, checksum, .. } = self;
         let sealed = serde_json::Value::from(self.sealed);
+        let partitioner = self.partitioner.name();
         let stale = if self.is_stale { r#","stale":true"# } else { "" };
         format!(
-            r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"{stale}}}"#
+            r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}","partitioner":"{partitioner}"{stale}}}"#
         )
     }
 }
@@ -197,6 +209,7 @@ impl ParsedRecord {
             sealed: Option<i64>,
             partitions: Option<usize>,
             checksum: Option<&'a str>,
+            partitioner: Option<&'a str>,
         }
         let members: SinkRecordJson<'_> = serde_json::from_slice(value?).ok()?;
         let member = match members {
@@ -207,6 +220,7 @@ impl ParsedRecord {
                     complete,
                     sealed,
                     partitions: partitions?,
+                    partitioner: members.partitioner.map_or(Some(Partitioner::Xxh3), Partitioner::named)?,
                     checksum,
                     is_stale: false,
                 }));

@@ -119,7 +119,7 @@ impl TopicProducer {
                 producer.broadcast(&format!("{{\"reset\":{time}}}"))?;
             }
             for (time, (subject, diff)) in changes {
-                if let Some(partition) = progress.destination(&subject, time, producer.partitions) {
+                if let Some(partition) = progress.destination(&subject, time, &mark) {
                     producer.send(partition, subject.key.as_deref(), Some(&subject.value(time, diff)), None)?;
                 }
             }
@@ -148,6 +148,11 @@ impl TopicProducer {
             }
         }
         Ok(())
+    }
+
+    /// Asks the brokers how many partitions the topic has now.
+    pub(super) fn fetch_partitions(&self) -> Result<usize> {
+        count_partitions(self.producer.client(), &self.topic).map_err(|error| self.failure(error))
     }
 
     fn count_partitions(&mut self) -> KafkaResult<()> {

@@ -20,19 +20,24 @@
 
   {% set existing = adapter.rows_after(none, listing) | selectattr('name', '==', name) | list %}
   {% if existing %}
-    {% set again = 'drop ' ~ kind ~ ' ' ~ adapter.quote(name) ~ '; ' ~ statement_text %}
-    {% set wanted = adapter.rows_after(again, listing) | selectattr('name', '==', name) | first %}
+    {# An archive's tables outlive it and would be in the way, so its model is tried under another name. #}
+    {% set is_archive = existing[0].system == 'archive' %}
+    {% set trial = 'dbt_trial_of_archive' if is_archive else name %}
+    {% set again = 'drop ' ~ kind ~ ' ' ~ adapter.quote(name) ~ '; create ' ~ kind ~ ' ' ~ adapter.quote(trial) ~ '\n' ~ sql %}
+    {% set wanted = adapter.rows_after(again, listing) | selectattr('name', '==', trial) | first %}
     {# A PostgreSQL source learns its tables only once it runs. #}
-    {% set compared = ['system', 'address', 'resource', 'views'] + (['tables'] if wanted.get('tables') else []) %}
+    {% set compared = ['system', 'views'] + ([] if is_archive else ['address', 'resource']) + (['tables'] if wanted.get('tables') else []) %}
     {% for column in compared if wanted.get(column) != existing[0].get(column) %}
       {% do exceptions.raise_compiler_error(
         'The ' ~ kind ~ ' "' ~ name ~ '" differs from its model in its ' ~ column ~ '. Change it with ALTER, or drop it yourself.'
       ) %}
     {% endfor %}
-    {% set options = 'select name, options from pg_df_connectors order by name' %}
-    {% set stated = adapter.rows_after(again, options) | selectattr('name', '==', name) | list %}
-    {% if stated != adapter.rows_after(none, options) | selectattr('name', '==', name) | list %}
+    {% set options = 'select name, options from pg_df_connectors' %}
+    {% set stated = adapter.rows_after(again, options) | selectattr('name', '==', trial) | first %}
+    {% if stated.options != (adapter.rows_after(none, options) | selectattr('name', '==', name) | first).options %}
       {% do exceptions.raise_compiler_error(
+        'The archive "' ~ name ~ '" differs from its model in its retention. Change that with ALTER TABLE ' ~ existing[0].resource ~ '.'
+        if is_archive else
         'The ' ~ kind ~ ' "' ~ name ~ '" differs from its model in its options. Change it with ALTER, or drop it yourself.'
       ) %}
     {% endif %}

@@ -35,7 +35,7 @@ use crate::thread::{DedicatedThread, offload};
 
 /// The view's keys, and the rows of one transaction, may each take this fraction of the process's memory.
 const MEMORY_FRACTION: usize = 8;
-/// How often the brokers are asked whether the topic still has what was sent, since the view may seldom change.
+/// How often the brokers are asked whether the topic still has its partitions and what was sent, since the view may seldom change.
 const CHECK_TOPIC_EVERY: Duration = Duration::from_secs(5);
 
 /// One instance of a sink, which has fenced all earlier instances.
@@ -68,6 +68,9 @@ pub(super) async fn run(
     let sink = connector.clone();
     let open = move || Ok((KeyedTopic::acquire(&sink, encoder.clone())?, KeyedView::new(encoder, max_bytes)));
     let state = DedicatedThread::start("kafka", open).await?;
+    if let Some(placement) = state.call(|(topic, _)| Ok(topic.assumed_placement())).await? {
+        reporter.reporting_stall(topic::check_placement(connector, placement)).await?;
+    }
 
     let windows = windows.map(|windows| SinkWindows::new(context, reporter, connector, view, windows, CURE));
     let sink = KeyedSink { context, connector, reporter, feed, windows, state, max_bytes };
@@ -79,7 +82,7 @@ pub(super) async fn run(
     let mut checked_at = Instant::now();
     loop {
         if checked_at.elapsed() > CHECK_TOPIC_EVERY {
-            sink.state.call(|(topic, _)| topic.check_ends()).await?;
+            sink.state.call(|(topic, _)| topic.check_unchanged()).await?;
             checked_at = Instant::now();
         }
         let unsent_checksum = sink.state.call(|(topic, _)| Ok(topic.unsent_checksum())).await?;

@@ -1,9 +1,10 @@
 //! Writes the records of a keyed sink with their headers, and reads them back. Everything here blocks, apart from
-//! [`read_rows`].
+//! [`check_placement`] and [`read_rows`].
 //!
 //! ```text
 //! deltaflow-time:  1798761600050                the commit time of the change
 //! deltaflow-state: 5c1f0b7a9e44d213 0 19 44     the partition's checksum so far, and where the value holds the new row
+//! deltaflow-placement: murmur2 6                how keys are placed, and among how many partitions
 //! deltaflow-window: 0e93a1c47b2d6f58            the final window of the new row, if it has one
 //! deltaflow-window-start: 1798758000000000      the start of that window, in Unix microseconds
 //! ```
@@ -18,16 +19,17 @@ use foldhash::HashSet;
 use itertools::Itertools;
 use rdkafka::Message;
 use rdkafka::message::{BorrowedMessage, Header, OwnedHeaders};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::difference::{KeyedChange, KeyedRows, ViewScope, WindowId};
 use super::format::{KeyedEncoder, RowPlace};
 use crate::kafka::client::{Consumer, describe_cleanup};
 use crate::kafka::headers::{TIME_HEADER, header};
+use crate::kafka::sink::placement::{KeyPlacement, Partitioner, repartitioned};
 use crate::kafka::sink::replay;
 use crate::kafka::sink::topic_producer::TopicProducer;
 
 const STATE_HEADER: &CStr = c"deltaflow-state";
+const PLACEMENT_HEADER: &CStr = c"deltaflow-placement";
 const WINDOW_HEADER: &CStr = c"deltaflow-window";
 const START_HEADER: &CStr = c"deltaflow-window-start";
 
@@ -35,6 +37,9 @@ const START_HEADER: &CStr = c"deltaflow-window-start";
 pub(super) struct KeyedTopic {
     producer: TopicProducer,
     encoder: Arc<KeyedEncoder>,
+    placement: KeyPlacement,
+    /// Whether the topic has records, and none says among how many partitions it was placed.
+    is_placement_assumed: bool,
     /// The checksum in the last record of each partition.
     checksums: Vec<u64>,
     /// What must be added to the next record's checksum, so that the partitions add up to the rows that the topic
@@ -63,18 +68,42 @@ struct RecordHeaders {
     time: CommitTime,
     checksum: u64,
     place: Option<RowPlace>,
+    placement: Option<KeyPlacement>,
     window: Option<WindowId>,
 }
 
 impl KeyedTopic {
-    /// Fences every earlier producer of the sink's topic, and reads the last record of each partition.
+    /// Fences every earlier producer of the sink's topic, and reads the last record of each partition. Fails if one of
+    /// those was placed among another number of partitions.
     pub(super) fn acquire(sink: &Connector, encoder: Arc<KeyedEncoder>) -> Result<Self> {
         let producer = TopicProducer::acquire(sink)?;
         let lasts = replay::last_of_each_partition(sink, RecordHeaders::of)?;
         let checksums = lasts.iter().map(|last| last.as_ref().map_or(0, |it| it.checksum)).collect();
         let last_time = lasts.iter().flatten().map(|last| last.time).max().unwrap_or_default();
         let unconfirmed = lasts.iter().positions(Option::is_none).collect();
-        Ok(Self { producer, encoder, checksums, correction: 0, last_time, unconfirmed })
+        let stated = || lasts.iter().flatten().filter_map(|last| last.placement);
+        let is_placement_assumed = stated().next().is_none() && lasts.iter().any(Option::is_some);
+        let unstated = if is_placement_assumed { Partitioner::Xxh3 } else { Partitioner::default() };
+        let partitioner = stated().next().map_or(unstated, |it| it.partitioner);
+        let placement = KeyPlacement { partitioner, partitions: lasts.len() };
+        if stated().any(|it| it != placement) {
+            return Err(repartitioned(placement.partitions));
+        }
+        Ok(Self {
+            producer,
+            encoder,
+            placement,
+            is_placement_assumed,
+            checksums,
+            correction: 0,
+            last_time,
+            unconfirmed,
+        })
+    }
+
+    /// The placement that must be [checked](check_placement) before anything is sent, because no record states it.
+    pub(super) fn assumed_placement(&self) -> Option<KeyPlacement> {
+        (self.is_placement_assumed && self.placement.partitions > 1).then_some(self.placement)
     }
 
     /// The time of the latest record, or zero if there is none.
@@ -142,14 +171,16 @@ impl KeyedTopic {
         self.encoder.clone()
     }
 
-    /// Fails if the topic has lost its latest records.
-    pub(super) fn check_ends(&self) -> Result<()> {
-        self.producer.check_ends()
+    /// Fails if the topic has lost its latest records, or has gained partitions.
+    pub(super) fn check_unchanged(&self) -> Result<()> {
+        self.producer.check_ends()?;
+        let partitions = self.producer.fetch_partitions()?;
+        if partitions == self.placement.partitions { Ok(()) } else { Err(repartitioned(partitions)) }
     }
 
     /// Sends `changes` in one transaction. After an error, the topic must be dropped.
     pub(super) fn deliver(&mut self, changes: impl IntoIterator<Item = KeyedChange>) -> Result<()> {
-        let Self { producer, encoder, checksums, correction, last_time, .. } = self;
+        let Self { producer, encoder, placement, checksums, correction, last_time, .. } = self;
         let mut changes = changes.into_iter().peekable();
         while let Some(expiry) = changes.next_if(|change| change.is_expiry) {
             *correction = correction.wrapping_add(expiry.checksum());
@@ -164,12 +195,14 @@ impl KeyedTopic {
                     continue;
                 }
                 *last_time = change.time;
-                let partition = (xxh3_64(&change.key) % checksums.len() as u64) as usize;
+                let partition = placement.partition(&change.key);
                 let checksum = &mut checksums[partition];
                 *checksum = checksum.wrapping_add(std::mem::take(correction));
                 let send = |value: Option<&[u8]>, place| {
+                    let KeyedChange { time, window, .. } = change;
                     let headers =
-                        RecordHeaders { time: change.time, checksum: *checksum, place, window: change.window }.encode();
+                        RecordHeaders { time, checksum: *checksum, place, placement: Some(*placement), window }
+                            .encode();
                     producer.send(partition, Some(&change.key), value, Some(headers))
                 };
                 if let Some((value, place)) = encoder.value(&change) {
@@ -183,6 +216,19 @@ impl KeyedTopic {
             Ok(())
         })
     }
+}
+
+/// Reads the whole topic, and fails if a record is not in the partition that this `placement` gives its key.
+pub(super) async fn check_placement(sink: &Connector, placement: KeyPlacement) -> Result<()> {
+    let check = |placement: &mut KeyPlacement, record: &BorrowedMessage<'_>| {
+        let is_misplaced = record.key().is_some_and(|key| placement.partition(key) != record.partition() as usize);
+        if is_misplaced && RecordHeaders::of(record).is_some() {
+            Err(repartitioned(placement.partitions))
+        } else {
+            Ok(())
+        }
+    };
+    replay::whole_topic(sink, placement, check).await.map(drop)
 }
 
 /// Reads the whole topic, and leaves out the rows that are beyond the view's `scope`. Fails if the others take more than
@@ -222,7 +268,8 @@ impl RecordHeaders {
         let start = text(START_HEADER).and_then(|start| start.parse().ok()).map(EventTime);
         let hash = text(WINDOW_HEADER).and_then(|hash| u64::from_str_radix(hash, 16).ok());
         let window = hash.map(|hash| WindowId { hash, start });
-        Some(Self { time, checksum, place: place.map(|(frame, start, end)| (frame, start..end)), window })
+        let placement = text(PLACEMENT_HEADER).and_then(KeyPlacement::parse);
+        Some(Self { time, checksum, place: place.map(|(frame, start, end)| (frame, start..end)), placement, window })
     }
 
     fn encode(self) -> OwnedHeaders {
@@ -230,7 +277,11 @@ impl RecordHeaders {
         let state = format!("{:016x}{place}", self.checksum);
         let headers = OwnedHeaders::new()
             .insert(Header { key: &TIME_HEADER.to_string_lossy(), value: Some(&self.time.to_string()) })
-            .insert(Header { key: &STATE_HEADER.to_string_lossy(), value: Some(&state) });
+            .insert(Header { key: &STATE_HEADER.to_string_lossy(), value: Some(&state) })
+            .insert(Header {
+                key: &PLACEMENT_HEADER.to_string_lossy(),
+                value: self.placement.map(|it| it.to_string()).as_ref(),
+            });
         let Some(WindowId { hash, start: Some(start) }) = self.window else { return headers };
         headers
             .insert(Header { key: &WINDOW_HEADER.to_string_lossy(), value: Some(&format!("{hash:016x}")) })

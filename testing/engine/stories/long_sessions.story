@@ -1,0 +1,80 @@
+# A session is sealed an hour after its end, and leaves 2 hours and 40 minutes after its start.
+CREATE TABLE pings (van int, at timestamptz) WITH (append_only = true, event_time = 'at', lateness = '1 hour', retention = '3 hours');
+CREATE TABLE doors (van int, at timestamptz) WITH (append_only = true, event_time = 'at', lateness = '1 hour', retention = '3 hours');
+CREATE MATERIALIZED VIEW trips AS
+SELECT van, window_start, count(*) FROM SESSION(pings, at, '20 minutes', van) GROUP BY van, window_start, window_end EMIT FINAL;
+CREATE MATERIALIZED VIEW legs AS
+SELECT van, window_start, count(*) FROM SESSION(pings, at, '20 minutes', van, cut_every => '1 hour') GROUP BY van, window_start, window_end EMIT FINAL;
+CREATE MATERIALIZED VIEW of_van_1 AS
+SELECT window_start, count(*) FROM SESSION(pings, at, '20 minutes', van) WHERE van = 1 GROUP BY window_start, window_end EMIT FINAL;
+CREATE MATERIALIZED VIEW busy AS
+SELECT van FROM SESSION(pings, at, '20 minutes', van) GROUP BY van, window_start, window_end HAVING count(*) > 100 EMIT FINAL;
+CREATE MATERIALIZED VIEW all_day AS
+SELECT van, at FROM SESSION(pings, at, '20 minutes', van) WHERE window_end - window_start > '8 hours' EMIT FINAL;
+CREATE MATERIALIZED VIEW paired AS
+SELECT window_start, count(*) FROM SESSION(pings, at, '20 minutes', van) p JOIN SESSION(doors, at, '20 minutes', van) d USING (window_start, window_end, van)
+GROUP BY window_start, window_end EMIT FINAL
+---
+ok
+
+INSERT INTO pings VALUES (1, '08:50'), (1, '08:55'), (2, '08:15'), (2, '08:30'), (2, '08:45'), (2, '09:00')
+---
+ok
+
+at 09:30
+INSERT INTO pings VALUES (2, '09:15'), (2, '09:30')
+---
+ok
+
+# This row makes van 2's session too long. That is an error of each view that might have had the session.
+at 09:45
+INSERT INTO pings VALUES (2, '09:45')
+---
+09:45 all_day +7 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+09:45 busy +1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+09:45 trips +1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+
+at 10:30
+---
+10:30 legs +1 (1, 08:50, 2)
+10:30 legs +1 (2, 08:15, 3)
+10:30 of_van_1 +1 (08:50, 2)
+10:30 trips +1 (1, 08:50, 2)
+
+# The error stays while the session loses rows, and goes only when what is left of it has been sealed.
+at 11:10
+---
+11:10 legs -1 (2, 08:15, 3)
+11:10 legs +1 (2, 09:00, 4)
+
+at 11:20
+---
+11:20 all_day -7 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+11:20 busy -1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+11:20 trips -1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+
+at 14:00
+---
+14:00 legs -1 (1, 08:50, 2)
+14:00 legs -1 (2, 09:00, 4)
+14:00 of_van_1 -1 (08:50, 2)
+14:00 trips -1 (1, 08:50, 2)
+
+# A window that one table outlasts and the other does not is an error too.
+CREATE TABLE blips (van int, at timestamptz) WITH (append_only = true, event_time = 'at', lateness = '1 minute', retention = '90 minutes');
+CREATE MATERIALIZED VIEW mixed AS
+SELECT window_start, count(*) FROM TUMBLE(doors, at, '1 hour') d LEFT JOIN TUMBLE(blips, at, '1 minute') b USING (window_start, window_end)
+GROUP BY window_start, window_end EMIT FINAL;
+INSERT INTO doors VALUES (1, '14:00')
+---
+14:00 mixed +1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+
+SELECT * FROM SESSION(pings, at, '20 minutes', van, cut_every => '1 month')
+---
+ERROR:  a window whose length is not a positive constant is not supported [not_supported]
+HINT:   For months, group by date_trunc.
+
+SELECT * FROM TUMBLE(pings, at, '20 minutes', cut_every => '1 hour')
+---
+ERROR:  the argument cut_every => '1 hour' is not supported [not_supported]
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
