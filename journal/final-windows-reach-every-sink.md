@@ -20,7 +20,7 @@ and means the same after the view has been replaced.
 
 - **A step** that is long enough to hide a window gains the departed windows that it does not retract, as rows that come and go. All three kinds of sink then treat them as any others.
 - **A reload** replaces the windows from the first start at *c* on, and no longer those that the view happens to have. A purged window leaves, and so does one that a new view has yet to seal.
-- **The bound** is running time: the retention, or an hour if that is more. A table so takes at most twice its room, or an hour's more. An outage brings no rows, and does not count.
+- **The bound** is running time: the retention, or an hour if that is more. A table so takes at most twice its room, or an hour's more. An outage brings no rows, and does not count. Release 0.5.0 [replaced it by room](holding-rows-while-there-is-room.md).
 
 **Sessions.** The longer a session is, the shorter it stays, so any step may hide one.
 

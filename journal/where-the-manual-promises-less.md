@@ -38,7 +38,7 @@ the caveat has left the manual and an entry records a fix. The other verdicts ar
 | W29 | `load` knows a file by its first 20,000 rows. | **Gone:** it goes by all the values ([known-06](bugs/bug-known-06-grown-or-edited-file.md), [found-474](bugs/bug-found-474-parquet-batch-of-over-two-gibibytes.md)). **Open:** [K18](bugs/bug-K18-overlapping-exports.md), and the limit on files (K64), which fell from 60,000 to about 50,000 for each GiB. **Unavoidable:** only the user knows whether equal rows are new. |
 | W30 | `READ COMMITTED` is the default, contended transactions queue, and `INSERT` overwrites. | The default is PostgreSQL's too. Queueing is **speed**, and an `INSERT` that fails on its key a **feature**. **Open:** [found-671](bugs/bug-found-671-unrelated-definitions-fail-an-alteration.md). |
 | W31 | Two roles' stopped live queries keep out everyone's, and failed starts drop them. | **Gone:** only that role is kept out ([K37](bugs/bug-K37-slow-readers-starve-ordered-reads.md)). Checkpoints that do not wait are a **feature**. Dropping is **unavoidable** while a query can kill every start. |
-| W32 | `insert_frame` gets 413, producers wait 5 s, long numbers are strings, and dbt misses options. | **Gone:** [found-471](bugs/bug-found-471-frames-too-large.md), and dbt ([K26](bugs/bug-K26-purge-changes-final-windows.md)) but for an archive's retention, which is **open** with no id. The wait is **speed**. The strings are **unavoidable**, since JavaScript's numbers would round. |
+| W32 | `insert_frame` gets 413, producers wait 5 s, long numbers are strings, and dbt misses options. | **Gone:** [found-471](bugs/bug-found-471-frames-too-large.md), and dbt ([K26](bugs/bug-K26-purge-changes-final-windows.md)) and an archive's retention. A second run of an archive's model in fact failed, since its tables were in the way of the trial. The wait is **speed**. The strings are **unavoidable**, since JavaScript's numbers would round. |
 | W33 | Kafka can lose records, and its sinks merge times, need memory and can fail. | **Gone:** the silence about lost records ([K8](bugs/bug-K8-views-omit-records-set-aside.md)). **Open:** [K7](bugs/bug-K7-restored-broker-hides-records.md) and [K82](bugs/bug-K82-markers-look-like-lost-deletes.md), both **unavoidable** once Kafka has removed the evidence. A longer history, and keyed sinks that spill, are **features**. |
 | W34 | A large purge waits for new views, needs room for both, and is cancelled if its client leaves. | **Gone:** the need for room ([stress-09](bugs/bug-stress-09-purge-doubles-the-views.md), [operator-03](bugs/bug-operator-03-purge-without-room.md)), at the price of a pause, and the growing pauses ([found-673](bugs/bug-found-673-repeated-purges-replay-ever-more.md)). The wait is **speed** (K67). A purge that outlives its client is a **feature**. |
 | W35 | The packaging never ran under Docker, Kubernetes, systemd or Grafana. | **Open:** K83 has the chart, and the rest has no id. The test machines have none of those. |
@@ -84,7 +84,7 @@ These limits were there before, and the manual now admits them.
 | contract, batches | An unanswered attempt may be applied after its resend was refused. | **Unavoidable**, since it may still be on its way. A mark settles it ([clients-14](bugs/bug-clients-14-refusal-was-not-final.md)). |
 | security | A restore keeps revoked grants, and an earlier release's backup keeps tokens. | **Open:** [K32](bugs/bug-K32-restore-brings-back-revoked-tokens.md). |
 | Kafka | Some migrations show in no event, and rows go back after a blocking snapshot. | **Open:** [follow-22](bugs/bug-follow-22-migrations-behind-debezium.md), which is **unavoidable** behind Debezium, and [wires-01](bugs/bug-wires-01-blocking-snapshot-stops-the-source.md). |
-| PostgreSQL | A sink that stands still for longer than the retention and an hour lacks windows, and stops. | **Open:** [K9](bugs/bug-K9-absent-sink-misses-windows.md). Some limit is **unavoidable**, or the log would fill its disks. |
+| PostgreSQL | A sink that stands still for longer than the retention and an hour lacks windows, and stops. | **Gone:** [K9](bugs/bug-K9-absent-sink-misses-windows.md). The limit is now the room on the disks. Some limit is **unavoidable**, or the log would fill its disks. |
 
 ## The contradictions
 

@@ -6,7 +6,7 @@
 
 **Cause.** The rows of those windows had left the log.
 
-**Fix.** The log holds them back for every such sink, within a bound. See [the design](../final-windows-reach-every-sink.md). A row of an ordinary view that comes and goes while its sink is away is still skipped, as the promise allows.
+**Fix.** The log holds them back for every such sink, for [as long as it has room](../holding-rows-while-there-is-room.md). See [the design](../final-windows-reach-every-sink.md). A row of an ordinary view that comes and goes while its sink is away is still skipped, as the promise allows.
 
 A session that stayed in its view for under 4 s could still fall between two ticks. The sink now asks for the oldest open session, and assumes no stay.
 

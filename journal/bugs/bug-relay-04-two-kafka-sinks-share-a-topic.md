@@ -6,8 +6,9 @@
 
 **Cause.** The clash was found only by the text of the brokers, as in pipes-08.
 
-**Fix.** Before a sink takes its topic, it asks the brokers of each older sink with a topic of that name for their addresses, and fails if one is among its own. The cluster's id was not used, since images of Kafka come with a fixed one.
+**Fix.** The first fix compared the addresses that the brokers give as their own, which differ between listeners. Sinks now compare their topics' ids, and each records its own in the log before it writes, so the clash
+is also seen while the first sink's brokers do not answer. The cluster's id was not used, since images of Kafka come with a fixed one.
 
-**Left.** It sees no clash if the two use different listeners, or if the older sink's brokers do not answer. It then waits 10 s for those at each start.
+**Left.** Brokers before Kafka 2.8 have no ids. A new sink waits 10 s for the brokers of an older namesake that do not answer, but only until it has recorded its topic.
 
 **Test.** `a_sink_does_not_take_anothers_topic_under_another_name_of_its_brokers` in `testing/program/cluster/kafka/sinks.rs`. It fails with the program as it was before the fix.

@@ -5,6 +5,7 @@
 //! sink stops. See `journal/final-windows-reach-every-sink.md`.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,9 @@ use crate::thread::offload;
 
 /// How often a sink tells the log which rows it no longer needs.
 const RELEASE_EVERY: Duration = Duration::from_millis(500);
+
+/// How to have a sink carry on without final windows that are lost, if its target has no progress to reset.
+pub(crate) const START_AFRESH: &str = "drop the sink and create it again";
 
 /// One view with `EMIT FINAL`, as one instance of a sink follows it.
 pub(crate) struct SinkWindows<'a> {
@@ -110,14 +114,12 @@ impl<'a> SinkWindows<'a> {
             first = windows.first_whole(|table| opened.discarded_through(table)).clamp(first, until);
         }
         if delivered.is_some() && lost.start < first && !self.are_open_sessions_whole(from).await? {
-            let [from, until] =
-                [lost.start, first].map(|start| text::to_string(ValueRef::Word(start.0), Type::TimestampTz));
-            let message = format!(
-                "the sink lacks any final windows of \"{}\" that start from {from} and before {until}, and their rows have \
-                 expired since the sink last wrote. To carry on without them, {}",
-                view.name, self.cure
-            );
-            return Err(Error::new(Code::HistoryGone, message));
+            return Err(self.lack_of(lost.start..first, self.cure));
+        }
+        // A sink that has never written is owed the windows since it was created.
+        let is_new = delivered.is_none() && self.reporter.read().delivered.is_none();
+        if let Some(owed) = head.owed_since_lapse(self.sink.id, &view.name).filter(|&owed| is_new && owed < first) {
+            return Err(self.lack_of(owed..first, START_AFRESH));
         }
         let Some(replay) = replay.filter(|_| first < until) else { return Ok(DepartedWindows { first, rows: None }) };
 
@@ -138,6 +140,18 @@ impl<'a> SinkWindows<'a> {
             return Err(Error::new(error.code, message));
         }
         Ok(DepartedWindows { first, rows: Some(content.rows) })
+    }
+
+    /// The error of a sink that cannot get the windows with these `starts`.
+    fn lack_of(&self, starts: Range<EventTime>, cure: &str) -> Error {
+        let [from, until] =
+            [starts.start, starts.end].map(|start| text::to_string(ValueRef::Word(start.0), Type::TimestampTz));
+        let message = format!(
+            "the sink lacks any final windows of \"{}\" that start from {from} and before {until}, and the log no longer has \
+             their rows. To carry on without them, {cure}",
+            self.view.name
+        );
+        Error::new(Code::HistoryGone, message)
     }
 
     /// Whether a target that is at this time was last written before this log was restored from a backup, or from

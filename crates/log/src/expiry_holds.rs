@@ -84,6 +84,12 @@ impl Position {
         hold.and_then(|hold| hold.next_window).max(implied)
     }
 
+    /// The start of the first window of `view` that `sink` is owed, if the log has given up rows that it held for it.
+    pub fn owed_since_lapse(&self, sink: ConnectorId, view: &str) -> Option<EventTime> {
+        let mut holds = self.expiry_holds.iter().filter(|hold| hold.sink == sink && hold.view == view);
+        holds.find(|hold| self.running >= hold.lapses_at)?.next_window
+    }
+
     /// The earliest time that the target of any sink of final windows may be at, if there is such a sink.
     pub(crate) fn least_delivered(&self) -> Option<CommitTime> {
         let sinks = self.catalog.connectors().filter(|sink| self.catalog.final_views_of(sink).next().is_some());

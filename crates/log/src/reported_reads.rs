@@ -43,6 +43,10 @@ impl<F: Fn(usize) + Send + Sync + 'static> BlobStore for ReportedReads<F> {
         self.blobs.delete(names).await
     }
 
+    async fn needs_room_of(&self, bytes: u64) -> bool {
+        self.blobs.needs_room_of(bytes).await
+    }
+
     fn may_be_shared(&self) -> bool {
         self.blobs.may_be_shared()
     }

@@ -124,7 +124,8 @@ async fn with_final_sink() -> (Server, ConnectorId) {
 async fn with_final_sink_on(stores: &Memory) -> (Server, ConnectorId) {
     let minute = Duration::from_secs(60);
     let table = Table { retention: Some(minute), ..scans() };
-    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    // A single process gives its sequencer such a log.
+    let server = Server::start(stores.log().reporting_reads(drop), RuntimeClock::from(START));
     server.create(table.clone()).await;
     let view = View {
         emits_final: true,
@@ -235,11 +236,13 @@ async fn only_the_sink_that_is_furthest_behind_loses_its_rows_when_the_stores_ne
     println!("no row is given up for a shortage that it would not end");
     stores.want_room_for(1 << 30);
     assert_eq!(server.ids_in_files().await, [1, 2]);
-    assert!(!has_lost(absent, START));
+    assert!(!has_lost(absent, START) && server.writer.latest().owed_since_lapse(absent, "v").is_none());
 
     stores.want_room_for(1);
     assert_eq!(server.ids_in_files().await, [2]);
     assert!(has_lost(absent, START) && !has_lost(late, delivered));
+
+    assert!(server.writer.latest().owed_since_lapse(absent, "v").is_some());
 
     println!("the rows do not count as held again once there is room");
     stores.want_room_for(0);

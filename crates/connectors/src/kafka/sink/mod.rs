@@ -27,15 +27,13 @@ use self::progress::SinkProgress;
 use self::records::{Encoder, KafkaMark, SinkTransaction};
 use self::topic_producer::TopicProducer;
 use crate::context::ConnectorContext;
-use crate::final_windows::{DepartedWindows, SinkWindows};
+use crate::final_windows::{DepartedWindows, START_AFRESH, SinkWindows};
 use crate::report::StatusReporter;
 use crate::status::is_stale;
 use crate::thread::DedicatedThread;
 
 /// How often a mark is sent while the view does not change. Changes are sent at once, together with their mark.
 const IDLE_MARK_EVERY: Duration = Duration::from_secs(1);
-/// How to have a sink carry on without final windows that are lost.
-const CURE: &str = "drop the sink and create it again";
 
 /// One instance of a sink, which has fenced all earlier instances.
 struct KafkaSink<'a> {
@@ -79,7 +77,7 @@ pub(crate) async fn run(
     let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key)?);
     let mut watermark = Watermark::new(&context.writer);
     watermark.set_views(&head.catalog, std::slice::from_ref(view));
-    let follow = |windows| SinkWindows::new(context, reporter, sink, view, windows, CURE);
+    let follow = |windows| SinkWindows::new(context, reporter, sink, view, windows, START_AFRESH);
     let windows = KeptWindows::of(&head.catalog, view)?.map(follow);
     // The marks of a former sink put a new one under no obligation.
     let delivered = progress.oldest().or(last).filter(|_| reporter.read().delivered.is_some()).map(|it| it.complete);

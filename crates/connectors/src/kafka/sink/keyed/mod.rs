@@ -26,9 +26,8 @@ use deltaflow_model::{Code, CommitTime, Error, Result, SortKey};
 use self::difference::{KeyedChange, KeyedView, ViewScope};
 use self::format::KeyedEncoder;
 use self::topic::KeyedTopic;
-use super::CURE;
 use crate::context::ConnectorContext;
-use crate::final_windows::{DepartedWindows, SinkWindows};
+use crate::final_windows::{DepartedWindows, START_AFRESH, SinkWindows};
 use crate::kafka::registry::RegistryClient;
 use crate::report::{StatusReporter, WindowCoverage};
 use crate::thread::{DedicatedThread, offload};
@@ -72,7 +71,7 @@ pub(super) async fn run(
         reporter.reporting_stall(topic::check_placement(connector, placement)).await?;
     }
 
-    let windows = windows.map(|windows| SinkWindows::new(context, reporter, connector, view, windows, CURE));
+    let windows = windows.map(|windows| SinkWindows::new(context, reporter, connector, view, windows, START_AFRESH));
     let sink = KeyedSink { context, connector, reporter, feed, windows, state, max_bytes };
     let mut subscription = match sink.resume().await? {
         Some(subscription) => subscription,
