@@ -17,12 +17,14 @@ GROUP BY window_start, window_end EMIT FINAL
 ---
 ok
 
-INSERT INTO pings VALUES (1, '08:50'), (1, '08:55'), (2, '08:15'), (2, '08:30'), (2, '08:45'), (2, '09:00')
+INSERT INTO pings VALUES (1, '08:50'), (1, '08:55'), (2, '08:15'), (2, '08:30'), (2, '08:45'), (2, '09:00');
+INSERT INTO doors VALUES (2, '08:15'), (2, '08:31'), (2, '08:46'), (2, '09:01')
 ---
 ok
 
 at 09:30
-INSERT INTO pings VALUES (2, '09:15'), (2, '09:30')
+INSERT INTO pings VALUES (2, '09:15'), (2, '09:30');
+INSERT INTO doors VALUES (2, '09:16'), (2, '09:31')
 ---
 ok
 
@@ -30,9 +32,10 @@ ok
 at 09:45
 INSERT INTO pings VALUES (2, '09:45')
 ---
-09:45 all_day +7 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
-09:45 busy +1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
-09:45 trips +1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+09:45 all_day +7 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
+09:45 busy +1 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
+09:45 paired +1 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
+09:45 trips +1 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
 
 at 10:30
 ---
@@ -49,9 +52,10 @@ at 11:10
 
 at 11:20
 ---
-11:20 all_day -7 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
-11:20 busy -1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
-11:20 trips -1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+11:20 all_day -7 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
+11:20 busy -1 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
+11:20 paired -1 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
+11:20 trips -1 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
 
 at 14:00
 ---
@@ -67,7 +71,7 @@ SELECT window_start, count(*) FROM TUMBLE(doors, at, '1 hour') d LEFT JOIN TUMBL
 GROUP BY window_start, window_end EMIT FINAL;
 INSERT INTO doors VALUES (1, '14:00')
 ---
-14:00 mixed +1 error: a session is too long to become final, since its first rows expire before it is sealed. Give SESSION a cut_every, or give its table a longer retention
+14:00 mixed +1 error: a window is too long to become final within its table's retention. Cut its sessions with cut_every, or lengthen the retention
 
 SELECT * FROM SESSION(pings, at, '20 minutes', van, cut_every => '1 month')
 ---
