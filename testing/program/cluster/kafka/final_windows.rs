@@ -88,7 +88,8 @@ async fn an_expired_window_stays_in_a_topic_although_no_header_names_it() {
         let headers = OwnedHeaders::new()
             .insert(Header { key: "deltaflow-time", value: Some("1") })
             .insert(Header { key: "deltaflow-state", value: Some(&format!("0 0 0 {}", row.len())) });
-        producer.0.send(BaseRecord::to("bill").key(&key).payload(&row).headers(headers)).unwrap();
+        let partition = (xxhash_rust::xxh3::xxh3_64(key.as_bytes()) % 3) as i32;
+        producer.0.send(BaseRecord::to("bill").partition(partition).key(&key).payload(&row).headers(headers)).unwrap();
     }
     producer.flush();
     engine.sql.run(&format!("{SCANS}; {}", view("bill", "window_end, hub", "true"))).await;
