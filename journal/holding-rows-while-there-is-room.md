@@ -20,7 +20,8 @@ The answer is published with the snapshot, as a time. Each hold that is no later
 had time to go. In a cluster one short store is not enough, since writes go on without it, and windows cannot be replaced.
 
 **Tried on small disks.** A cluster with 2 GB for all its nodes took 0.8 MB a second for nine minutes under a paused sink, with a retention of 16 s. It gave up 356 MiB, refused no input, and the sink named its windows.
-The same run of one process gave up nothing at first, because a wrapper around its folder did not pass the question on. A sink that had never written would also have gone on in silence, and now stops too.
+The same run of one process gave up nothing at first, because a wrapper around its folder did not pass the question on. Mended, on a disk of 330 MiB, it gave up 187 MiB and refused 5 batches of 400 before the room was free, since what was held had piled up in only five minutes.
+A sink that had never written would have gone on in silence. It now stops too, and its run refused nothing. The machine was very busy, and each was run once.
 
 **Archives do not give way.** Their hold and a sink's now meet in one rule with no timer, but only a sink's lapses. An archive promises every window however long it is away, and has no way to go on without some.
 Its disks can still fill until it is resumed or dropped.
