@@ -79,6 +79,9 @@ impl Binder<'_> {
                 on = Expr::boolean(true);
             }
             self.note_window_join(&on);
+            if matches!(kind, FromJoinKind::Inner) {
+                on = self.joining_overlong(&rows, on)?;
+            }
             scope.order = match (kind, &step.join_operator) {
                 (_, JoinOperator::AsOf { .. }) => take(&mut scope.order),
                 (FromJoinKind::Inner | FromJoinKind::Left, _) => {
@@ -118,7 +121,7 @@ impl Binder<'_> {
         match factor {
             TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } => {
                 let (query, key) = self.named(name)?;
-                let (rows, mut scope) = self.name_with_order(&query, names::parts(name).pop(), alias.as_ref())?;
+                let (rows, mut scope) = self.name_stored(name, &query, alias.as_ref())?;
                 scope.ranges[0].key = key;
                 scope.ranges[0].present_names = self.present_names(name);
                 Ok((rows, scope))
@@ -134,10 +137,10 @@ impl Binder<'_> {
             | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
                 let factor_name = name;
                 let name = names::builtin(name);
-                let arguments = plain_arguments(args)?;
                 if super::time_windows::NAMES.contains(&&*name) && !with_ordinality {
-                    return self.time_windows(&name, &arguments, alias.as_ref());
+                    return self.time_windows(&name, args, alias.as_ref());
                 }
+                let arguments = plain_arguments(args)?;
                 if name == "pg_get_keywords" && arguments.is_empty() && !with_ordinality {
                     return self.name_columns(&system::keywords(), Some(name), alias.as_ref());
                 }
