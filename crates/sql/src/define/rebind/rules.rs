@@ -51,7 +51,7 @@ fn rebind_rule(
     rule: &StoredExpr,
 ) -> Result<StoredExpr, Objection> {
     let bound = match &rule.names {
-        Some(names) => place.bind_again(catalog, table, &rule.sql, names).map_err(|it| it.error)?,
+        Some(names) => place.bind_now(catalog, table, &rule.sql, names)?,
         // An earlier upgrade has put it in doubt, so its stored form only fails and tells nothing of its text.
         None if rule.bound_by.records_names() => {
             return Ok(StoredExpr { bound_by: BinderVersion::CURRENT, ..rule.clone() });

@@ -26,16 +26,15 @@ use deltaflow_model::{Code, CommitTime, Error, Result, SortKey};
 use self::difference::{KeyedChange, KeyedView, ViewScope};
 use self::format::KeyedEncoder;
 use self::topic::KeyedTopic;
-use super::CURE;
 use crate::context::ConnectorContext;
-use crate::final_windows::{DepartedWindows, SinkWindows};
+use crate::final_windows::{DepartedWindows, START_AFRESH, SinkWindows};
 use crate::kafka::registry::RegistryClient;
 use crate::report::{StatusReporter, WindowCoverage};
 use crate::thread::{DedicatedThread, offload};
 
 /// The view's keys, and the rows of one transaction, may each take this fraction of the process's memory.
 const MEMORY_FRACTION: usize = 8;
-/// How often the brokers are asked whether the topic still has what was sent, since the view may seldom change.
+/// How often the brokers are asked whether the topic still has its partitions and what was sent, since the view may seldom change.
 const CHECK_TOPIC_EVERY: Duration = Duration::from_secs(5);
 
 /// One instance of a sink, which has fenced all earlier instances.
@@ -68,8 +67,11 @@ pub(super) async fn run(
     let sink = connector.clone();
     let open = move || Ok((KeyedTopic::acquire(&sink, encoder.clone())?, KeyedView::new(encoder, max_bytes)));
     let state = DedicatedThread::start("kafka", open).await?;
+    if let Some(placement) = state.call(|(topic, _)| Ok(topic.assumed_placement())).await? {
+        reporter.reporting_stall(topic::check_placement(connector, placement)).await?;
+    }
 
-    let windows = windows.map(|windows| SinkWindows::new(context, reporter, connector, view, windows, CURE));
+    let windows = windows.map(|windows| SinkWindows::new(context, reporter, connector, view, windows, START_AFRESH));
     let sink = KeyedSink { context, connector, reporter, feed, windows, state, max_bytes };
     let mut subscription = match sink.resume().await? {
         Some(subscription) => subscription,
@@ -79,7 +81,7 @@ pub(super) async fn run(
     let mut checked_at = Instant::now();
     loop {
         if checked_at.elapsed() > CHECK_TOPIC_EVERY {
-            sink.state.call(|(topic, _)| topic.check_ends()).await?;
+            sink.state.call(|(topic, _)| topic.check_unchanged()).await?;
             checked_at = Instant::now();
         }
         let unsent_checksum = sink.state.call(|(topic, _)| Ok(topic.unsent_checksum())).await?;
