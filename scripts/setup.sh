@@ -92,6 +92,18 @@ need_test_servers() {
     need_packages curl dnsmasq-base systemd
     need_tool manifests install_from_pypi kubernetes-validate==1.37.0 check-jsonschema==0.40.0 podman-compose==1.6.0
     need_known_issue_tools
+    need_node_modules console
+    need_node_modules clients/typescript
+}
+
+# A test's network has no route out, so it cannot install these itself.
+need_node_modules() {
+    local installed=$1/node_modules/.installed-lock.json
+    ! cmp -s "$1/package-lock.json" "$installed" || return 0
+    need_npm
+    say "installing the packages of $1"
+    (cd "$1" && npm ci --silent --prefer-offline >&2)
+    cp "$1/package-lock.json" "$installed"
 }
 
 # Debian's is older. Root runs the server as nobody, who cannot enter root's home.

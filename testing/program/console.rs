@@ -4,7 +4,7 @@ use std::process::Command;
 
 #[test]
 fn the_console_passes_its_checks() {
-    for arguments in ["ci --prefer-offline", "run lint", "test"] {
+    for arguments in ["run lint", "test"] {
         let mut npm = Command::new("npm");
         npm.args(arguments.split(' ')).current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../console"));
         let output = npm.env("DELTAFLOW", env!("CARGO_BIN_EXE_deltaflow")).output().expect("./test installs npm");

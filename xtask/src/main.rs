@@ -1,12 +1,13 @@
 //! The project's chores, so that what CI does is one command that anyone can run.
 
 mod fuzz;
-mod lanes;
 mod mutants;
+mod queue;
 mod scripts;
 mod step;
 
 use std::env;
+use std::path::Path;
 use std::process::ExitCode;
 
 use self::step::{Step, cargo, run_in_turn};
@@ -15,7 +16,9 @@ const USAGE: &str = "\
 usage: cargo xtask CHORE
 
   check            everything that CI checks: the tests and the lints
-  test             every test, with several test programs at a time on a large machine
+  test [FILTER..]  every test whose program and name contain a filter, as in 'api tls::', from one queue
+                   --test NAME, --lib and --bins choose the programs to build, and --cores N limits the load
+  record-costs     records in testing/costs.tsv what each test took in the last run, or in the run whose file follows
   lint             formatting, clippy, the links in doc comments, Ruff, mypy and ESLint
   bless [FILTER]   records the story scripts' output anew; read the diff before you commit it
   fixtures         records this release's formats, and the folders and a backup that it wrote
@@ -26,8 +29,12 @@ const FIXTURES: &str = "test --workspace --test formats --test cluster -- each_o
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let passed = match arguments.split_first().map(|(chore, filter)| (chore.as_str(), filter)) {
-        Some(("check", [])) => lanes::all_pass(lints()),
-        Some(("test", [])) => lanes::all_pass(Vec::new()),
+        Some(("check", [])) => queue::all_pass(&[], lints()),
+        Some(("test", selection)) => queue::all_pass(selection, Vec::new()),
+        Some(("record-costs", file @ ([] | [_]))) => queue::record_last_run(file.first().map(Path::new)),
+        Some(("supervise", [timeout_s, program, arguments @ ..])) => {
+            queue::supervisor::supervise(timeout_s, program, arguments)
+        }
         Some(("lint", [])) => run_in_turn(lints()),
         Some(("bless", filter)) => {
             run_in_turn([Step::cargo(&format!("test --workspace {}", filter.join(" "))).with("BLESS", "1")])

@@ -1,10 +1,9 @@
-//! Runs commands, one after another or in several lanes at once.
+//! Runs commands one after another.
 
-use std::io::Write;
+use std::env;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Instant;
-use std::{env, fs, io, thread};
 
 /// A command that must succeed.
 pub(crate) struct Step {
@@ -29,17 +28,6 @@ impl Step {
         let status = self.command.status().inspect_err(|error| eprintln!("cannot run {}: {error}", self.name));
         Outcome { passed: status.is_ok_and(|it| it.success()), seconds: began.elapsed().as_secs(), name: self.name }
     }
-
-    /// Runs the command with its output in `log`, and prints that when it ends, so that lanes do not mix their lines.
-    fn run_aside(mut self, log: &Path) -> io::Result<Outcome> {
-        let file = fs::File::create(log)?;
-        self.command.stdout(file.try_clone()?).stderr(file);
-        let outcome = self.run();
-        let mut stdout = io::stdout().lock();
-        writeln!(stdout, "\n--- {}", outcome.name)?;
-        stdout.write_all(&fs::read(log)?)?;
-        Ok(outcome)
-    }
 }
 
 struct Outcome {
@@ -50,25 +38,7 @@ struct Outcome {
 
 /// Whether all steps succeed. It carries on after a failure, so that one run shows everything there is to fix.
 pub(crate) fn run_in_turn(steps: impl IntoIterator<Item = Step>) -> bool {
-    summarize(steps.into_iter().map(Step::run).collect())
-}
-
-/// Does the same for several lanes at once. While a step runs, its output is in `target/lanes`.
-pub(crate) fn run_in_lanes(lanes: Vec<Vec<Step>>) -> bool {
-    let logs = root().join("target/lanes");
-    fs::create_dir_all(&logs).expect("the target folder can be written");
-    let run_lane = |number: usize, steps: Vec<Step>| {
-        let log = logs.join(format!("{number}.log"));
-        Vec::from_iter(steps.into_iter().map(|step| step.run_aside(&log).expect("a lane's output can be kept")))
-    };
-    summarize(thread::scope(|scope| {
-        let lanes = lanes.into_iter().enumerate();
-        let running = Vec::from_iter(lanes.map(|(number, steps)| scope.spawn(move || run_lane(number, steps))));
-        running.into_iter().flat_map(|lane| lane.join().expect("a lane does not panic")).collect()
-    }))
-}
-
-fn summarize(outcomes: Vec<Outcome>) -> bool {
+    let outcomes = Vec::from_iter(steps.into_iter().map(Step::run));
     eprintln!();
     for Outcome { name, seconds, passed } in &outcomes {
         eprintln!("{:6} {seconds:5} s  {name}", if *passed { "ok" } else { "FAILED" });

@@ -50,13 +50,10 @@ impl ClientProgram {
 async fn build_typescript_client() {
     static BUILT: OnceCell<()> = OnceCell::const_new();
     let build = async || {
-        for arguments in ["ci --prefer-offline", "run build"] {
-            let mut npm = Command::new("npm");
-            let output =
-                npm.args(arguments.split(' ')).current_dir(format!("{ROOT}/clients/typescript")).output().await;
-            let output = output.expect("./test installs npm");
-            assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
-        }
+        let mut npm = Command::new("npm");
+        let output = npm.args(["run", "build"]).current_dir(format!("{ROOT}/clients/typescript")).output().await;
+        let output = output.expect("./test installs npm");
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
     };
     BUILT.get_or_init(build).await;
 }
