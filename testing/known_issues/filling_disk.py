@@ -15,7 +15,9 @@ import sys
 
 from rig import SCRATCH, Serve, call, iso, must, now_ms, say, send, sql, until, verdict
 
-BUDGET_MIB, KILLED_AT_MIB = 256, 384
+BUDGET_MIB = 256
+# The contract lets a process pass its budget by a tenth.
+KILLED_AT_MIB = BUDGET_MIB * 11 // 10
 ROWS, LABEL_BYTES, BATCH = 100_000, 4000, 1000
 DEADLINE_S = 200
 # The MiB that are left. The reserve is 256 MiB, and spilling stops at half of it.
@@ -44,6 +46,14 @@ def resize(free_mib):
     leave(None)
     subprocess.run(["mount", "-o", f"remount,size={size}", disk], check=True)
     leave(free_mib)
+
+
+def ballast_bytes():
+    return os.path.getsize(disk + "/ballast")
+
+
+def free_more(size):
+    os.truncate(disk + "/ballast", max(0, ballast_bytes() - size))
 
 
 def wait_for(what, condition):
@@ -115,18 +125,27 @@ for statement, removes in STATEMENTS[part::parts]:
     restarts = chance.random() < 0.5
     resize(before_mib)
     logged = len(open(server.log).read())
+    held_bytes = shutil.disk_usage(disk).used - ballast_bytes()
     status, answer = sql(A, statement, DEADLINE_S)
     say(f"{statement}, with {before_mib} MiB free, restarts={restarts}:", status, str(answer)[:250])
     if status != 200 and (removes or status == 0 or answer["error"]["code"] not in ("disk_full", "too_large", "view_suspended")):
         verdict(True, f"{statement} got {status} {answer}")
     ids -= set(filter(removes, ids)) if removes else set()
+    taken_bytes = 0
     if before_mib is None:
         resize(FULL_MIB)
+        # A rebuild deletes the table's files first, so a disk that fills meanwhile takes the room that they had.
+        left_bytes = shutil.disk_usage(disk).total - ballast_bytes()
+        taken_bytes = max(0, held_bytes + (FULL_MIB << 20) - left_bytes)
     if restarts:
         server.kill()
         server.start(0)
-    # A disk that fills during a rebuild takes the room that the table itself had, and the rebuild then rightly waits.
-    check_view(unless=lambda: before_mib is None and "this replica waits" in open(server.log).read()[logged:])
+    if taken_bytes:
+        # The rebuild may wait for that room, but for no more: the disk is then as short as if it had filled first.
+        check_view(unless=lambda: "this replica waits" in open(server.log).read()[logged:])
+        say("giving back", taken_bytes >> 20, "MiB")
+        free_more(taken_bytes)
+    check_view()
     say("peak:", server.watchdog.peak_mib, "MiB")
     resize(None)
     check_health()
@@ -135,7 +154,7 @@ must(A, TIDY, DEADLINE_S)
 resize(FULL_MIB)
 must(A, "TRUNCATE labels", DEADLINE_S)
 # A table that is partly in memory may free less than the reserve lacks. This much more is still too little by itself.
-os.truncate(disk + "/ballast", max(0, os.path.getsize(disk + "/ballast") - (100 << 20)))
+free_more(100 << 20)
 ids.clear()
 hours_ago = [iso(now_ms())] * 9
 add(range(ROWS, ROWS + BATCH))

@@ -3,7 +3,7 @@
 //! Invariant: no byte is erased that a manifest in the folder names, that is under a lease, or that anyone may be about to
 //! read or to reuse. See `journal/erasing-purged-values.md`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -66,6 +66,11 @@ impl CheckpointFolder {
         if is_unused() {
             self.delete_all_but(&HashSet::new());
         }
+    }
+
+    /// The names of the manifests in the folder. It blocks.
+    pub(crate) fn manifest_names(&self) -> BTreeSet<String> {
+        self.names().filter(|name| PartId::from_name(name).is_some()).collect()
     }
 
     /// Whether the folder has no file. It blocks.

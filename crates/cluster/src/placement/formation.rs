@@ -207,7 +207,7 @@ async fn assist(node: &WorkerNode, config: ReplicaConfig, index: usize, replies:
         }
         Err(Ending::Failed(error)) => return tracing::warn!("cannot join the replica: {error}"),
     };
-    restored.clear_the_way(&node.host).await;
+    let _clearing = restored.clear_the_way(&node.host).await;
     let Restored { part, ledger, .. } = restored;
     let (process, saver) =
         Process::start(&node.host, config.incarnation, shape, part.workers, ledger, &node.health, drop);

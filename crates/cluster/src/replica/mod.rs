@@ -90,7 +90,7 @@ impl ReplicaRunner {
         others: Option<OtherReplicas<'_>>,
     ) -> Error {
         let Self { replica, requests, other_parts, .. } = self;
-        restored.clear_the_way(host).await;
+        let _clearing = restored.clear_the_way(host).await;
         let Restored { part, ledger, progress, ends_an_outage } = restored;
         let is_from_tables = part.head.is_none();
         let has_kept_state = !is_from_tables && part.workers.iter().all(|worker| worker.rescaling.is_none());

@@ -1,14 +1,16 @@
 //! Brings an empty engine to a position in the log: from a checkpoint if one is usable, or else from the log's tables.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{Command, HeldNodes, Install, Opening, WorkerState};
 use deltaflow_log::{Base, Clock, Position, Progress, SystemClock, Writer};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::Planner;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::build;
 use super::checkpoints::keep_log_for;
@@ -28,6 +30,8 @@ use crate::threads::blocking;
 
 /// How many batches of the tables' rows may be in flight.
 const BATCHES_IN_FLIGHT: u64 = 8;
+/// How often a process that has kept unused checkpoints looks whether it needs their room. A rebuild takes far longer.
+const CHECK_DISK_EVERY: Duration = Duration::from_millis(500);
 
 /// The state that a process starts with, which is empty by default.
 #[derive(Default)]
@@ -42,16 +46,43 @@ pub(crate) struct Restored {
 
 impl Restored {
     /// If the process starts from no checkpoint, deletes those that it has, unless the disk has room for as much state again.
-    /// Otherwise they stay until its own first checkpoint, which might never fit beside them.
-    pub(crate) async fn clear_the_way(&self, host: &Host) {
-        if self.part.workers.is_empty() {
-            let is_in_the_way = |host: &Host| {
-                let held_bytes: u64 = host.folder.data_file_bytes().into_values().sum();
-                host.memory.disk_space().is_some_and(|disk| disk.free_bytes < 2 * held_bytes + disk.reserve_bytes())
-            };
-            host.on_disk(move |host| host.folder.clear(|| is_in_the_way(host))).await;
+    /// Otherwise they stay until its own first checkpoint, which might never fit beside them, or until the disk fills.
+    ///
+    /// The process must hold the returned task for as long as it runs, and no longer, since the next may load them.
+    #[must_use]
+    pub(crate) async fn clear_the_way(&self, host: &Host) -> Option<AbortOnDropHandle<()>> {
+        if !self.part.workers.is_empty() {
+            return None;
         }
+        let is_in_the_way =
+            |host: &Host| has_less_room_than(host, 2 * host.folder.data_file_bytes().values().sum::<u64>());
+        let clear = move |host: &Host| {
+            host.folder.clear(|| is_in_the_way(host));
+            host.folder.manifest_names()
+        };
+        let unused = host.on_disk(clear).await;
+        Some(AbortOnDropHandle::new(tokio::spawn(clear_if_the_disk_fills(host.clone(), Arc::new(unused)))))
     }
+}
+
+/// Deletes the `unused` checkpoints if the disk fills while the folder has no others. The replay would otherwise wait
+/// for ever for the room that they take.
+async fn clear_if_the_disk_fills(host: Host, unused: Arc<BTreeSet<String>>) {
+    let mut are_kept = !unused.is_empty();
+    while are_kept {
+        tokio::time::sleep(CHECK_DISK_EVERY).await;
+        let unused = unused.clone();
+        let clear = move |host: &Host| {
+            host.folder.clear(|| has_less_room_than(host, 0) && host.folder.manifest_names() == *unused);
+            host.folder.manifest_names() == *unused
+        };
+        are_kept = host.on_disk(clear).await;
+    }
+}
+
+/// Whether the disk has less than so many `bytes` free, beyond its reserve.
+fn has_less_room_than(host: &Host, bytes: u64) -> bool {
+    host.memory.disk_space().is_some_and(|disk| disk.free_bytes < bytes + disk.reserve_bytes())
 }
 
 /// What a replica's views begin from.
