@@ -17,6 +17,7 @@ It was given up after five attempts. Its leases hold off rows, but not definitio
 
 **What remains.** A transaction still runs again after any change at all if a statement that it depends on reads the system catalog. Five such changes in a row still give `40001`.
 Definitions that go through other gateways do not wait. A transaction that loses 100 races in a row to them is refused as overloaded, as `CREATE TABLE AS` always was. Only the sequencer could make them wait, which would change the commit protocol.
+The first of these has a reproduction in `testing/known_issues/found`, which is expected to fail.
 
 **Test.** In `testing/engine/tests/writes/definition_races.rs`, `a_transaction_with_definitions_keeps_its_reads_when_others_define_something_else` and `a_constraint_is_added_while_others_keep_creating_tables` fail without the fix.
 The two tests between them check that related definitions and new rows are still noticed.

@@ -55,6 +55,25 @@ async fn a_cluster_of_several_shards_gets_out_of_a_poisoned_log() {
 }
 
 #[tokio::test]
+async fn a_cancelled_query_that_a_truncate_overtakes_stays_cancelled() {
+    let cluster = Cluster::up("--nodes 14 --shards 2 --processes-per-replica 1", &[]).await;
+    let api = Api::new(&cluster.listing().http[0]);
+    api.sql(SCHEMA).await;
+    until(async || api.rows("SHOW QUERIES").await == json!([])).await;
+    let overtake = async {
+        let mut listed = json!([]);
+        until(async || {
+            listed = api.rows("SHOW QUERIES").await;
+            listed != json!([])
+        })
+        .await;
+        api.sql(&format!("TRUNCATE routes; CANCEL QUERY {}", listed[0][0].as_str().unwrap())).await
+    };
+    let ((_, answer), _) = tokio::join!(api.sql_when_ready(ENDLESS), overtake);
+    assert_eq!(answer["error"]["code"], "cancelled", "{answer}");
+}
+
+#[tokio::test]
 async fn a_cluster_of_one_shard_gets_out_of_a_poisoned_log() {
     recover_cluster("--nodes 12").await;
 }
@@ -256,14 +275,18 @@ impl Api {
     }
 
     /// Sends it again for as long as the engine is not there or not ready.
-    async fn sql(&self, sql: &str) -> Value {
+    async fn sql_when_ready(&self, sql: &str) -> (StatusCode, Value) {
         let mut answer = None;
         until(async || {
             answer = self.try_sql(sql).await.filter(|(status, _)| !matches!(status.as_u16(), 429 | 503));
             answer.is_some()
         })
         .await;
-        let (status, body) = answer.unwrap();
+        answer.unwrap()
+    }
+
+    async fn sql(&self, sql: &str) -> Value {
+        let (status, body) = self.sql_when_ready(sql).await;
         assert_eq!(status, StatusCode::OK, "{sql}: {body}");
         body
     }
