@@ -18,6 +18,14 @@ test("the SQL page", async (t) => {
     await editor.fill(script);
     await editor.press("Control+Enter");
   }
+  /** Waits until a session runs a statement that contains `text`, and returns it. */
+  async function sessionRunning(text) {
+    for (const deadline = Date.now() + 180_000; Date.now() < deadline; await sleep(50)) {
+      const session = (await sql(origin, "SHOW SESSIONS")).rows.find((row) => JSON.stringify(row).includes(text));
+      if (session) return session;
+    }
+    assert.fail(`no session runs ${text}, and the page shows: ${await page.locator("body").innerText()}`);
+  }
   await sql(origin, "CREATE TABLE d (n int)");
 
   await t.test("a double click on Run inserts one row, even if the first has finished by the second", async () => {
@@ -47,7 +55,7 @@ test("the SQL page", async (t) => {
     await sql(origin, "CREATE TABLE pieces (n int); INSERT INTO pieces SELECT generate_series(1, 200000)");
     await run(`INSERT INTO d VALUES (2), (2);
       SELECT count(*) FROM pieces a, pieces b WHERE a.n * 7 % 11 + b.n < a.n % 5`);
-    while (!JSON.stringify((await sql(origin, "SHOW SESSIONS")).rows).includes("FROM pieces a")) await sleep(50);
+    await sessionRunning("FROM pieces a");
     await button("Cancel").dblclick();
     await see("canceling statement due to user request");
     await see("Committed: 2 rows written to d. That stays");
@@ -88,9 +96,7 @@ test("the SQL page", async (t) => {
     const visit = (name) => page.getByRole("link", { name, exact: true }).click();
     await run(`INSERT INTO d VALUES (4);
       SELECT count(*) AS endless FROM pieces a, pieces b WHERE a.n * 7 % 11 + b.n < a.n % 5`);
-    const isOurs = (row) => JSON.stringify(row).includes("AS endless");
-    let session;
-    while (!(session = (await sql(origin, "SHOW SESSIONS")).rows.find(isOurs))) await sleep(50);
+    const session = await sessionRunning("AS endless");
     await visit("Views");
     await visit("SQL");
     await button("Cancel").waitFor();

@@ -15,7 +15,7 @@ use self::step::{Step, cargo, run_in_turn};
 const USAGE: &str = "\
 usage: cargo xtask CHORE
 
-  check            everything that CI checks: the tests and the lints
+  check [FILTER..] everything that CI checks: the tests and the lints; it takes the options of test
   test [FILTER..]  every test whose program and name contain a filter, as in 'api tls::', from one queue
                    --test NAME, --lib and --bins choose the programs to build, and --cores N limits the load
   record-costs     records in testing/costs.tsv what each test took in the last run, or in the run whose file follows
@@ -29,7 +29,7 @@ const FIXTURES: &str = "test --workspace --test formats --test cluster -- each_o
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let passed = match arguments.split_first().map(|(chore, filter)| (chore.as_str(), filter)) {
-        Some(("check", [])) => queue::all_pass(&[], lints()),
+        Some(("check", selection)) => queue::all_pass(selection, lints()),
         Some(("test", selection)) => queue::all_pass(selection, Vec::new()),
         Some(("record-costs", file @ ([] | [_]))) => queue::record_last_run(file.first().map(Path::new)),
         Some(("supervise", [timeout_s, program, arguments @ ..])) => {

@@ -10,7 +10,8 @@ use super::output_of;
 use crate::step::{Step, cargo};
 
 /// The programs that only compute. Any other may start a server, which takes a peer for dead after 750 ms of silence.
-const WITHOUT_DEADLINES: [&str; 5] = ["expressions", "large", "oracle", "schedules", "sharding"];
+const WITHOUT_DEADLINES: [&str; 8] =
+    ["expressions", "large", "oracle", "plans", "schedules", "sharding", "step_memory", "wide_ticks"];
 /// The modules whose tests must share a process, because they build something once, in a folder that they all read.
 const SHARING_A_PROCESS: [&str; 2] = ["cluster clients::", "cluster packaging::"];
 
@@ -70,8 +71,8 @@ impl Selection {
         Some(selection)
     }
 
-    pub(super) fn is_everything(&self) -> bool {
-        self.targets.is_empty() && self.filters.is_empty()
+    pub(super) fn has_all_programs(&self) -> bool {
+        self.targets.is_empty()
     }
 
     pub(super) fn includes(&self, job: &Job) -> bool {

@@ -33,7 +33,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(25 * 60);
 const MEMORY_FOLDER: &str = "/dev/shm";
 const MEMORY_FOLDER_BYTES: u64 = 24 << 30;
 
-/// Whether the tests that `arguments` select pass, and each of `lints`.
+/// Whether those of the tests and of the `lints` that `arguments` select all pass.
 pub(crate) fn all_pass(arguments: &[String], lints: Vec<Step>) -> bool {
     let Some(selection) = Selection::parse(arguments) else {
         eprintln!("{}", crate::USAGE);
@@ -50,12 +50,12 @@ pub(crate) fn all_pass(arguments: &[String], lints: Vec<Step>) -> bool {
     println!("Built and listed the tests in {} s.", began.elapsed().as_secs());
 
     let mut table = CostTable::recorded();
-    if selection.is_everything() {
+    if selection.has_all_programs() {
         table.forget_tests_other_than(&tests);
     }
-    let doc_tests = selection.is_everything().then(|| Step::cargo("test --workspace --locked --no-fail-fast --doc"));
+    let doc_tests = selection.has_all_programs().then(|| Step::cargo("test --workspace --locked --no-fail-fast --doc"));
     let chores = doc_tests.into_iter().chain(lints).map(Job::chore);
-    let jobs = Vec::from_iter(tests.into_iter().filter(|job| selection.includes(job)).chain(chores));
+    let jobs = Vec::from_iter(tests.into_iter().chain(chores).filter(|job| selection.includes(job)));
     if jobs.is_empty() {
         eprintln!("No test matches.");
         return false;
@@ -132,11 +132,12 @@ fn run_job(number: usize, job: &Job, timeout: Duration, network: PrivateNetwork)
 
 /// The commands through which a job of this kind is started, each of which runs the rest of its arguments.
 fn wrappers(kind: JobKind, network: PrivateNetwork) -> Vec<&'static str> {
-    let lowest_priority = ["nice", "-n", "19"];
     match kind {
-        JobKind::WithDeadlines => network.wrapper().into(),
-        JobKind::Computing => [&lowest_priority, network.wrapper()].concat(),
-        JobKind::Chore => lowest_priority.into(),
+        // Linux usually divides the cores among sessions before threads, so a neighbour with many threads takes no more.
+        JobKind::WithDeadlines => [&["setsid"], network.wrapper()].concat(),
+        JobKind::Computing => [&["nice", "-n", "19"], network.wrapper()].concat(),
+        // The chores form one long chain that often uses a single core, so they go before the tests that compute.
+        JobKind::Chore => vec!["nice", "-n", "10"],
     }
 }
 

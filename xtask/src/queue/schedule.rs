@@ -4,7 +4,7 @@
 //! than that by itself reserves all of it.
 //!
 //! The cores are counted twice. Tests with deadlines reserve more than they use, which leaves cores idle. The other jobs
-//! run at the lowest priority, so they take up those idle cores and give way at once, and are limited separately.
+//! run at a low priority, so they take up those idle cores and give way at once, and are limited separately.
 
 use std::{array, fs, thread};
 
@@ -12,7 +12,7 @@ use super::costs::Cost;
 use super::jobs::JobKind;
 
 /// A test with deadlines reserves this many times the cores that it uses on average, because it uses them in bursts.
-const HEADROOM: f64 = 1.5;
+const HEADROOM: f64 = 2.0;
 /// A test that mostly waits still needs a core at once when it wakes, and most of its work is to start its servers.
 const MIN_CORES: f64 = 0.4;
 /// The rate at which all tests together may write. Beyond it, one test's syncs wait for the others' data.
@@ -52,10 +52,12 @@ impl Capacity {
         let wall_s = cost.wall_s.max(0.1);
         let cores = cost.cpu_s / wall_s;
         let disk = if cost.written_mib < NEGLIGIBLE_WRITES_MIB { 0.0 } else { cost.written_mib / wall_s };
+        // No job holds the whole machine, since even one with a thread for each core has stretches that use few.
+        let shared_cores = cores.min(self.cores / 2.0).max(1.0);
         let wanted = match kind {
             JobKind::WithDeadlines => [(HEADROOM * cores).max(MIN_CORES), 0.0, cost.memory_mib, disk, 0.0],
-            JobKind::Computing => [0.0, cores.max(1.0), cost.memory_mib, disk, 0.0],
-            JobKind::Chore => [0.0, cores.max(1.0), cost.memory_mib, disk, 1.0],
+            JobKind::Computing => [0.0, shared_cores, cost.memory_mib, disk, 0.0],
+            JobKind::Chore => [0.0, shared_cores, cost.memory_mib, disk, 1.0],
         };
         array::from_fn(|resource| wanted[resource].min(self.total()[resource]))
     }
