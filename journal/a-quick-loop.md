@@ -55,3 +55,5 @@ the upper half of the workspace twice. `cargo build --workspace --bin deltaflow 
 **The lanes were a mistake for tests with deadlines.** On a day when the disk was slow, four of them failed beside the programs that only compute. That found two bugs
 ([found-950](bugs/bug-found-950-long-outage-of-a-shard-ends-subscriptions.md) and [found-960](bugs/bug-found-960-syncs-blocked-a-single-threaded-runtime.md)), but a run that fails by chance costs more than ten minutes.
 So every program that starts a server runs alone again, as at d54c0a1c, and only the others share the machine. **The goal of 18 minutes is missed.**
+
+[One queue of tests](one-queue-of-tests.md) has since replaced the lanes.

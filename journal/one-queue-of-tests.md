@@ -22,7 +22,7 @@ With the console and the lints that is about 19,000 CPU seconds, or ten minutes 
 | --- | --- | --- |
 | `cargo nextest`, which conda-forge has | It is well kept, and has priorities, weights and timings. | It has one pool of slots, where we need a second for jobs that give way, and a count of memory and disk. It runs neither lints nor doc tests, and measures no CPU time. Its configuration would have to be generated from our table, and a wrapper would still have to make the network and end the nodes that a test leaves. We did not try it. |
 | Pin each test to cores of its own | No test can slow another. | `serve` and the checkers choose their threads by the cores that they see, so the tests would change. Most tests use less than a core. |
-| **Our own queue, with reservations and priorities** | It does all of the above in about 700 lines. No test changes. | It is ours to keep. |
+| **Our own queue, with reservations and priorities** | It does all of the above in about 750 lines. No test changes. | It is ours to keep. |
 
 ## Choice
 
@@ -36,7 +36,7 @@ With the console and the lints that is about 19,000 CPU seconds, or ten minutes 
 **Wrong guess.** We took `nice` to decide who gives way. With `sched_autogroup_enabled`, Linux first divides the cores among sessions, and `nice` counts only within one.
 The whole queue got four cores beside seven builds at `nice -n 15`, and each test a fifth of a core. Each test with deadlines now has a session of its own, and the jobs that only compute share one.
 
-**The first table** in `testing/costs.tsv` is from that busy machine. Its rows for `schedules` are scaled as above, and the row of the one fault test that failed there has the cost of that failure.
+**The first table** in `testing/costs.tsv` is from that busy machine. Its rows for `schedules` are scaled as above. It understates the cores of the largest tests, so it should be recorded again from a quiet run.
 
 ## The four checks that had become weaker
 
@@ -49,5 +49,5 @@ The whole queue got four cores beside seven builds at `nice -n 15`, and each tes
 
 ## Failures on the busy machine
 
-- The upgrade amid failures waited 120 s for `cluster up`, with workers that stayed 600 ms behind. Its 20 processes got 1.7 cores.
-- The console's test of an ended script waited for ever for that script's session, although its `INSERT` had been committed. **The cause is not known**, and 15 more runs passed. The wait now ends after three minutes, and prints the page.
+- The upgrade amid failures waited 120 s for `cluster up`, with workers that stayed 600 ms behind. Its 19 processes got 1.7 cores. Under a lighter load they used 2.8, and it passed.
+- The console's test of an ended script waited for ever for that script's session, although its `INSERT` had been committed. **The cause is not known**, and 16 more runs passed. The wait now ends after three minutes, and prints the page.
