@@ -22,7 +22,7 @@ With the console and the lints that is about 19,000 CPU seconds, or ten minutes 
 | --- | --- | --- |
 | `cargo nextest`, which conda-forge has | It is well kept, and has priorities, weights and timings. | It has one pool of slots, where we need a second for jobs that give way, and a count of memory and disk. It runs neither lints nor doc tests, and measures no CPU time. Its configuration would have to be generated from our table, and a wrapper would still have to make the network and end the nodes that a test leaves. We did not try it. |
 | Pin each test to cores of its own | No test can slow another. | `serve` and the checkers choose their threads by the cores that they see, so the tests would change. Most tests use less than a core. |
-| **Our own queue, with reservations and priorities** | It does all of the above in about 750 lines. No test changes. | It is ours to keep. |
+| **Our own queue, with reservations and priorities** | It does all of the above in about 800 lines. No test changes. | It is ours to keep. |
 
 ## Choice
 
