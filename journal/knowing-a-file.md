@@ -22,8 +22,7 @@ eight lowest row hashes. That is evidence and not proof: a file that repeats a s
 **A wrong guess.** At first every file was decoded on every run. A folder could then no longer be loaded once a column had been renamed, since its old files no longer fitted.
 A finished file whose bytes and time are unchanged is now passed over without being decoded.
 
-**Earlier releases.** Their producers have no note. `load/earlier.rs` finds them in the same list by their marks or hashes, checks the last batch by sending it again, and gives the file a note.
-A file that was re-encoded before that has happened cannot be recognised, since nothing of its values was stored.
+**Earlier releases.** Their producers have no note. Release 0.4.0 recognised their files by their marks or hashes. [The command now asks](a-failed-load-undoes-nothing.md#files-of-releases-before-040).
 
 **Costs.**
 

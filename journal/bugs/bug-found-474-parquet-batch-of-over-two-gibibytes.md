@@ -21,11 +21,10 @@ A second version began the file without a label, after it had asked the engine a
 That missed a load that starts at the same moment from before an `ALTER TABLE`, and the numbered names of a folder's files that begin alike. It was withdrawn, since repeated rows are worse than a refusal.
 
 **Left.** A wide file with an ignored column in Brotli is refused likewise. A build without the limit of 255 combinations loaded one row of 9 columns in 0.05 s and of 16 in 1.4 s, and at 20 met the limit on bytes.
-The work doubles with each column, so that only moves the refusal. `testing/known_issues/limits/entry-64-wide-parquet-file-is-refused.py` is expected to fail.
+The work doubles with each column, so that only moves the refusal. The refusal went with [the recognition of those releases' files](../a-failed-load-undoes-nothing.md#files-of-releases-before-040).
 
-**Tests.** `parquet_files_with_two_gibibytes_in_a_column_are_loaded_once` in `testing/program/api/commands.rs`,
-and `a_batch_that_is_read_in_slices_has_the_same_rows_but_never_the_same_first_part` in `crates/client/src/load/parts.rs`.
-The first runs one load at a time. It took at most 2.3 GiB with its server, and 94 seconds of processor time, which was four minutes on an overloaded machine.
+**Tests.** `parquet_files_with_two_gibibytes_in_a_column_are_loaded_once` in `testing/program/api/commands.rs`.
+It runs one load at a time. It took at most 2.3 GiB with its server, and 94 seconds of processor time, which was four minutes on an overloaded machine.
 By hand, 0.1.0 began a file whose second batch overflowed. The load was then killed four times, with one or two loaders at once, and the server once. Every row was there once.
 Files that were loaded before the fix were recognised after it, and the other way round.
 

@@ -14,6 +14,6 @@
 
 **Not changed.** The reproduction's case `early` adds a new file whose name sorts first, and its rows replace the older ones. A new file is a new write: Spark's random names and a folder for each region put newer rows before older ones every day, and release 0.3.0 promises to load such files. The files do not show which is meant. The guide now says that new files load last.
 
-**Left.** A file that is named by itself is loaded whole, as documented. If two files have grown and the second has a malformed row, the command fails with the table as a first load of that folder would leave it, until the row is mended. A file that was edited, and not just extended, counts as a new export and is loaded whole, unless a later file of the same command is passed over. A file that has gone on under `--skip-copies` has the latest record, so if it grows again after the later files have left, it needs that option again and `load` does not ask.
+**Left.** A file that is named by itself is loaded whole, as documented. A command that failed between two grown files took rows back, which [has been fixed since](../a-failed-load-undoes-nothing.md). A file that was edited, and not just extended, counts as a new export and is loaded whole, unless a later file of the same command is passed over. A file that has gone on under `--skip-copies` has the latest record, so if it grows again after the later files have left, it needs that option again and `load` does not ask.
 
 **Tests.** `a_file_that_has_grown_does_not_undo_a_later_one_wherever_either_is_now` and `files_that_have_all_grown_are_loaded_in_their_order_without_a_question` in `testing/program/api/reloads.rs`. Both fail with the program as it was before the fix. `a_grown_file_that_is_loaded_by_itself_is_taken_whole_after_another` guards against the wrong guess.

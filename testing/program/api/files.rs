@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow_array::{ArrayRef, Int64Array, RecordBatch};
 use deltaflow_client::arrow_stream;
 use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::Compression;
 use parquet::data_type::{DataType, FixedLenByteArrayType, Int96, Int96Type};
 use parquet::file::properties::WriterProperties;
@@ -14,7 +13,6 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::client::{Engine, Reply, send};
 use crate::commands::deltaflow;
@@ -56,15 +54,6 @@ impl Landing {
         assert!(report.contains(words), "{report}");
     }
 
-    /// Sends the only batch of a file as release 0.2.0 did, under the name that it gave to a file of this `content`.
-    async fn load_as_before(&self, content: &[u8], target: &str, content_type: &str, body: &[u8]) {
-        let catalog = self.engine.get("/v1/catalog").await.expect(200);
-        let hash = xxh3_64_with_seed(content, catalog["items"][0]["origin"].as_u64().unwrap());
-        let request = self.engine.batch(target, content_type, body.to_vec());
-        let request = request.header("Deltaflow-Producer", format!("load-{hash:016x}"));
-        send(request.header("Deltaflow-Sequence", 1)).await.expect(200);
-    }
-
     pub(crate) async fn rows(&self) -> Value {
         self.engine.rows("SELECT * FROM t ORDER BY 1, 2").await
     }
@@ -102,11 +91,6 @@ fn parquet_of<T: DataType>(columns: &str, values: &[T::T]) -> Vec<u8> {
     }
     group.close().unwrap();
     writer.into_inner().unwrap()
-}
-
-fn default_reading(file: &[u8]) -> RecordBatch {
-    let reader = ParquetRecordBatchReaderBuilder::try_new(bytes::Bytes::copy_from_slice(file)).unwrap();
-    reader.build().unwrap().next().unwrap().unwrap()
 }
 
 #[tokio::test]
@@ -221,7 +205,7 @@ async fn a_load_that_stops_at_an_ambiguous_date_carries_on_once_it_is_told_the_o
 }
 
 #[tokio::test]
-async fn int96_timestamps_and_intervals_are_loaded_whole_and_once() {
+async fn int96_timestamps_and_intervals_are_loaded_whole() {
     // These are the Julian days of 2027-01-08 and 9999-12-31.
     let times = [2_461_414, 5_373_484].map(|day| Int96::from(vec![1_000, 0, day]));
     let times = parquet_of::<Int96Type>("optional int96 one; repeated int96 many;", &times);
@@ -238,27 +222,16 @@ async fn int96_timestamps_and_intervals_are_loaded_whole_and_once() {
         landing.put("t.parquet", &file);
         landing.load(&["t.parquet"]).await.unwrap();
         assert_eq!(landing.rows().await, Value::from_iter(values.iter().map(|value| json!([value, [value]]))));
-
-        landing.engine.sql("TRUNCATE t").await.expect(200);
-        let body = arrow_stream(&default_reading(&file));
-        landing.load_as_before(&body, "t", ARROW, &body).await;
-        landing.refuses(&["t.parquet"], "nothing was loaded").await;
     }
 }
 
 #[tokio::test]
-async fn a_parquet_column_in_another_case_is_not_ignored_and_its_file_is_still_recognised() {
+async fn a_parquet_column_in_another_case_is_not_ignored() {
     let landing = Landing::new("n int, kg int").await;
     let file = parquet(&ones(&["n", "KG", "extra"]), Compression::UNCOMPRESSED);
     landing.put("t.parquet", &file);
     landing.load(&["t.parquet", "--ignore-extra-columns"]).await.unwrap();
     assert_eq!(landing.rows().await, json!([[1, 1]]));
-
-    landing.engine.sql("TRUNCATE t").await.expect(200);
-    let rows = default_reading(&file);
-    let body = arrow_stream(&rows.project(&[0]).unwrap());
-    landing.load_as_before(&arrow_stream(&rows), "t?extra_columns=ignore", ARROW, &body).await;
-    landing.refuses(&["t.parquet", "--ignore-extra-columns"], "nothing was loaded").await;
 }
 
 #[tokio::test]
@@ -269,31 +242,6 @@ async fn parquet_is_loaded_in_every_common_compression() {
         landing.load(&["t.parquet", "--again"]).await.unwrap();
     }
     assert_eq!(landing.engine.rows("SELECT sum(n)::int FROM t").await, json!([[3]]));
-}
-
-#[tokio::test]
-async fn a_file_that_was_known_by_some_of_its_columns_is_never_loaded_twice() {
-    let landing = Landing::new("a int, b int").await;
-    let file = parquet(&ones(&["a", "extra"]), Compression::UNCOMPRESSED);
-    let body = arrow_stream(&default_reading(&file).project(&[0]).unwrap());
-    landing.put("t.parquet", file);
-    landing.load_as_before(&body, "t?extra_columns=ignore", ARROW, &body).await;
-    landing.refuses(&["t.parquet", "--ignore-extra-columns"], "was loaded before").await;
-    landing.engine.sql("TRUNCATE t").await.expect(200);
-
-    let rows = ones(&["a", "b", "c", "d", "e", "f", "g", "h", "i", "extra"]);
-    let file = parquet(&rows, Compression::BROTLI(<_>::default()));
-    landing.put("t.parquet", &file);
-    let body = arrow_stream(&default_reading(&file).project(&[0, 1]).unwrap());
-    landing.load_as_before(&body, "t?extra_columns=ignore", ARROW, &body).await;
-
-    let arguments = ["t.parquet", "--ignore-extra-columns"];
-    landing.refuses(&arguments, "nothing was loaded").await;
-    landing.engine.sql("ALTER TABLE t RENAME a TO z").await.expect(200);
-    landing.refuses(&arguments, "was loaded before").await;
-    landing.engine.sql("ALTER TABLE t ADD COLUMN x int; ALTER TABLE t ADD COLUMN y int").await.expect(200);
-    landing.refuses(&arguments, "was loaded before").await;
-    assert_eq!(landing.rows().await, json!([[1, 1, null, null]]));
 }
 
 #[tokio::test]
@@ -330,62 +278,18 @@ async fn the_folders_above_a_file_fill_the_columns_that_it_lacks() {
 }
 
 #[tokio::test]
-async fn a_file_that_was_loaded_without_its_partition_is_recognised_but_not_taken_for_another() {
-    let landing = Landing::new("region text, n int").await;
-    landing.put("region=north/a.csv", "n\n1\n");
-    landing.load_as_before(b"n\n1\n", "t", "text/csv", b"n\n1\n").await;
-    landing.refuses(&["."], "nothing was loaded").await;
-    landing.put("region=east/a.csv", "n\n1\n");
-    landing.load(&["."]).await.unwrap();
-    assert_eq!(landing.rows().await, json!([["east", 1], [null, 1]]));
-}
-
-#[tokio::test]
-async fn a_load_that_an_earlier_release_began_goes_on() {
-    let landing = Landing::new("n int").await;
-    let first = format!("n\n{}", "1\n".repeat(20_000));
-    landing.load_as_before(first.as_bytes(), "t", "text/csv", first.as_bytes()).await;
-    landing.put("t.csv", first + "2\n");
-    assert_eq!(landing.load(&["t.csv"]).await.unwrap(), "1 rows loaded, 20,000 loaded before, 0 refused\n");
-
-    landing.load_as_before(b"n\r\n3\r\n", "t", "text/csv", b"n\r\n3\r\n").await;
-    landing.put("grown.csv", "n\r\n3\r\n4\r\n");
-    landing.refuses(&["grown.csv"], "add --skip-copies").await;
-    assert!(landing.load(&["grown.csv", "--skip-copies"]).await.unwrap().starts_with("1 rows loaded, 1 loaded before"));
-}
-
-#[tokio::test]
-async fn an_earlier_releases_mark_stands_for_just_the_file_that_it_loaded() {
-    let landing = Landing::new("n int").await;
-    let put_at_time_zero = |text: &str| {
-        landing.put("a.csv", text);
-        let path = landing.folder.path().join("a.csv").canonicalize().unwrap();
-        std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        format!("{} 0", path.display())
-    };
-    let mark = 1 << 62 | xxh3_64_with_seed(put_at_time_zero("n\n1\n").as_bytes(), 0) >> 2;
-    landing.load_as_before(b"n\n1\n", "t", "text/csv", b"n\n1\n").await;
-    let origin = landing.engine.get("/v1/catalog").await.expect(200)["items"][0]["origin"].as_u64().unwrap();
-    let producer = format!("load-{:016x}", xxh3_64_with_seed(b"n\n1\n", origin));
-    let request = landing.engine.batch("t?op=mark", "text/csv", Vec::new());
-    send(request.header("Deltaflow-Producer", producer).header("Deltaflow-Sequence", mark)).await.expect(200);
-
-    landing.engine.sql("ALTER TABLE t RENAME n TO id").await.expect(200);
-    landing.put("b.csv", "id\n2\n");
-    landing.load(&["."]).await.unwrap();
-    put_at_time_zero("id\n3\n");
-    landing.load(&["."]).await.unwrap();
-    assert_eq!(landing.engine.rows("SELECT id FROM t ORDER BY id").await, json!([[1], [2], [3]]));
-}
-
-#[tokio::test]
-async fn a_file_goes_on_after_the_empty_rows_that_an_earlier_release_sent() {
-    let landing = Landing::new("n int, m int").await;
-    let text = "n,m\n1,1\n,\n";
-    landing.load_as_before(text.as_bytes(), "t", "text/csv", text.as_bytes()).await;
-    landing.put("a.csv", format!("{text}2,2\n3,3\n"));
-    landing.load(&["a.csv", "--skip-copies"]).await.unwrap();
-    assert_eq!(landing.rows().await, json!([[1, 1], [2, 2], [3, 3], [null, null]]));
+async fn a_table_that_was_loaded_without_notes_asks_once_which_files_it_has() {
+    for (answer, expected) in [("loaded", json!([[1], [2]])), ("new", json!([[1], [1], [2]]))] {
+        let landing = Landing::new("n int").await;
+        let batch = landing.engine.batch("t", "text/csv", "n\n1\n").header("Deltaflow-Sequence", 1);
+        send(batch.header("Deltaflow-Producer", "load-0123456789abcdef")).await.expect(200);
+        landing.put("a.csv", "n\n1\n");
+        landing.refuses(&["."], "--assume loaded").await;
+        landing.load(&[".", "--assume", answer]).await.unwrap();
+        landing.put("b.csv", "n\n2\n");
+        landing.load(&["."]).await.unwrap();
+        assert_eq!(landing.engine.rows("SELECT n FROM t ORDER BY n").await, expected);
+    }
 }
 
 #[tokio::test]

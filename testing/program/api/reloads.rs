@@ -409,3 +409,48 @@ async fn nothing_of_a_damaged_or_garbled_file_is_loaded() {
     }
     assert_eq!(landing.rows().await, json!([]));
 }
+
+#[tokio::test]
+async fn a_load_that_fails_at_a_later_file_takes_no_row_back() {
+    let failures = [
+        ("1,shipped\n2,shipped\n", "1,delivered\nx,shipped\n", "."),
+        ("1,shipped\n2,shipped\n", "1,delivered\n3,forbidden\n", "."),
+        ("2,shipped\n1,shipped\n", "1,delivered,twice\n", "."),
+        ("2,shipped\n1,shipped\n", "1,\"delivered", "."),
+        ("1,shipped\n", "1,delivered\n3,forbidden\n", "--again"),
+    ];
+    for (first, second, flag) in failures {
+        let landing = Landing::new("id int PRIMARY KEY, status text CHECK (status <> 'forbidden')").await;
+        let put = |first, second| {
+            landing.put("1.csv", format!("id,status\n{first}"));
+            landing.put("2.csv", format!("id,status\n{second}"));
+        };
+        put("1,shipped\n", "1,delivered\n");
+        landing.load(&["."]).await.unwrap();
+        put(first, second);
+        let arguments = Vec::from_iter([".", flag].into_iter().dedup());
+        let report = landing.load(&arguments).await.unwrap_err();
+        assert_eq!(landing.rows().await[0], json!([1, "delivered"]), "{first}{second}{report}");
+
+        landing.put("2.csv", "id,status\n1,delivered\n3,shipped\n");
+        landing.load(&arguments).await.unwrap();
+        let rows = landing.engine.rows("SELECT count(*), min(status) FROM t").await;
+        assert_eq!(rows, json!([[first.lines().count() + 1, "delivered"]]), "{first}{second}");
+    }
+}
+
+#[tokio::test]
+async fn a_grown_file_that_stops_between_two_rows_of_a_key_does_not_take_it_back() {
+    let landing = Landing::new("id int PRIMARY KEY, status text CHECK (status <> 'forbidden')").await;
+    let shipped = format!("id,status\n{},shipped\n", (0..20_000).join(",shipped\n"));
+    let put = |end| landing.put("t.csv", format!("{shipped}1,delivered\n20000,lost\n20000,found\n{end}"));
+    put("");
+    landing.load(&["t.csv"]).await.unwrap();
+    put("2,forbidden\n");
+    landing.refuses(&["t.csv"], "row 20004: ").await;
+    let query = "SELECT id, status FROM t WHERE status <> 'shipped' ORDER BY id";
+    assert_eq!(landing.engine.rows(query).await, json!([[1, "delivered"], [20_000, "found"]]));
+    put("2,lost\n");
+    assert_eq!(landing.load(&["t.csv"]).await.unwrap(), "4 rows loaded, 20,000 loaded before, 0 refused\n");
+    assert_eq!(landing.engine.rows(query).await, json!([[1, "delivered"], [2, "lost"], [20_000, "found"]]));
+}

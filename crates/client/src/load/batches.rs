@@ -17,10 +17,8 @@ use csv_core::ReadRecordResult;
 use deltaflow_codec::decode::folded_name;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::basic::Compression;
-use parquet::file::metadata::ParquetMetaData;
 
-use super::exact::{ExactReader, ParquetRows, has_julian_days};
+use super::exact::{ExactReader, has_julian_days};
 use super::inputs::{InputProgress, LoadInput, OpenInput};
 use super::oversized::{ParquetRange, is_overflow};
 use super::rows::RangeIndex;
@@ -31,7 +29,7 @@ pub(super) const CSV: &str = "text/csv";
 pub(super) const NDJSON: &str = "application/x-ndjson";
 
 /// The most rows in a batch. One that a gateway finds too large is sent in [parts](super::parts).
-pub(super) const MAX_BATCH_ROWS: usize = 20_000;
+const MAX_BATCH_ROWS: usize = 20_000;
 /// A batch of text ends with the row that takes it past this size.
 const ENOUGH_BYTES: usize = 8 << 20;
 
@@ -46,16 +44,11 @@ pub(super) enum FileFormat {
 pub(super) struct FileBatch {
     pub body: Bytes,
     /// The same rows, if they are from a Parquet file.
-    pub columns: Option<ParquetRows>,
+    pub columns: Option<RecordBatch>,
     /// If the rows are text, where in the body the header ends, and then where each row does.
     pub ends: Vec<usize>,
-    /// In the first batch of a Parquet file, the body that all its columns make in their default reading, if that is not `body`.
-    pub whole_body: Option<Bytes>,
     /// The rows, if they are too large to read at once. The body then has just their schema.
     pub oversized: Option<ParquetRange>,
-    /// In the first batch of a Parquet file, its rows with all their columns, if this release or an earlier one cannot
-    /// read those at once.
-    pub unreadable_whole: Option<ParquetRange>,
     /// The index of the frame that a Parquet file was written from, if no column holds it.
     pub index: Option<RangeIndex>,
     pub content_type: &'static str,
@@ -111,20 +104,14 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
     let length_rows = usize::try_from(contents.metadata().file_metadata().num_rows())?;
     let metadata = contents.schema().metadata();
     let index = metadata.get("pandas").and_then(|pandas| RangeIndex::described_by(pandas, length_rows));
-    let index = index.filter(|index| positions_of(fields, std::slice::from_ref(&index.name), folded_name).is_empty());
+    let index = index.filter(|index| positions_of(fields, std::slice::from_ref(&index.name)).is_empty());
     let is_julian = metadata.get("org.apache.spark.legacyDateTime").is_some()
         || metadata.get("org.apache.spark.legacyINT96").is_some()
         || metadata.get("org.apache.spark.sql.parquet.row.metadata").is_some()
             && metadata.get("org.apache.spark.version").is_none_or(|version| version.starts_with("2."));
-    let first = ParquetRange { file: Arc::new(file), columns: Vec::new(), rows: 0..MAX_BATCH_ROWS };
     // The engine cannot read every type that Parquet has, even to ignore it. If no column is wanted, it says so.
-    let kept = positions_of(fields, wanted, folded_name);
-    // Earlier releases knew a file by all its columns. One that cannot be read must not stop the load.
-    let whole = (1..fields.len()).contains(&kept.len()).then(|| first.read(Vec::new()));
-    let is_whole_unreadable = matches!(whole, Some(Err(_))) || was_readable_in_part(contents.metadata());
-    let mut whole_body = whole.and_then(Result::ok).map(|rows| arrow_stream(&rows));
-
-    let mut next = ParquetRange { columns: kept, ..first.clone() };
+    let columns = positions_of(fields, wanted);
+    let mut next = ParquetRange { file: Arc::new(file), columns, rows: 0..MAX_BATCH_ROWS };
     let mut reader = Some(ExactReader::new(&next, MAX_BATCH_ROWS, None)?);
     let mut read_batch = move || {
         let current = match &mut reader {
@@ -136,7 +123,7 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
         let schema = current.plain.schema();
         let (columns, oversized) = match current.next().transpose() {
             Ok(None) => return Ok(None),
-            Ok(Some(columns)) if is_julian && columns.exact().columns().iter().any(has_julian_days) => bail!(
+            Ok(Some(columns)) if is_julian && columns.columns().iter().any(has_julian_days) => bail!(
                 "Spark wrote it in the Julian calendar, and it has a day before 1582-10-15, which would be read as another. \
                  Write it again with Spark 3 or later, in the rebase mode CORRECTED"
             ),
@@ -148,14 +135,11 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
             }
             Err(error) => return Err(error),
         };
-        let rows = columns.as_ref().map_or(next.rows.len(), |rows| rows.plain.num_rows());
-        let plain = columns.as_ref().filter(|rows| start == 0 && rows.corrected.is_some()).map(|rows| &rows.plain);
+        let rows = columns.as_ref().map_or(next.rows.len(), RecordBatch::num_rows);
         next.rows.start += rows;
         Ok(Some(FileBatch {
-            body: arrow_stream(columns.as_ref().map_or(&RecordBatch::new_empty(schema), ParquetRows::exact)),
-            whole_body: whole_body.take().or_else(|| plain.map(arrow_stream)),
+            body: arrow_stream(columns.as_ref().unwrap_or(&RecordBatch::new_empty(schema))),
             index: index.clone(),
-            unreadable_whole: (start == 0 && (is_whole_unreadable || oversized.is_some())).then(|| first.clone()),
             oversized,
             content_type: ARROW,
             rows,
@@ -167,39 +151,10 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
     Ok(Box::new(std::iter::from_fn(move || read_batch().transpose())))
 }
 
-/// The positions of the `fields` that are among the `wanted` names, once both are in the same `form`.
-fn positions_of(fields: &Fields, wanted: &[String], form: fn(&str) -> String) -> Vec<usize> {
-    let wanted: HashSet<String> = wanted.iter().map(|name| form(name)).collect();
-    fields.iter().positions(|field| wanted.contains(&form(field.name()))).collect()
-}
-
-/// Whether release 0.2.0 could decompress some of a file's columns, but not all.
-fn was_readable_in_part(file: &ParquetMetaData) -> bool {
-    use Compression::{SNAPPY, UNCOMPRESSED, ZSTD};
-    let columns = file.row_groups().iter().flat_map(|group| group.columns());
-    !columns.map(|column| matches!(column.compression(), UNCOMPRESSED | SNAPPY | ZSTD(_))).all_equal()
-}
-
-impl FileBatch {
-    /// The other bodies that these rows may have made: when the table had only the first few of the `wanted` columns, and
-    /// in release 0.2.0, which sent the default reading of the columns whose names were exact.
-    pub(super) fn former_bodies<'a>(&'a self, wanted: &'a [String]) -> impl Iterator<Item = Bytes> + 'a {
-        self.columns.iter().flat_map(move |rows| {
-            let fields = rows.plain.schema_ref().fields();
-            let all = Vec::from_iter(0..fields.len());
-            let is_corrected = rows.corrected.is_some();
-            // Each form says whether its rows are corrected, and which columns it has. The first is that of `body`.
-            let narrower = (1..=wanted.len()).rev().flat_map(move |width| {
-                let kept = |form| positions_of(fields, &wanted[..width], form);
-                [(false, kept(str::to_owned)), (is_corrected, kept(folded_name))]
-            });
-            let forms = [(is_corrected, all.clone()), (false, all)].into_iter().chain(narrower).unique().skip(1);
-            forms.filter(|(_, kept)| !kept.is_empty()).map(|(is_corrected, kept)| {
-                let rows = if is_corrected { rows.exact() } else { &rows.plain };
-                arrow_stream(&rows.project(&kept).expect("the columns are the batch's own"))
-            })
-        })
-    }
+/// The positions of the `fields` that are among the `wanted` names.
+fn positions_of(fields: &Fields, wanted: &[String]) -> Vec<usize> {
+    let wanted: HashSet<String> = wanted.iter().map(|name| folded_name(name)).collect();
+    fields.iter().positions(|field| wanted.contains(&folded_name(field.name()))).collect()
 }
 
 impl TextFile {
@@ -217,9 +172,7 @@ impl TextFile {
             body: body.into(),
             columns: None,
             ends,
-            whole_body: None,
             oversized: None,
-            unreadable_whole: None,
             index: None,
             content_type,
             rows,

@@ -2,8 +2,6 @@
 //!
 //! The library reads an `INT96` timestamp as nanoseconds, which wrap outside the years 1677 to 2262, and it leaves out the
 //! months of an `INTERVAL`. So columns of those types are read a second time, as microseconds or as months.
-//!
-//! Invariant: the default reading is kept as well, since [earlier releases](super::earlier) named files by it.
 
 use std::fs::File;
 use std::sync::Arc;
@@ -26,14 +24,6 @@ pub(super) struct ExactReader {
     pub plain: ParquetRecordBatchReader,
     /// The reader of the columns that are read twice, and their positions among the range's columns.
     second: Option<(ParquetRecordBatchReader, Vec<usize>)>,
-}
-
-/// Some rows of a Parquet file.
-pub(super) struct ParquetRows {
-    /// The rows as the library reads them by default.
-    pub plain: RecordBatch,
-    /// The rows as they are, if the default reading may differ from that.
-    pub corrected: Option<RecordBatch>,
 }
 
 impl ExactReader {
@@ -66,11 +56,9 @@ impl ExactReader {
         Ok(Self { plain: build(plain)?, second: Some((build(second)?, positions)) })
     }
 
-    fn read(&mut self) -> Result<Option<ParquetRows>> {
+    fn read(&mut self) -> Result<Option<RecordBatch>> {
         let Some(plain) = self.plain.next().transpose()? else { return Ok(None) };
-        let Some((reader, positions)) = &mut self.second else {
-            return Ok(Some(ParquetRows { plain, corrected: None }));
-        };
+        let Some((reader, positions)) = &mut self.second else { return Ok(Some(plain)) };
         let second = reader.next().context("its columns are not equally long")??;
         let mut columns = plain.columns().to_vec();
         for (&position, second) in positions.iter().zip(second.columns()) {
@@ -79,22 +67,15 @@ impl ExactReader {
         let names = plain.schema_ref().fields().iter().map(|field| field.name());
         let corrected =
             RecordBatch::try_from_iter_with_nullable(names.zip(columns).map(|(name, it)| (name, it, true)))?;
-        Ok(Some(ParquetRows { plain, corrected: Some(corrected) }))
+        Ok(Some(corrected))
     }
 }
 
 impl Iterator for ExactReader {
-    type Item = Result<ParquetRows>;
+    type Item = Result<RecordBatch>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.read().transpose()
-    }
-}
-
-impl ParquetRows {
-    /// The rows as they are in the file.
-    pub(super) fn exact(&self) -> &RecordBatch {
-        self.corrected.as_ref().unwrap_or(&self.plain)
     }
 }
 

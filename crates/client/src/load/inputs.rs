@@ -199,7 +199,7 @@ impl LoadInput {
     }
 
     /// The values in the path as it was given.
-    pub(super) fn written_partitions(&self) -> Result<PartitionValues> {
+    fn written_partitions(&self) -> Result<PartitionValues> {
         match self {
             Self::Stream { .. } => Ok(PartitionValues::new()),
             Self::File(path) => partitions_above(&std::path::absolute(path)?),
@@ -221,11 +221,6 @@ impl LoadInput {
             Self::Object { object, .. } => Some((self.to_string(), object.last_modified.timestamp() as u128)),
             Self::Stream { .. } => None,
         })
-    }
-
-    /// The text from which release 0.3.0 made the input's mark.
-    pub(super) fn identity(&self) -> Result<Option<String>> {
-        Ok(self.whereabouts()?.map(|(path, written)| format!("{path} {written}")))
     }
 
     /// A hash of where the input is. A link that puts a file into another partition changes that.

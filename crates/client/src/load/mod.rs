@@ -4,9 +4,9 @@
 //! sends the rows that follow.
 
 mod batches;
-mod earlier;
 mod exact;
 mod inputs;
+mod latest;
 mod layouts;
 mod oversized;
 mod parts;
@@ -22,15 +22,15 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anstream::println;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use deltaflow_model::Field;
 use itertools::Itertools;
 use serde::Deserialize;
 use tokio::task::block_in_place;
 
 use self::batches::FileFormat;
-use self::earlier::EarlierLoads;
 use self::inputs::LoadInput;
+use self::latest::LatestOldRows;
 use self::layouts::PartitionValues;
 use self::queries::BatchQuery;
 use self::records::{FileRecord, FileRecords, FileSurvey, ListedLoad};
@@ -41,6 +41,9 @@ use crate::{ConnectOptions, percent_encoded};
 
 const WOULD_UNDO: &str = "nothing was loaded, because its old rows could replace those of later files. If it has only \
     grown, add --skip-copies. To let them, load it by itself. To load all the files in their order, add --again";
+const MAY_BE_LOADED: &str = "nothing was loaded, because a release before 0.4.0 may have loaded files into this table, and \
+    it is not known which. Load just those with --assume loaded, which sends no row. If you have none of them, add --assume new. \
+    Either is needed only once";
 
 /// The arguments of `deltaflow load`.
 #[derive(Clone, Debug, clap::Args)]
@@ -79,8 +82,18 @@ pub struct LoadOptions {
     /// Takes a file that begins with the rows of one loaded before for that file, even if it has been moved or written anew.
     #[arg(long, conflicts_with = "again")]
     skip_copies: bool,
+    /// What to take the files for that the engine has no record of, if a release before 0.4.0 has loaded the table. Those that
+    /// are `loaded` get a record, and no row of them is sent.
+    #[arg(long, value_name = "WHAT", conflicts_with = "again")]
+    assume: Option<UnrecordedFiles>,
     #[command(flatten)]
     target: ConnectOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum UnrecordedFiles {
+    Loaded,
+    New,
 }
 
 /// What the engine knows of a table and of the files in it.
@@ -88,6 +101,7 @@ pub struct LoadOptions {
 struct LoadListing {
     origin: u64,
     fields: Vec<Field>,
+    key: Vec<usize>,
     replaces_rows: bool,
     loads: Vec<ListedLoad>,
 }
@@ -96,7 +110,9 @@ struct LoadListing {
 struct Loader {
     sender: FileSender,
     records: FileRecords,
-    earlier: EarlierLoads,
+    assumption: Option<UnrecordedFiles>,
+    /// Whether a file whose start has been found has [old](latest) rows to send.
+    has_old_rows: bool,
     /// The label of `--again`.
     label: Option<u64>,
     /// Each file that was left out because it may repeat rows, with the reason.
@@ -118,7 +134,8 @@ pub async fn run(options: LoadOptions) -> Result<()> {
 
     let client = target.connect().await?;
     let listing = client.fetch(&format!("/v1/tables/{}/loads", percent_encoded(&table))).await?;
-    let LoadListing { origin, fields, replaces_rows, loads } = serde_json::from_slice(&listing.unwrap_or_default())?;
+    let LoadListing { origin, fields, key, replaces_rows, loads } =
+        serde_json::from_slice(&listing.unwrap_or_default())?;
     let label = again.map(|label| label.unwrap_or_else(new_label));
     let mut records = FileRecords::new(&loads, label);
     records.skips_copies = options.skip_copies;
@@ -135,8 +152,17 @@ pub async fn run(options: LoadOptions) -> Result<()> {
     let columns = fields.iter().map(|field| field.name.clone()).collect();
     let reading = FileReading { format, columns, ignores_extra_columns: options.ignore_extra_columns };
     let mut loader = Loader {
-        sender: FileSender { client, table_origin: origin, fields, reading, query },
-        earlier: EarlierLoads::new(&loads, &records, label),
+        sender: FileSender {
+            client,
+            table_origin: origin,
+            fields,
+            key,
+            latest: LatestOldRows::default(),
+            reading,
+            query,
+        },
+        assumption: options.assume,
+        has_old_rows: false,
         records,
         label,
         doubts: Vec::new(),
@@ -148,7 +174,14 @@ pub async fn run(options: LoadOptions) -> Result<()> {
     if let Some(label) = label.filter(|_| total.is_err() && again == Some(None)) {
         eprintln!("To carry on, use --again={label} in place of --again, which would begin once more.");
     }
-    let outcome = total?.conclude(options.skip_bad_rows);
+    let total = total?;
+    let outcome = match options.assume {
+        Some(UnrecordedFiles::Loaded) if total.loaded == 0 => {
+            println!("{total}");
+            Ok(())
+        }
+        _ => total.conclude(options.skip_bad_rows),
+    };
     ensure!(loader.doubts.is_empty(), loader.doubts.join("\n"));
     outcome
 }
@@ -157,33 +190,34 @@ impl Loader {
     /// Loads one file after another, up to the first that cannot be read or has a malformed row.
     async fn load_all(&mut self, inputs: &[LoadInput], is_folder: bool) -> Result<LoadTally> {
         // A file counts as moved only if it is not at its old place too, so all are read before any is judged.
-        let mut widths = self.records.widths();
-        // A marked file must be decoded in order to get a record, and its survey shows whether it can be.
-        if widths.is_empty() && self.earlier.has_marks() {
-            widths.push(self.sender.fields.len());
-        }
+        let widths = self.records.widths();
         let surveys = block_in_place(|| inputs.iter().map(|input| self.survey(input, &widths)).collect_vec());
         let unread = FileSurvey::default();
-        let files = surveys.iter().map(|it| it.as_ref().map_or(&unread, |(survey, _)| survey)).collect_vec();
-        let overtaken = if is_folder { self.records.overtaken(&files) } else { vec![false] };
-        let mut total = LoadTally::default();
-        for (at, (input, survey)) in inputs.iter().zip(surveys).enumerate() {
-            if survey.is_err()
-                && matches!(block_in_place(|| self.earlier.adopt_marked(input, &self.sender)), Ok(Some(_)))
+        let files = surveys.iter().map(|survey| survey.as_ref().unwrap_or(&unread)).collect_vec();
+        let starts =
+            self.find_starts(inputs, &surveys, if is_folder { self.records.overtaken(&files) } else { vec![false] });
+        for (at, start) in starts.iter().enumerate() {
+            if let Ok(FileRecord { note, .. }) = start
+                && note.old_rows > note.sent.rows
             {
-                println!("{input}: loaded by an earlier release");
-                continue;
+                // The first rows of a file that has grown are as they were, and so are those of a load that goes on.
+                let are_unchanged = note.sent.rows > 0 || note.old_rows < files[at].rows;
+                self.sender.enter(&inputs[at])?;
+                block_in_place(|| self.sender.note_old_rows((at, &inputs[at]), note.old_rows, are_unchanged))
+                    .with_context(|| format!("in {}: no rows are loaded", inputs[at]))?;
             }
-            let (survey, marked) =
+        }
+
+        let mut total = LoadTally::default();
+        let mut starts = starts.into_iter();
+        for (at, (input, survey)) in inputs.iter().zip(surveys).enumerate() {
+            let survey =
                 survey.with_context(|| format!("in {input}: nothing was loaded, because it cannot be read"))?;
             self.sender.enter(input)?;
-            match self.find_start(input, &survey, marked).await {
-                Ok(record) if overtaken[at] && self.records.sends_again(&survey, &record) => {
-                    self.doubts.push(format!("in {input}: {WOULD_UNDO}"));
-                }
+            match starts.next().expect("each file that can be read so far has a start") {
                 Ok(record) => {
-                    let tally =
-                        self.sender.send(input, &survey, record).await.with_context(|| format!("in {input}"))?;
+                    let sending = self.sender.send((at, input), &survey, record);
+                    let tally = sending.await.with_context(|| format!("in {input}"))?;
                     if inputs.len() > 1 {
                         println!("{input}: {tally}");
                     }
@@ -195,37 +229,67 @@ impl Loader {
         Ok(total)
     }
 
-    /// Reads `input`. If it has no record, but an earlier release has marked it as loaded, also returns the name for one.
-    fn survey(&mut self, input: &LoadInput, widths: &[usize]) -> Result<(FileSurvey, Option<String>)> {
+    fn survey(&mut self, input: &LoadInput, widths: &[usize]) -> Result<FileSurvey> {
         self.sender.enter(input)?;
         let mut survey = self.sender.survey(input, &self.records, widths)?;
         self.records.number(&mut survey);
-        let marked = if self.records.claim(&survey) { None } else { self.earlier.adopt_marked(input, &self.sender)? };
-        Ok((survey, marked.filter(|name| !self.records.has_name(name))))
+        self.records.claim(&survey);
+        Ok(survey)
+    }
+
+    /// Where each file goes on, or else why it is left out, up to the first that cannot be read. It is known which of them are
+    /// `overtaken` by later files that are passed over.
+    fn find_starts(
+        &mut self,
+        inputs: &[LoadInput],
+        surveys: &[Result<FileSurvey>],
+        overtaken: Vec<bool>,
+    ) -> Vec<Result<FileRecord>> {
+        let readable = surveys.iter().map_while(|survey| survey.as_ref().ok()).collect_vec();
+        let mut starts = inputs.iter().zip(&readable).map(|(input, file)| self.find_start(input, file)).collect_vec();
+        // The rows that a file has in the table stay too if it is left out, or is not reached.
+        let mut is_followed = starts.len() < inputs.len();
+        for (at, start) in starts.iter_mut().enumerate().rev() {
+            let would_undo = |record: &FileRecord| {
+                let is_resumed = record.note.sent.rows > 0;
+                overtaken[at] && self.records.sends_again(readable[at], record)
+                    || (is_followed || overtaken[at] && is_resumed) && record.note.old_rows > record.note.sent.rows
+            };
+            if start.as_ref().is_ok_and(would_undo) {
+                *start = Err(anyhow!(WOULD_UNDO));
+            }
+            is_followed |= start.is_err();
+        }
+        starts
     }
 
     /// Finds where a file goes on. Fails if it is not clear which of its rows are new.
-    async fn find_start(
-        &mut self,
-        input: &LoadInput,
-        survey: &FileSurvey,
-        marked: Option<String>,
-    ) -> Result<FileRecord> {
-        let width = self.sender.fields.len();
-        let adoption = match marked {
-            Some(name) => Some((name, survey.rows)),
-            None if self.records.claim(survey) => None,
-            None => self.earlier.adopt(input, &self.sender, self.records.skips_copies).await?,
+    fn find_start(&mut self, input: &LoadInput, survey: &FileSurvey) -> Result<FileRecord> {
+        let mut record = match self.records.find(survey)? {
+            Some(record) => record,
+            None => self.begin(input, survey)?,
         };
-        if let Some((name, rows)) = adoption {
-            return Ok(FileRecord::new(name, self.label, width, rows));
-        }
+        record.note.follows_answer |= self.assumption.is_some();
+        self.has_old_rows |= record.note.old_rows > record.note.sent.rows;
+        Ok(record)
+    }
+
+    /// The record of a file that is sent from its start.
+    fn begin(&mut self, input: &LoadInput, survey: &FileSurvey) -> Result<FileRecord> {
+        let is_unknown = self.label.is_none() && !self.records.knows(survey);
+        ensure!(!is_unknown || !self.records.lacks_notes || self.assumption.is_some(), MAY_BE_LOADED);
         // Streams that are loaded at the same time have no place to tell them apart, and files of two machines may have one.
         let source = survey
             .place
             .map_or_else(|| input.to_string(), |place| format!("{} {:?}", place.location, survey.first_row));
         let source = format!("{} {:?} {source} {:?}", self.sender.table_origin, self.label, input.stream_digest());
-        Ok(self.records.find(survey)?.unwrap_or_else(|| self.records.begin(&source, width)))
+        let mut record = self.records.begin(&source, self.sender.fields.len());
+        record.note.old_rows = self.records.old_rows(survey, self.has_old_rows);
+        if is_unknown && self.assumption == Some(UnrecordedFiles::Loaded) {
+            record.note.sent.rows = survey.rows;
+            record.note.stored = survey.rows;
+        }
+        Ok(record)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use deltaflow_codec::decode::BatchDialect;
 use deltaflow_scalar::text::TimeFormat;
-use itertools::{Itertools, iproduct};
+use itertools::Itertools;
 
 use super::layouts::PartitionValues;
 use crate::percent_encoded;
@@ -52,23 +52,5 @@ impl BatchQuery {
             defaults: self.defaults.clone(),
             now: None,
         }
-    }
-
-    /// The paths with the options that an earlier release may have sent `body` with, the likeliest first.
-    pub(super) fn former_paths(&self, body: &[u8]) -> Vec<String> {
-        // Without the option, the text that stands for a null would have been stored as it is.
-        let needed_null = self.null.clone().filter(|null| memchr::memmem::find(body, null.as_bytes()).is_some());
-        let given_or_not = |option: &Option<String>| [option.clone(), None];
-        let options = iproduct!(
-            [self.ignores_extra_columns, !self.ignores_extra_columns],
-            [self.null.clone(), needed_null],
-            given_or_not(&self.date_order),
-            given_or_not(&self.epoch_unit),
-            [self.defaults.clone(), PartitionValues::new()]
-        );
-        let paths = options.map(|(ignores_extra_columns, null, date_order, epoch_unit, defaults)| {
-            Self { ignores_extra_columns, null, date_order, epoch_unit, defaults, ..self.clone() }.path()
-        });
-        paths.unique().collect()
     }
 }

@@ -25,12 +25,12 @@ pub(super) const HEAD_BYTES: u64 = 16 << 10;
 /// A producer of this command, as the engine lists it.
 #[derive(Deserialize)]
 pub(super) struct ListedLoad {
-    pub name: String,
+    name: String,
     /// The first and the last of each range of sequences that it has used.
-    pub sequences: Vec<(i64, i64)>,
+    sequences: Vec<(i64, i64)>,
     time: u64,
     accepted: u64,
-    pub note: Option<String>,
+    note: Option<String>,
 }
 
 /// Where a file came from, and how far it has got.
@@ -48,6 +48,12 @@ pub(super) struct FileNote {
     pub is_finished: bool,
     #[serde(default)]
     pub origin: FileOrigin,
+    /// How many of the file's first rows are [old](super::latest).
+    #[serde(default)]
+    pub old_rows: u64,
+    /// Whether the user has said which files were loaded without a note.
+    #[serde(default)]
+    pub follows_answer: bool,
 }
 
 /// Hashes of the circumstances in which a file's rows were read.
@@ -134,6 +140,9 @@ pub(super) struct FileRecords {
     pub skips_copies: bool,
     /// Whether the table has a key, so that loading a row again does not repeat it.
     pub replaces_rows: bool,
+    /// Whether a release before 0.4.0, which made no notes, may have loaded files, and the user has yet to say which.
+    pub lacks_notes: bool,
+    has_had_loads: bool,
     label: Option<u64>,
 }
 
@@ -170,6 +179,12 @@ impl FileRecords {
         let places = || latest.iter().flat_map(|record| &record.note.places);
         let turns = places().map(|place| (place.location, place.turn)).into_grouping_map().max();
         let lengths = places().map(|place| place.length_bytes).chain([HEAD_BYTES]).collect();
+        let names: HashSet<String> = loads.iter().map(|load| load.name.clone()).collect();
+        // Release 0.4.0 gave such a load a record of this name, once it had met its file.
+        let lacks_note = |load: &ListedLoad| {
+            load.note.is_none() && !names.contains(&name_from(load.name.trim_end_matches("-parts")))
+        };
+        let lacks_notes = loads.iter().any(lacks_note) && !latest.iter().any(|record| record.note.follows_answer);
         let last_name = latest.first().map(|record| record.name.clone());
         let mut records =
             latest.into_iter().filter(|record| label.is_none() || record.note.label == label).collect_vec();
@@ -181,7 +196,9 @@ impl FileRecords {
             turns,
             lengths,
             last_written: records.iter().rposition(|record| Some(&record.name) == last_name.as_ref()),
-            names: loads.iter().map(|load| load.name.clone()).collect(),
+            names,
+            lacks_notes,
+            has_had_loads: !loads.is_empty(),
             by_place: visits.sorted().map(|(_, at, location)| (location, at)).collect(),
             by_trace: notes().flat_map(|(at, note)| note.traces().map(move |trace| (trace, at))).into_group_map(),
             records,
@@ -220,16 +237,15 @@ impl FileRecords {
         self.by_trace.contains_key(&trace)
     }
 
-    pub(super) fn has_name(&self, name: &str) -> bool {
-        self.names.contains(name)
+    /// Whether a `file` begins with the rows that were last loaded from its place.
+    pub(super) fn knows(&self, file: &FileSurvey) -> bool {
+        self.own(file).is_some()
     }
 
     /// Sets aside the record that a file is by both its place and its rows. This must be done for all the files of a command
     /// before any is [looked up](Self::find).
-    pub(super) fn claim(&mut self, file: &FileSurvey) -> bool {
-        let own = self.own(file);
-        self.claimed.extend(own);
-        own.is_some()
+    pub(super) fn claim(&mut self, file: &FileSurvey) {
+        self.claimed.extend(self.own(file));
     }
 
     /// For each of a folder's `files`, whether rows of a later file stay as they are, so that its own old rows could replace
@@ -319,12 +335,30 @@ impl FileRecords {
         self.replaces_rows && record.note.sent.rows == 0 && has_old_rows
     }
 
+    /// How many first rows of a `file` that is sent from its start are [old](super::latest). Unless it has just grown, that is
+    /// not known, and so all count as old if any may be. One that has taken another's place may have that one's keys, which
+    /// matters if it `follows_old_rows`.
+    pub(super) fn old_rows(&self, file: &FileSurvey, follows_old_rows: bool) -> u64 {
+        let is_repeated = self.label.is_some() && self.has_had_loads;
+        match self.grown_from(file) {
+            _ if !self.replaces_rows => 0,
+            Some(at) if !is_repeated => self.records[at].note.sent.rows,
+            _ if is_repeated || self.sharing_with(file).next().is_some() => file.rows,
+            _ if follows_old_rows && self.latest_at(file).is_some() => file.rows,
+            _ => 0,
+        }
+    }
+
     /// Begins the record of a new file. Two commands that do so at once for one `source` choose the same name.
     pub(super) fn begin(&mut self, source: &str, width: usize) -> FileRecord {
         self.last_written = None;
         let mut names = (0_u64..).map(|number| name_from(&format!("{source} {number}")));
         let name = names.find(|name| self.names.insert(name.clone())).expect("the numbers never end");
-        FileRecord::new(name, self.label, width, 0)
+        FileRecord {
+            name,
+            sequence: 0,
+            note: FileNote { label: self.label, sent: RowsSummary::new(width), ..FileNote::default() },
+        }
     }
 
     /// The records of which a `file` has a trace, some of them several times.
@@ -346,14 +380,6 @@ impl FileRecords {
 
     fn own(&self, file: &FileSurvey) -> Option<usize> {
         self.latest_at(file).filter(|&at| file.begins_with(&self.records[at].note))
-    }
-}
-
-impl FileRecord {
-    /// The record of a file that has no note yet, and whose first `rows` are in the table.
-    pub(super) fn new(name: String, label: Option<u64>, width: usize, rows: u64) -> Self {
-        let sent = RowsSummary { rows, ..RowsSummary::new(width) };
-        Self { name, sequence: 0, note: FileNote { label, sent, stored: rows, ..FileNote::default() } }
     }
 }
 
@@ -390,6 +416,6 @@ impl FileSurvey {
 }
 
 /// The name of a producer that the engine remembers for as long as its table may have its rows.
-pub(super) fn name_from(source: &str) -> String {
+fn name_from(source: &str) -> String {
     format!("load-{:016x}-file", xxh3_64(source.as_bytes()))
 }

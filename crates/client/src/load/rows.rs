@@ -53,11 +53,6 @@ pub(super) struct FileReading {
 }
 
 impl FileReading {
-    /// Opens `input` as the batches that it has by itself. Opening and reading both block.
-    pub(super) fn batches(&self, input: &LoadInput) -> Result<batches::Batches> {
-        batches::read(input, self.format, if self.ignores_extra_columns { &self.columns } else { &[] })
-    }
-
     /// Opens `input` as rows to send. Opening and reading both block.
     pub(super) fn rows(&self, input: &LoadInput) -> Result<impl Iterator<Item = Result<FileRows>> + Send + use<>> {
         let reading = self.clone();
@@ -73,12 +68,13 @@ impl FileReading {
                 FileRows::of_columns(rows, is_whole, progress)
             };
             Ok(match (&batch.oversized, &batch.columns) {
-                (Some(range), _) => Either::Left(range.slices()?.map_ok(move |slice| indexed(slice.exact(), false))),
-                (None, Some(rows)) => Either::Right([Ok(indexed(rows.exact(), true))].into_iter()),
+                (Some(range), _) => Either::Left(range.slices()?.map_ok(move |slice| indexed(&slice, false))),
+                (None, Some(rows)) => Either::Right([Ok(indexed(rows, true))].into_iter()),
                 (None, None) => Either::Right([Ok(FileRows::of_text(&batch))].into_iter()),
             })
         };
-        Ok(self.batches(input)?.map(move |batch| rows_of(batch?)).flatten_ok().map(|rows| rows?))
+        let batches = batches::read(input, self.format, if self.ignores_extra_columns { &self.columns } else { &[] })?;
+        Ok(batches.map(move |batch| rows_of(batch?)).flatten_ok().map(|rows| rows?))
     }
 
     /// Whether a field of this `name` may fill a column.
@@ -88,14 +84,9 @@ impl FileReading {
 }
 
 impl FileBatch {
-    /// How many [`FileRows`] its first `count` rows make.
-    pub(super) fn rows_among(&self, count: usize) -> usize {
-        count - self.lines().take(count).filter(|line| self.is_empty(line)).count()
-    }
-
-    /// The text of each row, if they are text. The body may have been cut short.
+    /// The text of each row, if they are text.
     fn lines(&self) -> impl Iterator<Item = &[u8]> {
-        self.ends.iter().map(|&end| end.min(self.body.len())).tuple_windows().map(|(start, end)| &self.body[start..end])
+        self.ends.iter().tuple_windows().map(|(&start, &end)| &self.body[start..end])
     }
 
     fn is_empty(&self, line: &[u8]) -> bool {
@@ -137,12 +128,18 @@ impl FileRows {
 
     /// The number of rows and the body of each [part](super::parts), from the row `start` on.
     pub(super) fn parts(&self, start: usize) -> impl Iterator<Item = (usize, Bytes)> {
-        parts::split(self.rows - start, move |first, rows| match &self.source {
-            RowsAsRead::Columns(columns) => arrow_stream(&parts::detached(&columns.slice(start + first, rows))),
+        parts::split(self.rows - start, move |first, rows| self.body_of(start + first..start + first + rows))
+    }
+
+    /// The body of just these `rows`, of which there must be some.
+    pub(super) fn body_of(&self, rows: impl Iterator<Item = usize>) -> Bytes {
+        match &self.source {
+            RowsAsRead::Columns(columns) => arrow_stream(&parts::detached(columns, rows)),
             RowsAsRead::Text(text, ends) => {
-                [&text[..ends[0]], &text[ends[start + first]..ends[start + first + rows]]].concat().into()
+                let lines = rows.map(|row| &text[ends[row]..ends[row + 1]]);
+                Vec::from_iter([&text[..ends[0]]].into_iter().chain(lines)).concat().into()
             }
-        })
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Reads a file once to see what it holds, and once more to send the rows that follow its record.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use deltaflow_model::Field;
@@ -11,10 +13,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::batches::NDJSON;
 use super::inputs::LoadInput;
+use super::latest::LatestOldRows;
 use super::queries::BatchQuery;
 use super::records::{FileNote, FileOrigin, FilePlace, FileRecord, FileRecords, FileSurvey, HEAD_BYTES};
 use super::rows::{FileReading, FileRows};
-use super::summary::{RowsSummary, ValueHasher};
+use super::summary::{KeyHash, RowsSummary, ValueHasher};
 use super::tally::LoadTally;
 use crate::producer::UploadOutcome;
 use crate::{ApiClient, BatchProducer, BatchUpload, percent_encoded};
@@ -25,14 +28,16 @@ const SECRET_DIGITS: usize = 48;
 const TITLE_BYTES: usize = 60;
 const CHANGED: &str = "the file changed while it was read. Run this again";
 
-/// Some rows, and the hash of each.
-type HashedFileRows = (FileRows, Vec<u64>);
+/// Some rows, the hash of each, and the key of each if some rows may have to be left out.
+type HashedFileRows = (FileRows, Vec<u64>, Vec<Result<KeyHash, String>>);
 
 /// Sends files to one table.
 pub(super) struct FileSender {
     pub client: ApiClient,
     pub table_origin: u64,
     pub fields: Vec<Field>,
+    pub key: Vec<usize>,
+    pub latest: LatestOldRows,
     pub reading: FileReading,
     /// The options of the file that was [entered](Self::enter) last.
     pub query: BatchQuery,
@@ -41,6 +46,8 @@ pub(super) struct FileSender {
 /// One file on its way.
 struct FileTransfer<'a> {
     sender: &'a FileSender,
+    /// The file's number among those of the command.
+    file: usize,
     /// The record as it would be if the engine were told now.
     record: FileRecord,
     /// How many rows the file had when it was surveyed.
@@ -61,9 +68,13 @@ impl FileSender {
     }
 
     /// The producer of this `name`, at this `sequence`. A role's token may use only names that begin with its own.
-    pub(super) fn producer(&self, name: &str, sequence: u64) -> BatchProducer {
+    fn producer(&self, name: &str, sequence: u64) -> BatchProducer {
         let owner = self.owner().map(|owner| format!("{owner}/"));
         BatchProducer::at(self.client.clone(), owner.unwrap_or_default() + name, sequence)
+    }
+
+    fn hasher(&self) -> ValueHasher {
+        ValueHasher::new(&self.fields, &self.key, &self.query)
     }
 
     fn owner(&self) -> Option<&str> {
@@ -95,7 +106,7 @@ impl FileSender {
         let versions = beginnings.into_values().chain(place.map(|place| place.version)).chain(input.stream_digest());
         let traces = versions.filter(|&version| records.has_trace(version)).collect();
         let mut survey = FileSurvey { place, traces, origin, ..FileSurvey::default() };
-        let hasher = ValueHasher::new(&self.fields, &self.query);
+        let hasher = self.hasher();
         let mut summaries = Vec::from_iter(widths.iter().copied().map(RowsSummary::new));
         let bar = progress_bar()?.with_message("checked");
         for rows in self.reading.rows(input)? {
@@ -119,18 +130,36 @@ impl FileSender {
         Ok(survey)
     }
 
-    /// Sends the rows of `input` that follow those of its `record`.
+    /// Has the first `old_rows` of a numbered `input` replace the earlier rows of their keys. This blocks.
+    pub(super) fn note_old_rows(
+        &mut self,
+        input: (usize, &LoadInput),
+        old_rows: u64,
+        may_be_malformed: bool,
+    ) -> Result<()> {
+        let hasher = self.hasher();
+        self.latest.read(input, old_rows, &self.reading, &hasher, may_be_malformed || self.query.skips_bad_rows)
+    }
+
+    /// Sends the rows of a numbered `input` that follow those of its `record`.
     pub(super) async fn send(
         &self,
-        input: &LoadInput,
+        (file, input): (usize, &LoadInput),
         survey: &FileSurvey,
         mut record: FileRecord,
     ) -> Result<LoadTally> {
         let recorded = record.note.clone();
         survey.place.into_iter().for_each(|place| record.note.visit(place));
         let tally = LoadTally::after(recorded.sent.rows, recorded.stored);
-        let mut transfer =
-            FileTransfer { sender: self, record, length_rows: survey.rows, recorded, tally, bar: progress_bar()? };
+        let mut transfer = FileTransfer {
+            sender: self,
+            file,
+            record,
+            length_rows: survey.rows,
+            recorded,
+            tally,
+            bar: progress_bar()?,
+        };
         if transfer.record.sequence == 0 || survey.rows > transfer.recorded.sent.rows {
             transfer.record.note.origin = survey.origin;
             transfer.send_rest(input, survey.place).await?;
@@ -138,15 +167,20 @@ impl FileSender {
         transfer.record.note.is_finished = true;
         // A file of which no row is stored needs no record.
         if transfer.record.note != transfer.recorded && transfer.record.note.stored > 0 {
-            transfer.deliver(NDJSON, Bytes::new(), &[]).await??;
+            transfer.deliver(NDJSON, Bytes::new(), &[], &[]).await??;
         }
         Ok(transfer.tally)
     }
 
     /// Reads and hashes the next rows of `input` on another thread, while the last are sent.
     fn read_ahead(&self, input: &LoadInput, width: usize) -> Result<mpsc::Receiver<Result<HashedFileRows>>> {
-        let hasher = ValueHasher::new(&self.fields, &self.query);
-        let hashed = move |rows: FileRows| hasher.hashes(&rows, &[width]).map(|hashes| (rows, hashes.concat()));
+        let hasher = self.hasher();
+        let needs_keys = !self.latest.is_empty();
+        let hashed = move |rows: FileRows| {
+            let hashes = hasher.hashes(&rows, &[width])?.concat();
+            let keys = if needs_keys { hasher.keys(&rows)? } else { Vec::new() };
+            Ok((rows, hashes, keys))
+        };
         let mut all = block_in_place(|| self.reading.rows(input))?;
         let (queue, received) = mpsc::channel(1);
         spawn_blocking(move || {
@@ -168,7 +202,7 @@ impl FileTransfer<'_> {
         self.record.note.sent = RowsSummary::new(before.width);
         let mut reading = self.sender.read_ahead(input, before.width)?;
         while let Some(rows) = reading.recv().await {
-            let (mut rows, mut hashes) = rows.with_context(|| {
+            let (mut rows, mut hashes, keys) = rows.with_context(|| {
                 format!("{}, and the batch from row {} cannot be read", self.tally.so_far(), self.tally.passed + 1)
             })?;
             self.tally.empty += rows.empty_rows as u64;
@@ -182,17 +216,23 @@ impl FileTransfer<'_> {
                 hashes.truncate(surveyed_rows);
                 (rows.rows, rows.whole) = (surveyed_rows, None);
             }
+            let first_row = sent.rows;
+            let is_replaced = |row: usize| match keys.get(row) {
+                Some(Ok(key)) => self.sender.latest.replaces(key, (self.file, first_row + row as u64)),
+                _ => false,
+            };
+            let is_sent = Vec::from_iter((0..rows.rows).map(|row| !is_replaced(row)));
             let mut start = before.rows.saturating_sub(sent.rows).min(rows.rows as u64) as usize;
             hashes[..start].iter().for_each(|&hash| sent.add(hash));
             ensure!(!has_digest || sent.rows != before.rows || sent.digest == before.digest, CHANGED);
 
             if let Some(body) = rows.whole.clone().filter(|_| start == 0 && rows.rows > 0)
-                && self.deliver(rows.content_type, body, &hashes).await?.is_ok()
+                && self.deliver_among(&rows, 0..rows.rows, body, &hashes, &is_sent).await?.is_ok()
             {
                 start = rows.rows;
             }
             for (count, body) in rows.parts(start) {
-                self.deliver(rows.content_type, body, &hashes[start..start + count]).await??;
+                self.deliver_among(&rows, start..start + count, body, &hashes, &is_sent).await??;
                 start += count;
             }
             self.bar.set_message(format!("{} rows", HumanCount(self.tally.passed)));
@@ -205,15 +245,42 @@ impl FileTransfer<'_> {
         Ok(())
     }
 
-    /// Sends the next rows, which have these `hashes`, with the note that follows from them. With no rows it sends just the
-    /// note. The inner error says that the body is too large, and that nothing has changed.
-    async fn deliver(&mut self, content_type: &'static str, body: Bytes, hashes: &[u64]) -> Result<Result<()>> {
+    /// Delivers a `range` of some `rows`, which has this `body`, without the rows that are not to be sent.
+    async fn deliver_among(
+        &mut self,
+        rows: &FileRows,
+        range: Range<usize>,
+        body: Bytes,
+        hashes: &[u64],
+        is_sent: &[bool],
+    ) -> Result<Result<()>> {
+        let sent = Vec::from_iter((0..range.len()).filter(|row| is_sent[range.start + row]));
+        let body = match sent.len() {
+            0 => Bytes::new(),
+            count if count == range.len() => body,
+            _ => rows.body_of(sent.iter().map(|row| range.start + row)),
+        };
+        self.deliver(rows.content_type, body, &hashes[range], &sent).await
+    }
+
+    /// Passes the next rows, which have these `hashes`, with the note that follows from them. The `body` has those of them
+    /// that are `sent`, and the others count as stored. The inner error says that the body is too large, and that nothing has
+    /// changed.
+    async fn deliver(
+        &mut self,
+        content_type: &'static str,
+        body: Bytes,
+        hashes: &[u64],
+        sent: &[usize],
+    ) -> Result<Result<()>> {
         let Self { sender, record, tally, bar, .. } = self;
         let mut note = record.note.clone();
         hashes.iter().for_each(|&hash| note.sent.add(hash));
+        let replaced_rows = (hashes.len() - sent.len()) as u64;
+        note.stored += replaced_rows;
         note.is_finished = note.sent.rows >= self.length_rows;
         let load = percent_encoded(&format!("{}:{}", sender.table_origin, serde_json::to_string(&note)?));
-        let path = format!("{}&load={load}{}", sender.query.path(), if hashes.is_empty() { "&op=mark" } else { "" });
+        let path = format!("{}&load={load}{}", sender.query.path(), if sent.is_empty() { "&op=mark" } else { "" });
         let producer = sender.producer(&record.name, record.sequence + 1);
         let sending = format!("sending the batch from row {}", tally.passed + 1);
         let outcome = producer.offer_again(&BatchUpload { path, content_type, body }).await;
@@ -221,7 +288,7 @@ impl FileTransfer<'_> {
             UploadOutcome::Applied(receipt) => {
                 // A duplicate that answers the first attempt is the work of another run.
                 if !receipt.duplicate || producer.has_resent() {
-                    tally.loaded += receipt.accepted;
+                    tally.loaded += receipt.accepted + replaced_rows;
                     tally.expired += receipt.expired;
                 }
                 record.sequence += 1;
@@ -230,16 +297,19 @@ impl FileTransfer<'_> {
                 receipt.refused
             }
             UploadOutcome::Refused(problem) if problem.code == "bad_row" && !sender.query.skips_bad_rows => {
-                bar.suspend(|| tally.note(&problem.rows));
+                bar.suspend(|| tally.note(&problem.rows, sent));
                 bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
             }
-            UploadOutcome::Refused(problem) => problem.rows,
+            UploadOutcome::Refused(problem) => {
+                tally.loaded += replaced_rows;
+                problem.rows
+            }
             UploadOutcome::Conflict | UploadOutcome::AppliedLongAgo => {
                 bail!("{}, and another load of this file has gone on from there. Run this again", tally.so_far())
             }
             UploadOutcome::TooLarge(refusal) => return Ok(Err(refusal.context(sending))),
         };
-        bar.suspend(|| tally.note(&refused));
+        bar.suspend(|| tally.note(&refused, sent));
         tally.passed += hashes.len() as u64;
         record.note = note;
         Ok(Ok(()))

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use deltaflow_codec::canonical::{canonical, has_several_forms};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES, Quota};
-use deltaflow_model::{Code, Error, Field, Op, Table, TableId, Type, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, Error, Field, Op, Table, TableId, Type, Value, ValueRef};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -46,10 +46,14 @@ pub(super) struct RowsSummary {
     pub first_pair: Option<u64>,
 }
 
+/// A hash of a row's key, which is too long for two keys to share it by chance.
+pub(super) type KeyHash = [u64; 2];
+
 /// Reads rows as one table does, but for its constraints and defaults.
 #[derive(Clone)]
 pub(super) struct ValueHasher {
     table: Table,
+    key: Vec<usize>,
     dialect: BatchDialect,
 }
 
@@ -109,28 +113,49 @@ impl RowsSummary {
 }
 
 impl ValueHasher {
-    pub(super) fn new(fields: &[Field], query: &BatchQuery) -> Self {
+    pub(super) fn new(fields: &[Field], key: &[usize], query: &BatchQuery) -> Self {
         let fields = fields.iter().map(|field| Field { nullable: true, ..field.clone() }).collect();
         let table =
             Table { max_row_bytes: Table::HIGHEST_MAX_ROW_BYTES, ..Table::new(TableId(0), &query.table, fields) };
-        Self { table, dialect: query.dialect() }
+        Self { table, key: key.into(), dialect: query.dialect() }
     }
 
     /// For each of the `widths`, the hash of that many columns of each of the `rows`.
     pub(super) fn hashes(&self, rows: &FileRows, widths: &[usize]) -> Result<Vec<Vec<u64>>> {
+        let mut hashes = vec![Vec::new(); widths.len()];
+        self.decode(rows, |decoded| {
+            for (hashes, &width) in hashes.iter_mut().zip(widths) {
+                let sound = hash_columns(&decoded.rows, &self.table.fields, 0..width, width as u64, 0);
+                hashes.extend(with_malformed(sound, decoded).map(|hash| hash.unwrap_or(MALFORMED)));
+            }
+        })?;
+        Ok(hashes)
+    }
+
+    /// The key of each of the `rows`, or else why the row is malformed.
+    pub(super) fn keys(&self, rows: &FileRows) -> Result<Vec<Result<KeyHash, String>>> {
+        let mut keys = Vec::new();
+        self.decode(rows, |decoded| {
+            let hash = |seed| hash_columns(&decoded.rows, &self.table.fields, self.key.iter().copied(), 0, seed);
+            let sound = hash(0).into_iter().zip(hash(1)).map(KeyHash::from).collect();
+            keys.extend(with_malformed(sound, decoded).map(|key| key.map_err(str::to_owned)));
+        })?;
+        Ok(keys)
+    }
+
+    /// Decodes the `rows`, in parts if need be, and shows each part to `see`.
+    fn decode(&self, rows: &FileRows, mut see: impl FnMut(&Decoded)) -> Result<()> {
         let format = match rows.content_type {
             CSV => BatchFormat::Csv,
             NDJSON => BatchFormat::Ndjson,
             _ => BatchFormat::Arrow,
         };
-        let mut hashes = vec![Vec::new(); widths.len()];
+        let mut decoded_rows = 0;
         let mut add = |body: Bytes| {
             let decoded =
                 format.decode_within(Quota::for_input(MAX_BYTES), body, &self.table, Op::Upsert, &self.dialect)?;
-            hashes
-                .iter_mut()
-                .zip(widths)
-                .for_each(|(hashes, &width)| hashes.extend(hash_rows(&decoded, &self.table.fields, width)));
+            decoded_rows += decoded.rows.len() + decoded.malformed.len();
+            see(&decoded);
             Ok::<_, Error>(())
         };
         let whole =
@@ -141,28 +166,45 @@ impl ValueHasher {
                 None => anyhow!("{}", error.message),
             }
         })?;
-        ensure!(hashes.iter().all(|hashes| hashes.len() == rows.rows), "it is not clear where its rows end");
-        Ok(hashes)
+        ensure!(decoded_rows == rows.rows, "it is not clear where its rows end");
+        Ok(())
     }
 }
 
-fn hash_rows(Decoded { rows, malformed }: &Decoded, fields: &[Field], width: usize) -> impl Iterator<Item = u64> {
-    let mut hashes = vec![width as u64; rows.len()];
-    for (position, (column, field)) in (1_u64..).zip(rows.columns().iter().zip(fields).take(width)) {
+/// The hash of these `columns` of each of the `rows`, which begins as `start`. Each `seed` gives unrelated hashes.
+fn hash_columns(
+    rows: &Chunk,
+    fields: &[Field],
+    columns: impl Iterator<Item = usize>,
+    start: u64,
+    seed: u64,
+) -> Vec<u64> {
+    let mut hashes = vec![start; rows.len()];
+    for at in columns {
+        let Some(field) = fields.get(at) else { break };
+        let position = at as u64 + 1;
         // A month equals 30 days, and yet adds another time to a date.
         let is_respelt = has_several_forms(field.ty) && field.ty.element().unwrap_or(field.ty) != Type::Interval;
-        for (hash, value) in hashes.iter_mut().zip(column.iter()) {
+        for (hash, value) in hashes.iter_mut().zip(rows.column(at).iter()) {
             let plain = is_respelt.then(|| canonical(value, field.ty).ok()).flatten();
             let value = match plain.as_ref().map_or(value, Value::as_ref) {
                 ValueRef::Word(word) => word as u64,
-                ValueRef::Bytes(bytes) => xxh3_64_with_seed(bytes, 0),
+                ValueRef::Bytes(bytes) => xxh3_64_with_seed(bytes, seed),
                 ValueRef::Null => continue,
             };
-            *hash = xxh3_64_with_seed([*hash, position, value].map(u64::to_le_bytes).as_flattened(), 0);
+            *hash = xxh3_64_with_seed([*hash, position, value].map(u64::to_le_bytes).as_flattened(), seed);
         }
     }
-    let count = hashes.len() + malformed.len();
-    let mut hashes = hashes.into_iter();
-    let mut malformed = malformed.iter().map(|&(row, _)| row as usize).peekable();
-    (0..count).filter_map(move |row| malformed.next_if_eq(&row).map(|_| MALFORMED).or_else(|| hashes.next()))
+    hashes
+}
+
+/// The values of the `sound` rows of a batch that has been `decoded`, with the fault of each malformed row in its place.
+fn with_malformed<T>(sound: Vec<T>, decoded: &Decoded) -> impl Iterator<Item = Result<T, &str>> {
+    let count = sound.len() + decoded.malformed.len();
+    let mut sound = sound.into_iter();
+    let mut malformed = decoded.malformed.iter().peekable();
+    (0..count).filter_map(move |row| match malformed.next_if(|(at, _)| *at as usize == row) {
+        Some((_, fault)) => Some(Err(fault.as_str())),
+        None => sound.next().map(Ok),
+    })
 }

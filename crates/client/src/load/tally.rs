@@ -77,12 +77,13 @@ impl LoadTally {
         }
     }
 
-    /// Counts and prints the refused rows of the batch that follows the rows passed so far.
-    pub(super) fn note(&mut self, refusals: &[Refused]) {
+    /// Counts and prints the refused rows of the batch that follows the rows passed so far, and of which these rows were `sent`.
+    pub(super) fn note(&mut self, refusals: &[Refused], sent: &[usize]) {
         for Refused { row, message } in refusals {
             self.refused += 1;
             self.newly_refused += 1;
             if self.newly_refused <= MAX_REFUSALS_SHOWN {
+                let row = sent.get(*row).unwrap_or(row);
                 eprintln!("row {}: {}", self.passed + *row as u64 + 1, message.replace(char::is_control, " "));
             }
         }

@@ -19,6 +19,7 @@ use crate::offload::{QUICK_ROWS, offload_if};
 struct LoadsAnswer {
     origin: u64,
     fields: Vec<Field>,
+    key: Vec<usize>,
     /// Whether a row that is sent again takes its own place.
     replaces_rows: bool,
     loads: Vec<RememberedLoad>,
@@ -37,6 +38,7 @@ pub(super) async fn list(
     let answer = LoadsAnswer {
         origin: head.catalog.table_origin(table.id).0,
         fields: table.fields.clone(),
+        key: table.key.clone(),
         replaces_rows: !table.key.is_empty() && !table.key.iter().any(|column| table.defaults.contains_key(column)),
         loads: gateway.writer.loads(table.id, &head).await?,
     };
