@@ -842,7 +842,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-03](bug-keeper-03-full-stores-with-one-down.md): With one store down, a full disk was not known as one
 - [keeper-04](bug-keeper-04-piecemeal-purge-keeps-a-key.md): A purged key stayed in every later manifest
 - [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
-- [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)
+- [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table
 - [keeper-07](bug-keeper-07-one-file-blocks-a-purge.md): One file that did not fit kept a purge from freeing others
 - [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
 - [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log

@@ -10,5 +10,5 @@
 
 **Test.** `a_restore_ends_the_leases_on_shadow_views_and_revokes_the_tokens_unless_told_to_keep_them` in `crates/log/src/tests/backups.rs`.
 
-**What remains.** Backups of releases before 0.4.0 keep their tokens, since those releases promised that stored data opens whole. Revoked grants come back, but no token has them until one is issued.
+**What remains.** Release 0.4.0 kept the tokens of earlier releases' backups unasked, and 0.5.0 does not. Revoked grants come back, but no token has them until one is issued.
 No fix can reach those: a restore has only the backup, which is the same whether or not a grant was revoked later, and dropping every grant would lose stored data.

@@ -21,12 +21,12 @@ const ATTEMPTS: usize = 5;
 /// The file that a backup to a folder locks while it runs.
 const LOCK_FILE: &str = ".lock";
 pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was revoked after it was made. Its tokens are \
-    kept only with --keep-tokens, or if a release before 0.4.0 made it. Check SHOW TOKENS and SHOW GRANTS";
+    kept only with --keep-tokens. Check SHOW TOKENS and SHOW GRANTS";
 
 /// The arguments of `deltaflow backup`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct BackupOptions {
-    /// A folder, or s3://BUCKET/PREFIX, which the AWS_* variables say how to reach. What is there already isn't sent again.
+    /// A folder, or s3://BUCKET/PREFIX, which the AWS_* variables say how to reach. What is there already is checked, and isn't sent again.
     place: String,
     #[command(flatten)]
     target: ConnectOptions,
@@ -88,8 +88,6 @@ async fn attempt(
     let inventory: Inventory = serde_json::from_slice(&inventory)?;
     if is_bucket(place)? {
         check_not_swept(place).await?;
-    } else {
-        delete_damaged(backups, &inventory.blobs, sound).await?;
     }
     let report = |copied: usize, total: usize| {
         bar.set_length(total as u64);
@@ -99,22 +97,7 @@ async fn attempt(
         let bytes = client.fetch(&format!("/v1/backup/blob?name={blob}&tick={}", inventory.tick)).await?;
         anyhow::Ok(bytes.ok_or_else(|| gone(blob.as_str()))?)
     };
-    Ok((inventory.time, inventory.save(backups, fetch, report).await?))
-}
-
-/// Deletes those of the `blobs` that the folder holds damaged, so that they are copied again. The blobs that are known to be
-/// `sound` are not read again.
-async fn delete_damaged(folder: &dyn BlobStore, blobs: &[BlobName], sound: &mut BTreeSet<BlobName>) -> Result<()> {
-    for blob in blobs.iter().filter(|&blob| sound.insert(blob.clone())) {
-        match folder.get(blob).await {
-            Err(error) if error.code == Code::Damaged => {
-                eprintln!("{error}; copying it again");
-                folder.delete(std::slice::from_ref(blob)).await?;
-            }
-            outcome => drop(outcome?),
-        }
-    }
-    Ok(())
+    Ok((inventory.time, inventory.save(backups, sound, fetch, report).await?))
 }
 
 /// Opens a place to write a backup to. For a folder, it waits for any other backup to end, and returns the lock that keeps

@@ -39,6 +39,7 @@ mod reader;
 mod replay;
 mod reported_reads;
 mod request;
+mod retry;
 mod segment;
 mod sequencer;
 mod share;

@@ -18,10 +18,10 @@ use serde::Serialize;
 use crate::compaction::{MANIFEST_EXTENSION, RECORDS, SNAPSHOTS};
 use crate::compaction_lease::CompactionLease;
 use crate::entry::{CompactionState, TickEntry};
+use crate::retry::{RETRY_AFTER, Retries, is_temporary, retry_while_unavailable};
 use crate::segment::{self, Header};
 use crate::{BlobName, BlobStore, Position, TickIndex, TickStore};
 
-pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// How often a reader that cannot get a blob checks whether the log still has a use for it.
 const CHECK_START_EVERY: Duration = Duration::from_secs(1);
 
@@ -158,9 +158,10 @@ impl Log {
         F: Future<Output = Result<Option<T>>>,
     {
         let mut checked_at = tokio::time::Instant::now();
+        let mut retries = Retries::default();
         let attempt = loop {
             match read().await {
-                Err(error) if is_temporary(&error) => tracing::debug!("waiting for the log: {error}"),
+                Err(error) if is_temporary(&error) => _ = retries.note(&error),
                 outcome => break outcome?,
             }
             if checked_at.elapsed() >= CHECK_START_EVERY {
@@ -227,21 +228,4 @@ fn decode_entry(index: TickIndex, bytes: &[u8]) -> Result<TickEntry> {
 
 fn tick(index: TickIndex) -> impl Display {
     std::fmt::from_fn(move |f| write!(f, "tick {index}"))
-}
-
-/// Repeats `attempt` until it succeeds or fails with an error that is not temporary.
-pub(crate) async fn retry_while_unavailable<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
-    loop {
-        match attempt().await {
-            Err(error) if is_temporary(&error) => {
-                tracing::debug!("waiting for the log: {error}");
-                tokio::time::sleep(RETRY_AFTER).await;
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
-fn is_temporary(error: &Error) -> bool {
-    matches!(error.code, Code::Unavailable | Code::Overloaded)
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Log, SystemClock};
+use deltaflow_tests::tools;
 use futures::future::join_all;
+use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -87,4 +89,56 @@ async fn a_backup_that_asks_again_waits_for_no_later_snapshot() {
         }
     }
     panic!("each request waited for a snapshot of its own");
+}
+
+/// What DuckDB answers to each of the `queries`, after it has run the latest script in `folder`.
+async fn ask_duckdb(folder: &Path, queries: &[&str]) -> Vec<Value> {
+    let mut python = Command::new(tools::folder().join("known-issues/bin/python"));
+    let output = python.arg("-c").arg(include_str!("read_snapshot.py")).args(queries).current_dir(folder).output();
+    let output = output.await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn duckdb_reads_exactly_a_backups_rows_and_refuses_a_table_whose_files_lack_some() {
+    let data = TempDir::new().unwrap();
+    let server = Server::start(&ServeOptions::local(data.path().into(), 2), Arc::new(SystemClock)).unwrap();
+    let engine = Client::new(server.http);
+    let create = "CREATE TABLE keyed (id int, part text, v int, pad text, PRIMARY KEY (part, id));
+         CREATE TABLE bag (id int, v int, pad text, doc jsonb, kg numeric);
+         CREATE TABLE \"it's empty\" (id int);
+         CREATE TABLE unfit (kg numeric[])";
+    let scratch = TempDir::new().unwrap();
+    let fill = "INSERT INTO keyed SELECT g, 'p', 0, md5(g::text) FROM generate_series(1, 150000) g;
+        INSERT INTO bag SELECT g / 3, 0, md5((g / 3)::text), '[1]', 1.50 FROM generate_series(1, 150000) g;
+        INSERT INTO unfit SELECT array_fill(1e100000, ARRAY[200])";
+    let change = "UPDATE keyed SET v = 1 WHERE id % 10000 = 7; DELETE FROM keyed WHERE id % 10000 = 8;
+        UPDATE bag SET v = 1 WHERE id % 10000 = 7; DELETE FROM bag WHERE id % 10000 = 8";
+    let alter = "ALTER TABLE keyed RENAME v TO w; ALTER TABLE keyed ADD v text; ALTER TABLE bag ADD at timestamp";
+    let change_again = "UPDATE keyed SET v = 'x' WHERE id % 10000 IN (7, 9); INSERT INTO keyed VALUES (8, 'p', 5);
+        DELETE FROM keyed WHERE id = 10007; UPDATE bag SET at = '2027-01-01' WHERE id % 10000 IN (7, 9);
+        INSERT INTO bag VALUES (8, 2), (8, 2)";
+    let place = scratch.path().join("backups");
+    for scripts in [&[create, fill][..], &[change], &[alter, change_again]] {
+        for script in scripts {
+            engine.sql(script).await.expect(200);
+        }
+        let outcome = back_up(&server, &place).await;
+        assert!(outcome.status.success(), "{outcome:?}");
+    }
+
+    let queries = [
+        "SELECT count(*), sum(id), sum(w), count(v), count(DISTINCT pad) FROM keyed",
+        "SELECT count(*), sum(id), sum(v), count(\"at\"), count(doc), min(kg)::text FROM bag",
+        "SELECT count(*) FROM \"it's empty\"",
+    ];
+    let in_folder = ask_duckdb(data.path(), &queries).await;
+    for ((query, found), in_folder) in queries.iter().zip(ask_duckdb(&place, &queries).await).zip(in_folder) {
+        assert_eq!(found, engine.rows(query).await, "{query}");
+        let is_refused = in_folder.as_str().is_some_and(|error| error.contains("Take a backup"));
+        assert_eq!(is_refused, !query.contains("empty"), "{query}: {in_folder}");
+    }
+    let refusal = ask_duckdb(&place, &["SELECT count(*) FROM unfit"]).await.remove(0);
+    assert!(refusal.as_str().is_some_and(|error| error.contains("Parquet cannot hold")), "{refusal}");
 }

@@ -2,56 +2,179 @@
 //!
 //! A table's folder also holds files that have been replaced but that an earlier snapshot still needs, so a glob over
 //! it would count some rows twice. Each file has the names that the columns had when it was written, so the script names
-//! them again by position.
+//! them again by position. [Deferred](super::deferred) changes are not in Parquet, so a backup exports them, and its script
+//! applies them.
+//!
+//! Invariant: a view has exactly its table's rows, or every query of it fails. See `journal/a-backup-read-by-duckdb.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use deltaflow_model::{Table, TableId};
+use bytes::Bytes;
+use deltaflow_model::{Chunk, Result, Table, TableId};
 use itertools::Itertools;
 
-use super::file_store::PARQUET;
+use super::file_store::{self, PARQUET};
+use super::net::NetChanges;
+use super::packing::FilePacking;
+use super::parquet;
 use super::table_files::TableFiles;
+use crate::tasks::offload;
 use crate::{BlobName, Position};
 
-pub(super) fn script(tables: &BTreeMap<TableId, TableFiles>, position: &Position) -> String {
-    let names = distinct(position.catalog.tables().map(|table| &*table.name));
-    let view = |(table, name): (&Table, &String)| {
-        let (files, others): (Vec<_>, Vec<_>) =
-            tables.get(&table.id)?.row_files().partition(|blob| blob.extension() == PARQUET);
-        let columns = distinct(table.fields.iter().map(|field| &*field.name));
-        let unexpired = table.event_time.zip(table.expired_through(position.time));
-        let filter = unexpired.map(|(column, through)| format!(" WHERE epoch_us({}) > {}", columns[column], through.0));
-        let reader = format!("table_{}_file", table.id.0);
-        let mut script = String::from_iter(others.iter().map(|blob| {
-            format!("SELECT 'A view lacks the rows of {blob}, whose values Parquet cannot hold.' AS warning;\n")
-        }));
-        if !files.is_empty() {
-            // A column that was added lately may be in no file.
-            let nulls = columns.iter().map(|column| format!("NULL AS {column}")).join(", ");
-            let union = format!("({}\n  UNION ALL BY NAME (SELECT {nulls} WHERE false))", union(&reader, &files));
-            let columns = columns.join(", ");
-            let filter = filter.unwrap_or_default();
-            script += &format!(
-                "CREATE OR REPLACE MACRO {reader}(path) AS TABLE FROM read_parquet(path) AS file({columns});\n"
-            );
-            script += &format!("CREATE OR REPLACE VIEW {name} AS FROM {union}{filter};\n");
-        }
-        Some(script)
-    };
-    let views: String = position.catalog.tables().map(|table| &**table).zip(&names).filter_map(view).collect();
-    format!(
-        "-- The tables that had rows at time {}. Run this from the folder that holds `tables`.\n{views}",
-        position.time
-    )
+/// The folder of a backup that holds the exported changes. A restore does not need it.
+const EXPORTS: &str = "duckdb";
+/// Changes are netted up to this size at a time, which is as much as a key range usually defers.
+const STEP_BYTES: usize = 128 << 20;
+
+const HAS_DEFERRED: &str = "it has changes that are not in Parquet yet. Take a backup, and read that";
+const IS_PURGING: &str = "its files still hold purged rows. Take a backup, and read that";
+const HAS_UNFIT: &str = "it has values that Parquet cannot hold. Query it in DeltaFlow";
+
+/// The deferred changes of one table, as Parquet files.
+#[derive(Default)]
+pub(super) struct ExportedChanges {
+    /// The steps by which the changes apply, in order.
+    steps: Vec<ExportedStep>,
+    has_unfit_values: bool,
 }
 
-/// A subquery for the rows of these files. It is a balanced tree, since DuckDB limits how deep a query may be.
-fn union(reader: &str, files: &[&BlobName]) -> String {
-    if let [file] = files {
-        return format!("(FROM {reader}('{file}'))");
+/// Removes some keys, or one copy of each of some rows if the table has no key, and then adds some rows.
+#[derive(Default)]
+struct ExportedStep {
+    removed: Vec<BlobName>,
+    added: Vec<BlobName>,
+}
+
+impl ExportedChanges {
+    /// Exports the changes that these `files` of a `table` defer. Key ranges have no row in common, so they share their steps.
+    pub(super) async fn write(
+        table: &Arc<Table>,
+        files: &TableFiles,
+        get: impl AsyncFn(&BlobName) -> Result<Bytes>,
+        put: impl AsyncFn(&BlobName, Bytes) -> Result<()>,
+    ) -> Result<Self> {
+        let mut exported = Self::default();
+        for parts in files.deferred_in_turns() {
+            let first_step = exported.steps.len();
+            for blobs in parts {
+                let mut step = first_step;
+                let mut changes = Vec::new();
+                for (at, &blob) in blobs.iter().enumerate() {
+                    changes.push(table.fit(file_store::decode(table, blob, get(blob).await?).await?));
+                    if at + 1 == blobs.len() || changes.iter().map(Chunk::value_bytes).sum::<usize>() >= STEP_BYTES {
+                        exported.add(step, table, std::mem::take(&mut changes), &put).await?;
+                        step += 1;
+                    }
+                }
+            }
+        }
+        Ok(exported)
     }
-    let (first, second) = files.split_at(files.len() / 2);
-    format!("({}\n  UNION ALL BY NAME {})", union(reader, first), union(reader, second))
+
+    /// Writes the net effect of `changes` as a part of this `step`.
+    async fn add(
+        &mut self,
+        step: usize,
+        table: &Arc<Table>,
+        changes: Vec<Chunk>,
+        put: impl AsyncFn(&BlobName, Bytes) -> Result<()>,
+    ) -> Result<()> {
+        let folder = format!("{EXPORTS}/{}", table.id.0);
+        let table = table.clone();
+        let encode = move || {
+            let net = NetChanges::of(&table, &Chunk::concat(&changes));
+            let replaced = net.added.filter(|_| !table.key.is_empty());
+            let encode = |rows: Chunk| {
+                let packing = FilePacking::plain(rows);
+                let encode = || parquet::encode(&table.fields, &packing.rows, &packing.encodings);
+                (!packing.rows.is_empty()).then(encode).transpose()
+            };
+            [Chunk::concat(&[net.unused_deletes(), replaced]), net.added].map(encode)
+        };
+        let [Ok(removed), Ok(added)] = offload(encode).await else {
+            self.has_unfit_values = true;
+            return Ok(());
+        };
+        self.steps.resize_with(self.steps.len().max(step + 1), ExportedStep::default);
+        let step = &mut self.steps[step];
+        for (stem, bytes, blobs) in [("removed", removed, &mut step.removed), ("added", added, &mut step.added)] {
+            if let Some(bytes) = bytes {
+                let blob = BlobName::new(&format!("{folder}/{stem}"), PARQUET, &bytes);
+                put(&blob, bytes).await?;
+                blobs.push(blob);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The script for the `tables` at `position`, given the changes of those that have been `exported`.
+pub(super) fn script(
+    tables: &BTreeMap<TableId, TableFiles>,
+    exported: &BTreeMap<TableId, ExportedChanges>,
+    position: &Position,
+) -> String {
+    let names = distinct(position.catalog.tables().map(|table| &*table.name));
+    let no_files = TableFiles::default();
+    let mut script =
+        format!("-- The tables at time {}. Run this from the folder that holds `tables`.\n", position.time);
+    for (table, name) in position.catalog.tables().zip(&names) {
+        let files = tables.get(&table.id).unwrap_or(&no_files);
+        let exported = exported.get(&table.id);
+        let columns = distinct(table.fields.iter().map(|field| &*field.name));
+        // This gives every column a type, although one that was added lately may be in no file.
+        let typed = |(column, ty)| format!("NULL::{} AS {column}", parquet::type_in_duckdb(ty));
+        let nulls = columns.iter().zip(table.fields.iter().map(|field| field.ty)).map(typed).join(", ");
+        if let Some(obstacle) = obstacle(files, exported) {
+            let message = format!("cannot read the table {name}: {obstacle}").replace('\'', "''");
+            script += &format!("CREATE OR REPLACE VIEW {name} AS SELECT {nulls} WHERE error('{message}');\n");
+            continue;
+        }
+
+        let reader = format!("table_{}_file", table.id.0);
+        let read = |files: Vec<&BlobName>| {
+            let selects = files.iter().map(|file| format!("(FROM {reader}('{file}'))"));
+            union(&Vec::from_iter([format!("(SELECT {nulls} WHERE false)")].into_iter().chain(selects)))
+        };
+        let mut rows = read(files.row_files().collect());
+        let key = table.key.iter().map(|&column| &columns[column]).join(", ");
+        for ExportedStep { removed, added } in exported.iter().flat_map(|exported| &exported.steps) {
+            let removed = read(removed.iter().collect());
+            let kept = match table.key.is_empty() {
+                true => format!("({rows}\n  EXCEPT ALL {removed})"),
+                false => format!("(FROM {rows} AS earlier\n  ANTI JOIN {removed} AS removed USING ({key}))"),
+            };
+            rows = union(&[kept, read(added.iter().collect())]);
+        }
+        let unexpired = table.event_time.zip(table.expired_through(position.time));
+        let filter = unexpired.map(|(column, through)| format!(" WHERE epoch_us({}) > {}", columns[column], through.0));
+        let columns = columns.join(", ");
+        script +=
+            &format!("CREATE OR REPLACE MACRO {reader}(path) AS TABLE FROM read_parquet(path) AS file({columns});\n");
+        script += &format!("CREATE OR REPLACE VIEW {name} AS FROM {rows}{};\n", filter.unwrap_or_default());
+    }
+    script
+}
+
+/// Why no view can have exactly the rows of a table that has these `files`.
+fn obstacle(files: &TableFiles, exported: Option<&ExportedChanges>) -> Option<&'static str> {
+    if files.row_files().any(|blob| blob.extension() != PARQUET) || exported.is_some_and(|it| it.has_unfit_values) {
+        Some(HAS_UNFIT)
+    } else if files.is_purging() {
+        Some(IS_PURGING)
+    } else {
+        (exported.is_none() && files.blobs().count() > files.row_files().count()).then_some(HAS_DEFERRED)
+    }
+}
+
+/// A subquery for the rows of all these `subqueries`. It is a balanced tree, since DuckDB limits how deep a query may be.
+fn union(subqueries: &[String]) -> String {
+    if let [subquery] = subqueries {
+        return subquery.clone();
+    }
+    let (first, second) = subqueries.split_at(subqueries.len() / 2);
+    format!("({}\n  UNION ALL BY NAME {})", union(first), union(second))
 }
 
 /// Quotes the `names`. DuckDB ignores case, so one that differs only in case from an earlier one gets a suffix.

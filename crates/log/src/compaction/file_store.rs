@@ -83,17 +83,7 @@ impl FileStore {
 
     /// Reads a blob of either kind, as changes. They lack any columns that the table has gained since.
     pub(super) async fn read(&self, table: &Arc<Table>, blob: &BlobName) -> Result<Chunk> {
-        let bytes = self.log.fetch(blob, self.needed_by).await?;
-        let table = table.clone();
-        let blob = blob.clone();
-        let decode = move || {
-            if blob.extension() == PARQUET {
-                parquet::decode(&table.fields, bytes).map_err(|error| damaged(format!("cannot read {blob}: {error}")))
-            } else {
-                CHANGES_FORMAT.decode(&bytes).map(|changes: Packed| changes.unpack()).map_err(unreadable(&blob))
-            }
-        };
-        offload(decode).await
+        decode(table, blob, self.log.fetch(blob, self.needed_by).await?).await
     }
 
     async fn put(&self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
@@ -111,4 +101,18 @@ impl FileStore {
     fn written(&self) -> MutexGuard<'_, Vec<BlobName>> {
         self.written.lock().expect("nothing panics while holding this lock")
     }
+}
+
+/// Decodes the `bytes` of a table's `blob`, as [`FileStore::read`] does.
+pub(super) async fn decode(table: &Arc<Table>, blob: &BlobName, bytes: Bytes) -> Result<Chunk> {
+    let table = table.clone();
+    let blob = blob.clone();
+    let decode = move || {
+        if blob.extension() == PARQUET {
+            parquet::decode(&table.fields, bytes).map_err(|error| damaged(format!("cannot read {blob}: {error}")))
+        } else {
+            CHANGES_FORMAT.decode(&bytes).map(|changes: Packed| changes.unpack()).map_err(unreadable(&blob))
+        }
+    };
+    offload(decode).await
 }

@@ -97,9 +97,9 @@ impl Manifest {
         next
     }
 
-    /// This manifest's content, as the first snapshot of another log.
-    pub(super) fn moved_to(self, position: Position) -> Self {
-        Self { name: None, position, earlier: Vec::new(), retired: Vec::new(), ..self }
+    /// This manifest's content, as the first snapshot of another log, which has this `script` for it.
+    pub(super) fn moved_to(self, position: Position, script: BlobName) -> Self {
+        Self { name: None, position, script: Some(script), earlier: Vec::new(), retired: Vec::new(), ..self }
     }
 
     /// A manifest of the next generation with the same content.
@@ -158,13 +158,13 @@ impl Manifest {
     }
 
     pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.contents().chain(&self.name).chain(self.retired.iter().map(|(blob, _)| blob))
+        self.contents().chain(&self.script).chain(&self.name).chain(self.retired.iter().map(|(blob, _)| blob))
     }
 
-    /// Every blob of this snapshot but the manifest itself.
+    /// Every blob of this snapshot but the manifest itself and the script.
     pub(super) fn contents(&self) -> impl Iterator<Item = &BlobName> {
         let dedup = self.dedup.iter().map(|layer| &layer.blob);
-        dedup.chain(&self.script).chain(self.tables.values().flat_map(TableFiles::blobs))
+        dedup.chain(self.tables.values().flat_map(TableFiles::blobs))
     }
 
     /// The prefix at which each key range of each table begins.

@@ -23,6 +23,7 @@ mod packing;
 mod parquet;
 mod periods;
 mod read_timeout;
+mod restore;
 mod size;
 mod steps;
 mod sweep;
@@ -30,6 +31,7 @@ mod table_files;
 mod table_writer;
 mod tables;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +56,7 @@ use crate::{BlobName, Log, Position, TICK, TickIndex};
 
 pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const MANIFEST_EXTENSION: &str = "manifest";
+const SCRIPT_EXTENSION: &str = "sql";
 pub(crate) const TABLES: &str = "tables";
 
 /// The running time between snapshots. It is also about as much of the log as a starting sequencer or gateway has to
@@ -264,7 +267,7 @@ impl CompactionTask {
         let save = |extension, bytes| self.log.put_snapshot(generation, self.grant.epoch, extension, bytes);
         let files = tables.finish(&ledger.position).await?;
         let (dedup, ledger) = self.log.save_dedup_state(parent, self.grant.epoch, ledger).await?;
-        let script = save("sql", duckdb::script(&files, &ledger.position).into()).await?;
+        let script = save(SCRIPT_EXTENSION, duckdb::script(&files, &BTreeMap::new(), &ledger.position).into()).await?;
 
         let pinned_from = self.status.borrow().pinned_from;
         // Far behind, a minute of the log may span many snapshots, and the disk may have no room for them all.

@@ -119,6 +119,25 @@ fn types(ty: Type) -> (Physical, Option<LogicalType>) {
     }
 }
 
+/// The type that DuckDB gives to a column of this type.
+pub(super) fn type_in_duckdb(ty: Type) -> &'static str {
+    match (ty, types(ty)) {
+        (Type::Int2, _) => "SMALLINT",
+        (Type::Date, _) => "DATE",
+        (Type::Time, _) => "TIME",
+        (Type::Timestamp, _) => "TIMESTAMP",
+        (Type::TimestampTz, _) => "TIMESTAMPTZ",
+        (_, (Physical::BOOLEAN, _)) => "BOOLEAN",
+        (_, (Physical::INT32, _)) => "INTEGER",
+        (_, (Physical::INT64, _)) => "BIGINT",
+        (_, (Physical::FLOAT, _)) => "FLOAT",
+        (_, (Physical::DOUBLE, _)) => "DOUBLE",
+        (_, (_, Some(LogicalType::Json))) => "JSON",
+        (_, (_, Some(_))) => "VARCHAR",
+        (_, (_, None)) => "BLOB",
+    }
+}
+
 fn properties(fields: &[Field], encodings: &[ColumnEncoding]) -> WriterProperties {
     let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
     let is_integer = |field: &Field| matches!(types(field.ty).0, Physical::INT32 | Physical::INT64);

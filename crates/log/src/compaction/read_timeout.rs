@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use deltaflow_model::{Code, Error, Result};
-use tokio::time::{Instant, sleep};
+use deltaflow_model::Result;
 
-use crate::log::RETRY_AFTER;
+use crate::retry::{RETRY_AFTER, retry_for};
 use crate::{BlobName, BlobStore};
 
 /// How long a read is retried. It outlasts the restart of a store, and leaves time for a backup that is waiting.
@@ -27,18 +26,7 @@ impl BlobStore for TimedReads {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let deadline = Instant::now() + READ_TIMEOUT;
-        loop {
-            match self.0.get(name).await {
-                Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {
-                    if Instant::now() >= deadline {
-                        return Err(Error::new(Code::Cancelled, format!("cannot read {name}: {error}")));
-                    }
-                    sleep(RETRY_AFTER).await;
-                }
-                outcome => return outcome,
-            }
-        }
+        retry_for(READ_TIMEOUT, RETRY_AFTER, || self.0.get(name)).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {

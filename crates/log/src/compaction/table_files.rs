@@ -64,11 +64,21 @@ struct KeyRangeFiles {
 impl TableFiles {
     /// The table's blobs, in the order in which they must be applied.
     pub(super) fn blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.row_files().chain(self.parts().flat_map(|part| &part.deferred).map(|changes| &changes.blob))
+        self.row_files().chain(self.parts().flat_map(Self::own_deferred))
     }
 
     pub(super) fn row_files(&self) -> impl Iterator<Item = &BlobName> {
         self.parts().flat_map(|part| &part.files).map(|file| &file.blob)
+    }
+
+    /// The files of deferred changes: first those of each range, and then the table's own, which are later.
+    pub(super) fn deferred_in_turns(&self) -> [Vec<Vec<&BlobName>>; 2] {
+        let blobs = |part| Self::own_deferred(part).collect();
+        [self.ranges.iter().map(|range| blobs(&range.content)).collect(), vec![blobs(self)]]
+    }
+
+    fn own_deferred(&self) -> impl Iterator<Item = &BlobName> {
+        self.deferred.iter().map(|changes| &changes.blob)
     }
 
     #[cfg(test)]

@@ -5,7 +5,7 @@
 //!
 //! Invariant: a copy's commit time advances only by the time that it runs, so it expires no row that the true time has not.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -105,14 +105,7 @@ async fn follow(copy: PathBuf, purges: PendingPurges, original: Writer) {
 async fn run(copy: &Path, purges: &PendingPurges, original: &Writer) -> Result<()> {
     let log = Log::open(copy)?;
     let marker = copy.join(UNFINISHED);
-    // What an earlier release has left is the way back to that release, which could not read this one's ticks.
     let position = crate::sequencer::recover(&log).await?.position;
-    if position.history_id() == 0 {
-        tracing::warn!("{} is an earlier release's, and keeps the purged rows until it is deleted", copy.display());
-        purges.send_modify(VecDeque::clear);
-        fs::remove_file(marker).ok();
-        return Ok(());
-    }
     fs::write(&marker, "").map_err(failed("create", &marker))?;
     let clock = Arc::new(CopysClock(position.time, Instant::now()));
     let sequencer = Sequencer::configured(TICK, BUDGET_BYTES, log.clone(), clock, 0);
@@ -124,14 +117,11 @@ async fn run(copy: &Path, purges: &PendingPurges, original: &Writer) -> Result<(
         if let Some((purge, source)) = next_purge(purges) {
             let catalog = writer.head().await?.catalog;
             if let Some(table) = counterpart(&purge.table, &source, &catalog) {
-                let condition = match delete_lost_keys(&purge, original, table, &writer).await? {
+                let condition = match delete_lost_rows(&purge, original, table, &writer).await? {
                     true => Expr::boolean(false),
                     false => purge.condition_within(table.fields.len()),
                 };
-                let edits = catalog.purge_edits(table.id, condition, PurgeMethod::Rebuild);
-                let change = CatalogChange { version: catalog.version(), edits };
-                let Some(after) = writer.change_catalog(change).await? else { continue };
-                purged_before = after.next;
+                purged_before = purge_copy(table, condition, &writer).await?.next;
                 trimmed_in = None;
             }
             purges.send_modify(|purges| drop(purges.pop_front()));
@@ -146,6 +136,17 @@ async fn run(copy: &Path, purges: &PendingPurges, original: &Writer) -> Result<(
         sleep(CHECK_EVERY).await;
     }
     Ok(())
+}
+
+/// Purges a `table` of the `copy`, and returns the position after that.
+async fn purge_copy(table: &Table, condition: Expr, copy: &Writer) -> Result<Position> {
+    loop {
+        let catalog = copy.head().await?.catalog;
+        let edits = catalog.purge_edits(table.id, condition.clone(), PurgeMethod::Rebuild);
+        if let Some(after) = copy.change_catalog(CatalogChange { version: catalog.version(), edits }).await? {
+            return Ok(after);
+        }
+    }
 }
 
 fn next_purge(purges: &PendingPurges) -> Option<(Arc<Purge>, Arc<Catalog>)> {
@@ -164,42 +165,70 @@ fn counterpart<'a>(table: &Table, original: &Catalog, copy: &'a Catalog) -> Opti
     copy.tables().find(has_origin_of(table.id)).or_else(|| copy.tables().find(was_truncated))
 }
 
-/// A row may have changed since the copy was made, so that the condition of a `purge` would misjudge it. If keys can tell, this
-/// deletes from the copy's `table` those that the `original` no longer has, and returns true. The condition still judges the rows
-/// that have expired there, which are what the copy is for, and the former values of the keys that remain.
-async fn delete_lost_keys(purge: &Purge, original: &Writer, table: &Table, copy: &Writer) -> Result<bool> {
-    let reads_only_keys = purge.condition.columns().iter().all(|column| table.key.contains(column));
-    if table.key.is_empty() || reads_only_keys {
+/// A row may have changed since the copy was made, so that the condition of a `purge` would misjudge it. Unless rows cannot
+/// change, this deletes from the copy's `table` those that the `original` no longer has, and returns true. The condition still
+/// judges the rows that have expired there, which are what the copy is for, and the former values of the rows that remain.
+///
+/// A row is known by its key, or else by all its values. Nothing ties it to a later form that differs in those, so it goes even
+/// if it has only been updated. See `journal/bugs/bug-keeper-06-copy-is-purged-of-other-rows.md`.
+async fn delete_lost_rows(purge: &Purge, original: &Writer, table: &Table, copy: &Writer) -> Result<bool> {
+    let is_read_only = copy.head().await?.catalog.check_not_replicated(&table.name).is_err();
+    if is_read_only || table.only_grows() && purge.table.only_grows() {
         return Ok(false);
     }
-    let has_columns = purge.condition.columns().iter().all(|&column| column < table.fields.len());
-    let keys_of = |rows: &Chunk| rows.hashes(table.key.iter().copied());
+    let is_keyed = !table.key.is_empty();
+    let identity = if is_keyed { table.key.clone() } else { (0..table.fields.len()).collect() };
+    let identities = |rows: &Chunk| rows.hashes(identity.iter().copied());
+
+    // Count the copies of each row that the original has. It has none if the table has been dropped or truncated since.
     original.log().snapshot_through(purge.table.purged_at).await?;
     let mut present = original.log().latest_base(&[purge.table.id]).await?;
-    let Some(later) = present.position.catalog.table(purge.table.id) else { return Ok(false) };
+    let later = present.position.catalog.table(purge.table.id).unwrap_or(&purge.table);
     let expiry = table.event_time.zip(later.expired_through(present.position.time));
-    let mut kept_keys = HashSet::new();
+    let mut kept = HashMap::<u64, u32>::new();
     while let Some((_, op, rows)) = present.next().await? {
         original.keep_from(present.position.next);
-        match op {
-            Op::Delete => keys_of(&rows).iter().for_each(|key| _ = kept_keys.remove(key)),
-            _ => kept_keys.extend(keys_of(&rows)),
+        for row in identities(&rows) {
+            let copies = kept.entry(row).or_default();
+            *copies = match op {
+                Op::Upsert if is_keyed => 1,
+                Op::Upsert => copies.saturating_add(1),
+                Op::Delete => copies.saturating_sub(1),
+            };
         }
     }
 
+    let has_columns = purge.condition.columns().iter().all(|&column| column < table.fields.len());
+    // Even a purge of nothing applies the deferred changes, so that the files hold just the copy's rows.
+    purge_copy(table, Expr::boolean(false), copy).await?;
     copy.log().snapshot_through(copy.head().await?.time).await?;
     let mut copied = copy.log().latest_base(&[table.id]).await?;
-    while let Some((_, op, rows)) = copied.next().await? {
+    while let Some((.., rows)) = copied.next().await? {
         copy.keep_from(copied.position.next);
-        let keys = keys_of(&rows);
-        let lost = rows.filter(|row| op != Op::Delete && !kept_keys.contains(&keys[row]));
-        let has_expired = |row: usize| expiry.is_some_and(|(at, through)| lost.column(at).words()[row] <= through.0);
-        let former = rows.filter(|row| op != Op::Delete && has_columns && kept_keys.contains(&keys[row]));
-        let judged = Chunk::concat(&[lost.filter(has_expired), former]);
-        let doomed = Chunk::concat(&[lost.filter(|row| !has_expired(row)), purge.find_in(&judged)]);
+        // Without a key, each copy that the original has spares just one here.
+        let spare = |row| {
+            let copies = kept.get_mut(&row).filter(|copies| **copies > 0);
+            copies.map(|copies| *copies -= u32::from(!is_keyed)).is_some()
+        };
+        let is_kept = Vec::from_iter(identities(&rows).into_iter().map(spare));
+        let has_expired = |row: usize| expiry.is_some_and(|(at, through)| rows.column(at).words()[row] <= through.0);
+        let judged = rows.filter(|row| if is_kept[row] { has_columns } else { has_expired(row) });
+        let doomed = Chunk::concat(&[rows.filter(|row| !is_kept[row] && !has_expired(row)), purge.find_in(&judged)]);
         for rows in doomed.pieces(DELETED_WEIGHT).filter(|rows| !rows.is_empty()) {
-            copy.transact(vec![(table.id, Op::Delete, rows)]).await?;
+            delete_however_late(table, rows, copy).await?;
         }
     }
     Ok(true)
+}
+
+/// Deletes `rows` from the `copy`. Only rows that come with a change of the catalog can be exempt from their table's lateness.
+async fn delete_however_late(table: &Table, rows: Chunk, copy: &Writer) -> Result<()> {
+    loop {
+        let catalog = copy.head().await?.catalog;
+        let change = CatalogChange { version: catalog.version(), edits: Vec::new() };
+        let writes = vec![(table.id, Op::Delete, rows.clone())];
+        if copy.transact_with_change(change, &catalog, writes, Some(Vec::new()), None, &mut None).await?.is_ok() {
+            return Ok(());
+        }
+    }
 }

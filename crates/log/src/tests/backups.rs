@@ -1,5 +1,7 @@
 //! A snapshot is copied out of a log that goes on, and becomes the start of another.
 
+use std::collections::BTreeSet;
+
 use deltaflow_model::{Code, Error};
 use tokio::time::sleep;
 
@@ -17,7 +19,12 @@ impl Server {
     async fn save(&self, inventory: &Inventory, backups: &Memory) -> Result<u64> {
         let gone = || Error::new(Code::HistoryGone, "gone");
         inventory
-            .save(backups, async |blob: &BlobName| self.log.blobs.get(blob).await?.ok_or_else(gone), |_, _| {})
+            .save(
+                backups,
+                &mut BTreeSet::new(),
+                async |blob: &BlobName| self.log.blobs.get(blob).await?.ok_or_else(gone),
+                |_, _| {},
+            )
             .await
     }
 
@@ -135,7 +142,10 @@ async fn a_backup_from_the_future_is_not_taken_for_the_latest() {
     for clock in [START.saturating_add(Duration::from_hours(30 * 24)), START] {
         let server = Server::start(Memory::default().log(), RuntimeClock::from(clock));
         let inventory = server.log.snapshot_through(server.writer.head().await.unwrap().time).await.unwrap();
-        inventory.save(&place, async |blob| server.log.fetch(blob, inventory.tick).await, |_, _| ()).await.unwrap();
+        inventory
+            .save(&place, &mut BTreeSet::new(), async |blob| server.log.fetch(blob, inventory.tick).await, |_, _| ())
+            .await
+            .unwrap();
         time = inventory.time;
     }
     let restore = async |named| Memory::default().log().restore(&place, named, &*RuntimeClock::from(time), false).await;
@@ -161,4 +171,22 @@ async fn a_restore_ends_the_leases_on_shadow_views_and_revokes_the_tokens_unless
         assert_eq!(catalog.access().tokens().len(), usize::from(keeps_tokens));
         assert!(catalog.access().has_had_tokens() && catalog.shadow_leases().next().is_none());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_or_a_restore_that_cannot_read_its_place_ends_with_the_reason() {
+    let server = Server::with(keyed()).await;
+    let backups = Memory::default();
+    server.write(Op::Upsert, 0..10).await;
+    let inventory = server.inventory().await;
+    server.save(&inventory, &backups).await.unwrap();
+
+    let unreadable = backups.refusing(true, false).blobs;
+    let original = async |blob: &BlobName| server.log.fetch(blob, inventory.tick).await;
+    let saving = inventory.save(&*unreadable, &mut BTreeSet::new(), original, |_, _| ()).await;
+    assert!(saving.unwrap_err().message.contains("cut off"));
+    let log = Memory::default().log();
+    let clock = RuntimeClock::from(START);
+    let restoring = tokio::time::timeout(UNTIL_SWEPT, log.restore(&*unreadable, None, &*clock, false)).await;
+    assert!(restoring.unwrap().unwrap_err().message.contains("cut off"));
 }

@@ -284,5 +284,5 @@ async fn the_script_for_duckdb_lists_every_column_since_a_new_one_is_in_no_file(
 
     let name = stores.names("snapshots").into_iter().filter(|name| name.extension() == "sql").max().unwrap();
     let script = String::from_utf8(stores.log().blobs.get(&name).await.unwrap().unwrap().into()).unwrap();
-    assert!(script.contains(r#"BY NAME (SELECT NULL AS "id", NULL AS "at" WHERE false)"#), "{script}");
+    assert!(script.contains(r#"(SELECT NULL::BIGINT AS "id", NULL::TIMESTAMPTZ AS "at" WHERE false)"#), "{script}");
 }

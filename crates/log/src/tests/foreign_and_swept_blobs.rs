@@ -61,7 +61,10 @@ async fn backups() -> Memory {
     let (_, server) = log_with_a_row().await;
     let inventory = server.log.snapshot_through(server.writer.head().await.unwrap().time).await.unwrap();
     let place = Memory::default();
-    inventory.save(&place, async |blob| server.log.fetch(blob, inventory.tick).await, |_, _| ()).await.unwrap();
+    inventory
+        .save(&place, &mut Default::default(), async |blob| server.log.fetch(blob, inventory.tick).await, |_, _| ())
+        .await
+        .unwrap();
     place
 }
 

@@ -117,3 +117,20 @@ async fn the_copy_loses_a_row_that_is_purged_by_its_present_or_its_former_value(
         assert_eq!(site.ids_in_copy().await, kept);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_copy_loses_a_row_that_was_changed_beyond_recognition_and_then_purged() {
+    for key in [vec![], vec![0]] {
+        // The row is too late to be deleted from the copy in the usual way.
+        let lateness = Some(Duration::from_hours(26));
+        let table = Table { key, append_only: false, lateness, ..expiring() };
+        let site = Site::with(table.clone()).await;
+        let at = START.saturating_sub(Duration::from_hours(1));
+        site.server.writer.transact(vec![(SCANS, Op::Upsert, rows([(4, at)]))]).await.unwrap();
+        let site = site.restarted_tomorrow().await;
+        let update = vec![(SCANS, Op::Delete, rows([(4, at)])), (SCANS, Op::Upsert, rows([(9, at)]))];
+        site.server.writer.transact(update).await.unwrap();
+        site.server.edit(purge_ids(table, 9)).await;
+        assert_eq!(site.ids_in_copy().await, [1, 2, 3]);
+    }
+}

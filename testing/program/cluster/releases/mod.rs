@@ -81,9 +81,13 @@ async fn open_data(archive: &Path, state_is_foreign: bool) {
 async fn open_backup(archive: &Path) {
     let (folder, answers) = unpack(archive, "backup").await;
     let restore = format!("--restore={}", folder.path().join("backup").display());
-    // Only a backup from before 0.4.0 keeps its tokens unasked.
-    let must_ask = archive.file_name().unwrap() >= "0.4";
-    let flags = Vec::from_iter([&*restore].into_iter().chain(must_ask.then_some("--keep-tokens")));
+    let unasked = Serving::start(PROGRAM, &folder.path().join("unasked"), &[&restore]);
+    unasked.sql.rows("SELECT 1").await;
+    let dispatcher = ApiClient::new(unasked.sql.0.addresses(), Some(answers.token.clone())).unwrap();
+    assert!(dispatcher.read("by_region", None).await.is_err(), "a token came back unasked");
+    drop(unasked);
+
+    let flags = [&*restore, "--keep-tokens"];
     let server = Serving::start(PROGRAM, &folder.path().join("restored"), &flags);
     check(&server.sql, &answers).await;
 }
