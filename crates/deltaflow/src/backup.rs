@@ -1,4 +1,4 @@
-//! `deltaflow backup`, and the restore that `serve` and `cluster up` perform when they are given a backup.
+//! `deltaflow backup`, which copies a snapshot out of a running engine.
 
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use deltaflow_client::{ApiClient, ConnectOptions};
 use deltaflow_log::local::{Folder, create_folder};
-use deltaflow_log::{BlobName, BlobStore, Clock, Inventory, Log};
+use deltaflow_log::{BlobName, BlobStore, Inventory};
 use deltaflow_model::{Code, CommitTime, Error};
 use deltaflow_quorum::Bucket;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -20,8 +20,6 @@ use crate::process::{explain, keep_files_private};
 const ATTEMPTS: usize = 5;
 /// The file that a backup to a folder locks while it runs.
 const LOCK_FILE: &str = ".lock";
-pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was revoked after it was made. Its tokens are \
-    kept only with --keep-tokens. Check SHOW TOKENS and SHOW GRANTS";
 
 /// The arguments of `deltaflow backup`.
 #[derive(Clone, Debug, clap::Args)]
@@ -50,26 +48,6 @@ pub async fn run(BackupOptions { place, target }: BackupOptions) -> Result<()> {
     };
     println!("copied {}, for the backup {place}@{time}", ByteSize(bytes));
     Ok(())
-}
-
-/// Initialises `log` from `backup`, which is a location with an optional `@TIME`. Returns `false`, and changes nothing,
-/// if the log was initialised already.
-pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock, keeps_tokens: bool) -> Result<bool> {
-    let timed = backup.rsplit_once('@').and_then(|(place, time)| Some((place, Some(CommitTime(time.parse().ok()?)))));
-    let (place, time) = timed.unwrap_or((backup, None));
-    let backups: Box<dyn BlobStore> = if is_bucket(place)? {
-        Box::new(Bucket::open(place, "").await.map_err(explain)?)
-    } else {
-        ensure!(Path::new(place).is_dir(), "there is no folder {place} to restore from");
-        Box::new(Folder::for_reading(place.as_ref()))
-    };
-    let restored = log.restore(&*backups, time, clock, keeps_tokens).await;
-    let restored = restored.map_err(explain).with_context(|| format!("cannot restore {backup}"))?;
-    if let Some(time) = restored {
-        tracing::info!("restored the backup {place}@{time}");
-        tracing::warn!("{REVOCATIONS_ARE_LOST}");
-    }
-    Ok(restored.is_some())
 }
 
 async fn attempt(
@@ -149,7 +127,7 @@ pub(crate) fn check_holds_no_backups(data: &Path) -> Result<()> {
     Ok(())
 }
 
-fn is_bucket(place: &str) -> Result<bool> {
+pub(crate) fn is_bucket(place: &str) -> Result<bool> {
     let is_bucket = place.starts_with("s3://");
     ensure!(is_bucket || !place.contains("://"), "{place} is neither a folder nor of the form s3://BUCKET/PREFIX");
     Ok(is_bucket)

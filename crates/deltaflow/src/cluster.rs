@@ -146,7 +146,9 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
             println!("HTTP:     {}\nPostgres: {}", listing.http.join(", "), listing.pg.join(", "));
             if shape.restore.is_some() {
                 std::fs::write(restored, "")?;
-                eprintln!("warning: {}", crate::backup::REVOCATIONS_ARE_LOST);
+                let report = std::fs::read_to_string(dir.join("sequencer-0").join(crate::restore::REPORT_FILE));
+                println!("{}", report.as_deref().unwrap_or("the log of sequencer-0 says what has been restored"));
+                eprintln!("warning: {}", crate::restore::REVOCATIONS_ARE_LOST);
             }
             Ok(())
         }

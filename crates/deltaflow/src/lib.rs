@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod demo;
 pub mod node;
 pub mod process;
+mod restore;
 pub mod serve;
 mod token;
 mod usage;

@@ -49,6 +49,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
+    /// Given a surviving store's folder or a log's bucket instead, it salvages all that is whole there.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
     /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.
@@ -82,7 +83,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;
-            let is_restored = backup::restore(&log, backup, &SystemClock, options.keep_tokens).await?;
+            let is_restored = crate::restore::restore(&log, backup, &SystemClock, options.keep_tokens).await?.is_some();
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }

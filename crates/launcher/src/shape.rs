@@ -74,6 +74,7 @@ pub struct ClusterShape {
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
     /// Starts from a backup: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, the one of that time.
+    /// Given a surviving store's folder or a log's bucket instead, it salvages all that is whole there.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
     /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.

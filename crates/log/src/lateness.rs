@@ -72,7 +72,7 @@ impl<'a> Cutoffs<'a> {
     }
 }
 
-fn print(time: EventTime) -> String {
+pub(crate) fn print(time: EventTime) -> String {
     let mut text = Vec::new();
     print_rfc3339(time.0, &mut text);
     String::from_utf8_lossy(&text).into()

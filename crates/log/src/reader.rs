@@ -135,13 +135,7 @@ impl Log {
     async fn fetch_whole(self, entry: TickEntry) -> Result<Fetched> {
         let segments = try_join_all(entry.segments().map(|segment| self.fetch(segment, entry.index))).await?;
         let bytes = segments.iter().map(Bytes::len).sum();
-        let decode = move || {
-            let decode = |(blob, bytes): (&BlobName, Bytes)| Segment::decode(&bytes).map_err(unreadable(blob));
-            let segments: Vec<Segment> = entry.segments().zip(segments).map(decode).collect::<Result<_>>()?;
-            let (headers, shares): (_, Vec<_>) = segments.into_iter().map(|it| (it.header, it.shares.0)).unzip();
-            Ok(Fetched { batches: unpack(&entry, shares)?, entry, headers })
-        };
-        offload_unless_small(bytes, decode).await
+        offload_unless_small(bytes, move || Fetched::decode(entry, segments)).await
     }
 
     async fn fetch_share(self, entry: TickEntry, place: Place) -> Result<(TickEntry, Vec<Write>, Option<Arc<Header>>)> {
@@ -153,6 +147,16 @@ impl Log {
         };
         let bytes = shares.iter().flatten().map(Bytes::len).sum();
         offload_unless_small(bytes, move || unpack(&entry, shares).map(|batches| (entry, batches, changing))).await
+    }
+}
+
+impl Fetched {
+    /// Decodes the bytes of each of a tick's `segments`.
+    pub(crate) fn decode(entry: TickEntry, segments: Vec<Bytes>) -> Result<Self> {
+        let decode = |(blob, bytes): (&BlobName, Bytes)| Segment::decode(&bytes).map_err(unreadable(blob));
+        let segments: Vec<Segment> = entry.segments().zip(segments).map(decode).collect::<Result<_>>()?;
+        let (headers, shares): (_, Vec<_>) = segments.into_iter().map(|it| (it.header, it.shares.0)).unzip();
+        Ok(Self { batches: unpack(&entry, shares)?, entry, headers })
     }
 }
 

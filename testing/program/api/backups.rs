@@ -6,8 +6,8 @@ use std::process::Output;
 use std::sync::Arc;
 
 use deltaflow::serve::{ServeOptions, Server};
-use deltaflow_log::local::Folder;
-use deltaflow_log::{BlobStore, Log, SystemClock};
+use deltaflow_log::local::{Folder, surviving_ticks};
+use deltaflow_log::{BlobStore, Log, LogRemains, SystemClock};
 use deltaflow_tests::tools;
 use futures::future::join_all;
 use serde_json::Value;
@@ -141,4 +141,23 @@ async fn duckdb_reads_exactly_a_backups_rows_and_refuses_a_table_whose_files_lac
     }
     let refusal = ask_duckdb(&place, &["SELECT count(*) FROM unfit"]).await.remove(0);
     assert!(refusal.as_str().is_some_and(|error| error.contains("Parquet cannot hold")), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_servers_folder_is_salvaged_up_to_its_first_damaged_segment() {
+    let engine = Engine::with("CREATE TABLE t (a int); INSERT INTO t VALUES (1)").await;
+    let folder = Folder::for_reading(engine.data.path());
+    let sound = folder.list("segments").await.unwrap();
+    engine.sql("INSERT INTO t VALUES (2)").await.expect(200);
+    let later = folder.list("segments").await.unwrap().into_iter().filter(|segment| !sound.contains(segment));
+    later.for_each(|segment| fs::write(engine.data.path().join(segment.as_str()), "rot").unwrap());
+    engine.sql("INSERT INTO t VALUES (3)").await.expect(200);
+
+    let remains = LogRemains { stores: vec![Box::new(folder)], ticks: surviving_ticks(engine.data.path()) };
+    let data = TempDir::new().unwrap();
+    let salvaged = Log::open(data.path()).unwrap().salvage(&remains, &SystemClock, false).await.unwrap().unwrap();
+    assert!(salvaged.limit.contains("is damaged"), "{salvaged:?}");
+    let server = Server::start(&ServeOptions::local(data.path().into(), 1), Arc::new(SystemClock)).unwrap();
+    server.ready().await.unwrap();
+    assert_eq!(Client::new(server.http).rows("TABLE t").await, serde_json::json!([[1]]));
 }

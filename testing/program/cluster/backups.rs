@@ -125,7 +125,7 @@ async fn a_bad_backup_is_refused(folder: &str, scratch: &Path) {
     refusal(folder, "c", "the backup lacks").await;
 }
 
-fn serve(backup: &str, data: &Path, ports: &Ports) -> Command {
+pub(crate) fn serve(backup: &str, data: &Path, ports: &Ports) -> Command {
     let mut command = deltaflow();
     command.args(["serve", "--workers=2", "--pg=127.0.0.1:0", "--restore", backup]);
     command.arg(format!("--http=127.0.0.1:{}", ports.first)).arg("--data").arg(data);

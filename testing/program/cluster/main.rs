@@ -28,6 +28,7 @@ mod recovery;
 mod releases;
 mod reshaping;
 mod rig;
+mod salvage;
 mod secure;
 mod servers;
 mod shards;

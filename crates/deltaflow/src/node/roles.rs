@@ -23,8 +23,8 @@ use tokio::time::Instant;
 
 use super::configuration::LiveConfiguration;
 use super::neighbours::ConfiguredNeighbours;
-use crate::backup;
 use crate::process::{explain, fit_pages_to};
+use crate::restore;
 use crate::serve::{memory_bytes, watched_tls};
 use crate::usage::NodeMeter;
 
@@ -114,7 +114,7 @@ impl NodeProcess {
     }
 
     pub(super) async fn run_store(&self) -> Result<()> {
-        let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
+        let disk = Folder::open(&self.data.join(restore::BLOBS_FOLDER)).map_err(explain)?;
         self.meter.blobs.get_or_init(|| disk.clone());
         let store =
             Store::open(Arc::new(disk), self.name.number, self.stores(), self.ticks()).await.map_err(explain)?;
@@ -147,7 +147,8 @@ impl NodeProcess {
             // The backup is read only while the log is uninitialised, because it may have been deleted since the
             // restore.
             if !log.has_begun().await.map_err(explain)? {
-                backup::restore(&log, backup, &*clock, self.cluster_config.keep_tokens).await?;
+                let report = restore::restore(&log, backup, &*clock, self.cluster_config.keep_tokens).await?;
+                std::fs::write(self.data.join(restore::REPORT_FILE), report.unwrap_or_default())?;
             }
         }
         let ticks = self.ticks();

@@ -121,6 +121,11 @@ impl Inventory {
     }
 }
 
+/// Whether a `place` has the record of a backup.
+pub async fn holds_backups(place: &dyn BlobStore) -> Result<bool> {
+    Ok(!patiently(|| place.list(RECORDS)).await?.is_empty())
+}
+
 /// The blobs that the backups in a `place` consist of.
 pub(super) async fn contents(place: &dyn BlobStore) -> Result<BTreeSet<BlobName>> {
     let mut blobs = BTreeSet::new();

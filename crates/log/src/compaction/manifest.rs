@@ -102,6 +102,17 @@ impl Manifest {
         Self { name: None, position, script: Some(script), earlier: Vec::new(), retired: Vec::new(), ..self }
     }
 
+    /// The next generation, which is yet to be [moved](Self::moved_to) to another log.
+    pub(super) fn advanced_to(
+        self,
+        position: Position,
+        tables: BTreeMap<TableId, TableFiles>,
+        dedup: Vec<Layer>,
+    ) -> Self {
+        let position = Position { catalog: position.catalog.without_conditions().into(), ..position };
+        Self { name: None, generation: self.generation + 1, position, tables, dedup, ..self }
+    }
+
     /// A manifest of the next generation with the same content.
     pub(super) fn repeated(&self) -> Self {
         self.repeated_at(self.position.running, None)

@@ -24,6 +24,7 @@ mod parquet;
 mod periods;
 mod read_timeout;
 mod restore;
+mod salvage;
 mod size;
 mod steps;
 mod sweep;
@@ -41,12 +42,13 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-pub use self::backup::Inventory;
 pub(crate) use self::backup::RECORDS;
+pub use self::backup::{Inventory, holds_backups};
 pub use self::base::Base;
 pub(crate) use self::manifest::Manifest;
 pub use self::needed::NeededBlobs;
 use self::read_timeout::TimedReads;
+pub use self::salvage::{LogRemains, Salvaged};
 pub(crate) use self::sweep::sweep;
 use self::tables::Tables;
 use crate::entry::CompactionState;
@@ -205,16 +207,8 @@ impl CompactionTask {
         let budget_bytes = self.status.borrow().budget_bytes;
         let mut ticks = self.log.fetched(ledger.position.next, budget_bytes).boxed();
         while let Some(tick) = ticks.try_next().await? {
-            // Apply the tick to the tables and the ledger.
             tables.keep_up_with(&self.status.borrow(), &ledger.position);
-            tables.add(tick.batches, &ledger.position).await?;
-            let change = tick.entry.change_in(&tick.headers).map(|change| (change, ledger.position.clone()));
-            ledger.apply(&tick.entry, &tick.headers);
-            if let Some((change, before)) = change {
-                for purge in change.purges().chain(&ledger.position.catalog.clearings_since(&before.catalog)) {
-                    tables.purge(purge, &before).await?;
-                }
-            }
+            tables.apply(tick.batches, &tick.entry, &tick.headers, &mut ledger).await?;
             // A compactor that is far behind would not read the tick that publishes its snapshot for minutes, so it asks the latest.
             let compaction = match offered.is_some() && offered_at.elapsed() >= SNAPSHOT_EVERY {
                 true => self.log.compaction().await?,

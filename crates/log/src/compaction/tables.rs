@@ -18,7 +18,9 @@ use super::periods::Periods;
 use super::table_files::TableFiles;
 use super::table_writer::TableWriter;
 use super::{Manifest, SequencerStatus};
-use crate::segment::Write;
+use crate::entry::TickEntry;
+use crate::ledger::Ledger;
+use crate::segment::{Header, Write};
 use crate::tasks::{Task, joined, spawn};
 use crate::{Log, Position};
 
@@ -97,8 +99,27 @@ impl Tables {
         self.rewrites_from = self.file_store.generation() + POSTPONED_GENERATIONS;
     }
 
+    /// Applies a tick, which has these `batches` and `headers`, to the tables and to the `ledger`.
+    pub(super) async fn apply(
+        &mut self,
+        batches: Vec<Write>,
+        entry: &TickEntry,
+        headers: &[Arc<Header>],
+        ledger: &mut Ledger,
+    ) -> Result<()> {
+        self.add(batches, &ledger.position).await?;
+        let change = entry.change_in(headers).map(|change| (change, ledger.position.clone()));
+        ledger.apply(entry, headers);
+        if let Some((change, before)) = change {
+            for purge in change.purges().chain(&ledger.position.catalog.clearings_since(&before.catalog)) {
+                self.purge(purge, &before).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Buffers the batches of the tick that follows `position`.
-    pub(super) async fn add(&mut self, batches: Vec<Write>, position: &Position) -> Result<()> {
+    async fn add(&mut self, batches: Vec<Write>, position: &Position) -> Result<()> {
         self.held.retain(|&id, _| position.catalog.table(id).is_some());
         self.writing.retain(|&id, _| position.catalog.table(id).is_some());
         self.appending.retain(|&(id, _)| position.catalog.table(id).is_some());
@@ -122,7 +143,7 @@ impl Tables {
     }
 
     /// Applies a purge at the tick that follows `position`, after the batches of that tick.
-    pub(super) async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
+    async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
         let table = &purge.table;
         if is_dropped_by(&self.horizon, table.id) {
             return Ok(());

@@ -33,6 +33,7 @@ pub use self::outage_copies::CopyingClock;
 pub(crate) use self::outage_copies::{copy_after_outage, expire_outage_copies};
 pub use self::purged_copies::keep_purging_copies;
 use self::tick_files::TickFiles;
+pub use self::tick_files::surviving_ticks;
 use crate::Log;
 
 const TICKS: &str = "ticks";

@@ -235,6 +235,18 @@ impl Disk {
     }
 }
 
+/// Each run of sound ticks in a server's `data` folder. This changes nothing, and takes no lock.
+pub fn surviving_ticks(data: &Path) -> Vec<Vec<Bytes>> {
+    let folder = data.join(super::TICKS);
+    let mut runs: Vec<RetainedTicks> = Vec::new();
+    for first in list(&folder).unwrap_or_default() {
+        let mut run = runs.pop_if(|run| run.head() == first).unwrap_or(RetainedTicks { first, ticks: VecDeque::new() });
+        run.load(&fs::read(file_path(&folder, first)).unwrap_or_default());
+        runs.push(run);
+    }
+    runs.into_iter().map(|run| run.ticks.into()).collect()
+}
+
 /// Wipes any torn tail, and writes the rest again: a process that died may have left ticks that never reached the disk.
 fn reopen(path: &Path, mut content: Vec<u8>, used: usize) -> io::Result<(File, Range<usize>)> {
     content[used..].fill(0);

@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{Code, Error, Result};
 use futures::future::{BoxFuture, Fuse, FusedFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -233,8 +234,13 @@ pub(crate) async fn recover(log: &Log) -> Result<Ledger> {
     while let Some((entry, headers)) = ticks.try_next().await? {
         ledger.apply(&entry, &headers);
     }
+    check_purges_are_repeatable(&compacted, &ledger.position.catalog).map(|()| ledger)
+}
+
+/// Fails unless this release can apply the purges that lie between the catalog of a snapshot and a `later` one.
+pub(crate) fn check_purges_are_repeatable(compacted: &Catalog, later: &Catalog) -> Result<()> {
     // The log holds a purge's condition and not its rows, so only the release that made it knows which those are.
-    if let Some(purge) = ledger.position.catalog.purges_since(&compacted).find(|purge| !purge.is_repeatable()) {
+    if let Some(purge) = later.purges_since(compacted).find(|purge| !purge.is_repeatable()) {
         let message = format!(
             "an earlier release was stopped before it had finished a PURGE of \"{}\", and this one might remove other rows. \
              Run the earlier release until `deltaflow backup` has succeeded, and then upgrade",
@@ -242,7 +248,7 @@ pub(crate) async fn recover(log: &Log) -> Result<Ledger> {
         );
         return Err(Error::new(Code::NotSupported, message));
     }
-    Ok(ledger)
+    Ok(())
 }
 
 /// The compactor's epoch with its next snapshot, or with `None` once it has stopped. Waits for ever if there is no

@@ -19,6 +19,7 @@ mod receipts;
 mod redefinitions;
 mod resends;
 mod room;
+mod salvage;
 mod shares;
 mod table_leases;
 mod wide_rows;

@@ -125,6 +125,13 @@ impl Witness {
         time_of_tick(&chain::without_link(content_of_tick(ledger_file::peek(folder)?.last()?)?))
     }
 
+    /// The ticks in a witness's `folder`, as the log wrote them. Only the last may never have stood.
+    pub fn ticks_in(folder: &Path) -> Vec<Bytes> {
+        let ledger = ledger_file::peek(folder).unwrap_or_default();
+        let contents = ledger.starting_at(ledger.first()).map_while(|tick| content_of_tick(tick));
+        contents.map(chain::without_link).collect()
+    }
+
     /// Lets this witness catch up without the one at `address`. That is safe only if the other two have their own disks,
     /// as they were when they stopped.
     pub fn declare_lost(&self, address: &str) {
