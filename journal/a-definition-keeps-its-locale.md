@@ -34,6 +34,13 @@ solved as if it were zero, and the rows whose interval has months are in doubt.
 
 A `RANGE` frame of days could move backwards when the clocks change, which the operator does not allow. `TUMBLE` by `'1 day'` would close at the midnight of UTC in a view that shows another zone. Both are refused, and name the way around.
 
+## What a second reader found
+
+- `load --time-zone +09:00` read the offset as `SET` does, westwards, and stored Tokyo's 09:00 eighteen hours late. Reading it eastwards would have given one text two meanings, so it is refused, as `UTC+1` is within a file.
+- dbt left a model in its former zone, since it compared only texts and columns. It now compares the zone and the date order. It does not compare the default collation, or its first run would change every model of 0.4.0.
+- In Shanghai, the `CST` that `to_char` had written was read back as Chicago's. As in PostgreSQL 18, the session's own zone now comes first. `AT TIME ZONE 'CST'` is unchanged, since its name may come from a column and it has no session.
+- `270103` followed the date order, as it does in a file. PostgreSQL always reads a run of digits with the year first.
+
 ## Tests
 
 The expression oracle runs in Berlin, Kolkata, Lord Howe and São Paulo. `testing/engine/tests/writes/time_zones.rs` compares whole queries with PostgreSQL, and steps a scripted clock through both changes of Berlin and of Havana, which changes at midnight.

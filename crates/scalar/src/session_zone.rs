@@ -43,6 +43,20 @@ impl SessionZone {
         Ok(Self { name: name.into(), rules })
     }
 
+    /// Like [`Self::parse`], for the zone of a file or a batch. It refuses an offset such as `+09:00` or `UTC+9`, which
+    /// PostgreSQL counts westwards, while the same offset after a time in that file counts eastwards.
+    pub fn parse_for_file(value: &str) -> Result<Self> {
+        // A number of hours has one meaning, and so has the name that it is given, such as `<+09>-09`.
+        let is_clear = value.trim().parse::<f64>().is_ok() || value.starts_with('<');
+        if !is_clear && zones::posix_offset(value).is_some_and(|(_, minutes)| minutes != 0) {
+            let message = format!("the time zone {} may be east or west of Greenwich", errors::quoted(value));
+            return Err(Error::new(Code::InvalidArgument, message).with_hint(
+                "Give a full name, such as 'Europe/Berlin', or the hours east of Greenwich, such as 5.5 or -3.",
+            ));
+        }
+        Self::parse(value)
+    }
+
     /// The name that `SHOW TimeZone` gives. [`Self::parse`] reads it as the same zone.
     pub fn name(&self) -> &str {
         &self.name

@@ -96,6 +96,16 @@ impl Zone {
         Ok(READ.with_borrow_mut(|known| known.entry(name).or_insert_with(read).clone()))
     }
 
+    /// What `abbreviation` has meant in this zone, if the zone has ever gone by it.
+    pub(crate) fn known_as(&self, abbreviation: &'static str) -> Option<Self> {
+        if self.label.as_deref() == Some(abbreviation) {
+            return Some(self.clone());
+        }
+        let year_2040 = alike(2_208_988_800 * SECOND);
+        let is_used = self.rules.preceding(year_2040).any(|period| period.abbreviation() == abbreviation);
+        is_used.then(|| Self { abbreviation: Some(abbreviation), ..self.clone() })
+    }
+
     /// The local time in the zone at an instant.
     pub(crate) fn local(&self, instant: i64) -> i64 {
         instant.saturating_add(micros(self.offset(alike(instant))))

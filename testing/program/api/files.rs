@@ -211,11 +211,17 @@ async fn a_load_reads_times_without_an_offset_in_the_zone_that_it_is_given() {
     let schema = "optional int64 at (TIMESTAMP(MILLIS,false)); optional int64 wall (TIMESTAMP(MILLIS,false));";
     landing.put("t.parquet", parquet_of::<parquet::data_type::Int64Type>(schema, &[0]));
     landing.refuses(&["t.csv", "--time-zone=Berlin"], "Europe/Berlin").await;
+    for offset in ["--time-zone=+02:00", "--time-zone=UTC+2"] {
+        landing.refuses(&["t.csv", offset], "east of Greenwich").await;
+    }
     for file in ["t.csv", "t.parquet"] {
         landing.load(&[file, "--time-zone=Europe/Berlin"]).await.unwrap();
     }
+    landing.put("east.csv", "at,wall\n2027-01-01 12:00,\n");
+    landing.load(&["east.csv", "--time-zone=5.5"]).await.unwrap();
     let expected = json!([
         ["1969-12-31T23:00:00Z", "1970-01-01T00:00:00Z"],
+        ["2027-01-01T06:30:00Z", null],
         ["2027-07-01T10:00:00Z", "2027-07-01T12:00:00Z"],
         ["2027-07-02T12:00:00Z", null]
     ]);

@@ -57,3 +57,16 @@ cursor.execute("ALTER TABLE yards ADD CONSTRAINT dbt_seed CHECK (true)")
 second = dbt("seed")
 assert second.returncode == 0, second.stdout
 assert rows("SELECT * FROM yards, fresh") == [(9, 5)]
+
+# A model that is run in another time zone is replaced, and a column that is added keeps its collation.
+table = "{{ config(materialized='input_table') }} at timestamptz"
+Path("models/doors.sql").write_text(table)
+Path("models/days.sql").write_text("select at::date::text as day from {{ ref('doors') }}")
+assert dbt("run", "--select", "doors+").returncode == 0
+cursor.execute("INSERT INTO doors VALUES ('2027-01-01 20:00Z')")
+Path("models/doors.sql").write_text(table + ', code text collate "C", town text')
+os.environ["PGTZ"] = "Asia/Tokyo"
+third = dbt("run", "--select", "doors+")
+cursor.execute("UPDATE doors SET code = 'é', town = 'é'")
+found = rows("SELECT day, upper(code), upper(town) FROM doors, days")
+assert found == [("2027-01-02", "é", "É")], (found, third.stdout)

@@ -124,7 +124,7 @@ struct Loader {
 }
 
 fn time_zone(name: &str) -> Result<SessionZone, String> {
-    SessionZone::parse(name).map_err(|error| error.hint.unwrap_or(error.message))
+    SessionZone::parse_for_file(name).map_err(|error| error.hint.unwrap_or(error.message))
 }
 
 /// Loads the files. Fails if rows were refused without `--skip-bad-rows`, if it is not clear which rows of a file are new, or

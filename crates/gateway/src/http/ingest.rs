@@ -210,7 +210,7 @@ impl BatchHeaders {
             times: TimeFormat {
                 date_order: one_of("date_order", date_order, TimeFormat::DATE_ORDERS)?,
                 epoch_unit: one_of("epoch_unit", epoch_unit, TimeFormat::EPOCH_UNITS)?,
-                zone: time_zone.as_deref().map(SessionZone::parse).transpose()?,
+                zone: time_zone.as_deref().map(SessionZone::parse_for_file).transpose()?,
             },
             defaults: defaults.as_deref().map(parse_defaults).transpose()?.unwrap_or_default(),
             now: None,

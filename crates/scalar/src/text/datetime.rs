@@ -100,7 +100,8 @@ fn two_digits(number: u32) -> [u8; 2] {
 pub(super) fn parse(text: &str, ty: Type, zone: Option<&Zone>, order: Option<DateOrder>) -> Result<i64> {
     let cursor = Cursor(text.trim_ascii().as_bytes());
     let written = if ty == Type::Time { cursor.time_of_day() } else { cursor.timestamp() };
-    match written.or_else(|| DateFields::read(text, ty)?.in_order(order)) {
+    let ordered = |fields: DateFields| fields.in_order(order.filter(|_| !fields.is_packed));
+    match written.or_else(|| DateFields::read(text, ty).and_then(ordered)) {
         Some(written) => written.word(text, ty, zone),
         None => parse_name(text, ty),
     }
@@ -132,6 +133,8 @@ pub(super) struct WrittenDateTime {
     pub offset: Option<i64>,
     /// A zone that was given by its name, in place of `offset`.
     pub zone: Option<Zone>,
+    /// That name, if several zones go by it. It means the reader's own zone if that is one of them.
+    pub ambiguous_zone: Option<&'static str>,
 }
 
 impl WrittenDateTime {
@@ -146,6 +149,9 @@ impl WrittenDateTime {
             Type::Time => time,
             Type::Timestamp => days * DAY + time,
             _ if let Some(offset) = self.offset => days * DAY + time - offset,
+            _ if let Some(own) = self.ambiguous_zone.and_then(|name| zone?.known_as(name)) => {
+                own.instant(days * DAY + time)
+            }
             _ => self.zone.as_ref().or(zone).map_or(days * DAY + time, |zone| zone.instant(days * DAY + time)),
         };
         check_range(word, ty).map_err(|_| overflow(if ty == Type::Date { "date" } else { "timestamp" }))

@@ -15,7 +15,7 @@ const MAX_BYTES: usize = 128;
 
 /// The abbreviations that IANA's rules give to zones with different offsets today, as they give `CST` to Chicago, Havana
 /// and Shanghai.
-const AMBIGUOUS_ZONES: [&str; 4] = ["cdt", "cst", "ist", "pst"];
+const AMBIGUOUS_ZONES: [&str; 4] = ["CDT", "CST", "IST", "PST"];
 
 /// What the fields that have been read so far say. Its methods return `None` for a field that does not fit.
 #[derive(Default)]
@@ -25,6 +25,8 @@ pub(super) struct DateFields {
     day: Option<i64>,
     has_short_year: bool,
     has_year_last: bool,
+    /// Whether the date is one run of digits, such as `270103`. SQL reads that with the year first, whatever its date order.
+    pub is_packed: bool,
     has_month_name: bool,
     has_time: bool,
     has_zone: bool,
@@ -134,6 +136,7 @@ impl DateFields {
             _ if digits.len() >= 6 && [self.year, self.month, self.day] == [None; 3] => {
                 let packed: i64 = digits.parse().ok()?;
                 self.has_short_year = digits.len() == 6;
+                self.is_packed = true;
                 if !matches!(digits.len(), 6 | 8) {
                     self.doubt =
                         Some("begins with a number that is no date; only a bare number can be read by epoch_unit");
@@ -228,7 +231,8 @@ impl DateFields {
                 // POSIX counts hours west of Greenwich, so to PostgreSQL `UTC+1` is an hour behind UTC.
                 let is_posix = name[word.len()..].starts_with(['+', '-'])
                     && name.contains(['1', '2', '3', '4', '5', '6', '7', '8', '9']);
-                if ty != Type::Date && (is_posix || AMBIGUOUS_ZONES.contains(&name)) {
+                self.written.ambiguous_zone = AMBIGUOUS_ZONES.into_iter().find(|it| it.eq_ignore_ascii_case(name));
+                if ty != Type::Date && (is_posix || self.written.ambiguous_zone.is_some()) {
                     self.doubt = Some("has a zone with more than one meaning; write just the offset, as in +01:00");
                 }
             }

@@ -4,9 +4,10 @@
 -- `searched` is the position of a schema in the search path.
 CREATE TABLE pg_df_namespaces (oid oid, name name, searched int4);
 
+-- By `time_zone` and `date_order` the dbt adapter knows whether its session would give a view another meaning.
 CREATE TABLE pg_df_classes (
   oid oid, namespace oid, name name, spelled text, kind text, width int2, has_index bool, options text[], query text,
-  is_visible bool, checks int2, access_method oid
+  is_visible bool, checks int2, access_method oid, time_zone text, date_order text
 );
 
 -- Each way in which a query may write the name of a class or a type.

@@ -128,6 +128,8 @@ impl Class<'_> {
             i64::from(is_visible).into(),
             (table.map_or(0, |table| table.checks.len()) as i64).into(),
             self.index.as_ref().map_or(if self.kind == "v" { 0 } else { HEAP }, ListedIndex::method_oid).into(),
+            view.map_or(Value::Null, |view| text(view.resolution.locale.zone_name())),
+            view.map_or(Value::Null, |view| text(view.resolution.locale.date_order_name())),
         ]
     }
 

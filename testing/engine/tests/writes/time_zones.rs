@@ -84,6 +84,26 @@ fn the_settings_are_spelled_and_undone_as_in_postgres() {
 }
 
 #[test]
+fn a_run_of_digits_has_its_year_first_in_every_date_order() {
+    play("SET DateStyle = DMY\nSELECT date '270103', timestamp '270103 040506', date '20270103', date '27.01.03'");
+}
+
+#[test]
+fn an_abbreviation_of_several_zones_means_the_sessions_own() {
+    // PostgreSQL has done so since its version 18.
+    let postgres = Postgres::start_with_unicode();
+    let mut pair = Pair::new(&postgres);
+    let zones = "Asia/Kolkata Europe/Dublin Asia/Shanghai Asia/Manila America/Chicago Europe/Berlin IST-05:30 UTC";
+    for zone in zones.split(' ') {
+        assert!(pair.run(&format!("SET TIME ZONE '{zone}'")));
+        assert!(pair.run(
+            "SELECT d, z, (d || ' 10:00 ' || z)::timestamptz
+             FROM unnest(ARRAY['2024-01-01', '2024-07-01']) d, unnest(ARRAY['IST', 'cst', 'CDT', 'PST', 'CET']) z"
+        ));
+    }
+}
+
+#[test]
 fn copy_follows_the_settings_both_ways() {
     let postgres = Postgres::start();
     let mut pair = Pair::new(&postgres);

@@ -15,8 +15,15 @@
   {% if existing %}
     {% set trial = make_intermediate_relation(relation) %}
     {% set wanted = adapter.rows_after(deltaflow_create_input_table(trial), deltaflow_describe(trial)) %}
+    {# Collations are not compared, since a table from before release 0.5.0 has no record of its own. #}
+    {% set collation_query %}
+      select coalesce(' collate ' || quote_ident(nullif(collname, 'default')), '') as clause
+      from pg_attribute left join pg_collation on pg_collation.oid = attcollation
+      where attrelid = {{ deltaflow_oid(trial) }} order by attnum
+    {% endset %}
     {% for column in wanted[adapter.rows_after(none, deltaflow_describe(relation)) | length:] %}
-      {% do additions.append('add column ' ~ adapter.quote(column.name) ~ ' ' ~ column.type) %}
+      {% set collation = adapter.rows_after(deltaflow_create_input_table(trial), collation_query)[column.attnum - 1] %}
+      {% do additions.append('add column ' ~ adapter.quote(column.name) ~ ' ' ~ column.type ~ collation.clause) %}
     {% endfor %}
     {% set alteration = 'alter table ' ~ relation ~ ' ' ~ additions | join(', ') if additions else none %}
     {% set altered = adapter.rows_after(alteration, deltaflow_describe(relation)) %}

@@ -50,11 +50,13 @@
   {% if existing and existing.type != type %}
     {% do deltaflow_drop_for_full_refresh(existing, "it changes between a view and a materialized view") %}
   {% elif existing %}
-    {# The same text may read other columns than it did, by an inner `*` or a whole row, if a table has gained some. #}
+    {# The same text may read other columns than it did, by an inner `*` or a whole row, if a table has gained some. It also
+       means something else in another time zone or date order. #}
     {% set description %}
       select *, array(
         select class::regclass::text || ' ' || positions from pg_df_dependencies where view_oid = {{ deltaflow_oid(relation) }} order by 1
-      ) as read_columns
+      ) as read_columns,
+      (select time_zone || ' ' || date_order from pg_df_classes where oid = {{ deltaflow_oid(relation) }}) as local_time
       from ({{ deltaflow_describe(relation) }}) as described
       order by attnum
     {% endset %}
