@@ -146,7 +146,7 @@ edit("models/marts/parcels_per_hub.sql", "by hub", "by depot")
 dbt("run", "--select", "parcel_status+", "--exclude", "boards", "--full-refresh")
 assert flow("TABLE marrow.parcels_per_hub") == [("YORK", 2)]
 
-# An input table with no options gains a column. Only the views that the column changes are replaced.
+# An input table with no options gains a column. Only the views that the column changes are replaced, and a whole row gains it by itself.
 Path("models/doors.sql").write_text("{{ config(materialized='input_table') }} door int")
 for name, query in {
     "distinct_doors": "select count(*) from (select distinct * from {{ ref('doors') }}) d",
@@ -156,7 +156,8 @@ for name, query in {
     Path(f"models/{name}.sql").write_text("{{ config(materialized='materialized_view') }} " + query)
 dbt("run", "--select", "doors+")
 edit("models/doors.sql", "door int", "door int, side int")
-assert [name for name, message in dbt("run", "--select", "doors+").items() if message == "UNCHANGED"] == ["doors_per_hub"]
+unchanged = {name for name, message in dbt("run", "--select", "doors+").items() if message == "UNCHANGED"}
+assert unchanged == {"doors_as_json", "doors_per_hub"}, unchanged
 assert set(dbt("run", "--select", "doors+").values()) == {"UNCHANGED"}
 flow("INSERT INTO marrow.doors VALUES (1, 7), (1, 8)")
 assert flow("TABLE marrow.distinct_doors") == [(2,)]
