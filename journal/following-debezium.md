@@ -1,5 +1,7 @@
 # Following Debezium's snapshots, order and schemas
 
+What this entry says of snapshots and schemas has been [replaced by evidence](debezium-by-evidence.md). The order of the partitions is still as it says.
+
 **Problem.** A source applied each event by itself. Reproductions with the real Debezium showed tables that stayed wrong after a second snapshot, new partitions or an `ALTER TABLE`.
 No option was timed.
 

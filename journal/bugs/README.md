@@ -938,6 +938,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [warden-03](bug-warden-03-dead-rows-keep-a-disk-full.md): Rows that had expired kept a disk full, and input stopped (fixed in part)
 - [sable-01](bug-sable-01-first-event-hides-a-migration.md): A Debezium source missed a migration that preceded the first event that it read
 - [sable-02](bug-sable-02-jdbc-cannot-roll-back-at-a-roles-limit.md): JDBC could not roll back at a role's memory limit
-- [sable-03](bug-sable-03-column-is-renamed-to-a-stored-name.md): A column that took its stored name by a renaming was null in older rows (fixed in part)
+- [sable-03](bug-sable-03-column-is-renamed-to-a-stored-name.md): A column that took its stored name by a renaming was null in older rows
 - [sable-04](bug-sable-04-cancelled-insert-runs-again.md): A cancelled `INSERT` ran again and committed
 - [sable-05](bug-sable-05-insert-beside-truncate-is-told-dropped.md): An `INSERT` beside a `TRUNCATE` is told that its table was dropped

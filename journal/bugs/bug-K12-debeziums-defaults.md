@@ -10,4 +10,6 @@
 
 **Shown.** With Debezium 3.7, one table was truncated and given a `NaN`, and its twin was only given a null. Each topic had two records, which differed only in the table's name, the mark of the snapshot, the positions and the times.
 
-**Test.** `testing/known_issues/limits/entry-12-debeziums-defaults-lose-a-truncate.py`, which is expected to fail.
+**Test.** The script entry-12, which was expected to fail.
+
+**Since 0.5.0.** An exact source now refuses to run without the shipped configuration, and a trigger reports a truncation whatever Debezium skips. [Three settings remain unseen](../debezium-by-evidence.md). The tests above have made way for those of `testing/program/cluster/kafka/debezium.rs` and `evidence.rs`.

@@ -63,3 +63,5 @@ crowded machine, so they show only that the cost is within a factor of two.
 `events_that_show_a_lossy_setting_or_a_shared_key_are_set_aside` in `testing/program/cluster/kafka/debezium.rs`.
 
 **What to do.** Move rows to unused keys first. An update upstream brings a lost row back. [A PostgreSQL source](../../docs/guides/postgres.md) does not use such a key.
+
+**Since 0.5.0.** The source no longer guesses this from events. An exact source [has evidence of it](../debezium-by-evidence.md), and an inexact one does not look. The tests above have made way for those of `testing/program/cluster/kafka/debezium.rs` and `evidence.rs`.

@@ -11,3 +11,5 @@
 **Left.** If no column lies between the two, the events are the same as if `price_new` had been dropped. That is a case of follow-22. See `testing/known_issues/sources/pipes-02-debezium-hides-a-changed-key-or-column.py`.
 
 **Test.** `a_source_stops_if_an_update_changes_its_key_or_a_column_takes_anothers_name` in `testing/program/cluster/kafka/history.rs`. It [was seen to fail](../tests-seen-to-fail.md) without the fix.
+
+**Since 0.5.0.** The source no longer guesses this from events. An exact source [has evidence of it](../debezium-by-evidence.md), and an inexact one does not look. The tests above have made way for those of `testing/program/cluster/kafka/debezium.rs` and `evidence.rs`.

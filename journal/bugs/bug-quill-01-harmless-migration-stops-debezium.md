@@ -19,3 +19,5 @@
 - If a column is cut and widened again, and every event between the two is overtaken by a later one from another partition, the cut is not seen. The same holds if there is no such event.
 
 **Test.** `a_source_takes_neither_an_older_event_nor_a_revealed_column_for_a_change_of_its_rows` in `testing/program/cluster/kafka/history.rs`. Without the fix, all seven of its harmless cases stop.
+
+**Since 0.5.0.** The source no longer guesses this from events. An exact source [has evidence of it](../debezium-by-evidence.md), and an inexact one does not look. The tests above have made way for those of `testing/program/cluster/kafka/debezium.rs` and `evidence.rs`.

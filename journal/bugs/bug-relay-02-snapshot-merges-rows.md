@@ -13,3 +13,5 @@
 **Left.** Two rows without a key that are equal in every column look like one that the producer has sent twice, and become one. See `testing/known_issues/sources/pipes-02-debezium-hides-a-changed-key-or-column.py`.
 
 **Test.** `two_rows_of_a_snapshot_may_not_share_a_key_though_a_restart_lies_between_them` in `testing/program/cluster/kafka/history.rs`. It fails with the program as it was before the fix, at its first case. The reproduction shows the second.
+
+**Since 0.5.0.** The source no longer guesses this from events. An exact source [has evidence of it](../debezium-by-evidence.md), and an inexact one does not look. The tests above have made way for those of `testing/program/cluster/kafka/debezium.rs` and `evidence.rs`.

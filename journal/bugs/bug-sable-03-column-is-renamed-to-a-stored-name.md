@@ -11,3 +11,5 @@
 **Left.** The renaming of a last column looks just like dropping it and adding another. To stop there too broke the test which requires that to be harmless. It has no expected failure.
 
 **Test.** The cases `renamed_to` and `exchanged` of `a_source_takes_neither_an_older_event_nor_a_revealed_column_for_a_change_of_its_rows`.
+
+**Since 0.5.0.** The source no longer guesses this from events. An exact source [has evidence of it](../debezium-by-evidence.md), and an inexact one does not look. The tests above have made way for those of `testing/program/cluster/kafka/debezium.rs` and `evidence.rs`.

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_scalar::text::DateOrder;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,17 @@ pub struct Inflow {
     pub keeps_nulls: bool,
     /// Whether the source goes on, and only notes it among the refused records, when its table may have become wrong.
     pub may_diverge: bool,
+    /// Whether a source of Debezium's events stops unless it has evidence that its table equals the one upstream.
+    pub needs_evidence: bool,
+    /// When the user last announced a snapshot of Debezium's that is to replace the table's rows.
+    pub resnapshot_at: Option<CommitTime>,
+}
+
+impl Inflow {
+    /// Whether the source keeps its table equal to the one behind Debezium, or else stops. `None` for another format.
+    pub fn is_exact(&self) -> Option<bool> {
+        (self.envelope == Envelope::Debezium).then_some(self.needs_evidence && !self.may_diverge)
+    }
 }
 
 /// The format of a source record's value.

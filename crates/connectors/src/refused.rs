@@ -38,7 +38,7 @@ pub(crate) fn write<'a>(table: &Table, refused: impl Iterator<Item = RefusedReco
             text(key),
             text(value),
             why.code.name().into(),
-            text(Some(why.message.as_bytes())),
+            text(Some(why.message.replace('\0', "\\0").as_bytes())),
             Value::Word(now.as_event_time().0),
         ];
         // Columns that a user has added to the table are null.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 const MAX_ERROR_BYTES: usize = 500;
 /// A connector is not shown as running once it has waited this long for PostgreSQL. It goes on waiting, since a sink's
 /// transaction may rightly take hours, but a server that is paused looks just the same.
-const STALLED_AFTER: Duration = Duration::from_secs(15);
+pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(15);
 
 /// The state that `SHOW SOURCES` and `SHOW SINKS` list for a connector.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,9 +198,15 @@ impl StatusReporter {
         self.progress(ConnectorReport { state: ConnectorState::Snapshotting, ..Default::default() });
     }
 
-    /// Reports that a source waits for the last rows of a snapshot, with an `error` if they are overdue.
-    pub(crate) fn awaits_rows(&self, error: Option<String>) {
-        self.progress(ConnectorReport { state: ConnectorState::Snapshotting, error, ..Default::default() });
+    /// Reports that a source waits for a snapshot of Debezium's, with an `error` if its rows are overdue.
+    pub(crate) fn awaits_rows(&self, lag: SourceLag, error: Option<String>) {
+        let state = ConnectorState::Snapshotting;
+        self.progress(ConnectorReport { state, behind: Some(lag), error, ..Default::default() });
+    }
+
+    /// Reports that a source has not heard from Debezium for [`STALLED_AFTER`].
+    pub(crate) fn hears_nothing(&self, lag: SourceLag) {
+        self.progress(ConnectorReport { behind: Some(lag), is_kept_waiting: true, ..Default::default() });
     }
 
     /// Reports a failure, and returns whether it is the first since the connector last made progress.

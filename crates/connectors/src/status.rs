@@ -127,6 +127,10 @@ pub fn list(head: &Position, catalog: &Catalog, kind: ConnectorKind, fields: &[F
             ConnectorKind::Sink => row.extend([status.lag_ms, status.report.delivered.map(|time| time.0)].map(number)),
         }
         row.extend([status.gateway.as_deref(), status.error()].map(text));
+        if kind == ConnectorKind::Source {
+            let is_exact = if let Flow::KafkaSource(inflow) = &connector.flow { inflow.is_exact() } else { None };
+            row.push(is_exact.map_or(Value::Null, |is_exact| Value::Word(is_exact.into())));
+        }
         (row, 1)
     };
     let layouts = Vec::from_iter(fields.iter().map(|field| field.ty.layout()));

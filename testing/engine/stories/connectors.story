@@ -84,6 +84,10 @@ CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', format = 'deb
 ERROR:  table "scans" can't take Debezium's updates and deletes [invalid_definition]
 HINT:   Give it a primary key, and don't make it append_only.
 
+CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', exact = false)
+---
+ERROR:  option "exact" is only for format = 'debezium' [invalid_definition]
+
 CREATE SOURCE s INTO hubs FROM KAFKA (brokers = 'b', topic = 't')
 ---
 ERROR:  "hubs" is a materialized view, not a table [wrong_object_type]
@@ -168,7 +172,7 @@ HINT:   Those that can are host, tls, tls_authority, tls_certificate, tls_key, u
 
 ALTER SINK live RESNAPSHOT
 ---
-ERROR:  "live" is not a PostgreSQL source [wrong_object_type]
+ERROR:  "live" is neither a PostgreSQL source nor an exact one of Debezium's [wrong_object_type]
 
 # Upserts and change events need a key, and Avro needs one of those formats.
 CREATE SINK k FROM b INTO KAFKA (brokers = 'b', topic = 't', format = 'upsert')

@@ -226,7 +226,7 @@ def send_event(kafka: Kafka, partition: int, kind: str, lsn: int, ms: int, **row
 
 def follow_events(addr: str) -> None:
     """Creates the table `t`, and the source `s` that fills it from those events."""
-    options = f"brokers = '{BROKERS}', topic = 't', format = 'debezium'"
+    options = f"brokers = '{BROKERS}', topic = 't', format = 'debezium', exact = false"
     must(addr, f"CREATE TABLE t (id int PRIMARY KEY, v int); CREATE SOURCE s INTO t FROM KAFKA ({options})")
 
 

@@ -10,7 +10,7 @@ mod schema;
 mod write;
 
 pub(crate) use self::read::MICRO_DURATION_PREFIX;
-pub use self::schema::{AvroField, AvroSchema, sends_text_as_bytes};
+pub use self::schema::{AvroSchema, sends_text_as_bytes};
 pub use self::write::AvroRowWriter;
 
 #[cfg(test)]

@@ -25,17 +25,9 @@ pub struct AvroSchema {
 }
 
 /// What a schema declares of a record's field.
-pub struct AvroField {
+struct AvroField {
     /// The name under which it is read.
-    pub name: String,
-    /// A text that differs between types, and does not depend on whether the field may be null.
-    pub kind: String,
-    /// The labels that Debezium lists for an enum, between commas.
-    pub labels: Option<String>,
-    /// The name, the length and the scale that Debezium gives for the column's type in its database.
-    pub source_type: [Option<String>; 3],
-    /// Whether it may be null and has no other default.
-    pub defaults_to_null: bool,
+    name: String,
     aliases: Vec<String>,
 }
 
@@ -94,11 +86,6 @@ impl AvroSchema {
     /// Whether this is a record whose field `name` may hold a record with a field that may be null and has another default.
     pub fn has_nullable_default_in(&self, name: &str) -> bool {
         self.types_of(name).any(|ty| self.with_nullable_default.contains(&ty))
-    }
-
-    /// The fields of the record that this record's field `name` holds.
-    pub fn fields_in(&self, name: &str) -> impl Iterator<Item = &AvroField> {
-        self.types_of(name).filter_map(|ty| self.fields.get(&ty)).flatten()
     }
 
     /// Has each field that names no column of `table` read under an alias that does, unless another field fills that
@@ -259,24 +246,8 @@ fn branches_of(ty: &Value) -> &[Value] {
 }
 
 fn declared_field(field: &Value) -> AvroField {
-    let branches = branches_of(&field["type"]);
-    let of_source = |name| branches.iter().find_map(|ty| source_parameter(ty, name)).map(Into::into);
-    let mut kind = String::new();
-    let mut labels = None;
-    for ty in branches.iter().filter(|branch| *branch != "null").flat_map(|branch| [branch, &branch["items"]]) {
-        kind.extend([ty, &ty["type"], &ty["logicalType"], &ty["connect.name"]].into_iter().filter_map(Value::as_str));
-        kind.extend(ty["scale"].as_i64().map(|scale| scale.to_string()));
-        labels = labels.or(ty["connect.parameters"]["allowed"].as_str());
-    }
     let aliases = field["aliases"].as_array().into_iter().flatten().filter_map(Value::as_str);
-    AvroField {
-        name: field["name"].as_str().unwrap_or_default().into(),
-        kind,
-        labels: labels.map(Into::into),
-        source_type: ["type", "length", "scale"].map(of_source),
-        defaults_to_null: branches.iter().any(|branch| branch == "null") && !has_nullable_default(field),
-        aliases: aliases.map(Into::into).collect(),
-    }
+    AvroField { name: field["name"].as_str().unwrap_or_default().into(), aliases: aliases.map(Into::into).collect() }
 }
 
 fn has_nullable_default(field: &Value) -> bool {

@@ -169,16 +169,35 @@ impl Consumer {
 
     /// Returns the offset after the last readable record of each partition, with one request to each broker.
     pub(super) fn fetch_ends(&self) -> Result<Vec<i64>> {
+        self.fetch_offsets(Offset::End)?.ok_or_else(|| self.failure("it does not exist"))
+    }
+
+    /// Returns the first offset of each partition whose record is no earlier than `since_ms`, or else its end.
+    pub(super) fn fetch_offsets_since(&self, since_ms: u64) -> Result<Vec<i64>> {
+        let ends = self.fetch_ends()?;
+        let found = self.fetch_offsets(Offset::Offset(since_ms as i64))?.unwrap_or_default();
+        Ok(found.into_iter().zip(ends).map(|(found, end)| if found < 0 { end } else { found }).collect())
+    }
+
+    /// Asks where each partition begins, ends or reaches a time. That is -1 for a time after its last record, and `None` if
+    /// there is no such topic.
+    pub(super) fn fetch_offsets(&self, wanted: Offset) -> Result<Option<Vec<i64>>> {
         let ask = |count| {
             let mut list = TopicPartitionList::new();
-            (0..count as i32)
-                .try_for_each(|partition| list.add_partition_offset(&self.topic, partition, Offset::End))?;
+            (0..count as i32).try_for_each(|partition| list.add_partition_offset(&self.topic, partition, wanted))?;
             self.client.offsets_for_times(list, BROKER_TIMEOUT)
         };
-        let end = |offset| if let Offset::Offset(end) = offset { Some(end) } else { None };
-        let list = count_partitions(self.client.client(), &self.topic).and_then(ask).map_err(|it| self.failure(it))?;
-        let ends: Option<_> = list.elements().iter().map(|partition| end(partition.offset())).collect();
-        ends.ok_or_else(|| self.failure("a partition has no leader"))
+        let list = match count_partitions(self.client.client(), &self.topic).and_then(ask) {
+            Err(KafkaError::MetadataFetch(RDKafkaErrorCode::UnknownTopicOrPartition)) => return Ok(None),
+            list => list.map_err(|error| self.failure(error))?,
+        };
+        let number = |offset| match offset {
+            Offset::Offset(number) => Some(number),
+            Offset::End if wanted != Offset::End => Some(-1),
+            _ => None,
+        };
+        let offsets: Option<_> = list.elements().iter().map(|it| it.error().ok().and(number(it.offset()))).collect();
+        offsets.map(Some).ok_or_else(|| self.failure("a partition has no leader"))
     }
 
     /// Stops fetching a partition, or goes on after the last record that was polled from it.

@@ -176,6 +176,7 @@ impl SqlSession {
                 }
                 let edits = self.transaction.with_purge_method(edits);
                 let notices = cost_notices(&edits).await;
+                let notices = Vec::from_iter(notices.into_iter().chain(edits.iter().filter_map(inexact_notice)));
                 self.transaction.define(call.clone(), edits)?;
                 self.transaction.note(Step::Define(call.clone()))?;
                 self.notices.extend(notices);
@@ -435,4 +436,20 @@ async fn cost_notices(edits: &[Edit]) -> Vec<SqlNotice> {
         }
     }
     notices
+}
+
+/// Says what it means if an `edit` stores a source of Debezium's events that is not exact.
+fn inexact_notice(edit: &Edit) -> Option<SqlNotice> {
+    let Edit::Connect(source) = edit else { return None };
+    let deltaflow_catalog::Flow::KafkaSource(inflow) = &source.flow else { return None };
+    (inflow.is_exact() == Some(false)).then(|| SqlNotice {
+        message: format!("source \"{}\" is not exact, so its table may differ from the one upstream", source.name),
+        hint: match inflow.needs_evidence {
+            true => "It passes over the events that it refuses, unless it has on_divergence = 'stop'.",
+            false => {
+                "Nothing will show a migration, a failover, a missed delete or a Debezium that has stopped. \
+                 The guide to Debezium says how to make it exact."
+            }
+        },
+    })
 }

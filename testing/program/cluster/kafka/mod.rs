@@ -2,6 +2,7 @@
 
 mod broker;
 mod debezium;
+mod evidence;
 mod final_windows;
 mod formats;
 mod history;

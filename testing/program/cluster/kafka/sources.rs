@@ -113,38 +113,6 @@ async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() 
 }
 
 #[tokio::test]
-async fn a_create_is_reported_if_its_key_is_taken_unless_it_is_a_repeat() {
-    let broker = Broker::with(&["routes"]).await;
-    let mut engine = broker.engine();
-    let producer = broker.producer(&[]);
-    let send = |events: &[(&str, u32, u32, u32)]| {
-        for &(op, id, last_commit, lsn) in events {
-            let sequence = json!([last_commit.to_string(), lsn.to_string()]).to_string();
-            let source = json!({"connector": "postgresql", "lsn": lsn, "sequence": sequence});
-            let event = json!({"op": op, "before": {"id": id}, "after": {"id": id}, "source": source});
-            producer.send("routes", 0, "", event.to_string());
-        }
-    };
-    let ordinary = [("r", 1, 0, 10), ("c", 2, 0, 10), ("d", 1, 15, 20), ("c", 1, 15, 30), ("c", 3, 15, 30)];
-    send(&ordinary);
-    send(&ordinary);
-    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("routes"));
-    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY); {source}")).await;
-    engine.sql.shows("s", |line| line["offsets"][0] == 10).await;
-    engine.crash_and_restart().await;
-    send(&ordinary);
-
-    // A transaction that commits later may have begun earlier, and the rows of a COPY have one position.
-    send(&[("c", 2, 35, 25), ("c", 4, 35, 40), ("c", 3, 35, 40), ("c", 4, 35, 50)]);
-    engine.sql.fails_with("s", "at offset 15 of partition 0").await;
-    assert_eq!(engine.sql.rows("SELECT max(id) FROM t").await, json!([[3]]));
-    engine.sql.run("ALTER SOURCE s SET (on_divergence = 'continue')").await;
-    engine.sql.shows("s", |line| line["offsets"][0] == 19).await;
-    let reported = engine.sql.rows("SELECT kafka_offset::int, code FROM s_refused ORDER BY 1").await;
-    assert_eq!(reported, json!([[15, "unique_violation"], [17, "unique_violation"], [18, "unique_violation"]]));
-}
-
-#[tokio::test]
 async fn a_source_that_was_away_for_longer_than_tombstones_are_kept_reports_the_gaps_of_a_compacted_topic() {
     let topics = ["brief", "lasting"];
     let broker = Broker::with(&topics).await;
@@ -279,7 +247,7 @@ async fn changes_of_key_that_are_repeated_after_a_restart_lose_no_row() {
     };
     rows.iter().for_each(|(id, floats)| producer.send("readings", 0, "", event("c", "after", 0, *id, floats)));
     add_one_to_each_key();
-    let options = broker.topic("readings") + ", format = 'debezium', replica_identity = 'full'";
+    let options = broker.topic("readings") + ", format = 'debezium', replica_identity = 'full', exact = false";
     let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({options})");
     engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
     engine.sql.shows("s", |line| line["offsets"][0] == 9).await;
@@ -302,10 +270,9 @@ async fn a_change_of_key_is_applied_if_its_large_column_has_been_dropped_upstrea
     producer.send_with_header("readings", 0, "__debezium.newkey", &event("d", "before", json!({"id": 1})));
     producer.send_with_header("readings", 0, "__debezium.oldkey", &event("c", "after", json!({"id": 2})));
     producer.flush();
-    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
+    let source =
+        format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium', exact = false)", broker.topic("readings"));
     engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, floats float8[]); {source}")).await;
-    engine.sql.fails_with("s", "column \"floats\" has been dropped").await;
-    engine.sql.run("ALTER SOURCE s SET (on_divergence = 'continue')").await;
     engine.sql.shows("s", |line| line["offsets"][0] == 3).await;
     assert_eq!(engine.sql.rows("TABLE t").await, json!([[2, null]]));
 }

@@ -3,9 +3,8 @@
 //!
 //! Invariant: each record ends up in exactly one of the three, whatever its bytes, unless it is outdated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
@@ -13,11 +12,11 @@ use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, Error, Op, Resu
 use deltaflow_scalar::text::TimeFormat;
 use itertools::Itertools;
 
-use super::columns::EventColumn;
-use super::debezium::{DebeziumEvents, NotableEvent, avro_columns};
+use super::debezium::DebeziumEvents;
 use super::held_rows::key_hash;
 use super::history::EventFacts;
 use super::offsets::Offsets;
+use super::record_keys::{ForeignKeys, foreign_key};
 use crate::kafka::registry::{AvroTranscoder, RecordPart};
 use crate::refused::{RefusedRecord, bad};
 
@@ -40,8 +39,10 @@ pub(super) struct SourceBatch {
     /// The decoded rows, in the order in which they must be applied.
     pub runs: Vec<RowRun>,
     pub malformed: Malformed,
-    /// The change events that add a row or leave out values, by their index.
-    pub notable: BTreeMap<u32, NotableEvent>,
+    /// The indexes of the updates that leave out some values, which the earlier row of their key has.
+    partial: BTreeSet<u32>,
+    /// The forms in which a record's key has not been that of its row.
+    pub foreign_keys: ForeignKeys,
     /// Where each change event comes from, by its index.
     pub facts: FactsByRecord,
     /// The hash of the key of each partial update, by its index.
@@ -82,8 +83,8 @@ pub(super) struct RecordContext {
     pub has_old_key: bool,
     /// Whether it has the header which says that a null is sent as null.
     pub keeps_nulls: bool,
-    /// Whether it has the header which says that Debezium [counts](super::notifications) the rows of its snapshots.
-    pub is_counted: bool,
+    /// Whether it has the header that vouches for the shipped configuration of Debezium.
+    pub is_as_shipped: bool,
     /// Whether it has the header that a keyed sink gives to its records.
     pub is_from_sink: bool,
     /// Whether it is in Avro, and its row has a field that may be null and has another default.
@@ -94,6 +95,8 @@ pub(super) struct RecordContext {
     pub may_hide_deletes: bool,
     /// Whether a later event of its key has been applied, so that it has no effect.
     pub is_outdated: bool,
+    /// Whether it is a tombstone whose key may not be that of its row.
+    pub has_foreign_key: bool,
 }
 
 /// Raw records, stored end to end in one buffer.
@@ -105,8 +108,6 @@ pub(super) struct Records {
     /// If the records are in Avro, the ranges of `bytes` that hold each one's key and value as JSON, or why it has
     /// none.
     transcoded: Vec<Result<[Span; 2]>>,
-    /// The columns of the change events in Avro, by the bytes that name their schema.
-    avro_columns: BTreeMap<[u8; 5], Arc<[EventColumn]>>,
 }
 
 /// The index in the batch of each refused record, with what is wrong with it.
@@ -124,7 +125,8 @@ impl SourceBatch {
             now,
             runs: Vec::new(),
             malformed: Vec::new(),
-            notable: BTreeMap::new(),
+            partial: BTreeSet::new(),
+            foreign_keys: ForeignKeys::default(),
             facts: BTreeMap::new(),
             partial_keys: BTreeMap::new(),
             max_row_bytes: table.max_row_bytes,
@@ -140,7 +142,26 @@ impl SourceBatch {
         let with_key =
             |at| Some((at, key_hash(&batch.decode_event(at, Op::Delete, &[], inflow, table)?, 0, &table.key)));
         batch.partial_keys = batch.partial_updates().filter_map(with_key).collect();
+        batch.foreign_keys = ForeignKeys::among(&batch, inflow, table);
         batch
+    }
+
+    /// Refuses the tombstones whose keys have one of the `foreign` forms from the next decoding on. Returns whether it has any.
+    pub(super) fn mark_foreign_keys(&mut self, foreign: ForeignKeys) -> bool {
+        let is_doubtful = |&at: &u32| self.record(at).value.is_none() && self.key(at).is_some_and(|it| foreign.has(it));
+        let doubtful = Vec::from_iter((0..self.received).filter(is_doubtful));
+        doubtful.iter().for_each(|&at| self.records.index[at as usize].2.has_foreign_key = true);
+        !doubtful.is_empty()
+    }
+
+    /// The key of the record at this index, as a tombstone's would be read.
+    pub(super) fn key(&self, at: u32) -> Option<&[u8]> {
+        self.records.json(at).ok()?[0]
+    }
+
+    /// How a plain record's values are written.
+    pub(super) fn notations(&self, inflow: &Inflow) -> Notations {
+        self.records.notations(inflow)
     }
 
     /// Leaves the record at this index out from the next decoding on.
@@ -199,8 +220,7 @@ impl SourceBatch {
 
     /// The index of each update that is refused for want of its earlier row.
     pub(super) fn partial_updates(&self) -> impl Iterator<Item = u32> {
-        let is_partial = |at: &u32| matches!(self.notable.get(at), Some(NotableEvent::PartialUpdate));
-        self.malformed.iter().map(|&(at, _)| at).filter(is_partial)
+        self.malformed.iter().map(|&(at, _)| at).filter(|at| self.partial.contains(at))
     }
 
     /// Decodes the change event at this index by itself, with the values of an `earlier` row where it has none. With
@@ -213,8 +233,7 @@ impl SourceBatch {
         inflow: &Inflow,
         table: &Table,
     ) -> Option<Chunk> {
-        let mut notable = BTreeMap::new();
-        let mut events = DebeziumEvents::new(inflow, !self.records.transcoded.is_empty(), &mut notable);
+        let mut events = DebeziumEvents::new(inflow, !self.records.transcoded.is_empty());
         let (_, json, notations) = events.read(at, self.records.json(at).ok()?, self.records.get(at).context).ok()?;
         let mut objects = decoder(op, inflow, table, self.now);
         objects.set_earlier_row(earlier);
@@ -246,7 +265,7 @@ impl SourceBatch {
     /// is too large by itself is alone and can be refused. Stops early once the values have passed `max_bytes`, and
     /// returns the index after the last record that it has decoded.
     fn decode_some(&mut self, some: Range<u32>, inflow: &Inflow, table: &Table, max_bytes: usize) -> u32 {
-        match self.records.decode(some.clone(), inflow, table, self.now, max_bytes, &mut self.notable) {
+        match self.records.decode(some.clone(), inflow, table, self.now, max_bytes, &mut self.partial) {
             Ok((runs, malformed, facts, end)) => {
                 self.facts.extend(facts);
                 self.runs.extend(runs.into_iter().filter(|run| !run.records.is_empty()));
@@ -305,20 +324,22 @@ impl Records {
         let value = transcode(avro, RecordPart::Value, record.value)?.transpose();
         let schema = record.value.and_then(|value| avro.cached_schema(RecordPart::Value, value));
         record.context.has_nullable_default = schema.is_some_and(|schema| schema.has_nullable_default_in("after"));
-        if let Some((schema, frame)) = schema.zip(record.value.and_then(<[u8]>::first_chunk)) {
-            self.avro_columns.entry(*frame).or_insert_with(|| avro_columns(schema));
-        }
-        // Only a delete needs its key. A key that is not Avro is read as it would be beside JSON.
+        // A key that is not Avro is read as it would be beside JSON. The registry is asked again for each record whose schema it
+        // lacks, so a key that is only to be compared with its row is left out if that may happen.
         let may_delete = record.value.is_none() || inflow.envelope == Envelope::Debezium;
-        let key = transcode(avro, RecordPart::Key, record.key.filter(|_| may_delete))?.and_then(Result::ok);
-        let spans = value.map(|value| [key.as_deref().or(record.key), value.as_deref()].map(|part| self.keep(part)));
+        let is_cheap = |key: &[u8]| {
+            self.len() == 0 || key.first() != Some(&0) || avro.cached_schema(RecordPart::Key, key).is_some()
+        };
+        let raw_key = record.key.filter(|key| may_delete || takes_deletes(table) && is_cheap(key));
+        let key = transcode(avro, RecordPart::Key, raw_key)?.and_then(Result::ok);
+        let spans = value.map(|value| [key.as_deref().or(raw_key), value.as_deref()].map(|part| self.keep(part)));
         self.transcoded.push(spans);
         self.push(record);
         Ok(())
     }
 
     fn copy(&self, some: Range<u32>) -> Self {
-        let mut copy = Self { avro_columns: self.avro_columns.clone(), ..Self::default() };
+        let mut copy = Self::default();
         for at in some {
             if !self.transcoded.is_empty() {
                 let spans = self.json(at).map(|parts| parts.map(|part| copy.keep(part)));
@@ -348,6 +369,13 @@ impl Records {
         SourceRecord { partition, offset, key, value, context }
     }
 
+    fn notations(&self, inflow: &Inflow) -> Notations {
+        match self.transcoded.is_empty() {
+            true => Notations::plain(inflow.epoch_unit),
+            false => Notations::of_avro(inflow.epoch_unit),
+        }
+    }
+
     /// Decodes a range of the records until their values have passed `max_bytes`, and also returns the index at which it
     /// stopped. Fails only if their rows together are too large.
     fn decode(
@@ -357,16 +385,13 @@ impl Records {
         table: &Table,
         now: CommitTime,
         max_bytes: usize,
-        notable: &mut BTreeMap<u32, NotableEvent>,
+        partial: &mut BTreeSet<u32>,
     ) -> Result<(Vec<RowRun>, Malformed, FactsByRecord, u32)> {
         let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, decoder(op, inflow, table, now), Vec::new()));
-        let plain = match self.transcoded.is_empty() {
-            true => Notations::plain(inflow.epoch_unit),
-            false => Notations::of_avro(inflow.epoch_unit),
-        };
+        let plain = self.notations(inflow);
         let mut malformed = Vec::new();
         let mut partial_updates = Vec::new();
-        let mut events = DebeziumEvents::new(inflow, !self.transcoded.is_empty(), notable);
+        let mut events = DebeziumEvents::new(inflow, !self.transcoded.is_empty());
         // Sort each record into the upserts, the deletes or the refused.
         let mut end = some.end;
         for at in some {
@@ -379,9 +404,6 @@ impl Records {
             if record.context.is_outdated {
                 continue;
             }
-            if let Some(columns) = record.value.and_then(|value| self.avro_columns.get(value.first_chunk::<5>()?)) {
-                events.declare(columns);
-            }
             let [key, value] = match self.json(at) {
                 Ok(parts) => parts,
                 Err(error) => {
@@ -393,11 +415,10 @@ impl Records {
             let change = match (inflow.envelope, key, value) {
                 _ if record_bytes > max_record_bytes(table) => Err(table.row_too_large()),
                 (_, None, None) => Err(bad("the record has neither a key nor a value")),
+                _ if record.context.has_foreign_key => Err(foreign_key()),
                 (Envelope::Debezium, _, _) => events.read(at, [key, value], record.context),
                 (Envelope::Json, _, Some(value)) => Ok((Op::Upsert, value, &plain)),
-                (Envelope::Json, Some(key), None) if !table.key.is_empty() && !table.append_only => {
-                    Ok((Op::Delete, key, &plain))
-                }
+                (Envelope::Json, Some(key), None) if takes_deletes(table) => Ok((Op::Delete, key, &plain)),
                 (Envelope::Json, _, None) => {
                     Err(bad("the record is a tombstone, and the table takes no deletes by key"))
                 }
@@ -407,7 +428,7 @@ impl Records {
                     let (_, objects, records) = &mut builders[op as usize];
                     objects.push(json, notations)?;
                     records.push(at);
-                    partial_updates.extend(objects.lacks_earlier_row().then_some((at, NotableEvent::PartialUpdate)));
+                    partial_updates.extend(objects.lacks_earlier_row().then_some(at));
                 }
                 Err(error) => malformed.push((at, error)),
             }
@@ -422,12 +443,16 @@ impl Records {
             RowRun { op, rows, records }
         });
         let facts = events.facts;
-        notable.extend(partial_updates);
+        partial.extend(partial_updates);
         Ok((in_order(upserts, deletes, table), malformed, facts, end))
     }
 }
 
-fn decoder<'a>(op: Op, inflow: &Inflow, table: &'a Table, now: CommitTime) -> Objects<'a> {
+pub(super) fn takes_deletes(table: &Table) -> bool {
+    !table.key.is_empty() && !table.append_only
+}
+
+pub(super) fn decoder<'a>(op: Op, inflow: &Inflow, table: &'a Table, now: CommitTime) -> Objects<'a> {
     let mut objects = Objects::new(table, op);
     objects.set_now(now);
     objects.set_times(TimeFormat { date_order: inflow.date_order, epoch_unit: inflow.epoch_unit });

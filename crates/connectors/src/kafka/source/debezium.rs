@@ -8,29 +8,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::Inflow;
-use deltaflow_codec::avro::{AvroField, AvroSchema, sends_text_as_bytes};
+use deltaflow_codec::avro::sends_text_as_bytes;
 use deltaflow_codec::decode::{DeclaredMember, EventEvidence, Notation, NotationAmbiguity, Notations};
 use deltaflow_model::{Code, Error, Op, Result};
-use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::RecordContext;
-use super::columns::{EventColumn, EventColumns};
-use super::history::{EventFacts, SnapshotRead};
-use super::offsets::WalPosition;
+use super::history::{EventColumns, EventFacts, UpstreamTable};
 use super::versions::EventVersion;
 use crate::refused::bad;
-
-/// The most columns of an event that are compared, which bounds the time for that. MySQL allows this many.
-const MAX_COLUMNS: usize = 4_096;
-
-/// The longest `varchar` that PostgreSQL can declare. Debezium gives a higher length for one that has no limit.
-const MAX_VARCHAR_LENGTH: u32 = 10 << 20;
-
-/// The types in the database whose values a smaller scale rounds.
-const TYPES_WITH_SCALE: [&str; 6] = ["NUMERIC", "TIMESTAMP", "TIMESTAMPTZ", "TIME", "TIMETZ", "INTERVAL"];
 
 /// Reads a sequence of change events, and caches what their schemas say.
 pub(super) struct DebeziumEvents<'a> {
@@ -40,10 +27,11 @@ pub(super) struct DebeziumEvents<'a> {
     /// The last schema of a key and the last schema of a value, each with the notations that it declares. Nearly every
     /// record repeats them.
     known: [(&'a str, Notations); 2],
-    notable: &'a mut BTreeMap<u32, NotableEvent>,
-    /// The columns in the last schema of a value, and those that the last event had, if it had that schema.
-    declared: Arc<[EventColumn]>,
-    last_columns: Option<Arc<[EventColumn]>>,
+    /// The columns whose values Debezium masks, cuts or may lose, by the last schema of a value.
+    masked: Vec<String>,
+    /// The table and the columns of the last event, which the next is likely to share.
+    last_table: Option<Arc<UpstreamTable>>,
+    last_columns: Option<Arc<EventColumns>>,
     /// Where each event comes from, by its index.
     pub facts: BTreeMap<u32, EventFacts>,
 }
@@ -53,17 +41,6 @@ pub(super) struct DebeziumEvents<'a> {
 struct MemberName<'a>(#[serde(borrow)] Cow<'a, str>);
 
 type Members<'a> = BTreeMap<MemberName<'a>, &'a RawValue>;
-
-/// An event that must be compared with the table. Those that add a row of a table in PostgreSQL have their place in the order in
-/// which Debezium sends events.
-#[derive(Clone, Copy)]
-pub(super) enum NotableEvent {
-    /// A read of a snapshot, which precedes the changes at its position.
-    Read(WalPosition),
-    Create(WalPosition),
-    /// An update that leaves out some values, which the earlier row of its key has.
-    PartialUpdate,
-}
 
 #[derive(Deserialize)]
 struct DebeziumEvent<'a> {
@@ -90,11 +67,6 @@ struct EventSource<'a> {
     db: Option<&'a RawValue>,
     schema: Option<&'a RawValue>,
     table: Option<&'a RawValue>,
-    /// These are the positions of MySQL, Oracle and SQL Server.
-    file: Option<&'a RawValue>,
-    pos: Option<&'a RawValue>,
-    scn: Option<&'a RawValue>,
-    commit_lsn: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -122,29 +94,18 @@ struct Schema {
 #[derive(Deserialize)]
 struct DebeziumParameters {
     scale: Option<String>,
-    /// The labels of an enum, between commas.
-    allowed: Option<String>,
     #[serde(rename = "__debezium.source.column.type")]
     source_type: Option<String>,
-    #[serde(rename = "__debezium.source.column.length")]
-    source_length: Option<String>,
-    #[serde(rename = "__debezium.source.column.scale")]
-    source_scale: Option<String>,
+    #[serde(alias = "truncateLength")]
+    masked: Option<String>,
 }
 
 impl<'a> DebeziumEvents<'a> {
-    /// Prepares to read the events of a batch. Some are noted in `notable`, by their index in the batch.
-    pub(super) fn new(inflow: &'a Inflow, were_avro: bool, notable: &'a mut BTreeMap<u32, NotableEvent>) -> Self {
+    /// Prepares to read the events of a batch.
+    pub(super) fn new(inflow: &'a Inflow, were_avro: bool) -> Self {
         let known = [(); 2].map(|()| ("null", Notations::of_debezium(inflow.epoch_unit, Vec::new())));
-        Self { inflow, were_avro, known, notable, declared: Arc::default(), last_columns: None, facts: BTreeMap::new() }
-    }
-
-    /// Gives the `columns` that the schema of the next events declares.
-    pub(super) fn declare(&mut self, columns: &Arc<[EventColumn]>) {
-        if !Arc::ptr_eq(&self.declared, columns) {
-            self.declared = columns.clone();
-            self.last_columns = None;
-        }
+        let facts = BTreeMap::new();
+        Self { inflow, were_avro, known, masked: Vec::new(), last_table: None, last_columns: None, facts }
     }
 
     /// Returns a record's operation, the JSON of its row, and the notations that the row is written in. `at` is its
@@ -166,11 +127,6 @@ impl<'a> DebeziumEvents<'a> {
         };
         let source: EventSource<'_> = event.source.and_then(parsed).unwrap_or_default();
         let is_from_postgres = source.connector == Some("postgresql");
-        match (event.op, is_from_postgres) {
-            (Some("r"), true) => self.notable.extend(source.position().map(|it| (at, NotableEvent::Read(it)))),
-            (Some("c"), true) => self.notable.extend(source.position().map(|it| (at, NotableEvent::Create(it)))),
-            _ => {}
-        }
         // Under a full replica identity an update has a `before`. But an update of the key is sent as a delete and a
         // create, and that create is the same under any identity.
         let may_lack_identity = match event.op {
@@ -196,46 +152,41 @@ impl<'a> DebeziumEvents<'a> {
             has_plain_json: context.is_from_sink && !self.were_avro,
         };
         self.notations(1, schema)?.evidence = evidence;
-        // An event that a program of the user's own has written may leave out its nulls, and may have any key.
-        let has_all_columns = op == Op::Upsert && (evidence.is_from_connector || !evidence.lacks_schema);
-        let key = key.filter(|_| evidence.is_from_connector);
         let is_read = event.op == Some("r");
-        let columns = if has_all_columns { self.columns(key, event.before, row) } else { None };
-        let columns = columns.map(|it| EventColumns { has_fixed_order: is_from_postgres && !is_read, ..it });
-        let keyless_row = (is_read && key.is_none()).then(|| hash([row.get()]));
-        let sent_ms = event.ts_ms.and_then(parsed);
-        self.facts.insert(at, EventFacts { columns, sent_ms, keyless_row, ..source.facts(is_read) });
+        let committed_ms = source.ts_ms.and_then(parsed);
+        let needs_columns = op == Op::Upsert && is_from_postgres && self.inflow.needs_evidence;
+        let facts = EventFacts {
+            table: self.table(&source),
+            is_from_connector: source.connector.is_some(),
+            is_from_postgres,
+            is_read,
+            committed_ms: committed_ms.unwrap_or(0),
+            sent_ms: event.ts_ms.and_then(parsed).unwrap_or(0),
+            version: committed_ms.filter(|_| is_from_postgres && !is_read).and_then(|ms| source.version(ms)),
+            columns: if needs_columns { self.columns(key, row) } else { None },
+        };
+        self.facts.insert(at, facts);
         Ok((op, row.get().as_bytes(), &self.known[1].1))
     }
 
-    fn columns(&mut self, key: Option<&[u8]>, before: Option<&RawValue>, after: &RawValue) -> Option<EventColumns> {
-        let after: Members<'_> = parsed(after)?;
-        let before: Members<'_> = before.and_then(parsed).unwrap_or_default();
+    fn table(&mut self, source: &EventSource<'_>) -> Arc<UpstreamTable> {
+        let name = |part: Option<&RawValue>| part.and_then(parsed).unwrap_or_default();
+        let table = UpstreamTable([source.name, source.schema.or(source.db), source.table].map(name));
+        self.last_table.take_if(|last| **last != table);
+        self.last_table.get_or_insert_with(|| Arc::new(table)).clone()
+    }
+
+    /// The columns of an event, and whether each has a value.
+    fn columns(&mut self, key: Option<&[u8]>, after: &RawValue) -> Option<(Arc<EventColumns>, Vec<bool>)> {
+        let mut after: Members<'_> = parsed(after)?;
+        after.retain(|name, _| !self.masked.iter().any(|masked| *masked == name.0));
         let key: Members<'_> = key.and_then(|key| serde_json::from_slice(unwrapped(key).1).ok()).unwrap_or_default();
-        let names = || after.keys().map(|name| (&*name.0, key.contains_key(name)));
-        let last = self.last_columns.take().filter(|last| {
-            last.len() == after.len().min(MAX_COLUMNS)
-                && last.iter().zip(names()).all(|(it, (name, is_key))| it.name == name && it.is_key == is_key)
-        });
-        let declared = last.unwrap_or_else(|| {
-            let by_name = BTreeMap::from_iter(self.declared.iter().enumerate().map(|(at, column)| (&*column.name, at)));
-            let column = |(name, is_key): (&str, bool)| EventColumn {
-                name: name.into(),
-                is_key,
-                place: by_name.get(name).copied(),
-                ..by_name.get(name).map(|&at| self.declared[at].clone()).unwrap_or_default()
-            };
-            names().take(MAX_COLUMNS).map(column).collect()
-        });
-        self.last_columns = Some(declared.clone());
-        let has_value =
-            |row: &Members<'_>, name: &MemberName<'_>| row.get(name).is_some_and(|json| json.get() != "null");
-        let has_values = after.keys().map(|name| [has_value(&before, name), has_value(&after, name)]).collect();
-        let is_replaced = |(name, new): (&MemberName<'_>, &&RawValue)| {
-            has_value(&before, name) && before.get(name).is_some_and(|old| old.get() != new.get())
-        };
-        let replaced = after.iter().positions(is_replaced).collect();
-        Some(EventColumns { declared, has_values, replaced, has_fixed_order: false })
+        let are_named = |members: &Members<'_>, names: &[String]| members.keys().map(|name| &*name.0).eq(names);
+        let names = |members: &Members<'_>| Vec::from_iter(members.keys().map(|name| name.0.to_string()));
+        self.last_columns.take_if(|last| !are_named(&after, &last.names) || !are_named(&key, &last.key));
+        let columns =
+            self.last_columns.get_or_insert_with(|| Arc::new(EventColumns { names: names(&after), key: names(&key) }));
+        Some((columns.clone(), after.values().map(|json| json.get() != "null").collect()))
     }
 
     /// Reads a delete from a record's key. A tombstone counts as a delete, because compaction may have removed the
@@ -256,8 +207,8 @@ impl<'a> DebeziumEvents<'a> {
             let row = schema.fields.iter().find(|field| field.field == "after").unwrap_or(&schema);
             let declared = row.fields.iter().map(Schema::member).collect();
             if part == 1 {
-                self.declared = row.fields.iter().map(Schema::column).collect();
-                self.last_columns = None;
+                self.masked =
+                    row.fields.iter().filter(|field| field.is_masked()).map(|field| field.field.clone()).collect();
             }
             *known = (text, Notations::of_debezium(self.inflow.epoch_unit, declared));
         }
@@ -284,129 +235,32 @@ fn unwrapped(key: &[u8]) -> (Option<&RawValue>, &[u8]) {
 
 /// Whether `value` is the first event of a snapshot of its table.
 pub(super) fn begins_snapshot(value: &[u8]) -> bool {
-    let read = || {
-        let event = DebeziumEvent::parse(value).ok()?;
-        parsed::<EventSource<'_>>(event.source?)?.facts(event.op == Some("r")).read
+    let is_first = || {
+        let event = DebeziumEvent::parse(value).ok().filter(|event| event.op == Some("r"))?;
+        Some(parsed::<EventSource<'_>>(event.source?)?.snapshot?.get().starts_with("\"first"))
     };
-    read().is_some_and(|read| read.is_first)
-}
-
-/// The columns that the Avro `schema` of a change event declares.
-pub(super) fn avro_columns(schema: &AvroSchema) -> Arc<[EventColumn]> {
-    let column = |field: &AvroField| EventColumn {
-        name: field.name.clone(),
-        types: [Some(hash([&*field.kind]) as u32), source_type_hash(field.source_type.each_ref())],
-        padded_to: padded_length(field.source_type.each_ref()),
-        cut_at: text_length(field.source_type.each_ref()),
-        labels: label_hashes(field.labels.as_deref()),
-        place: None,
-        is_key: false,
-        fills_rows: !field.defaults_to_null,
-    };
-    schema.fields_in("after").map(column).collect()
-}
-
-/// A hash of the type and the scale in the database, for the types that share a schema. A snapshot and the stream describe some
-/// others differently, such as a `serial`.
-fn source_type_hash([name, length, scale]: [&Option<String>; 3]) -> Option<u32> {
-    let described = match name.as_deref()? {
-        "TEXT" | "VARCHAR" => ["TEXT", ""],
-        "_TEXT" | "_VARCHAR" => ["_TEXT", ""],
-        // These are the lengths of a `numeric` that has no precision.
-        "NUMERIC" if matches!(length.as_deref(), None | Some("0" | "131089")) => ["NUMERIC", ""],
-        // An array's name has an underscore before that of its elements.
-        name if TYPES_WITH_SCALE.contains(&name.trim_start_matches('_')) => [name, scale.as_deref()?],
-        name @ ("BPCHAR" | "_BPCHAR" | "MONEY" | "JSON" | "JSONB") => [name, ""],
-        _ => return None,
-    };
-    Some(hash(described) as u32)
-}
-
-/// The `n` of a `char(n)` in the database, or of an array of those.
-fn padded_length([name, length, _]: [&Option<String>; 3]) -> Option<u32> {
-    length.as_ref().filter(|_| matches!(name.as_deref(), Some("BPCHAR" | "_BPCHAR")))?.parse().ok()
-}
-
-/// The `n` of a `varchar(n)` in the database, or of an array of those. For a text of any length it is the highest number.
-fn text_length([name, length, _]: [&Option<String>; 3]) -> Option<u32> {
-    let limit = || length.as_ref()?.parse().ok().filter(|length| (1..=MAX_VARCHAR_LENGTH).contains(length));
-    match name.as_deref()?.trim_start_matches('_') {
-        "TEXT" => Some(u32::MAX),
-        "VARCHAR" => Some(limit().unwrap_or(u32::MAX)),
-        _ => None,
-    }
-}
-
-fn label_hashes(labels: Option<&str>) -> Vec<u32> {
-    labels.iter().flat_map(|labels| labels.split(',')).map(|label| hash([label]) as u32).collect()
-}
-
-/// The [upstream table](EventFacts::table) for which Debezium would name a `topic` so, unless it routes its events.
-pub(super) fn table_named_by(topic: &str) -> Option<u32> {
-    let (rest, table) = topic.rsplit_once('.')?;
-    let (name, schema) = rest.rsplit_once('.')?;
-    let as_in_events = [name, schema, table].map(|part| format!("\"{part}\""));
-    Some(hash(as_in_events.iter().map(String::as_str)) as u32)
-}
-
-/// A hash that is stored, and so must never change.
-fn hash<'a>(texts: impl IntoIterator<Item = &'a str>) -> u64 {
-    texts.into_iter().fold(0, |seed, text| xxh3_64_with_seed(text.as_bytes(), seed))
+    is_first() == Some(true)
 }
 
 impl EventSource<'_> {
-    fn facts(&self, is_read: bool) -> EventFacts {
-        let hash_of = |members: &[Option<&RawValue>]| hash(members.iter().map(|it| it.map_or("", RawValue::get)));
-        let committed_ms = self.ts_ms.and_then(parsed);
-        let position = if !is_read && self.connector == Some("postgresql") { self.position() } else { None };
-        let version = |(WalPosition(last_commit, lsn), committed_ms)| EventVersion { lsn, last_commit, committed_ms };
-        // An incremental snapshot marks neither its beginning nor its end.
-        let mark = self.snapshot.map_or("", |mark| mark.get().trim_matches('"'));
-        let is_first = mark.starts_with("first");
-        let is_last = mark.starts_with("last");
-        let read = (is_read && (is_first || is_last || mark == "true")).then(|| SnapshotRead {
-            snapshot: hash_of(&[self.lsn, self.file, self.pos, self.scn, self.commit_lsn]),
-            is_first,
-            is_last,
-        });
-        let table = hash_of(&[self.name, self.schema.or(self.db), self.table]) as u32;
-        EventFacts {
-            table,
-            committed_ms,
-            sent_ms: None,
-            version: position.zip(committed_ms).map(version),
-            read,
-            columns: None,
-            keyless_row: None,
-        }
-    }
-
-    fn position(&self) -> Option<WalPosition> {
+    fn version(&self, committed_ms: u64) -> Option<EventVersion> {
         let last_commit = || {
             let sequence: String = parsed(self.sequence?)?;
             serde_json::from_str::<[Option<&str>; 2]>(&sequence).ok()?[0]?.parse().ok()
         };
-        Some(WalPosition(last_commit().unwrap_or(0), parsed(self.lsn?)?))
+        Some(EventVersion { lsn: parsed(self.lsn?)?, last_commit: last_commit().unwrap_or(0), committed_ms })
     }
 }
 
 impl Schema {
-    fn column(&self) -> EventColumn {
-        let value = self.items.as_deref().unwrap_or(self);
-        let parameters = value.parameters.as_ref();
-        let scale = parameters.and_then(|it| it.scale.as_deref());
-        let kind = hash([&*self.kind, &value.kind, value.name.as_deref().unwrap_or(""), scale.unwrap_or("")]);
-        let in_database = self.parameters.as_ref().map(|it| [&it.source_type, &it.source_length, &it.source_scale]);
-        EventColumn {
-            name: self.field.clone(),
-            types: [Some(kind as u32), in_database.and_then(source_type_hash)],
-            padded_to: in_database.and_then(padded_length),
-            cut_at: in_database.and_then(text_length),
-            labels: label_hashes(parameters.and_then(|it| it.allowed.as_deref())),
-            place: None,
-            is_key: false,
-            fills_rows: !self.optional || self.default.is_some(),
-        }
+    /// Whether a setting hides some of its values. Only a string can hold every `numeric`, such as a NaN.
+    fn is_masked(&self) -> bool {
+        let is_lossy = |ty: &str| {
+            ty.trim_start_matches('_') == "NUMERIC" && self.items.as_deref().unwrap_or(self).kind != "string"
+        };
+        self.parameters
+            .as_ref()
+            .is_some_and(|it| it.masked.is_some() || it.source_type.as_deref().is_some_and(is_lossy))
     }
 
     fn member(&self) -> DeclaredMember {

@@ -59,12 +59,6 @@ pub(super) async fn select(context: &ConnectorContext, head: &Position, query: &
     offload(move || rows.to_chunk()).await
 }
 
-/// Whether `table` has any row now.
-pub(super) async fn has_rows(context: &ConnectorContext, table: &Table) -> Result<bool> {
-    let query = format!("SELECT DISTINCT true FROM {}", sql_name(table));
-    Ok(!select(context, &context.writer.head().await?, &query).await?.is_empty())
-}
-
 pub(super) fn sql_name(table: &Table) -> String {
     <[&str; 2]>::from(split_name(&table.name)).map(identifier).join(".")
 }

@@ -5,24 +5,22 @@
 //! connector record, so an instance that another has overtaken commits nothing.
 
 mod batch;
-mod columns;
 mod compaction;
 mod debezium;
+mod evidence;
+mod evidence_topics;
+mod exactness;
 mod gaps;
 mod held_rows;
 mod history;
 mod merge;
-mod new_columns;
-mod notifications;
 mod offsets;
 mod partial_updates;
 mod past;
 mod reader;
-mod replace;
-mod replacement;
+mod record_keys;
 mod restored;
-mod shared_keys;
-mod stragglers;
+mod snapshot;
 mod unreadable;
 mod versions;
 
@@ -31,7 +29,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use deltaflow_catalog::{Catalog, Connector, Envelope, Flow, Inflow};
 use deltaflow_log::{Divert, Write};
@@ -40,13 +37,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 use self::batch::{SourceBatch, SourceRecord};
-use self::history::{EventFindings, EventHistory, RowMemory};
+use self::evidence::Evidence;
+use self::exactness::ExactnessGuard;
 use self::offsets::Offsets;
 use self::past::TopicPast;
 use self::reader::TopicReader;
-use self::replace::RowReplacer;
-use self::shared_keys::{SeenCreates, shared_key};
-use self::stragglers::StragglerWatch;
+use self::record_keys::ForeignKeys;
+use self::versions::RecentVersions;
 use crate::context::{ConnectorContext, required_table};
 use crate::kafka::registry::{AvroTranscoder, RegistryClient};
 use crate::offsets::{SourceCommitter, recorded_identity};
@@ -65,10 +62,6 @@ const MEMORY_FRACTION: usize = 32;
 /// lateness that is shorter than a commit cannot stop the source.
 const MAX_DECODINGS: usize = 10;
 
-/// The cure for a table that no longer follows Debezium.
-const NEW_SNAPSHOT: &str =
-    "empty the table, create the source again with start = 'latest', and then have Debezium take a new snapshot";
-
 /// The tables that a source writes: one for its rows and one for the records that it refuses.
 #[derive(Clone, PartialEq)]
 struct SourceTables {
@@ -86,6 +79,9 @@ struct TopicIdentity {
     /// By partition, the offset of the last record at which the source has stopped. That is among the refused records already.
     #[serde(default)]
     stopped_at: BTreeMap<usize, i64>,
+    /// What an exact source has read of the evidence behind Debezium's events.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    evidence: Option<Evidence>,
 }
 
 /// Runs one instance of a source until it fails. Reading and committing overlap.
@@ -98,7 +94,6 @@ pub(crate) async fn run(
     let head = context.writer.head().await?;
     let tables = SourceTables::of(inflow, &head.catalog)?;
     let mut committed = Offsets::at(&head, source.id);
-    let mut seen = SeenCreates::up_to(committed.as_ref().map(|it| it.added_at.clone()).unwrap_or_default());
     let mut committer = SourceCommitter::at(context, source.id, &head);
     let mut identity: TopicIdentity =
         recorded_identity(&head, source.id).and_then(|it| serde_json::from_slice(it).ok()).unwrap_or_default();
@@ -108,8 +103,22 @@ pub(crate) async fn run(
         return Err(Error::new(Code::HistoryGone, message));
     }
     let mut recorder = SourceCommitter::of_identity(context, source.id, &head);
-    let forgotten_through = committed.as_ref().map(|it| it.history.latest_version);
-    let mut memory = RowMemory { forgotten_through, ..RowMemory::default() };
+    let mut guard = None;
+    if inflow.envelope == Envelope::Debezium && inflow.needs_evidence {
+        let evidence = identity.evidence.clone();
+        let (started, skipped) = ExactnessGuard::start(context, source, inflow, &tables, evidence, &committed).await?;
+        started.save(&mut identity, &mut recorder).await?;
+        if let Some(offsets) = skipped {
+            committer.commit_rows(offsets.encode(), Vec::new()).await?;
+            committed = Some(offsets);
+        }
+        guard = Some(started);
+    } else if identity.evidence.take().is_some() {
+        recorder.commit_rows(serde_json::json!(identity).to_string(), Vec::new()).await?;
+    }
+    let mut versions = RecentVersions::default();
+    // The latest version that earlier instances have applied, for as long as `versions` lacks theirs.
+    let mut forgotten_through = committed.as_ref().map(|it| it.history.latest_version);
     let reader =
         match open_reader(source, inflow, &tables.rows, committed.clone(), identity.id.clone(), head.time).await {
             Ok(reader) => reader,
@@ -121,82 +130,73 @@ pub(crate) async fn run(
     let room = Semaphore::new(max_bytes);
     let room_for = |batch: &SourceBatch| batch.bytes().min(max_bytes);
     let reading = async {
-        let mut stragglers = StragglerWatch::new(&tables.rows, Instant::now());
         loop {
             // The log's time is right even if this machine's clock is not.
             let positions = context.writer.positions();
             let batch = reader.call(move |reader| reader.next_batch(|| positions.borrow().time)).await?;
-            let is_settled = stragglers.is_over_after(&batch, Instant::now());
             room.acquire_many(room_for(&batch) as u32).await.expect("it is never closed").forget();
-            _ = hand_over.send((batch, is_settled)).await;
+            _ = hand_over.send(batch).await;
         }
     };
     let committing = async {
-        let mut replacer = RowReplacer { context, source, inflow, tables: &tables, search: Default::default() };
-        let mut is_settled = false;
         loop {
-            if let Some(offsets) = committed.as_mut().filter(|offsets| offsets.history.ended_snapshot().is_some())
-                && replacer.replace_if_over(&mut committer, &offsets.clone(), offsets, &mut memory, is_settled).await?
-            {
-                committer.commit_rows(offsets.encode(), Vec::new()).await?;
-            }
-            let mut received = Vec::new();
-            read.recv_many(&mut received, MAX_BATCHES_PER_COMMIT).await;
-            is_settled = received.last().is_some_and(|&(_, is_settled)| is_settled);
-            let mut batches = Vec::from_iter(received.into_iter().map(|(batch, _)| batch));
+            let mut batches = Vec::new();
+            read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
             room.add_permits(batches.iter().map(room_for).sum());
             let last = &batches[batches.len() - 1];
-            let history = match &committed {
-                Some(committed) => committed.history.clone(),
-                None if inflow.envelope == Envelope::Debezium && held_rows::has_rows(context, &tables.rows).await? => {
-                    EventHistory::of_unknown_past()
-                }
-                None => EventHistory::default(),
-            };
-            let refusals = committed.as_ref().map_or(0, |it| it.refusals);
-            let mut offsets = Offsets { added_at: seen.added_at.clone(), history, refusals, ..last.offsets.clone() };
+            let (history, refusals) =
+                committed.as_ref().map(|it| (it.history.clone(), it.refusals)).unwrap_or_default();
+            let mut offsets = Offsets { history, refusals, ..last.offsets.clone() };
             let records_behind = last.records_behind;
             if identity.id.is_none() && last.topic_id.is_some() {
                 identity.id.clone_from(&last.topic_id);
                 recorder.commit_rows(serde_json::json!(identity).to_string(), Vec::new()).await?;
             }
-            if committed.as_ref() != Some(&offsets) {
-                let mut findings = EventFindings::default();
-                if inflow.envelope == Envelope::Debezium {
-                    let mut next = offsets.next.clone();
-                    for record in batches.iter().flat_map(|batch| (0..batch.received).map(|at| batch.record(at))) {
-                        next[record.partition] = next[record.partition].min(record.offset);
-                    }
-                    let now = context.writer.latest().time;
-                    let past = TopicPast { source, inflow, table: &tables.rows, next: &next, now };
-                    past.recall_for(&batches, &mut offsets.history, &mut memory).await?;
-                    let table = tables.rows.clone();
-                    let is_shared = has_several_sources(&context.writer.latest().catalog, &table);
-                    let topic = source.resource.clone();
-                    let follow = move || {
-                        (
-                            offsets.history.follow(&batches, &mut memory, &table, is_shared, &topic),
-                            offsets,
-                            batches,
-                            memory,
-                        )
-                    };
-                    (findings, offsets, batches, memory) = offload(follow).await?;
-                    findings.outdated.iter().for_each(|&(batch, at)| batches[batch].mark_outdated(at));
+            let foreign_keys = &mut offsets.history.foreign_keys;
+            batches.iter().for_each(|batch| foreign_keys.add(batch.foreign_keys));
+            let mut has_marks = false;
+            if *foreign_keys != ForeignKeys::default() {
+                batches.iter_mut().for_each(|batch| has_marks |= batch.mark_foreign_keys(*foreign_keys));
+            }
+            if inflow.envelope == Envelope::Debezium {
+                let mut next = offsets.next.clone();
+                for record in batches.iter().flat_map(|batch| (0..batch.received).map(|at| batch.record(at))) {
+                    next[record.partition] = next[record.partition].min(record.offset);
                 }
-                let history = offsets.history.clone();
+                let latest = context.writer.latest();
+                let past = TopicPast { source, inflow, table: &tables.rows, next: &next, now: latest.time };
+                let mut new_versions = batches.iter().flat_map(|it| it.facts.values()).filter_map(|it| it.version);
+                if forgotten_through.take_if(|latest| new_versions.any(|it| it.precedes(latest))).is_some() {
+                    versions = past.recent_versions().await?;
+                }
+                let table = tables.rows.clone();
+                let is_shared = has_several_sources(&latest.catalog, &table);
+                let needs_evidence = inflow.needs_evidence;
+                let follow = move || {
+                    let outdated = offsets.history.follow(&batches, &mut versions, &table, is_shared, needs_evidence);
+                    (outdated, offsets, batches, versions)
+                };
+                let outdated;
+                (outdated, offsets, batches, versions) = offload(follow).await?;
+                let outdated = outdated.map_err(|why| exactness::refusal(source, &why))?;
+                if let Some(guard) = &mut guard {
+                    // A column that is added here may be wrong at once, even if no event follows.
+                    tables.check_unaltered(inflow, &latest.catalog)?;
+                    let outcome = guard.check(&past, &batches, &offsets, committed.as_ref(), &mut committer).await;
+                    guard.save(&mut identity, &mut recorder).await?;
+                    outcome?;
+                }
+                has_marks |= !outdated.is_empty();
+                outdated.into_iter().for_each(|(batch, at)| batches[batch].mark_outdated(at));
+            }
+            if committed.as_ref() != Some(&offsets) {
                 let mut batches = Arc::new(batches);
                 for decoding in 1..=MAX_DECODINGS {
                     // The records may have a column that was added after they were decoded, and that the rows therefore
                     // lack.
                     let head = context.writer.head().await?;
-                    if SourceTables::of(inflow, &head.catalog)? != tables {
-                        return Err(Error::new(Code::Unavailable, "its table has been altered"));
-                    }
-                    if decoding > 1
-                        || !findings.outdated.is_empty()
-                        || batches[0].has_stale_defaults(&tables.rows, head.time)
-                    {
+                    tables.check_unaltered(inflow, &head.catalog)?;
+                    if decoding > 1 || has_marks || batches[0].has_stale_defaults(&tables.rows, head.time) {
                         let inflow = inflow.clone();
                         let table = tables.rows.clone();
                         let decode_again = move || {
@@ -207,24 +207,11 @@ pub(crate) async fn run(
                         batches = offload(decode_again).await??;
                     }
                     batches = partial_updates::complete(context, &head, inflow, &tables, batches).await?;
-                    let (mut shared, then_seen) = seen.find_shared_keys(context, &head, &tables.rows, &batches).await?;
-                    shared.retain(|&(batch, at)| {
-                        !batches[batch].facts.get(&at).is_some_and(|it| history.may_have_row_of(it))
-                    });
-                    let unsent =
-                        new_columns::find_unsent_values(context, &head, &tables.rows, &batches, &history).await?;
-                    let why_shared = shared_key();
-                    let faults = Vec::from_iter(
-                        shared
-                            .iter()
-                            .map(|place| (place, &why_shared))
-                            .chain(findings.faults.iter().chain(&unsent).map(|(place, why)| (place, why)))
-                            .map(|(&(batch, at), why)| (batches[batch].record(at), why)),
-                    );
-                    let mut refusals = Vec::from_iter(batches.iter().flat_map(SourceBatch::refusals).chain(faults));
+                    let mut refusals = Vec::from_iter(batches.iter().flat_map(SourceBatch::refusals));
                     if !inflow.may_diverge {
                         check_no_divergence(
                             &refusals,
+                            &cure(source, inflow, guard.as_ref()),
                             inflow,
                             &tables.refused,
                             &mut identity,
@@ -234,14 +221,7 @@ pub(crate) async fn run(
                         .await?;
                     }
                     refusals.retain(|(record, _)| identity.stopped_at.get(&record.partition) != Some(&record.offset));
-                    // The rows that a snapshot lacks go before the changes that follow it, unless this commit may add some.
-                    if let Some(committed) = committed.as_ref().filter(|_| !findings.precedes_snapshot) {
-                        replacer
-                            .replace_if_over(&mut committer, committed, &mut offsets, &mut memory, is_settled)
-                            .await?;
-                    }
                     offsets.refusals = committed.as_ref().map_or(0, |it| it.refusals) + refusals.len() as u64;
-                    offsets.added_at.clone_from(&then_seen.added_at);
                     let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();
                     match commit(
                         context,
@@ -254,21 +234,15 @@ pub(crate) async fn run(
                     )
                     .await
                     {
-                        Ok(()) => {
-                            seen = then_seen;
-                            break;
-                        }
+                        Ok(()) => break,
                         Err(error) if error.code == Code::Conflict && may_decode_again => {}
                         Err(error) => return Err(error),
                     }
                 }
                 committed = Some(offsets);
             }
-            // Until a second snapshot is over, the table has rows that were deleted upstream, and its readers are told.
-            match committed.as_ref().filter(|it| it.history.ended_snapshot().is_some_and(|it| !it.is_initial)) {
-                Some(_) => {
-                    reporter.awaits_rows((is_settled && replacer.search.has_ended()).then(replace::awaited_rows))
-                }
+            match &guard {
+                Some(guard) => guard.report(reporter, records_behind),
                 None => reporter.behind(SourceLag::Records(records_behind)),
             }
         }
@@ -320,10 +294,23 @@ async fn stop(
     Err(error)
 }
 
+/// What the user can do about a table that has become wrong.
+fn cure(source: &Connector, inflow: &Inflow, guard: Option<&ExactnessGuard<'_>>) -> String {
+    match (guard.and_then(ExactnessGuard::upstream), inflow.envelope) {
+        (Some(upstream), _) => exactness::new_snapshot(source, upstream),
+        (None, Envelope::Debezium) => {
+            "empty the table, create the source again with start = 'latest', and then have Debezium take a new snapshot"
+                .into()
+        }
+        (None, Envelope::Json) => "empty it and create the source again".into(),
+    }
+}
+
 /// Fails if the table would be wrong after one of the `refusals`. A table that follows Debezium needs every event, since
 /// it would otherwise lack a row or keep an old one. The first such record is copied to the refused records, once.
 async fn check_no_divergence(
     refusals: &[(SourceRecord<'_>, &Error)],
+    cure: &str,
     inflow: &Inflow,
     refused_table: &Table,
     identity: &mut TopicIdentity,
@@ -339,10 +326,6 @@ async fn check_no_divergence(
         let copy = refused::write(refused_table, [record.refused(why)].into_iter(), now);
         recorder.commit_rows(serde_json::json!(identity).to_string(), vec![copy]).await?;
     }
-    let cure = match inflow.envelope {
-        Envelope::Debezium => NEW_SNAPSHOT,
-        Envelope::Json => "empty it and create the source again",
-    };
     let message = format!(
         "the table may become wrong at offset {} of partition {}: {}; {cure}, or set on_divergence = 'continue' and mend \
          its rows",
@@ -390,6 +373,14 @@ async fn commit(
 impl SourceTables {
     fn of(inflow: &Inflow, catalog: &Catalog) -> Result<Self> {
         Ok(Self { rows: required_table(catalog, &inflow.table)?, refused: required_table(catalog, &inflow.refused)? })
+    }
+
+    /// Fails if `catalog` has other definitions of them, so that the source starts again with those.
+    fn check_unaltered(&self, inflow: &Inflow, catalog: &Catalog) -> Result<()> {
+        match Self::of(inflow, catalog)? == *self {
+            true => Ok(()),
+            false => Err(Error::new(Code::Unavailable, "its table has been altered")),
+        }
     }
 }
 

@@ -21,19 +21,12 @@ pub(super) struct Offsets {
     pub last: BTreeMap<usize, RecordDigest>,
     /// A time by which the topic had no record at or after `next`. It is zero if that is unknown.
     pub caught_up_at: CommitTime,
-    /// For each partition of Debezium's events from PostgreSQL, the latest position at which a row was added.
-    pub added_at: BTreeMap<usize, WalPosition>,
     /// For each partition whose next records may have replaced ones that compaction removed unread, where those end.
     pub compacted_before: BTreeMap<usize, i64>,
     pub history: EventHistory,
     /// How many records the source has set aside, apart from those that were only too late or too early.
     pub refusals: u64,
 }
-
-/// Where the commit before a change is in PostgreSQL's WAL, and where the change itself is. Transactions overlap in the
-/// WAL, so only the pair grows in the order in which changes are sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct WalPosition(pub u64, pub u64);
 
 /// A record's offset, and a hash of its timestamp, key and value, none of which compaction changes. The span ends with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +54,9 @@ impl Offsets {
             next: serde_json::from_str(lines.next().expect(IS_VALID)).expect(IS_VALID),
             last: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
             caught_up_at: CommitTime(lines.next().unwrap_or("0").parse().expect(IS_VALID)),
-            added_at: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
-            compacted_before: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
-            history: EventHistory::decode(lines.next()).expect(IS_VALID),
+            // The fourth line is no longer used.
+            compacted_before: serde_json::from_str(lines.nth(1).unwrap_or("{}")).expect(IS_VALID),
+            history: serde_json::from_str(lines.next().unwrap_or("{}")).expect(IS_VALID),
             refusals: committed_refusals(position, source),
         })
     }
@@ -72,10 +65,9 @@ impl Offsets {
     pub(super) fn encode(&self) -> String {
         let next = format!("[{}]", itertools::join(&self.next, ", "));
         let last = serde_json::json!(self.last);
-        let added_at = serde_json::json!(self.added_at);
         let compacted_before = serde_json::json!(self.compacted_before);
         format!(
-            "{next}\n{last}\n{}\n{added_at}\n{compacted_before}\n{}\n{}",
+            "{next}\n{last}\n{}\n{{}}\n{compacted_before}\n{}\n{}",
             self.caught_up_at.0,
             serde_json::json!(self.history),
             self.refusals

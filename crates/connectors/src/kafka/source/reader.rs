@@ -17,7 +17,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use rdkafka::Message;
 use rdkafka::message::BorrowedMessage;
 
-use super::batch::{RecordContext, Records, SourceBatch, SourceRecord, max_record_bytes};
+use super::batch::{RecordContext, Records, SourceBatch, SourceRecord, max_record_bytes, takes_deletes};
 use super::compaction::CompactionWatch;
 use super::debezium::begins_snapshot;
 use super::gaps::{RemovedRecords, are_aborted};
@@ -41,10 +41,10 @@ const REFRESH_EVERY: Duration = Duration::from_millis(500);
 /// The least time between two samples of the partitions' ends, for records that wait to be merged.
 const SAMPLE_PAUSE: Duration = Duration::from_millis(4);
 const OLD_KEY_HEADER: &CStr = c"__debezium.oldkey";
-/// The header by which the shipped configuration of Debezium says that its converter sends a null as null.
+/// The header by which the configuration of Debezium that 0.4.0 shipped says that its converter sends a null as null.
 const NULLS_KEPT_HEADER: &CStr = c"deltaflow-nulls-kept";
-/// The header by which it says that the rows of its snapshots are counted.
-const COUNTED_HEADER: &CStr = c"deltaflow-snapshots-counted";
+/// The header that the shipped configuration gives to all of Debezium's records.
+pub(super) const SHIPPED_HEADER: &CStr = c"deltaflow-exact";
 const SETTINGS: [(&str, &str); 4] = [
     ("statistics.interval.ms", "500"),
     ("topic.metadata.refresh.interval.ms", "5000"),
@@ -112,7 +112,7 @@ impl TopicReader {
             }
         }
         // A new source needs no tombstone that goes sooner than one written now, as the row of that has gone already.
-        let Offsets { mut next, mut last, caught_up_at, added_at, compacted_before, .. } =
+        let Offsets { mut next, mut last, caught_up_at, compacted_before, .. } =
             from.unwrap_or_else(|| Offsets { next: start, caught_up_at: now, ..Offsets::default() });
         next.resize(next.len().max(ends.len()), 0);
         let mut lost = Vec::new();
@@ -135,8 +135,8 @@ impl TopicReader {
             }
         }
         last.retain(|&partition, last| last.0 >= firsts[partition]);
-        let offsets = Offsets { next, last, caught_up_at, added_at, compacted_before, ..Offsets::default() };
-        let takes_deletes = !table.key.is_empty() && !table.append_only;
+        let offsets = Offsets { next, last, caught_up_at, compacted_before, ..Offsets::default() };
+        let takes_deletes = takes_deletes(&table);
         let cleanup = takes_deletes.then(|| describe_cleanup(source)).transpose()?;
         consumer.follow((0..offsets.next.len()).map(|partition| (partition, offsets.start_of(partition))))?;
         let compaction = cleanup.map(|cleanup| CompactionWatch::new(cleanup, now, ends.clone(), &offsets));
@@ -280,6 +280,7 @@ impl TopicReader {
 
     fn describe<'a>(&self, message: &'a BorrowedMessage<'_>) -> PolledRecord<'a> {
         let has = |name| self.inflow.envelope == Envelope::Debezium && header(message, name).is_some();
+        let is_as_shipped = has(SHIPPED_HEADER);
         PolledRecord {
             partition: message.partition() as usize,
             digest: RecordDigest::of(message),
@@ -287,8 +288,8 @@ impl TopicReader {
             parts: [message.key(), message.payload()].map(|part| part.map(Cow::Borrowed)),
             context: RecordContext {
                 has_old_key: has(OLD_KEY_HEADER),
-                keeps_nulls: has(NULLS_KEPT_HEADER),
-                is_counted: has(COUNTED_HEADER),
+                keeps_nulls: is_as_shipped || has(NULLS_KEPT_HEADER),
+                is_as_shipped,
                 is_from_sink: has(TIME_HEADER),
                 ..RecordContext::default()
             },

@@ -394,39 +394,3 @@ fn plain_avro_is_read_by_its_aliases_and_without_debeziums_notations() {
     );
     assert_eq!(decode(json!([{"name": "day", "type": "int"}]), &[10]), None);
 }
-
-#[test]
-fn a_snapshot_in_several_partitions_ends_only_after_a_silence_that_has_been_read_through() {
-    let began = Instant::now();
-    let mut watch = StragglerWatch::new(&define("id int PRIMARY KEY", "").1, began);
-    let read = r#"{"op": "r", "after": {"id": 1}, "source": {"snapshot": "true"}}"#;
-    let change = r#"{"op": "u", "after": {"id": 1}}"#;
-    let steps = [
-        (10, read, 0, false),
-        (12, change, 0, false),
-        (20, change, 2, false),
-        (21, read, 0, false),
-        (30, change, 1, false),
-        (31, change, 5, true),
-    ];
-    for (offset, (seconds, record, records_behind, is_over)) in (1..).zip(steps) {
-        decode_topic_and("id int PRIMARY KEY", ", format = 'debezium'", &[record], |batch, _, _| {
-            batch.offsets.next = vec![0, offset];
-            batch.records_behind = records_behind;
-            assert_eq!(watch.is_over_after(batch, began + Duration::from_secs(seconds)), is_over, "at {seconds} s");
-        });
-    }
-}
-
-#[test]
-fn an_avro_schema_shows_a_change_of_scale_upstream() {
-    let types = |scale: &str| {
-        let parameters = json!({"__debezium.source.column.type": "NUMERIC", "__debezium.source.column.length": "8",
-            "__debezium.source.column.scale": scale});
-        let record = |name, ty| json!({"type": "record", "name": name, "fields": [{"name": name, "type": ty}]});
-        let event =
-            record("after", record("fee", json!(["null", {"type": "string", "connect.parameters": parameters}])));
-        debezium::avro_columns(&AvroSchema::parse(&[event.to_string()]).unwrap())[0].types
-    };
-    assert_ne!(types("3"), types("1"));
-}

@@ -56,10 +56,16 @@ pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement, now: 
         (&Action::Pause(paused), _) => vec![Edit::Connect(Arc::new(Connector { paused, ..found? }))],
         (Action::Resnapshot, _) => {
             let mut connector = found?;
-            let Flow::PostgresSource(inflow) = &mut connector.flow else {
-                return Err(Error::new(Code::WrongObjectType, format!("\"{name}\" is not a PostgreSQL source")));
-            };
-            inflow.snapshots_requested += 1;
+            match &mut connector.flow {
+                Flow::PostgresSource(inflow) => inflow.snapshots_requested += 1,
+                Flow::KafkaSource(inflow) if inflow.envelope == Envelope::Debezium && inflow.needs_evidence => {
+                    inflow.resnapshot_at = Some(now);
+                }
+                _ => {
+                    let message = format!("\"{name}\" is neither a PostgreSQL source nor an exact one of Debezium's");
+                    return Err(Error::new(Code::WrongObjectType, message));
+                }
+            }
             vec![Edit::Connect(Arc::new(connector))]
         }
         (Action::Drop { if_exists: true }, _) if found.is_err() => Vec::new(),
@@ -112,6 +118,8 @@ fn default_flow(kind: ConnectorKind, system: ExternalSystem, name: &str, relatio
             has_full_identity: false,
             keeps_nulls: false,
             may_diverge: false,
+            needs_evidence: true,
+            resnapshot_at: None,
         }),
         (ExternalSystem::Kafka, ConnectorKind::Sink, [view]) => {
             Flow::KafkaSink(Outflow { view: view.clone(), key: Vec::new(), format: SinkFormat::Changes })

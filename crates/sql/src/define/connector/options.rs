@@ -43,7 +43,7 @@ pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOpti
     }
     let mut alterable = endpoint_options(&connector.flow).to_vec();
     if let Flow::KafkaSource(_) = connector.flow {
-        alterable.extend(["epoch_unit", "date_order", "replica_identity", "nulls", "on_divergence"]);
+        alterable.extend(["epoch_unit", "date_order", "replica_identity", "nulls", "on_divergence", "exact"]);
     }
     if let Flow::PostgresSource(_) = connector.flow {
         alterable.extend(["on_refused", "inherited_rows"]);
@@ -67,6 +67,11 @@ pub(super) fn apply(connector: &mut Connector, options: &[(String, ConnectorOpti
         return Err(invalid(format!("option \"{name}\" specified more than once")));
     }
     options.iter().try_for_each(|(name, setting)| Given { name, setting }.apply(connector))?;
+    if matches!(&connector.flow, Flow::KafkaSource(inflow) if inflow.envelope != Envelope::Debezium)
+        && options.iter().any(|(name, _)| name == "exact")
+    {
+        return Err(invalid("option \"exact\" is only for format = 'debezium'"));
+    }
     check(connector)
 }
 
@@ -118,6 +123,10 @@ impl Given<'_> {
             ("date_order", Flow::KafkaSource(inflow)) => inflow.date_order = self.one_of(TimeFormat::DATE_ORDERS)?,
             ("on_divergence", Flow::KafkaSource(inflow)) => {
                 inflow.may_diverge = self.one_of([("stop", false), ("continue", true)])?.unwrap_or(false);
+            }
+            ("exact", Flow::KafkaSource(inflow)) => {
+                inflow.needs_evidence = self.one_of([("true", true), ("false", false)])?.unwrap_or(true);
+                inflow.resnapshot_at.take_if(|_| !inflow.needs_evidence);
             }
             ("nulls", Flow::KafkaSource(inflow)) => {
                 inflow.keeps_nulls = self.one_of([("unknown", false), ("kept", true)])?.unwrap_or(false);
@@ -203,6 +212,7 @@ fn own_options(flow: &Flow) -> &'static [&'static str] {
             "replica_identity",
             "nulls",
             "on_divergence",
+            "exact",
             "refused",
         ],
         Flow::KafkaSink(_) => &["topic", "format", "key"],
