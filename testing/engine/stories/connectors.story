@@ -10,8 +10,8 @@ ok
 
 SHOW SOURCES
 ---
-name text, system text, tables text, address text, resource text, status text, refused_rows bigint, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text
-(trucks, kafka, scans, kafka:9092, scans, paused, null, null, null, null, null, null)
+name text, system text, tables text, address text, resource text, status text, refused_rows bigint, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text, exact boolean
+(trucks, kafka, scans, kafka:9092, scans, paused, null, null, null, null, null, null, null)
 
 SHOW COLUMNS FROM trucks_refused
 ---
@@ -56,7 +56,7 @@ ERROR:  options "sasl_mechanism", "username" and "password" go together [invalid
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', "plugin.library.paths" = '/tmp/evil.so')
 ---
 ERROR:  unrecognized option "plugin.library.paths" [invalid_definition]
-HINT:   The options are topic, format, start, epoch_unit, date_order, replica_identity, nulls, on_divergence, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, allow_cleartext_password.
+HINT:   The options are topic, format, start, epoch_unit, date_order, replica_identity, nulls, on_divergence, exact, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, allow_cleartext_password.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', tls = true, tls_authority = '/etc/passwd')
 ---
@@ -77,7 +77,7 @@ HINT:   Use an https:// URL, or on a network that you trust, set allow_cleartext
 ALTER SOURCE trucks SET (topic = 'other')
 ---
 ERROR:  option "topic" cannot be altered [invalid_definition]
-HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, allow_cleartext_password, epoch_unit, date_order, replica_identity, nulls, on_divergence.
+HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, allow_cleartext_password, epoch_unit, date_order, replica_identity, nulls, on_divergence, exact.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', format = 'debezium')
 ---
@@ -126,7 +126,7 @@ DROP TABLE scans CASCADE;
 DROP SINK IF EXISTS boards;
 SHOW SOURCES
 ---
-name text, system text, tables text, address text, resource text, status text, refused_rows bigint, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text
+name text, system text, tables text, address text, resource text, status text, refused_rows bigint, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text, exact boolean
 hubs ends: the view has been dropped
 
 SHOW TABLES

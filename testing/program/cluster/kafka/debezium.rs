@@ -304,7 +304,7 @@ async fn without_the_shipped_configuration_a_source_must_be_inexact_and_stops_at
     }
     let (_postgres, upstream) = start_postgres(&broker, programs(), &tables).await;
     let connectors = [
-        ("plain", format!("{LEAST}table.exclude.list=public.units,public.micros")),
+        ("plain", format!("{LEAST}table.exclude.list=public.units,public.micros,deltaflow_cdc[.].*")),
         ("bare", format!("{LEAST}{WITHOUT_SCHEMAS}table.include.list=public.units")),
         ("cut", format!("{LEAST}time.precision.mode=connect\ntable.include.list=public.micros")),
         ("kept", format!("{LEAST}value.converter.replace.null.with.default=false\ntable.include.list=public.t")),

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::batch::RecordContext;
-use super::history::{EventColumns, EventFacts, UpstreamTable};
+use super::history::{DebeziumTable, EventColumns, EventFacts};
 use super::versions::EventVersion;
 use crate::refused::bad;
 
@@ -30,7 +30,7 @@ pub(super) struct DebeziumEvents<'a> {
     /// The columns whose values Debezium masks, cuts or may lose, by the last schema of a value.
     masked: Vec<String>,
     /// The table and the columns of the last event, which the next is likely to share.
-    last_table: Option<Arc<UpstreamTable>>,
+    last_table: Option<Arc<DebeziumTable>>,
     last_columns: Option<Arc<EventColumns>>,
     /// Where each event comes from, by its index.
     pub facts: BTreeMap<u32, EventFacts>,
@@ -169,9 +169,9 @@ impl<'a> DebeziumEvents<'a> {
         Ok((op, row.get().as_bytes(), &self.known[1].1))
     }
 
-    fn table(&mut self, source: &EventSource<'_>) -> Arc<UpstreamTable> {
+    fn table(&mut self, source: &EventSource<'_>) -> Arc<DebeziumTable> {
         let name = |part: Option<&RawValue>| part.and_then(parsed).unwrap_or_default();
-        let table = UpstreamTable([source.name, source.schema.or(source.db), source.table].map(name));
+        let table = DebeziumTable([source.name, source.schema.or(source.db), source.table].map(name));
         self.last_table.take_if(|last| **last != table);
         self.last_table.get_or_insert_with(|| Arc::new(table)).clone()
     }

@@ -12,7 +12,7 @@ use deltaflow_codec::decode::folded_name;
 use deltaflow_model::{Table, Type};
 use serde::{Deserialize, Serialize};
 
-use super::history::{EventHistory, UpstreamTable, check_key};
+use super::history::{DebeziumTable, EventHistory, check_key};
 
 /// How many of the latest snapshots are remembered. A source needs an earlier one only if it is that far behind.
 const MAX_SCANS: usize = 16;
@@ -24,7 +24,7 @@ const NO_SNAPSHOT: &str = "has had no snapshot since this source's evidence begi
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Evidence {
-    pub upstream: Option<UpstreamTable>,
+    pub upstream: Option<DebeziumTable>,
     pub progress: EvidenceProgress,
     /// The source has not followed the evidence from before this time, so it needs a later snapshot.
     pub since_ms: u64,
@@ -56,7 +56,7 @@ pub(super) struct UpstreamMessage {
     heartbeat: Option<Heartbeat>,
     table: Vec<String>,
     shape: Option<UpstreamShape>,
-    changes: Vec<UpstreamChange>,
+    changes: Vec<SilentChange>,
     added: Vec<String>,
 }
 
@@ -100,7 +100,7 @@ struct ShapeColumn {
 
 /// Something that has changed one column's values, or else whole rows, without an event.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct UpstreamChange {
+struct SilentChange {
     column: Option<String>,
     what: String,
 }
@@ -108,7 +108,7 @@ struct UpstreamChange {
 /// A reason why the table may be wrong, which a snapshot mends that begins after it was sent.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct UpstreamFault {
-    change: UpstreamChange,
+    change: SilentChange,
     times: MessageTimes,
     /// If the stream was broken, when it went on. Of the snapshots before that, only the last leads up to the stream.
     resumed_ms: Option<u64>,
@@ -151,7 +151,7 @@ pub(super) enum TableVerdict {
 
 impl Evidence {
     /// No evidence yet of the `upstream` table, for a source that needs a snapshot from `since_ms` on.
-    pub(super) fn new(upstream: Option<UpstreamTable>, since_ms: u64) -> Self {
+    pub(super) fn new(upstream: Option<DebeziumTable>, since_ms: u64) -> Self {
         Self { upstream, since_ms, ..Self::default() }
     }
 
@@ -277,7 +277,7 @@ impl Evidence {
     }
 
     fn check_shape(&self, table: &Table) -> Result<(), String> {
-        let name = self.upstream.as_ref().map(UpstreamTable::to_string).unwrap_or_default();
+        let name = self.upstream.as_ref().map(DebeziumTable::to_string).unwrap_or_default();
         let shape = match &self.shape {
             Some(UpstreamShape { obstacle: Some(why), .. }) => {
                 return Err(format!("{name} cannot be followed, as {why}"));
@@ -306,10 +306,10 @@ impl Evidence {
 
     /// All the reasons why `table` has needed a snapshot, each with the time from which on one mends it.
     fn faults_of(&self, table: &Table, history: &EventHistory) -> Vec<(u64, String)> {
-        let name = self.upstream.as_ref().map(UpstreamTable::to_string).unwrap_or_default();
+        let name = self.upstream.as_ref().map(DebeziumTable::to_string).unwrap_or_default();
         let stored = BTreeMap::from_iter(table.fields.iter().map(|field| (folded_name(&field.name), &field.name)));
         let mut faults = vec![(self.since_ms, format!("{name} {NO_SNAPSHOT}"))];
-        for UpstreamFault { change: UpstreamChange { column, what }, times, resumed_ms } in &self.faults {
+        for UpstreamFault { change: SilentChange { column, what }, times, resumed_ms } in &self.faults {
             let last_scan = self.scans.iter().rfind(|scan| Some(scan.began_ms) <= *resumed_ms);
             let ms = times.sent_ms.max(last_scan.map_or(0, |scan| scan.began_ms));
             match column {
@@ -346,7 +346,7 @@ impl DebeziumNotification {
 
 impl UpstreamFault {
     fn of_table(what: &str, sent_ms: u64) -> Self {
-        let change = UpstreamChange { column: None, what: what.into() };
+        let change = SilentChange { column: None, what: what.into() };
         Self { change, times: MessageTimes { sent_ms, ..MessageTimes::default() }, resumed_ms: None }
     }
 }

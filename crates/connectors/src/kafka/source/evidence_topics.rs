@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::evidence::{DebeziumNotification, Evidence, MessageTimes};
-use super::history::UpstreamTable;
+use super::history::DebeziumTable;
 use super::reader::SHIPPED_HEADER;
 use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Polled};
 use crate::kafka::headers::header;
@@ -69,7 +69,7 @@ struct RecordPayload<'a> {
 
 impl EvidenceTopics {
     /// Prepares to read what `source` needs to know of the `upstream` table behind its `table`.
-    pub(super) fn new(source: &Connector, upstream: &UpstreamTable, table: &Arc<Table>) -> Result<Self> {
+    pub(super) fn new(source: &Connector, upstream: &DebeziumTable, table: &Arc<Table>) -> Result<Self> {
         let open = |resource: String| {
             let registry = RegistryClient::of(&source.endpoint)?;
             let avro = registry.map(|it| AvroTranscoder::new(it, &resource, table.clone(), Envelope::Json));

@@ -11,7 +11,7 @@ use deltaflow_model::{Code, Error, Result};
 use super::batch::SourceBatch;
 use super::evidence::{Evidence, TableScan, TableVerdict};
 use super::evidence_topics::EvidenceTopics;
-use super::history::{EventHistory, UpstreamTable};
+use super::history::{DebeziumTable, EventHistory};
 use super::offsets::Offsets;
 use super::past::TopicPast;
 use super::snapshot::{SnapshotTally, UnwrittenRows};
@@ -80,7 +80,7 @@ impl<'a> ExactnessGuard<'a> {
         ))
     }
 
-    pub(super) fn upstream(&self) -> Option<&UpstreamTable> {
+    pub(super) fn upstream(&self) -> Option<&DebeziumTable> {
         self.evidence.upstream.as_ref()
     }
 
@@ -124,7 +124,7 @@ impl<'a> ExactnessGuard<'a> {
 
     async fn read_evidence(&mut self, history: &EventHistory) -> Result<()> {
         // A table may be empty, so until an event names it, it is taken to be the one that the topic is named for.
-        let presumed = || self.evidence.upstream.clone().or_else(|| UpstreamTable::named_by(&self.source.resource));
+        let presumed = || self.evidence.upstream.clone().or_else(|| DebeziumTable::named_by(&self.source.resource));
         let upstream = history.upstream.clone().or_else(|| presumed().filter(|_| !history.has_plain_events));
         if upstream != self.evidence.upstream {
             self.evidence = Evidence::new(upstream.clone(), self.evidence.since_ms);
@@ -214,15 +214,15 @@ impl<'a> ExactnessGuard<'a> {
     /// Reports the state of a source that has so many `records_behind`.
     pub(super) fn report(&self, reporter: &StatusReporter, records_behind: u64) {
         let lag = SourceLag::Records(records_behind);
-        let patience_ms = STALLED_AFTER.as_millis() as u64;
+        let timeout_ms = STALLED_AFTER.as_millis() as u64;
         let now_ms = self.context.writer.latest().time.0;
         match self.verdict {
             _ if self.evidence.upstream.is_none() => reporter.behind(lag),
-            TableVerdict::Exact if self.heard_ms.is_some_and(|ms| ms + patience_ms > now_ms) => reporter.behind(lag),
+            TableVerdict::Exact if self.heard_ms.is_some_and(|ms| ms + timeout_ms > now_ms) => reporter.behind(lag),
             TableVerdict::Exact => reporter.hears_nothing(lag),
             TableVerdict::AwaitsRows { scan, .. }
                 if records_behind == 0
-                    && self.evidence.heartbeat_ms() > Some(scan.ended_ms + patience_ms)
+                    && self.evidence.heartbeat_ms() > Some(scan.ended_ms + timeout_ms)
                     && self.tally.as_ref().is_some_and(|tally| !tally.is_whole(true)) =>
             {
                 let why =
@@ -245,7 +245,7 @@ pub(super) fn refusal(source: &Connector, why: &str) -> Error {
 }
 
 /// The cure for a table that no longer equals the one `upstream`.
-pub(super) fn new_snapshot(source: &Connector, upstream: &UpstreamTable) -> String {
+pub(super) fn new_snapshot(source: &Connector, upstream: &DebeziumTable) -> String {
     let table = literal(&format!("{}.{}", identifier(&upstream.0[1]), identifier(&upstream.0[2])));
     let name = identifier(&source.name);
     format!("run ALTER SOURCE {name} RESNAPSHOT here, and then SELECT deltaflow_cdc.snapshot({table}) upstream")

@@ -17,12 +17,12 @@ use super::versions::{EventVersion, RecentVersions};
 
 /// Debezium's `topic.prefix`, and the schema and the name of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct UpstreamTable(pub [String; 3]);
+pub(super) struct DebeziumTable(pub [String; 3]);
 
 /// What one change event says of where it comes from.
 #[derive(Clone)]
 pub(super) struct EventFacts {
-    pub table: Arc<UpstreamTable>,
+    pub table: Arc<DebeziumTable>,
     /// Whether Debezium has made it, and not a sink or a program of the user's own.
     pub is_from_connector: bool,
     pub is_from_postgres: bool,
@@ -51,7 +51,7 @@ pub(super) struct EventHistory {
     pub foreign_keys: ForeignKeys,
     /// The table of the first event that Debezium has made.
     #[serde(skip_serializing_if = "is_default")]
-    pub upstream: Option<UpstreamTable>,
+    pub upstream: Option<DebeziumTable>,
     #[serde(skip_serializing_if = "is_default")]
     has_several_tables: bool,
     /// Whether an event has come that Debezium has not made.
@@ -108,7 +108,7 @@ impl EventHistory {
                     self.has_plain_events = true;
                     continue;
                 }
-                let upstream = self.upstream.get_or_insert_with(|| UpstreamTable::clone(&facts.table));
+                let upstream = self.upstream.get_or_insert_with(|| DebeziumTable::clone(&facts.table));
                 self.has_several_tables |= *upstream != *facts.table;
                 if needs_evidence && !(facts.is_from_postgres && record.context.is_as_shipped) {
                     return Err("its events are not from PostgreSQL with the shipped postgres.properties".into());
@@ -166,7 +166,7 @@ pub(super) fn check_key(what: &str, columns: &[String], table: &Table) -> Result
     }
 }
 
-impl UpstreamTable {
+impl DebeziumTable {
     /// The table for which Debezium would name a `topic` so, unless it routes its events.
     pub(super) fn named_by(topic: &str) -> Option<Self> {
         let (rest, table) = topic.rsplit_once('.')?;
@@ -175,7 +175,7 @@ impl UpstreamTable {
     }
 }
 
-impl fmt::Display for UpstreamTable {
+impl fmt::Display for DebeziumTable {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.0[1], self.0[2])
     }
