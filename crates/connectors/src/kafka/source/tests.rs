@@ -1,9 +1,6 @@
 //! What becomes of each kind of record. Tests with a broker are in `testing/program/cluster/kafka`.
 
-use std::time::Duration;
-
 use deltaflow_catalog::Flow;
-use deltaflow_codec::avro::AvroSchema;
 use deltaflow_codec::json::{Bigints, RowWriter};
 use deltaflow_model::CommitTime;
 use deltaflow_sql::Statement;
