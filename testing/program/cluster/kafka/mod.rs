@@ -6,6 +6,7 @@ mod evidence;
 mod final_windows;
 mod formats;
 mod history;
+mod placement;
 mod sinks;
 mod sources;
 mod strikes;
