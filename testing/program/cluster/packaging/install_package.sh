@@ -21,7 +21,9 @@ query() { PGPASSWORD=$(cat /etc/deltaflow/token) psql -XAtq "postgres://deltaflo
 setting() { sed -n "s/%i/$instance/g; s/^$1=//p" "$units/$unit.service"; }
 start() {
     local unit=$1 instance=${2:-}
-    install -d -o "$(setting User)" -m "$(setting StateDirectoryMode)" "/var/lib/$(setting StateDirectory)"
+    for folder in $(setting StateDirectory); do
+        install -d -o "$(setting User)" -m "$(setting StateDirectoryMode)" "/var/lib/$folder"
+    done
     setpriv --reuid "$(setting User)" --regid "$(setting User)" --init-groups env -i PATH=/usr/bin "$(setting Environment)" \
         sh -ac ". $(setting EnvironmentFile) && exec $(setting ExecStart)" &
     processes+=($!)
@@ -58,7 +60,7 @@ wait_until_ready
 [ "$(query 'SELECT * FROM total')" = 3 ]
 stop
 
-# The example's cluster is moved to loopback, where it needs no certificates.
+# The example's cluster is moved to loopback, where it makes its own certificates.
 sed 's/10\.0\.0\./127.0.0./g; /^\[security\]/,$d' /usr/share/doc/deltaflow/examples/cluster.toml >/etc/deltaflow/cluster.toml
 for node in {etcd,store}-{0,1,2} {sequencer,worker,gateway}-0; do start deltaflow-node@ "$node"; done
 wait_until_ready
