@@ -18,6 +18,6 @@
 
 **Options for the ticks that etcd holds.** Removing each tick once it stands would keep etcd smallest. But etcd's copy is what brings the log back if the witnesses return with old disks, or if one is declared lost while another lags. So the copy is kept up to 256 MiB, which is hours of usual ticks, and is cut to the last 64 only beyond that or at an alarm.
 
-**Choice.** Each sequencer looks at etcd's size once a second. It compacts after every 8 MiB of growth, which replaces etcd's timer. At an alarm it trims, compacts, defragments and disarms. An etcd that the operator runs is left alone, since a compaction drops the history of other programs' keys too.
+**Choice.** Each sequencer looks at etcd's size once a second. It compacts after every 8 MiB of growth, which replaces etcd's timer. At an alarm it trims, compacts, defragments and disarms. It defragments only the members that answer within a second, since a paused one kept input waiting for a minute. An etcd that the operator runs is left alone, since a compaction drops the history of other programs' keys too.
 
 **Test.** `the_log_goes_on_after_etcd_has_reached_its_quota_and_the_witnesses_keep_every_tick` fills a real etcd to its quota twice.

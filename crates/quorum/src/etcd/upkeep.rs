@@ -71,8 +71,12 @@ impl Etcd {
         // The quota counts the file, which does not shrink by itself. A member that is missed raises the alarm again.
         let endpoints = self.endpoints.lock().clone();
         let request = json!({});
-        join_all(endpoints.iter().map(|it| timeout(REWRITE_TIMEOUT, it.post("maintenance/defragment", &request))))
-            .await;
+        let rewrite = async |member: usize| {
+            // Input must not wait for a member that is paused or cut off.
+            timeout(CALL_TIMEOUT, endpoints[member].post("maintenance/status", &request)).await.ok()?.ok()?;
+            timeout(REWRITE_TIMEOUT, endpoints[member].post("maintenance/defragment", &request)).await.ok()
+        };
+        join_all((0..endpoints.len()).map(rewrite)).await;
         for Alarm { member_id, alarm } in alarms {
             let request = json!({"action": "DEACTIVATE", "memberID": member_id, "alarm": alarm});
             self.call::<IgnoredAny>("maintenance/alarm", &request).await?;

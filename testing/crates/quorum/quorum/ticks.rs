@@ -605,13 +605,16 @@ async fn the_log_goes_on_whatever_has_become_of_the_head_in_etcd() {
     rig.assert_holds(0..3).await;
 }
 
-#[tokio::test]
-async fn the_log_goes_on_after_etcd_has_reached_its_quota_and_the_witnesses_keep_every_tick() {
+fn large_tick(index: TickIndex) -> String {
+    format!("{index:50000}")
+}
+
+/// Appends large ticks to a small etcd until it raises its alarm, and gives their number.
+async fn filled_to_quota() -> (Rig, TickIndex) {
     let mut rig = Rig::new().await;
     rig.quota_bytes = Some(16 << 20);
     rig.refound().await;
     (0..3).for_each(|number| rig.start_witness(number));
-    let tick = |index: TickIndex| format!("{index:50000}");
     let is_full = async || {
         let status = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let status = status.post(format!("http://{}/v3/maintenance/status", rig.members[0].client));
@@ -619,17 +622,22 @@ async fn the_log_goes_on_after_etcd_has_reached_its_quota_and_the_witnesses_keep
     };
     let mut filled = 0;
     loop {
-        match rig.ticks.append(filled, tick(filled).into()).await.unwrap() {
+        match rig.ticks.append(filled, large_tick(filled).into()).await.unwrap() {
             Appended::InDoubt if is_full().await => break,
             Appended::InDoubt => {}
             _ => filled += 1,
         }
     }
+    (rig, filled)
+}
 
+#[tokio::test]
+async fn the_log_goes_on_after_etcd_has_reached_its_quota_and_the_witnesses_keep_every_tick() {
+    let (rig, filled) = filled_to_quota().await;
     // The log trims nothing, so these ticks fill etcd once more.
     let appending = async {
         for index in filled..2 * filled {
-            assert_eq!(rig.append(index, &tick(index)).await, Appended::Won);
+            assert_eq!(rig.append(index, &large_tick(index)).await, Appended::Won);
         }
     };
     tokio::select! {
@@ -637,7 +645,21 @@ async fn the_log_goes_on_after_etcd_has_reached_its_quota_and_the_witnesses_keep
         () = appending => {}
     }
     assert_eq!(rig.append(1, "a stale sequencer's").await, Appended::Lost);
-    assert_eq!(rig.ticks.read(0).await.unwrap()[0], tick(0));
+    assert_eq!(rig.ticks.read(0).await.unwrap()[0], large_tick(0));
+}
+
+#[tokio::test]
+async fn a_paused_member_does_not_keep_etcd_at_its_quota() {
+    let (rig, filled) = filled_to_quota().await;
+    let pause = format!("kill -STOP {}", rig.processes[2].as_ref().unwrap().id().unwrap());
+    assert!(Command::new("sh").args(["-c", &pause]).status().unwrap().success());
+    let tick = large_tick(filled);
+    // This takes about three seconds, and a member has a minute to rewrite its database.
+    let appending = tokio::time::timeout(std::time::Duration::from_secs(55), rig.append(filled, &tick));
+    tokio::select! {
+        () = rig.etcd.keep_small(&rig.witnesses) => unreachable!("it never returns"),
+        appended = appending => assert_eq!(appended, Ok(Appended::Won)),
+    }
 }
 
 #[tokio::test]
