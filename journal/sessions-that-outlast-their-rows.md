@@ -22,5 +22,10 @@ it stays stopped and keeps the rows until the view is mended. `cut_every` is onl
 - An inner join of two sessions was checked by a filter beneath the join, and the planner rightly held that error back for lack of a partner. The join now takes a partner with any end if the session is too long.
   That error lasts only while both sessions have the same start, which is at least until the first row expires.
 - A `TUMBLE` that was joined to a shorter one passed the check of each table by its own length, and could never appear. It gets the same error.
+- A plain view with `EMIT FINAL` becomes a part of its reader's query, so the reader's `WHERE n > 100` excused the session in silence. The plain view's aggregates and bounds now fail too for such a session.
+- A condition on the second item of a join excused it as well: one on that item's bounds, or `a.kind = 'out' AND b.kind = 'home'`, whose two rows the table never has at once. So the rule was turned round.
+  A term lets a long session through unless it reads only the first item's own columns, or equates a key of two items.
 
-**Cost.** Each change to a session evaluates one more comparison. It is not measured.
+**What remains.** A key of a join still excuses a session. If the only two rows that share that key are never in the table together, there is no error. To let such a session through would leave the join with no key but the start.
+
+**Cost.** Each change to a session evaluates one more comparison. In a join of sessions, a filter on a later item is applied after the join and no longer before it. Neither is measured.

@@ -80,7 +80,7 @@ impl Binder<'_> {
             }
             self.note_window_join(&on);
             if matches!(kind, FromJoinKind::Inner) {
-                on = self.joining_overlong(&rows, on)?;
+                on = self.sparing_overlong(&rows, on)?;
             }
             scope.order = match (kind, &step.join_operator) {
                 (_, JoinOperator::AsOf { .. }) => take(&mut scope.order),

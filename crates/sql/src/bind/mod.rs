@@ -125,6 +125,8 @@ pub(crate) struct Binder<'a> {
     record_columns: HashMap<(deltaflow_ir::Relation, usize), RecordFields>,
     /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
     emits_final: bool,
+    /// Whether the outermost query is that of a plain view, and so becomes a part of its readers' queries.
+    pub is_plain_view: bool,
     /// The windows that `EMIT FINAL` was applied to, if they are of a kind that can be archived.
     pub final_windows: Option<ArchivedWindows>,
     /// Those windows, of whatever kind.
@@ -237,6 +239,7 @@ impl<'a> Binder<'a> {
             record_fields: HashMap::new(),
             record_columns: HashMap::new(),
             emits_final: false,
+            is_plain_view: false,
             final_windows: None,
             windows: None,
             depth: 0,

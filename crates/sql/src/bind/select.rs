@@ -66,7 +66,7 @@ impl Binder<'_> {
             let early = binder.is_only_described().then(|| list(binder)).transpose()?;
             binder.level().has_sets = false;
             if let Some(predicate) = binder.optional_condition(select.selection.as_ref(), Clause::Where)? {
-                let predicate = binder.sparing_overlong(&rows, predicate, false)?;
+                let predicate = binder.sparing_overlong(&rows, predicate)?;
                 rows = binder.filter(rows, predicate)?;
             }
             binder.level().clause = Clause::Output;
@@ -134,11 +134,11 @@ impl Binder<'_> {
             input_order = InputOrder::default();
         }
         if let Some(predicate) = having {
-            let predicate = self.sparing_overlong(&rows, predicate, true)?;
+            let predicate = self.sparing_overlong(&rows, predicate)?;
             rows = self.filter(rows, predicate)?;
         }
         if self.levels.len() == 1 && std::mem::take(&mut self.emits_final) {
-            rows = self.only_final(rows, &finish.outputs, !windows.is_empty())?;
+            rows = self.only_final(rows, &mut finish.outputs, !windows.is_empty())?;
         }
         input_order = input_order.through_windows(&mut windows);
         rows = self.with_windows(rows, windows)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use deltaflow_catalog::{ArchivedWindows, FinalWindows};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, Result, Table, TableId, Type, Value};
-use deltaflow_scalar::{Comparison, Expr};
+use deltaflow_scalar::{Comparison, Expr, Function};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -31,6 +31,8 @@ const MAX_WINDOW_MICROS: i64 = 1 << 57;
 /// One `TUMBLE`, `HOP` or `SESSION` in `FROM`.
 pub(super) struct TimeWindows {
     bounds: [Expr; 2],
+    /// The columns of the rows, without the bounds.
+    columns: Vec<Variable>,
     /// The source table, if the windows are over its event time.
     table: Option<Arc<Table>>,
     /// The slide, the size and the gap, in microseconds. For a session, `size` is the minimum size. A fixed window has a
@@ -95,13 +97,15 @@ impl Binder<'_> {
 
         let names = ["window_start", "window_end"];
         let variables = names.map(|name| self.new_variable(name, false));
+        let own_columns = rows.variables.clone();
         let (rows, gap) = match name {
             "session" => (sessions(rows, &time, size, columns, variables)?, size),
             _ => (fixed(rows, &time, slide, size, variables)?, 0),
         };
         let bounds = variables.map(|variable| variable.read(time.ty()));
         let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| ScopeColumn { name: name.into(), expr });
-        self.level().time_windows.push(TimeWindows { bounds, table, slide, size, gap, is_tied: false });
+        let windows = TimeWindows { bounds, columns: own_columns, table, slide, size, gap, is_tied: false };
+        self.level().time_windows.push(windows);
         let name = scope.ranges[0].name.clone();
         let mut scope = Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new());
         scope.ranges[0].present_names = self.present_names(&source);
@@ -119,29 +123,25 @@ impl Binder<'_> {
         last.is_tied = (0..2).all(|at| earlier.iter().any(|other| are_equated(&last.bounds[at], &other.bounds[at])));
     }
 
-    /// Has each term of a `WHERE` or a `HAVING` that would judge a part of a window for the whole let the part through, so
-    /// that [`Self::only_final`] reports it. The `rows` are groups if `are_groups`.
-    pub(super) fn sparing_overlong(&mut self, rows: &LogicalRows, predicate: Expr, are_groups: bool) -> Result<Expr> {
-        let Some((is_overlong, bounds)) = self.overlong_among(rows)? else { return Ok(predicate) };
-        Ok(or_overlong(predicate, &is_overlong, |term| are_groups || term.any(&|part| bounds.contains(part))))
+    /// Has each term of a `WHERE`, a `HAVING` or an inner join's condition that would judge a part of a window for the whole
+    /// let the part through, so that [`Self::only_final`] reports it. The `rows` have the first window's bounds.
+    pub(super) fn sparing_overlong(&mut self, rows: &LogicalRows, predicate: Expr) -> Result<Expr> {
+        let Some(is_overlong) = self.overlong_among(rows)? else { return Ok(predicate) };
+        let sources = &self.level().time_windows;
+        let widen = |term: Expr| match sources[0].is_of_one_row(&term) || is_join_key(sources, &term) {
+            true => term,
+            false => Expr::or([is_overlong.clone(), term]),
+        };
+        Ok(Expr::and(predicate.conjuncts().into_iter().map(widen)))
     }
 
-    /// The same for the condition `on` which the `left` rows are inner-joined. Two long sessions that will end together may
-    /// have different ends for as long as they have all their rows.
-    pub(super) fn joining_overlong(&mut self, left: &LogicalRows, on: Expr) -> Result<Expr> {
-        let Some((is_overlong, _)) = self.overlong_among(left)? else { return Ok(on) };
-        let ends = self.level().time_windows.iter().map(|source| source.bounds[1].clone()).collect_vec();
-        Ok(or_overlong(on, &is_overlong, |term| term.any(&|part| ends.contains(part))))
-    }
-
-    /// The condition under which one of the `rows` is in a window that loses rows before it is sealed, and that window's
-    /// bounds. There is none unless this is the query that has `EMIT FINAL`.
-    fn overlong_among(&mut self, rows: &LogicalRows) -> Result<Option<(Expr, [Expr; 2])>> {
+    /// The condition under which one of the `rows` is in a window that loses rows before it is sealed. There is none unless
+    /// this is the query that has `EMIT FINAL`.
+    fn overlong_among(&mut self, rows: &LogicalRows) -> Result<Option<Expr>> {
         let is_final = self.levels.len() == 1 && self.emits_final;
         let sources = &self.level().time_windows;
-        let has_bounds = |first: &&TimeWindows| first.bounds.iter().flat_map(Variable::all_in).all(|it| rows.has(it));
-        let Some(first) = sources.first().filter(|first| is_final && has_bounds(first)) else { return Ok(None) };
-        Ok(overlong(sources)?.map(|is_overlong| (is_overlong, first.bounds.clone())))
+        let has_bounds = |first: &TimeWindows| first.bounds.iter().flat_map(Variable::all_in).all(|it| rows.has(it));
+        if is_final && sources.first().is_some_and(has_bounds) { overlong(sources) } else { Ok(None) }
     }
 
     /// Binds a query that ends in `EMIT FINAL`. Fails if its windows could change after they appear.
@@ -165,7 +165,7 @@ impl Binder<'_> {
     pub(super) fn only_final(
         &mut self,
         rows: LogicalRows,
-        outputs: &[ScopeColumn],
+        outputs: &mut [ScopeColumn],
         has_window_functions: bool,
     ) -> Result<LogicalRows> {
         let sources = std::mem::take(&mut self.level().time_windows);
@@ -185,6 +185,12 @@ impl Binder<'_> {
         let start_column = outputs.iter().position(|output| output.expr == bounds[0]);
         let span = |micros: i64| Duration::from_micros(micros.unsigned_abs());
         let end_column = outputs.iter().position(|output| output.expr == bounds[1]);
+        // A reader's own conditions are applied within a plain view, and must not excuse a window by a part of it either.
+        if let Some(is_overlong) = is_overlong.filter(|_| self.is_plain_view) {
+            for output in outputs.iter_mut().filter(|output| !sources[0].is_of_one_row(&output.expr)) {
+                output.expr = unless_overlong(output.expr.clone(), &is_overlong);
+            }
+        }
         let [slide, size, gap] = [sources[0].slide, sources[0].size, sources[0].gap].map(span);
         let wait = lateness + ADMISSION_WINDOW;
         self.limits_since = sources.iter().filter_map(|source| Some(source.table.as_ref()?.limits_since())).max();
@@ -239,6 +245,11 @@ fn bad_length() -> Error {
 }
 
 impl TimeWindows {
+    /// Whether `expr` reads only the columns of one of these rows, and so means the same for a part of a window.
+    fn is_of_one_row(&self, expr: &Expr) -> bool {
+        Variable::all_in(expr).all(|variable| self.columns.contains(&variable))
+    }
+
     /// The conditions on `now()` under which a window with these bounds is sealed and still has all its rows. Each
     /// fails for a window that `is_overlong`, so that none can rule it out in silence.
     fn while_final(
@@ -291,10 +302,15 @@ fn overlong(sources: &[TimeWindows]) -> Result<Option<Expr>> {
     Ok(Some(Expr::or(seals.into_iter().unique().map(|seal| seal.compare(Comparison::Ge, departure.clone())))))
 }
 
-/// The `predicate`, with each term that `judges_window` made true for a window that `is_overlong`.
-fn or_overlong(predicate: Expr, is_overlong: &Expr, judges_window: impl Fn(&Expr) -> bool) -> Expr {
-    let widen = |term: Expr| if judges_window(&term) { Expr::or([is_overlong.clone(), term]) } else { term };
-    Expr::and(predicate.conjuncts().into_iter().map(widen))
+/// Whether `term` equates the starts or the rows' own values of two of the `sources`. Two long sessions that will end
+/// together may have different ends for as long as they have all their rows.
+fn is_join_key(sources: &[TimeWindows], term: &Expr) -> bool {
+    let Expr::Call(Function::Compare(Comparison::Eq), sides, _) = term else { return false };
+    let source_of = |side: &Expr| {
+        let reads_rows = Variable::all_in(side).next().is_some();
+        sources.iter().position(|source| *side == source.bounds[0] || reads_rows && source.is_of_one_row(side))
+    };
+    source_of(&sides[0]).zip(source_of(&sides[1])).is_some_and(|(this, that)| this != that)
 }
 
 /// This `value`, or the error of a window that `is_overlong`.

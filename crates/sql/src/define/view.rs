@@ -56,6 +56,7 @@ pub(super) fn bind_query(
     ViewSyntax { statement, is_final, .. }: &ViewSyntax,
 ) -> Result<BoundViewQuery> {
     let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
+    binder.is_plain_view = !statement.materialized;
     let query = if *is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
     let fields_of = |column| Some((column, binder.fields_of_column(&query.relation, column)?.clone()));
