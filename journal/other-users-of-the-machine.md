@@ -15,7 +15,8 @@
 Either would have split the nodes into two groups that cannot hear each other. So the choice follows from the shared configuration alone, and `plain-links` is written only when a cluster is made.
 
 **Where the certificates are.** The cluster's folder is always writable, and root can read it to check another user's cluster. But nodes that are started by hand share no folder, and their copies of the configuration may lie anywhere. They do share a user, so they use that user's home.
-A cluster of an earlier release does too, since its file does not say whether it was made with `--machines`. The path in `cluster.toml` is absolute, so that a copy of the file works, and the next command corrects it if the folder has moved.
+A cluster of an earlier release did so too at first, but then root's `cluster status` made another authority and saw every node as down. All of a loopback cluster's nodes are in one folder, so `cluster up` now gives it certificates there while no node runs.
+The systemd units could not write to their home, and no node started. They now have a folder for it. The path in `cluster.toml` is absolute, so that a copy of the file works, and the next command corrects it if the folder has moved.
 
 **Why they never expire.** A cluster survives one clock that is wrong by any amount. A certificate with the usual dates would have made a node whose clock is two days behind refuse all its peers, in clusters that never asked for TLS.
 Expiry also gains nothing here, since the keys never leave the machine.

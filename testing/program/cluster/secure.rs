@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use deltaflow_launcher::{Certificates, ClusterConfig, NodeRole, USUAL_VALIDITY};
+use deltaflow_launcher::{Certificates, ClusterConfig, NodeName, NodeRole, USUAL_VALIDITY};
 use reqwest::Client;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -52,15 +52,35 @@ async fn by_default_a_cluster_hears_only_those_who_can_read_its_keys_even_after_
 }
 
 #[tokio::test]
-async fn nodes_whose_configuration_names_no_certificates_use_those_in_their_users_home() {
+async fn without_named_certificates_nodes_use_their_users_home_and_cluster_up_uses_its_folder() {
     let home = TempDir::new().unwrap();
     let cluster = Cluster::up("--nodes 12 --insecure", &[("HOME", home.path().to_str().unwrap().into())]).await;
     cluster.run("down", &[]).await;
     // The configuration is now like one that is written by hand, or by an earlier release.
     let unnamed = ClusterConfig { plain_links: false, ..cluster.config() };
     fs::write(cluster.config_file(), toml::to_string(&unnamed).unwrap()).unwrap();
-    cluster.run("up", &[]).await;
+    let node = |name: NodeName| {
+        let mut command = deltaflow();
+        command.args(["node", &name.to_string(), "--config"]).arg(cluster.config_file()).env("HOME", home.path());
+        command
+    };
+    let start = |(name, _)| node(name).arg("--data").arg(cluster.node(&name.to_string()).data).spawn().unwrap();
+    let by_hand = Vec::from_iter(unnamed.nodes().map(start));
+    for (name, _) in unnamed.nodes() {
+        let check = async || node(name).arg("--check").output().await.unwrap().status.success().then_some(());
+        until("the node has caught up", check).await;
+    }
     assert_only_members_are_heard(&unnamed, &home.path().join(".deltaflow/node-certificates"), &[]).await;
+    for mut process in by_hand {
+        process.kill().await.unwrap();
+    }
+
+    println!("the folder's own certificates serve a command that has another home, as one that root runs has");
+    cluster.run("up", &[]).await;
+    assert_only_members_are_heard(&unnamed, &cluster.config_file().with_file_name("node-certificates"), &[]).await;
+    let mut status = deltaflow();
+    status.args(["cluster", "status"]).arg(cluster.config_file().parent().unwrap()).env("HOME", "/proc/none");
+    until("every node answers", async || status.output().await.unwrap().status.success().then_some(())).await;
 }
 
 /// Checks that each port between nodes takes a host's certificate from the folder `ours`, and refuses a caller with none,

@@ -90,6 +90,20 @@ impl LocalCluster {
         Ok(cluster)
     }
 
+    /// Has a cluster on loopback whose configuration names no certificates keep them in its folder, so that they depend on
+    /// nobody's home. Running nodes would keep the ones that they have, so it does nothing if there are any.
+    fn keep_certificates_within(&mut self) -> Result<()> {
+        let is_unnamed = self.config.security.tls.is_none() && self.config.node_certificates.is_none();
+        if is_unnamed
+            && self.config.has_secured_links()
+            && !self.listing()?.nodes.iter().any(|it| it.process.is_alive())
+        {
+            self.config.node_certificates = Some(self.folder.join(CERTIFICATES_FOLDER));
+            write_config(&self.folder, &self.config)?;
+        }
+        Ok(())
+    }
+
     /// Fails if the folder is a copy of one whose nodes are running. Its listing and its configuration name their
     /// processes and addresses, so any command would act on them. A folder that has been moved leaves no original.
     fn check_is_no_copy(&self) -> Result<()> {
@@ -162,6 +176,7 @@ impl LocalCluster {
         ensure!(!shape.isolate || cluster.network.is_some(), "{place} holds a cluster whose nodes are not isolated");
         let is_as_asked = shape.tls()?.is_none_or(|asked| Some(asked) == cluster.config.security.tls);
         ensure!(is_as_asked, "{place} holds a cluster that was made without TLS, or with another folder for it");
+        cluster.keep_certificates_within()?;
         Ok(cluster)
     }
 
