@@ -289,3 +289,18 @@ No seed has changed. Four edits check less than before, and are marked below.
 | `poison.rs` splits its helper, the rig can start PostgreSQL 18, and the other tests of clusters are new. | Yes. The old tests get the same retries, deadlines and server. |
 
 After that reading, the last step of `filling_disk.py` became what the reviewer proposed, and `full_disk.rs` got back its limit of two reads. The excuse for a replica that waits remains.
+
+## From 6705a975 to bdd69d54
+
+A reviewer (a model) that wrote none of the edits read them, and tried the same rules on the running program. No seed, limit or deadline has changed.
+
+| edit | is it as strict? |
+| --- | --- |
+| `a_session_that_is_final_only_between_two_ticks_reaches_every_sink` leaves the sessions of 6 s and of an hour out with `WHERE`. | **Less in one respect.** The old test was wrong under the new rule, which makes them errors, and the session that is final for a microsecond is checked as before. But nothing checked any longer that one microsecond more is too long, since the new test's session is a second over. `long_sessions.story` now has both sides of that limit. The endless session is still in the table while that is copied, though no longer in the view. |
+| `an_expired_window_stays_in_a_topic_although_no_header_names_it` puts its records in the partitions that xxh3 gives. | Yes. The old records were placed as no release ever placed them, and a sink must now stop at such a topic. The assertion is the same. |
+| The log's test of a hold waits 65 minutes and expects the row, where it expected none after 60. | Yes, for the new rule. It still checks that the delivered row leaves. That a hold can end is checked by a new test, which also has a sink that must lose nothing. |
+| `the_log_takes_up_a_layout_from_any_nodes_file…` and the test of what a browser could send to etcd make their cluster with `--insecure`. | Yes. The first calls the nodes from the test's own process, and checks nothing about links. The second is about plain links, which only that flag now gives. A new test shows that a default cluster's etcd hears no caller without a certificate. |
+| The test of strangers at every port moved its checks into a helper. | Yes. The ports and the three impostors are the same. |
+
+The same reviewer then changed three tests, which nobody else has read yet. The test of certificates in a home starts its nodes by hand, since `cluster up` no longer uses the home. The test of etcd's quota moved its first half into a helper.
+The package's test creates each of a unit's state folders.
