@@ -23,6 +23,11 @@ had time to go. In a cluster one short store is not enough, since writes go on w
 The same run of one process gave up nothing at first, because a wrapper around its folder did not pass the question on. Mended, on a disk of 330 MiB, it gave up 187 MiB and refused 5 batches of 400 before the room was free, since what was held had piled up in only five minutes.
 A sink that had never written would have gone on in silence. It now stops too, and its run refused nothing. The machine was very busy, and each was run once.
 
+**The sum was wrong at first.** It used the files' sizes before compression. With 20 MiB held and 4 MiB free, the log gave up "41 MiB", and the disk still took no input. Rows that compress tenfold would have been given up
+with over half their size still free. The manifest now records what each file takes. Files of release 0.4.0 still count for their size before compression, until they expire.
+
+`holds_on_full_disk.py` fills a real disk under a sink that has written and one that has not. If another program takes the very last byte, no snapshot can be published, and the rows stay until it gives some back.
+
 **Archives do not give way.** Their hold and a sink's now meet in one rule with no timer, but only a sink's lapses. An archive promises every window however long it is away, and has no way to go on without some.
 Its disks can still fill until it is resumed or dropped.
 

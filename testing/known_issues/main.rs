@@ -39,9 +39,10 @@ fn main() {
     });
     let filling_disk = (0..FILLING_DISK_PARTS)
         .map(|part| Trial::test(format!("filling-disk-{part}"), move || fill_disk(part)).with_ignored_flag(is_skipped));
-    let once =
-        Trial::test("once-on-full-disk", || expect_ok("once_on_full_disk.py", &[])).with_ignored_flag(is_skipped);
-    libtest_mimic::run(&arguments, filling_disk.chain([once]).chain(trials).collect()).exit();
+    let full_disk = ["once_on_full_disk", "holds_on_full_disk"].map(|name| {
+        Trial::test(name.replace('_', "-"), move || expect_ok(&format!("{name}.py"), &[])).with_ignored_flag(is_skipped)
+    });
+    libtest_mimic::run(&arguments, filling_disk.chain(full_disk).chain(trials).collect()).exit();
 }
 
 fn fill_disk(part: usize) -> Result<(), Failed> {

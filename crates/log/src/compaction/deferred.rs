@@ -190,7 +190,7 @@ async fn write(
         let changes = changes.slice(file);
         let rows = changes.len();
         let bytes = estimate(fields, &changes);
-        let blob = writer.file_store.write_changes(&writer.table, changes).await?;
+        let blob = writer.file_store.write_changes(&writer.table, changes).await?.name;
         deferred.push(ChangeFile { blob, rows, bytes, hits, generation });
     }
     Ok(())

@@ -29,6 +29,12 @@ pub(super) struct FileStore {
     written: Arc<Mutex<Vec<BlobName>>>,
 }
 
+/// A blob that has just been written.
+pub(super) struct StoredBlob {
+    pub name: BlobName,
+    pub bytes: usize,
+}
+
 impl FileStore {
     /// Reads this manifest's files, and writes those of the next under the lease of this `epoch`.
     pub(super) fn new(log: Log, manifest: &Manifest, epoch: u64) -> Self {
@@ -66,7 +72,7 @@ impl FileStore {
     }
 
     /// Writes the rows as Parquet. Returns `None` if that cannot hold some of them.
-    pub(super) async fn write_rows(&self, table: &Arc<Table>, packing: FilePacking) -> Result<Option<BlobName>> {
+    pub(super) async fn write_rows(&self, table: &Arc<Table>, packing: FilePacking) -> Result<Option<StoredBlob>> {
         let definition = table.clone();
         match offload(move || parquet::encode(&definition.fields, &packing.rows, &packing.encodings)).await {
             Ok(bytes) => self.put(table, PARQUET, bytes).await.map(Some),
@@ -77,7 +83,7 @@ impl FileStore {
         }
     }
 
-    pub(super) async fn write_changes(&self, table: &Table, changes: Chunk) -> Result<BlobName> {
+    pub(super) async fn write_changes(&self, table: &Table, changes: Chunk) -> Result<StoredBlob> {
         self.put(table, "changes", offload(move || CHANGES_FORMAT.encode(&Packed::new(&changes))).await).await
     }
 
@@ -96,7 +102,7 @@ impl FileStore {
         offload(decode).await
     }
 
-    async fn put(&self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
+    async fn put(&self, table: &Table, extension: &str, bytes: Bytes) -> Result<StoredBlob> {
         let name = {
             let Self { generation, epoch, .. } = self;
             let mut written = self.written();
@@ -105,7 +111,7 @@ impl FileStore {
             written.push(name.clone());
             name
         };
-        self.log.put(name, bytes).await
+        Ok(StoredBlob { bytes: bytes.len(), name: self.log.put(name, bytes).await? })
     }
 
     fn written(&self) -> MutexGuard<'_, Vec<BlobName>> {

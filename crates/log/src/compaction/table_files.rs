@@ -71,9 +71,9 @@ impl TableFiles {
         self.parts().flat_map(|part| &part.files).map(|file| &file.blob)
     }
 
-    /// The size of the files that have no row later than this event `time`.
+    /// The room that is taken by the files that have no row later than this event `time`.
     pub(super) fn bytes_through(&self, time: EventTime) -> u64 {
-        self.parts().flat_map(|part| &part.files).filter(|file| file.newest <= time).map(|file| file.bytes as u64).sum()
+        self.parts().flat_map(|part| &part.files).filter(|file| file.newest <= time).map(RowFile::room).sum()
     }
 
     #[cfg(test)]

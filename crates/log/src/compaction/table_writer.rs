@@ -9,7 +9,7 @@ use deltaflow_model::{Chunk, EventTime, Result, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::file_store::FileStore;
+use super::file_store::{FileStore, StoredBlob};
 use super::key_bounds::KeyBounds;
 use super::key_filter::KeyFilter;
 use super::net::{KeySpan, NetChanges};
@@ -38,13 +38,23 @@ pub(super) struct TableWriter {
 pub(super) struct RowFile {
     pub blob: BlobName,
     pub rows: usize,
+    /// An estimate of the rows' size before compression.
     pub bytes: usize,
+    /// The size of the blob, or zero if a release before 0.5.0 wrote it.
+    stored_bytes: usize,
     pub keys: KeySpan,
     /// The latest event time in the file, or the largest possible time if the table has no retention.
     pub newest: EventTime,
     /// The filter of the file's keys, if this compactor has read the file for changes that did not hit it.
     #[serde(skip)]
     filter: Option<Arc<KeyFilter>>,
+}
+
+impl RowFile {
+    /// The room that the file takes in a store. If that was not recorded, this may be several times too much.
+    pub(super) fn room(&self) -> u64 {
+        (if self.stored_bytes == 0 { self.bytes } else { self.stored_bytes }) as u64
+    }
 }
 
 impl TableWriter {
@@ -142,11 +152,12 @@ impl TableWriter {
         Ok(files)
     }
 
-    async fn describe(&self, blob: BlobName, rows: Chunk) -> RowFile {
+    async fn describe(&self, blob: StoredBlob, rows: Chunk) -> RowFile {
         let table = self.table.clone();
         let periods = self.periods;
         offload(move || RowFile {
-            blob,
+            blob: blob.name,
+            stored_bytes: blob.bytes,
             rows: rows.len(),
             bytes: estimate(&table.fields, &rows),
             keys: KeySpan::of(&table, &rows),

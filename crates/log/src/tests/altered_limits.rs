@@ -250,3 +250,21 @@ async fn only_the_sink_that_is_furthest_behind_loses_its_rows_when_the_stores_ne
     assert_eq!(server.ids_in_files().await, [2]);
     assert!(has_lost(absent, START) && !has_lost(late, delivered));
 }
+
+#[tokio::test(start_paused = true)]
+async fn held_rows_count_for_the_room_that_their_compressed_files_take() {
+    let stores = Memory::default();
+    let (server, sink) = with_final_sink_on(&stores).await;
+    server.writer.submit(batch(rows((0..10_000).map(|id| (id % 3, START))))).await.unwrap();
+    let stored_bytes = async || {
+        sleep(Duration::from_secs(180)).await;
+        stores.bytes_ever(crate::compaction::TABLES) as u64
+    };
+    let has_lapsed = || server.writer.latest().owed_since_lapse(sink, "v").is_some();
+    stores.want_room_for(stored_bytes().await + 1);
+    let exactly = stored_bytes().await;
+    assert!(!has_lapsed());
+    stores.want_room_for(exactly);
+    assert_eq!(server.ids_in_files().await, [0; 0]);
+    assert!(has_lapsed());
+}
