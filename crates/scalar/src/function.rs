@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use deltaflow_model::Code;
+use deltaflow_model::{Alphabet, Code, DateOrder};
 use serde::{Deserialize, Serialize};
 
 use crate::Unit;
@@ -51,8 +51,10 @@ pub enum Function {
     Raise(Code),
     /// A mathematical or bitwise function.
     Math(MathFunction),
-    /// A function of text.
+    /// A function of text, to which only ASCII has letters.
     Text(TextFunction),
+    /// A function of text that [uses an alphabet](TextFunction::uses_alphabet), with that of Unicode.
+    UnicodeText(TextFunction),
     /// A function of dates, timestamps or intervals.
     Time(TimeFunction),
     /// A step of an exact sum.
@@ -82,6 +84,26 @@ pub enum Function {
     RecordField(u8),
     /// Fails with the error that [`Expr::failure`](crate::Expr::failure) has described, unless that is null.
     FailWith,
+}
+
+impl Function {
+    /// This function for the letters of `alphabet`. Most functions are the same for any.
+    pub fn in_alphabet(self, alphabet: Alphabet) -> Self {
+        match (self.of_text(), alphabet) {
+            (Some((function, _)), Alphabet::Unicode) if function.uses_alphabet() => Self::UnicodeText(function),
+            (Some((function, _)), _) => Self::Text(function),
+            (None, _) => self,
+        }
+    }
+
+    /// The function of text that this is, if any, and its alphabet.
+    pub fn of_text(self) -> Option<(TextFunction, Alphabet)> {
+        match self {
+            Self::Text(function) => Some((function, Alphabet::Ascii)),
+            Self::UnicodeText(function) => Some((function, Alphabet::Unicode)),
+            _ => None,
+        }
+    }
 }
 
 /// The functions of arrays, which have one dimension.
@@ -306,7 +328,7 @@ pub enum MathFunction {
     Atanh,
 }
 
-/// The functions of text. Positions count characters from 1, and only ASCII letters have a case.
+/// The functions of text. Positions count characters from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TextFunction {
     /// The number of characters.
@@ -403,6 +425,20 @@ pub enum TextFunction {
     ToNumber,
 }
 
+impl TextFunction {
+    /// Whether the result depends on which characters have a case or belong to a class.
+    pub fn uses_alphabet(self) -> bool {
+        matches!(self, Self::Lower | Self::Upper | Self::Initcap | Self::Ilike) || self.takes_regex()
+    }
+
+    /// Whether the function matches its first argument with a regular expression, which is its second.
+    pub fn takes_regex(self) -> bool {
+        use TextFunction::*;
+        matches!(self, Matches | MatchesAnyCase | Matched | RegexpMatch | RegexpSubstr)
+            || matches!(self, RegexpCount | RegexpSplit | RegexpInstr | RegexpReplace)
+    }
+}
+
 /// The functions of dates, timestamps and intervals. They work in UTC unless they take a zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TimeFunction {
@@ -416,7 +452,7 @@ pub enum TimeFunction {
     DateBin,
     /// The difference of two timestamps in years, months and days.
     Age,
-    /// Formats a timestamp by a template.
+    /// Formats a timestamp by a template. A zone may follow.
     ToChar,
     /// Converts Unix seconds to a timestamp.
     ToTimestamp,
@@ -428,7 +464,7 @@ pub enum TimeFunction {
     JustifyDays,
     /// Builds a timestamp from six fields, from the year to the seconds.
     MakeTimestamp,
-    /// Parses a timestamp by a template.
+    /// Parses a timestamp by a template. A zone may follow.
     FromChar,
     /// Applies both `JustifyHours` and `JustifyDays`, and gives all parts the same sign.
     JustifyInterval,
@@ -440,8 +476,19 @@ pub enum TimeFunction {
     RoundTime(u8),
     /// Builds a time from hours, minutes and seconds.
     MakeTime,
-    /// The timestamps from one to another, as an array. Each is the one before it plus a step.
+    /// The timestamps from one to another, as an array. Each is the one before it plus a step. A zone may follow.
     TimeSeries,
+    /// The text of a `timestamptz` in a zone, or the texts of an array of them.
+    PrintInZone,
+    /// Like `PrintInZone`, in the spelling of `to_json`.
+    JsonInZone,
+    /// Reads a text as the result type of the call, with dates in this order. A zone may follow.
+    ParseInZone(Option<DateOrder>),
+    /// One of the three instants at which a zone's clocks may pass a local time. See
+    /// [`Expr::zone_crossings`](crate::Expr::zone_crossings).
+    LocalCrossing(u8),
+    /// The same for the three local times at which their instant may pass a given one.
+    InstantCrossing(u8),
 }
 
 /// The steps before and after a sum that make it exact. Only the planner calls them, through methods such as

@@ -20,6 +20,7 @@ pub mod footprint;
 mod function;
 mod interval;
 mod json;
+mod letters;
 mod list;
 mod map;
 pub mod meter;
@@ -31,7 +32,7 @@ mod record;
 mod regex;
 mod regproc;
 pub mod rules;
-pub mod session_zone;
+mod session_zone;
 pub mod stored_forms;
 pub mod text;
 mod types;
@@ -49,11 +50,14 @@ pub use function::{
     TextFunction, TimeFunction,
 };
 pub use interval::Interval;
+pub use letters::unicode_digest;
 pub use list::list;
 pub use map::{Map, Mapped, PreparedMap};
 pub use numeric::MAX_PRECISION;
+pub use session_zone::SessionZone;
 pub use types::check_range;
 pub use typing::{Coercion, Signature, common_type};
+pub use zones::zone_rules_version;
 
 #[cfg(test)]
 mod tests;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit, Item, View};
-use deltaflow_model::{CommitTime, Result, Type, Value};
+use deltaflow_catalog::{Catalog, Connector, Edit, Flow, Item, ReplicatedTable, UpstreamTable, View};
+use deltaflow_model::{BinderVersion, CommitTime, Result, StoredExpr, Type, Value};
 use deltaflow_sql::{Control, SelectSource, Statement, Subscribed, WriteStatement, parse, rebind};
 
 const SCHEMA: &str = "
@@ -158,7 +158,10 @@ fn the_names_of_a_rule_from_an_earlier_release_are_inferred_however_many_have_ch
     ] {
         let mut catalog = catalog_of(&format!("{table}; {changes}"));
         let mut table = catalog.tables().next().unwrap().clone();
-        Arc::make_mut(&mut table).checks.values_mut().for_each(|check| check.names = None);
+        Arc::make_mut(&mut table).checks.values_mut().for_each(|check| {
+            check.names = None;
+            check.bound_by = Default::default();
+        });
         catalog.edit(&Edit::SetRules(table.clone())).unwrap();
         // The second time, the names that were inferred are used.
         for _ in 0..2 {
@@ -179,6 +182,41 @@ fn a_suspended_view_stays_so_when_it_is_bound_again() {
 }
 
 #[test]
+fn an_upgrade_drops_a_default_that_a_source_never_applies() {
+    let mut catalog = catalog_of(
+        "CREATE TABLE t (n int DEFAULT 0, origin text DEFAULT 'erp');
+         CREATE SOURCE erp FROM POSTGRES (host = 'db:5432', database = 'erp', username = 'erp', publication = 'erp')",
+    );
+    let mut source = Connector::clone(catalog.connector("erp").unwrap());
+    let Flow::PostgresSource(inflow) = &mut source.flow else { panic!() };
+    let upstream = UpstreamTable {
+        oid: 1,
+        schema: "public".into(),
+        name: "t".into(),
+        file: None,
+        last_column: 1,
+        filter: None,
+        columns: Vec::new(),
+        descendants: Vec::new(),
+    };
+    let table = ReplicatedTable {
+        name: "t".into(),
+        staging: None,
+        is_filled: true,
+        upstream,
+        targets: vec![Some(0)],
+        union: None,
+    };
+    inflow.state.tables.push(table);
+    catalog.edit(&Edit::Connect(source.into())).unwrap();
+
+    let rebinding = rebind(&catalog);
+    let table = rebinding.draft.get("t").and_then(Item::as_table).unwrap();
+    assert_eq!(Vec::from_iter(table.defaults.keys()), [&0]);
+    assert!(rebinding.warnings.concat().contains("'erp' of column \"origin\""), "{:?}", rebinding.warnings);
+}
+
+#[test]
 fn a_view_with_an_apostrophe_outlasts_the_correction_of_another_constant() {
     let stored = view_of("CREATE VIEW w AS SELECT 'it''s' AS s, id + 1 AS n FROM v");
     for bound_by in [Default::default(), stored.bound_by] {
@@ -195,13 +233,14 @@ fn the_name_of_a_type_keeps_its_meaning_when_a_text_is_bound_again() {
         CREATE TABLE notes (s text CHECK (s::mood < 'b')); CREATE VIEW w AS SELECT s::mood < 'b' AS low FROM notes";
     for changes in [
         "CREATE TYPE dev.mood AS ENUM ('b', 'a')",
-        "DROP TYPE mood",
-        "DROP TYPE mood; CREATE TYPE mood AS ENUM ('b', 'a')",
+        "DROP TYPE mood CASCADE",
+        "DROP TYPE mood CASCADE; CREATE TYPE mood AS ENUM ('b', 'a')",
     ] {
         let mut catalog = Catalog::default();
         for parsed in parse(&format!("{definitions}; {changes}")).unwrap() {
             let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
-            for mut edit in edits {
+            // Releases before 0.5.0 dropped a type, and kept the views and the constraints that named it.
+            for mut edit in edits.into_iter().filter(|edit| !matches!(edit, Edit::Drop(_) | Edit::SetRules(_))) {
                 if let Edit::Create(Item::View(view)) = &mut edit {
                     std::sync::Arc::make_mut(view).resolution.search_path = Some(vec!["dev".into(), "public".into()]);
                 }
@@ -258,10 +297,32 @@ fn the_stored_text_of_a_rule_says_what_was_written() {
 #[test]
 fn a_plain_view_that_had_two_columns_for_a_pair_gets_one() {
     let stored = view_of("CREATE VIEW w AS SELECT 'a' AS \"e.key\", 'b' AS \"e.value\"");
-    let view = View { sql: "SELECT jsonb_each_text('{}') AS e".into(), ..View::clone(&stored) };
-    let mut catalog = catalog();
-    catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
-    let rebinding = rebind(&catalog);
-    assert_eq!(rebinding.warnings, [""; 0]);
-    assert_eq!(rebinding.draft.get("w").unwrap().fields()[0].name, "e");
+    for (version, column) in [(1, "e"), (2, "e.key")] {
+        let sql = "SELECT jsonb_each_text('{}') AS e".into();
+        let view = View { sql, bound_by: BinderVersion::new(version), ..View::clone(&stored) };
+        let mut catalog = catalog();
+        catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
+        let rebinding = rebind(&catalog);
+        assert_eq!(rebinding.warnings.is_empty(), version == 1);
+        assert_eq!(rebinding.draft.get("w").unwrap().fields()[0].name, column);
+    }
+}
+
+#[test]
+fn a_rule_that_an_earlier_upgrade_put_in_doubt_stays_so() {
+    let mut catalog = catalog_of("CREATE TABLE r (s text DEFAULT 'a')");
+    let restate = |catalog: &mut Catalog, sql: &str, version| {
+        let mut table = catalog.tables().next().unwrap().clone();
+        let rule = Arc::make_mut(&mut table).defaults.get_mut(&0).unwrap();
+        *rule = StoredExpr { sql: sql.into(), bound_by: BinderVersion::new(version), names: None, ..rule.clone() };
+        catalog.edit(&Edit::SetRules(table)).unwrap();
+    };
+    restate(&mut catalog, "current_user", 1);
+    let mut catalog = rebind(&catalog).draft;
+
+    // Its stored form is gone, so nothing could show that a text which binds today is what was meant.
+    restate(&mut catalog, "'b'", 2);
+    let rebound = rebind(&catalog).draft;
+    let encoded = |catalog: &Catalog| catalog.tables().next().unwrap().defaults[&0].encoded.clone();
+    assert!(encoded(&rebound) == encoded(&catalog) && !rebound.needs_rebinding());
 }

@@ -1,8 +1,9 @@
 //! The options that batches are sent with, as paths of the HTTP API.
 
 use deltaflow_codec::decode::BatchDialect;
+use deltaflow_scalar::SessionZone;
 use deltaflow_scalar::text::TimeFormat;
-use itertools::{Itertools, iproduct};
+use itertools::Itertools;
 
 use super::layouts::PartitionValues;
 use crate::percent_encoded;
@@ -16,6 +17,7 @@ pub(super) struct BatchQuery {
     pub null: Option<String>,
     pub date_order: Option<String>,
     pub epoch_unit: Option<String>,
+    pub time_zone: Option<SessionZone>,
     /// The values that the file's path gives to columns of the table.
     pub defaults: PartitionValues,
 }
@@ -30,6 +32,7 @@ impl BatchQuery {
             ("null", self.null.as_deref()),
             ("date_order", self.date_order.as_deref()),
             ("epoch_unit", self.epoch_unit.as_deref()),
+            ("time_zone", self.time_zone.as_ref().map(SessionZone::name)),
             ("defaults", (!self.defaults.is_empty()).then_some(&*defaults)),
         ];
         let mut query =
@@ -48,27 +51,10 @@ impl BatchQuery {
             times: TimeFormat {
                 date_order: choice(self.date_order.as_deref(), TimeFormat::DATE_ORDERS),
                 epoch_unit: choice(self.epoch_unit.as_deref(), TimeFormat::EPOCH_UNITS),
+                zone: self.time_zone.clone(),
             },
             defaults: self.defaults.clone(),
             now: None,
         }
-    }
-
-    /// The paths with the options that an earlier release may have sent `body` with, the likeliest first.
-    pub(super) fn former_paths(&self, body: &[u8]) -> Vec<String> {
-        // Without the option, the text that stands for a null would have been stored as it is.
-        let needed_null = self.null.clone().filter(|null| memchr::memmem::find(body, null.as_bytes()).is_some());
-        let given_or_not = |option: &Option<String>| [option.clone(), None];
-        let options = iproduct!(
-            [self.ignores_extra_columns, !self.ignores_extra_columns],
-            [self.null.clone(), needed_null],
-            given_or_not(&self.date_order),
-            given_or_not(&self.epoch_unit),
-            [self.defaults.clone(), PartitionValues::new()]
-        );
-        let paths = options.map(|(ignores_extra_columns, null, date_order, epoch_unit, defaults)| {
-            Self { ignores_extra_columns, null, date_order, epoch_unit, defaults, ..self.clone() }.path()
-        });
-        paths.unique().collect()
     }
 }

@@ -7,6 +7,7 @@ mod arrow;
 mod builder;
 mod csv;
 mod defaults;
+mod exact;
 mod limits;
 mod names;
 mod ndjson;
@@ -24,6 +25,7 @@ use deltaflow_scalar::text::TimeFormat;
 use self::builder::BatchBuilder;
 pub use self::builder::Decoded;
 use self::defaults::Defaults;
+pub use self::exact::may_round;
 pub use self::limits::{MAX_BYTES, MAX_ROWS};
 pub use self::names::folded_name;
 pub use self::notation::{DeclaredMember, EventEvidence, Notation, NotationAmbiguity, Notations};
@@ -80,7 +82,7 @@ impl BatchFormat {
         dialect: &BatchDialect,
     ) -> Result<Decoded> {
         let mut builder = BatchBuilder::new(table, op, quota);
-        builder.times = dialect.times;
+        builder.times = dialect.times.clone();
         builder.set_defaults(&dialect.defaults)?;
         builder.max_extra_names = if dialect.ignores_extra_columns { MAX_EXTRA_NAMES } else { 0 };
         dialect.now.into_iter().for_each(|now| builder.set_now(now));

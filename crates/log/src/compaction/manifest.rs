@@ -97,9 +97,20 @@ impl Manifest {
         next
     }
 
-    /// This manifest's content, as the first snapshot of another log.
-    pub(super) fn moved_to(self, position: Position) -> Self {
-        Self { name: None, position, earlier: Vec::new(), retired: Vec::new(), ..self }
+    /// This manifest's content, as the first snapshot of another log, which has this `script` for it.
+    pub(super) fn moved_to(self, position: Position, script: BlobName) -> Self {
+        Self { name: None, position, script: Some(script), earlier: Vec::new(), retired: Vec::new(), ..self }
+    }
+
+    /// The next generation, which is yet to be [moved](Self::moved_to) to another log.
+    pub(super) fn advanced_to(
+        self,
+        position: Position,
+        tables: BTreeMap<TableId, TableFiles>,
+        dedup: Vec<Layer>,
+    ) -> Self {
+        let position = Position { catalog: position.catalog.without_conditions().into(), ..position };
+        Self { name: None, generation: self.generation + 1, position, tables, dedup, ..self }
     }
 
     /// A manifest of the next generation with the same content.
@@ -159,13 +170,13 @@ impl Manifest {
     }
 
     pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.contents().chain(&self.name).chain(self.retired.iter().map(|(blob, _)| blob))
+        self.contents().chain(&self.script).chain(&self.name).chain(self.retired.iter().map(|(blob, _)| blob))
     }
 
-    /// Every blob of this snapshot but the manifest itself.
+    /// Every blob of this snapshot but the manifest itself and the script.
     pub(super) fn contents(&self) -> impl Iterator<Item = &BlobName> {
         let dedup = self.dedup.iter().map(|layer| &layer.blob);
-        dedup.chain(&self.script).chain(self.tables.values().flat_map(TableFiles::blobs))
+        dedup.chain(self.tables.values().flat_map(TableFiles::blobs))
     }
 
     /// The prefix at which each key range of each table begins.

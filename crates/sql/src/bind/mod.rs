@@ -10,6 +10,7 @@ mod array;
 mod attach;
 mod call;
 mod clauses;
+mod collation;
 mod compare;
 mod declared;
 mod exclusion;
@@ -20,6 +21,7 @@ mod group;
 mod grouping_sets;
 mod hypothetical;
 mod input_order;
+pub(crate) mod later_columns;
 mod list;
 mod operand;
 mod order;
@@ -48,13 +50,16 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+pub(crate) use collation::{collation_named, is_collatable};
 use deltaflow_catalog::{ArchivedWindows, Catalog, KnownColumn};
 use deltaflow_ir::Aggregate;
 use deltaflow_model::{CommitTime, EnumType, Result, Table, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
+use deltaflow_scalar::text::LocalTime;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
 
+use self::collation::DerivedCollation;
 use self::declared::DeclaredType;
 use self::list::ListCall;
 use self::scope::Scope;
@@ -72,6 +77,8 @@ const MAX_DEPTH: usize = 200;
 pub(crate) struct Binder<'a> {
     pub catalog: &'a Catalog,
     pub parameters: QueryParameters<'a>,
+    /// The time zone and the date order of the catalog's locale.
+    times: LocalTime,
     /// The index of each parameter that occurs in the statement that is being described.
     used_parameters: BTreeSet<usize>,
     /// Those that are whole items of the select lists being bound, and have no type yet.
@@ -92,6 +99,8 @@ pub(crate) struct Binder<'a> {
     pub limits_since: Option<CommitTime>,
     /// If this is set, the columns that views have lost are read from made-up tables, which are listed here.
     pub lost_columns: Option<Vec<Arc<Table>>>,
+    /// Whether whole rows get the columns that were added after the text was written.
+    pub later_columns: later_columns::LaterColumns,
     /// The last name that was taken for a column's, and that no column has.
     pub missing_column: Cell<Option<String>>,
     /// The role that a live query is bound for.
@@ -131,6 +140,8 @@ pub(crate) struct Binder<'a> {
     pub final_windows: Option<ArchivedWindows>,
     /// Those windows, of whatever kind.
     pub windows: Option<deltaflow_catalog::FinalWindows>,
+    /// The collation that the operands so far have together, in the node of an expression that is being bound.
+    derived: Cell<DerivedCollation>,
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
@@ -212,6 +223,7 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             parameters,
+            times: LocalTime::of(catalog.locale()),
             used_parameters: BTreeSet::new(),
             bare_parameters: Vec::new(),
             now: Expr::Now,
@@ -222,6 +234,7 @@ impl<'a> Binder<'a> {
             named_types: BTreeMap::new(),
             limits_since: None,
             lost_columns: None,
+            later_columns: later_columns::LaterColumns::Hidden,
             missing_column: Cell::default(),
             subscriber: None,
             reads_catalog: false,
@@ -242,6 +255,7 @@ impl<'a> Binder<'a> {
             is_plain_view: false,
             final_windows: None,
             windows: None,
+            derived: Cell::default(),
             depth: 0,
             parts_copied: 0,
             marks_rows: false,
@@ -259,7 +273,7 @@ impl<'a> Binder<'a> {
 
     fn in_new_level<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.levels.push(Level { clause, ..Level::default() });
-        let bound = bind(self)?;
+        let bound = self.aside(bind)?;
         self.levels.pop();
         Ok(bound)
     }

@@ -81,9 +81,13 @@ async fn open_data(archive: &Path, state_is_foreign: bool) {
 async fn open_backup(archive: &Path) {
     let (folder, answers) = unpack(archive, "backup").await;
     let restore = format!("--restore={}", folder.path().join("backup").display());
-    // Only a backup from before 0.4.0 keeps its tokens unasked.
-    let must_ask = archive.file_name().unwrap() >= "0.4";
-    let flags = Vec::from_iter([&*restore].into_iter().chain(must_ask.then_some("--keep-tokens")));
+    let unasked = Serving::start(PROGRAM, &folder.path().join("unasked"), &[&restore]);
+    unasked.sql.rows("SELECT 1").await;
+    let dispatcher = ApiClient::new(unasked.sql.0.addresses(), Some(answers.token.clone())).unwrap();
+    assert!(dispatcher.read("by_region", None).await.is_err(), "a token came back unasked");
+    drop(unasked);
+
+    let flags = [&*restore, "--keep-tokens"];
     let server = Serving::start(PROGRAM, &folder.path().join("restored"), &flags);
     check(&server.sql, &answers).await;
 }
@@ -97,7 +101,14 @@ async fn open_cluster(archive: &Path) {
 /// Checks that the rows, roles, receipts, positions and rules have survived, and that the views and the archive go on.
 async fn check(sql: &Sql, answers: &Answers) {
     for (query, rows) in &answers.rows {
-        assert_eq!(&sql.rows(query).await, rows, "{query}");
+        let mut found = sql.rows(query).await;
+        // Releases before 0.5.0 listed three columns, and their views are in UTC with the month first.
+        if query == "SHOW VIEWS" && rows[0].get(3).is_none() {
+            for row in found.as_array_mut().unwrap() {
+                assert_eq!(row.as_array_mut().unwrap().split_off(3)[..2], ["UTC", "MDY"]);
+            }
+        }
+        assert_eq!(&found, rows, "{query}");
     }
     for (source, offsets) in &answers.offsets {
         assert_eq!(&sql.shows(source, |_| true).await["offsets"], offsets, "{source}");
