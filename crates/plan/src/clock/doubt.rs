@@ -7,7 +7,7 @@
 //! Invariant: outside its doubts, a comparison equals its solved form. See `journal/rows-in-doubt-of-the-clock.md`.
 
 use deltaflow_model::Type;
-use deltaflow_scalar::{Comparison, Expr, Function, TIMESTAMPS};
+use deltaflow_scalar::{Comparison, Expr, Function, TIMESTAMPS, TimeFunction};
 
 use super::invert::{TurningPoints, is_instant};
 use super::micros::{LONGEST_SPAN, instant, months_and_micros, number};
@@ -55,10 +55,13 @@ fn add_doubts(moving: &Expr, fixed: &Expr, found: &mut Vec<ClockDoubt>) {
         return moving.children().for_each(|choice| add_doubts(choice, fixed, found));
     }
     let Some([reached, passed]) = TurningPoints::of_both(moving, fixed) else { return };
-    let overflow_points = TurningPoints::of_overflows(moving).unwrap_or_default();
-    found.extend(ClockDoubt::of_zones(&[reached.points, passed.points, overflow_points].concat()));
+    // The points can be large, and copying or searching them is charged to the statement's budget of work.
+    if moving.any(&|part| matches!(part, Expr::Call(Function::Time(TimeFunction::InZone), ..))) {
+        let overflow_points = TurningPoints::of_overflows(moving).unwrap_or_default();
+        found.extend(ClockDoubt::of_zones(&[reached.points, passed.points, overflow_points].concat()));
+        moving.visit(&mut |part| found.extend(LocalMonths::of(part).map(|months| months.doubt())));
+    }
     moving.visit(&mut |part| found.extend(ClockDoubt::of_step(part)));
-    moving.visit(&mut |part| found.extend(LocalMonths::of(part).map(|months| months.doubt())));
     if is_exact_number(moving.ty()) {
         let own = NumberThreshold::new(fixed.clone(), false).undo(moving);
         let strict = NumberThreshold::new(fixed.clone(), true).undo(moving);
