@@ -30,6 +30,8 @@ An interval from a column may have no days in one row and some in the next. A co
 also have to invert, such a row takes that step in the zone `UTC`, chosen by a `CASE`. The first attempt then inverted the step of months for every row, and `at > now() - span` was refused as too complex. Now that step is
 solved as if it were zero, and the rows whose interval has months are in doubt.
 
+The search for crossings at first ran for every comparison with `now()`. That took seed 64 of the oracle, a large query in UTC, past its budget of work. It now runs only where a zone is named.
+
 ## What is refused
 
 A `RANGE` frame of days could move backwards when the clocks change, which the operator does not allow. `TUMBLE` by `'1 day'` would close at the midnight of UTC in a view that shows another zone. Both are refused, and name the way around.
