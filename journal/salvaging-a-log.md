@@ -20,6 +20,8 @@ A manifest that was never published is as good as any, since a compactor reads o
 
 With more than three stores each has only a share of the blobs, so the place may be a folder of several. A server's own folder is read the same way, which gets past a damaged tick or segment.
 
+A purge in a tick beyond the end is named, and not applied. Its condition was meant for later rows, so it could remove one that the old log kept.
+
 **Left.** A bucket has no ticks, so it gives its last snapshot. Ticks that a sequencer's disk still has are not combined with it.
 
 **Tests.** `crates/log/src/tests/salvage.rs` loses each blob in turn, and cuts the ticks at each place. `testing/program/cluster/salvage.rs` starts a cluster from a store that had fallen behind, and a server from a bucket.

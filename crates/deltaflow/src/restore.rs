@@ -16,8 +16,8 @@ use crate::process::explain;
 pub(crate) const BLOBS_FOLDER: &str = "blobs";
 /// The file in which the sequencer that has restored a cluster says what that has, for `cluster up` to print.
 pub(crate) const REPORT_FILE: &str = "restored";
-pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was revoked after it was made. Its tokens are \
-    kept only with --keep-tokens. Check SHOW TOKENS and SHOW GRANTS";
+pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was revoked or purged after it was made. Its tokens \
+    are kept only with --keep-tokens. Check SHOW TOKENS and SHOW GRANTS, and repeat any later PURGE";
 
 /// Initialises `log` from `source`, which is a place with an optional `@TIME`, and returns a sentence that says up to which
 /// moment. Returns `None`, and changes nothing, if the log was initialised already.
@@ -39,8 +39,12 @@ pub(crate) async fn restore(log: &Log, source: &str, clock: &dyn Clock, keeps_to
         }
         remains.stores.push(store);
         let salvaged = log.salvage(&remains, clock, keeps_tokens).await?;
-        Ok(salvaged.map(|Salvaged { through, moment, limit }| {
-            format!("salvaged {place} up to the stamp {through} ({moment}), and nothing later: {limit}")
+        Ok(salvaged.map(|Salvaged { through, moment, limit, purged_later }| {
+            let purges = purged_later
+                .iter()
+                .map(|table| format!(". Repeat the later PURGE of \"{table}\", whose rows are back"));
+            let purges = String::from_iter(purges);
+            format!("salvaged {place} up to the stamp {through} ({moment}), and nothing later: {limit}{purges}")
         }))
     };
     let report = restore.await.map_err(explain).with_context(|| format!("cannot restore {source}"))?;

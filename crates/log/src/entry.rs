@@ -129,7 +129,7 @@ impl CompactionState {
 }
 
 impl TickEntry {
-    pub(crate) const FORMAT: Format = Format::tagged("tick");
+    const FORMAT: Format = Format::tagged("tick");
     /// An envelope around a frame of Zstandard, which holds a tick in [`Self::FORMAT`].
     const COMPRESSED: Format = Format::new("compressed tick", 1);
 

@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::local::{Folder, surviving_ticks};
-use deltaflow_log::{BlobStore, Log, LogRemains, SystemClock};
+use deltaflow_log::{BlobStore, Log, LogRemains, Salvaged, SystemClock, holds_backups};
 use deltaflow_tests::tools;
 use futures::future::join_all;
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::client::{Client, Engine};
+use crate::client::{Client, Engine, send};
 
 fn deltaflow() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
@@ -144,6 +144,28 @@ async fn duckdb_reads_exactly_a_backups_rows_and_refuses_a_table_whose_files_lac
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_place_beneath_another_is_none_of_its_backups() {
+    let data = TempDir::new().unwrap();
+    let server = Server::start(&ServeOptions::local(data.path().into(), 1), Arc::new(SystemClock)).unwrap();
+    let outer = TempDir::new().unwrap();
+    let inner = outer.path().join("backups");
+    assert!(back_up(&server, &inner).await.status.success());
+    assert!(holds_backups(&Folder::for_reading(&inner)).await.unwrap());
+    assert!(!holds_backups(&Folder::for_reading(outer.path())).await.unwrap());
+}
+
+/// Salvages the folder of an `engine`, and answers the `query` from the result.
+async fn salvage(engine: &Engine, query: &str) -> (Salvaged, Value) {
+    let ticks = surviving_ticks(engine.data.path());
+    let remains = LogRemains { stores: vec![Box::new(Folder::for_reading(engine.data.path()))], ticks };
+    let data = TempDir::new().unwrap();
+    let salvaged = Log::open(data.path()).unwrap().salvage(&remains, &SystemClock, false).await.unwrap().unwrap();
+    let server = Server::start(&ServeOptions::local(data.path().into(), 1), Arc::new(SystemClock)).unwrap();
+    server.ready().await.unwrap();
+    (salvaged, Client::new(server.http).rows(query).await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_servers_folder_is_salvaged_up_to_its_first_damaged_segment() {
     let engine = Engine::with("CREATE TABLE t (a int); INSERT INTO t VALUES (1)").await;
     let folder = Folder::for_reading(engine.data.path());
@@ -152,12 +174,23 @@ async fn a_servers_folder_is_salvaged_up_to_its_first_damaged_segment() {
     let later = folder.list("segments").await.unwrap().into_iter().filter(|segment| !sound.contains(segment));
     later.for_each(|segment| fs::write(engine.data.path().join(segment.as_str()), "rot").unwrap());
     engine.sql("INSERT INTO t VALUES (3)").await.expect(200);
+    engine.sql("PURGE FROM t WHERE a = 1").await.expect(200);
 
-    let remains = LogRemains { stores: vec![Box::new(folder)], ticks: surviving_ticks(engine.data.path()) };
-    let data = TempDir::new().unwrap();
-    let salvaged = Log::open(data.path()).unwrap().salvage(&remains, &SystemClock, false).await.unwrap().unwrap();
+    let (salvaged, rows) = salvage(&engine, "TABLE t").await;
     assert!(salvaged.limit.contains("is damaged"), "{salvaged:?}");
-    let server = Server::start(&ServeOptions::local(data.path().into(), 1), Arc::new(SystemClock)).unwrap();
-    server.ready().await.unwrap();
-    assert_eq!(Client::new(server.http).rows("TABLE t").await, serde_json::json!([[1]]));
+    assert_eq!(Vec::from_iter(salvaged.purged_later), ["t"]);
+    assert_eq!(rows, serde_json::json!([[1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_reads_a_tick_that_is_compressed() {
+    let engine = Engine::with("CREATE TABLE t (a int)").await;
+    // The tick that passes over a resent batch lists its refused rows, which makes it large.
+    let body = format!("a\n{}", "1\nx\n".repeat(10_000));
+    for _ in 0..2 {
+        send(engine.numbered_csv("t?on_error=skip", &body, 1)).await.expect(207);
+    }
+    engine.sql("INSERT INTO t VALUES (2)").await.expect(200);
+    let (_, rows) = salvage(&engine, "SELECT count(*), max(a) FROM t").await;
+    assert_eq!(rows, serde_json::json!([[10_001, 2]]));
 }

@@ -123,14 +123,19 @@ impl Inventory {
 
 /// Whether a `place` has the record of a backup.
 pub async fn holds_backups(place: &dyn BlobStore) -> Result<bool> {
-    Ok(!patiently(|| place.list(RECORDS)).await?.is_empty())
+    Ok(!records(place).await?.is_empty())
+}
+
+/// The records of the backups in a `place`. Anything deeper is another place, whose files are all beneath it.
+pub(super) async fn records(place: &dyn BlobStore) -> Result<Vec<BlobName>> {
+    let listed = patiently(|| place.list(RECORDS)).await?;
+    Ok(listed.into_iter().filter(|blob| blob.as_str().matches('/').count() == 1).collect())
 }
 
 /// The blobs that the backups in a `place` consist of.
 pub(super) async fn contents(place: &dyn BlobStore) -> Result<BTreeSet<BlobName>> {
     let mut blobs = BTreeSet::new();
-    // Anything deeper is another place, whose files are all beneath it.
-    for record in place.list(RECORDS).await?.into_iter().filter(|blob| blob.as_str().matches('/').count() == 1) {
+    for record in records(place).await? {
         let saved = Manifest::decode(&fetch(place, &record).await?).map_err(unreadable(&record))?;
         blobs.extend(saved.contents().cloned());
     }

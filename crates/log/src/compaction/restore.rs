@@ -13,7 +13,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
-use super::backup::{BLOBS_AT_ONCE, POLL_EVERY, RECORDS, fetch, patiently};
+use super::backup::{BLOBS_AT_ONCE, POLL_EVERY, fetch, records};
 use super::{MANIFEST_EXTENSION, Manifest, SCRIPT_EXTENSION, duckdb};
 use crate::clock::LONG_OUTAGE;
 use crate::compaction_lease::CompactionLease;
@@ -100,7 +100,7 @@ impl Log {
         let latest = self.publishable(base.repeated()).await?;
         // The first tick tells this log from any other, even from one that is restored from this backup at the same time.
         let first = TickEntry::first(latest.position.time.next(), latest.compaction());
-        let first = TickEntry::FORMAT.encode(&TickEntry { author: crate::tasks::unique_id(), ..first });
+        let first = TickEntry { author: crate::tasks::unique_id(), ..first }.encode();
         while !self.has_begun().await? {
             retry_while_unavailable(|| self.ticks.append(0, first.clone())).await?;
         }
@@ -163,7 +163,7 @@ async fn read_clock(clock: &dyn Clock) -> CommitTime {
 }
 
 async fn find_record(backups: &dyn BlobStore, time: Option<CommitTime>, now: CommitTime) -> Result<BlobName> {
-    let records = patiently(|| backups.list(RECORDS)).await?;
+    let records = records(backups).await?;
     let times = records.iter().filter_map(BlobName::number).sorted().join(", ");
     let is_future = |time| CommitTime(time).since(now) > LONG_OUTAGE;
     if time.is_none() && !records.iter().filter_map(BlobName::number).map(is_future).all_equal() {

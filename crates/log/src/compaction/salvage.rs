@@ -21,6 +21,7 @@ use crate::compaction_lease::CompactionLease;
 use crate::entry::TickEntry;
 use crate::log::unreadable;
 use crate::reader::Fetched;
+use crate::segment::Header;
 use crate::tasks::offload;
 use crate::{BlobName, BlobStore, Clock, Log, Position, TickIndex};
 
@@ -42,6 +43,8 @@ pub struct Salvaged {
     pub moment: String,
     /// Why it has nothing later.
     pub limit: String,
+    /// The tables that a later tick is known to have purged, and whose purged rows the new log may therefore have.
+    pub purged_later: BTreeSet<String>,
 }
 
 impl Log {
@@ -77,8 +80,10 @@ impl Log {
                 Err(error) => return Err(error),
             }
             let (last, limit) = self.compact_remains(snapshot, ticks, remains).await?;
+            let purged_later = remains.tables_purged_after(last.position.time).await;
             let through = self.begin_from(last, clock, keeps_tokens).await?;
-            return Ok(Some(Salvaged { through, moment: crate::lateness::print(through.as_event_time()), limit }));
+            let moment = crate::lateness::print(through.as_event_time());
+            return Ok(Some(Salvaged { through, moment, limit, purged_later }));
         }
         Err(match first_fault {
             Some(fault) => Error::new(Code::Damaged, format!("no snapshot there is whole. In the newest, {fault}"))
@@ -164,8 +169,8 @@ impl LogRemains {
     fn ticks_after(&self, position: &Position) -> Result<Vec<TickEntry>> {
         let mut longest = Vec::new();
         for run in &self.ticks {
-            let decode = |bytes: &Bytes| TickEntry::FORMAT.decode(bytes).map_err(unreadable("a tick"));
-            let entries = run.iter().map(|bytes| decode(bytes).map(|entry: TickEntry| (entry.index, entry)));
+            let decode = |bytes: &Bytes| TickEntry::decode(bytes).map_err(unreadable("a tick"));
+            let entries = run.iter().map(|bytes| decode(bytes).map(|entry| (entry.index, entry)));
             let mut entries: BTreeMap<TickIndex, TickEntry> = entries.try_collect()?;
             let later = entries.split_off(&position.next);
             let is_of_same_log = entries.last_key_value().is_none_or(|(_, last)| last.time == position.time);
@@ -177,13 +182,30 @@ impl LogRemains {
         Ok(longest)
     }
 
+    /// The tables that are purged after `time`, as far as the ticks and their segments can be read.
+    async fn tables_purged_after(&self, time: CommitTime) -> BTreeSet<String> {
+        let entries = self.ticks.iter().flatten().filter_map(|bytes| TickEntry::decode(bytes).ok());
+        let changes = BTreeSet::from_iter(entries.filter(|entry| entry.time > time).filter_map(|entry| entry.change));
+        let mut tables = BTreeSet::new();
+        for segment in changes {
+            if let Ok(bytes) = self.fetch_segment(&segment).await
+                && let Ok(header) = Header::decode(&bytes)
+                && let Some(change) = header.change()
+            {
+                tables.extend(change.purges().map(|purge| purge.table.name.clone()));
+            }
+        }
+        tables
+    }
+
     async fn fetch_tick(&self, entry: TickEntry) -> Result<Fetched> {
-        let fetch = async |segment: &BlobName| {
-            let bytes = patiently(|| self.get(segment)).await?;
-            bytes.ok_or_else(|| Error::new(Code::Damaged, format!("{segment} is missing")))
-        };
-        let segments = try_join_all(entry.segments().map(fetch)).await?;
+        let segments = try_join_all(entry.segments().map(|segment| self.fetch_segment(segment))).await?;
         offload(move || Fetched::decode(entry, segments)).await
+    }
+
+    async fn fetch_segment(&self, segment: &BlobName) -> Result<Bytes> {
+        let bytes = patiently(|| self.get(segment)).await?;
+        bytes.ok_or_else(|| Error::new(Code::Damaged, format!("{segment} is missing")))
     }
 }
 

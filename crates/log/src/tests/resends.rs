@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::*;
 use crate::answer::{BatchAnswer, ReceiptDetail};
-use crate::entry::{MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
+use crate::entry::{MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp};
 use crate::ledger::Receipts;
 use crate::segment::BatchHeader;
 use crate::{BatchFingerprint, Reading, Receipt, Refusal};
@@ -192,6 +192,7 @@ async fn a_flood_of_resends_is_spread_over_ticks_that_etcd_accepts() {
 fn no_reason_to_pass_over_a_batch_takes_more_room_than_is_allowed_for_it() {
     let stamp = Stamp { time: CommitTime::END, order: u32::MAX, judged_at: CommitTime::END };
     let answer = BatchAnswer::new(100_000, 100_000, [(99_999, Code::TooEarly)].into_iter());
-    let bytes = |count| TickEntry::FORMAT.encode(&vec![(u32::MAX, PassedOver::Answered(stamp, answer.clone())); count]);
+    let format = deltaflow_wire::Format::tagged("tick");
+    let bytes = |count| format.encode(&vec![(u32::MAX, PassedOver::Answered(stamp, answer.clone())); count]);
     assert!(bytes(2).len() - bytes(1).len() <= PASSED_OVER_BYTES);
 }
