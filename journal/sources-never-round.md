@@ -17,6 +17,7 @@ a PostgreSQL source makes reads fail, a Debezium source stops, and a plain topic
 **Floats.** No decimal fraction is exactly a float, so the rule is that the float prints as the given number, in the shortest way or to as many digits as were given. That admits `%.9g`, and a `real` that Python has
 printed as a double. Writers that use Grisu2 may end a double with another digit than the nearest, so a bare JSON fraction of up to 17 digits always fits a `double precision`.
 The first rule for `real` would have stopped Debezium sources: of 1.5 million random floats, Java 17 printed 645 with another last digit than the nearest. None was a whole unit off, so that much is allowed in JSON.
+A margin of 1% was too much, since `5.3854904E25` is 0.9999996 of a unit off. And for some powers of two, a double's shortest digits are not its nearest, so a `real` that Python or JavaScript has printed is compared with those too.
 
 **Left.** Digits below a microsecond are dropped. No column could keep them, `epoch_unit = 'nanoseconds'` is documented, and Go writes nine digits by default.
 Defaults are still rounded, or else `DEFAULT now()` in a `timestamp(0)` would refuse every record.

@@ -61,8 +61,8 @@ impl ValueFit {
         }
     }
 
-    /// A float keeps a number if it is printed as that number, either in the shortest way or to as many digits as were
-    /// given. So a `real` keeps `0.1` and `0.100000001`, and not `0.100000002`.
+    /// A float keeps a number if it is printed as that number, in the shortest way, also as a double, or to as many digits
+    /// as were given. So a `real` keeps `0.1` and `0.100000001`, and not `0.100000002`.
     fn keeps_float(self, given: &str, word: i64, ty: Type) -> bool {
         let float = word_to_float(word);
         if float == 0.0 || !float.is_finite() {
@@ -79,10 +79,13 @@ impl ValueFit {
         let count = digits.bytes().count();
         let is_within_last_digit = || {
             let unit = 10_f64.powf(digits.last_place as f64);
-            given.parse::<f64>().is_ok_and(|given| (given - float).abs() < 0.99 * unit)
+            // A unit below 1 is not exact as a float, so it needs a margin.
+            let limit = if digits.last_place < 0 { 0.99 * unit } else { unit };
+            given.parse::<f64>().is_ok_and(|given| (given - float).abs() < limit)
         };
         count <= sure_count
             || is_json_fraction && count <= MAX_REAL_DIGITS && is_within_last_digit()
+            || digits.are_those_of(&format!("{float:e}"))
             || digits.are_those_of(&text::to_string(ValueRef::Word(word), ty))
             || count <= MAX_FLOAT_DIGITS && digits.are_those_of(&format!("{float:.*e}", count - 1))
     }
@@ -222,6 +225,8 @@ mod tests {
             (r#"{"x": "0.30000000000000005"}"#, false),
             (r#"{"x": 9007199254740993}"#, false),
             (r#"{"r": 7.3245545E25}"#, true),
+            (r#"{"r": 5.3854904E25}"#, true),
+            (r#"{"r": 5.960464477539063e-8}"#, true),
             (r#"{"r": 1.6777217E7}"#, false),
             (r#"{"r": 0.123456789}"#, false),
         ] {
