@@ -35,6 +35,22 @@ async fn a_source_resumes_after_promotions_that_lose_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_has_lost_its_history_file_needs_only_a_snapshot() {
+    let (mut database, engine) = replicating(SCHEMA, "TABLE t").await;
+    let sql = &engine.sql;
+    pause(&database, sql).await;
+    block_in_place(|| database.server.crash_and_restart_after(PROMOTE));
+    database.run("SELECT pg_switch_wal(); CHECKPOINT; COPY t TO PROGRAM 'rm pg_wal/*.history'").await;
+    sql.run("ALTER SOURCE erp RESUME").await;
+    sql.fails_with("erp", "does not descend from the timeline 1").await;
+    sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    database.run("INSERT INTO t VALUES (1)").await;
+    sql.comes_to("TABLE t", json!([[1]])).await;
+    database.run("INSERT INTO t VALUES (2)").await;
+    sql.comes_to("TABLE t ORDER BY id", json!([[1], [2]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_slot_that_is_made_again_on_a_server_that_was_behind_is_not_trusted() {
     let cases: [(&[&str], _); 3] = [
         (&[PROMOTE], "its timeline 2 left timeline 1"),

@@ -65,7 +65,11 @@ impl ServerHistory {
         let mut ancestors = Vec::new();
         let mut start = Lsn(0);
         if number > 1 {
-            let [_, file] = first_values(connection, &format!("TIMELINE_HISTORY {number}")).await?;
+            // A primary runs without that file too. Its timeline then counts as descending from no other.
+            let file = match connection.query(&format!("TIMELINE_HISTORY {number}")).await {
+                Ok(reply) => reply.rows.into_iter().flatten().flatten().nth(1).ok_or_else(malformed)?,
+                Err(_) => connection.reply().await.map(|_| String::new())?,
+            };
             for line in file.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#')) {
                 let (number, end) = line.split_ascii_whitespace().next_tuple().ok_or_else(malformed)?;
                 let end = end.parse()?;
@@ -105,9 +109,9 @@ impl ServerHistory {
         (is_restarted && self.recovered_to.is_some_and(|end| end < lsn)).then(|| GONE_BACK.into())
     }
 
-    /// Whether a timeline began before `lsn`, so that a position of which nothing else is known may be on another.
+    /// Whether a timeline may have begun before `lsn`, so that a position of which nothing else is known may be on another.
     pub(super) fn has_branched_before(&self, lsn: Lsn) -> bool {
-        self.ancestors.first().is_some_and(|&(_, end)| end < lsn)
+        self.mark.timeline.number > 1 && self.ancestors.first().is_none_or(|&(_, end)| end < lsn)
     }
 }
 
