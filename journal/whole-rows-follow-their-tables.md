@@ -18,4 +18,4 @@ It costs one binding of each view that names the table. A view that gains a colu
 Records are compared as text, so rows of different widths are unequal where PostgreSQL gives an error. That sank the first attempt. A definition that has a widened row and passes any record to a function
 other than a cast or a test for null is therefore refused. This also refuses some harmless ones, such as `DISTINCT t`.
 
-**Left.** The whole row of `TUMBLE(t, ...)` keeps its columns, like that of a subquery.
+**Left.** The whole row of `TUMBLE(t, ...)` keeps its columns, like that of a subquery. If it gained them, `ADD COLUMN` would change the sealed windows of a final view.

@@ -225,6 +225,22 @@ fn a_view_with_an_apostrophe_outlasts_the_correction_of_another_constant() {
 }
 
 #[test]
+fn an_upgrade_suspends_a_view_that_compares_a_whole_row_which_gains_a_column() {
+    let table = "CREATE TABLE t (a int, b int)";
+    let mut catalog = catalog_of(&format!(
+        "{table}; CREATE VIEW passed AS SELECT t AS r FROM t; CREATE VIEW printed AS SELECT concat(r) FROM passed;
+         CREATE VIEW compares AS SELECT 1 FROM passed WHERE r = (1, 2)"
+    ));
+    assert_eq!(rebind(&catalog).warnings, [""; 0]);
+    // Releases before 0.5.0 added the column whatever the views did.
+    let add = parse("ALTER TABLE t ADD c int").unwrap()[0].bind(&catalog_of(table), &[], CommitTime(0)).unwrap();
+    let Statement::Define { edits, .. } = add else { panic!() };
+    edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
+    let warnings = rebind(&catalog).warnings;
+    assert!(matches!(&warnings[..], [only] if only.contains("\"compares\" is suspended")), "{warnings:?}");
+}
+
+#[test]
 fn the_name_of_a_type_keeps_its_meaning_when_a_text_is_bound_again() {
     let definitions = "CREATE SCHEMA dev; CREATE TYPE mood AS ENUM ('a', 'b');
         CREATE TABLE notes (s text CHECK (s::mood < 'b')); CREATE VIEW w AS SELECT s::mood < 'b' AS low FROM notes";

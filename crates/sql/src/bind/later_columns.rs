@@ -6,7 +6,7 @@
 use deltaflow_catalog::Item;
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Expr, Function};
+use deltaflow_scalar::{Expr, Function, TextFunction};
 use sqlparser::ast;
 
 use super::scope::Scope;
@@ -82,6 +82,7 @@ impl Scope {
 pub(crate) fn check_compares_no_rows<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Result<()> {
     let compares = |expr: &Expr| match expr {
         Expr::Call(Function::Cast | Function::IsNull | Function::OrNull | Function::RecordField(_), ..) => false,
+        Expr::Call(Function::Text(TextFunction::ConcatWs | TextFunction::Format), ..) => false,
         Expr::Call(_, arguments, _) => arguments.iter().any(|it| it.ty().element().unwrap_or(it.ty()) == Type::Record),
         _ => false,
     };

@@ -33,6 +33,11 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     check_replacement(catalog, &view)?;
     check_expired_windows_stay(catalog, &view)?;
     let refusal = format!("cannot replace \"{}\" because other objects depend on it", view.name);
+    let old_fields = catalog.get(&view.name).map_or(&[][..], Item::fields);
+    let gains_column = view.fields.iter().any(|new| old_fields.iter().all(|old| old.name != new.name));
+    if gains_column && dependents.iter().any(|it| it.dependencies.contains(&view.name) && has_rows(it)) {
+        check_passed_rows(&dependents, &refusal)?;
+    }
     with_dependents(catalog, Some(Edit::Replace(Arc::new(view))), dependents, &refusal)
 }
 
@@ -119,15 +124,24 @@ pub fn follow_new_columns(before: &Catalog, after: &Catalog, old: &Table) -> Res
     let (_, dependents) =
         affected_views(after, |view| !view.is_shadow() && view.dependencies.contains(&old.name) && is_stale(view));
     let refusal = format!("cannot add a column to \"{}\" because other objects depend on it", old.name);
-
-    // A view may compare a whole row that the view beneath it only passes on.
-    let passing = Vec::from_iter(dependents.iter().filter(|view| view.fields.iter().any(|it| it.ty == Type::Record)));
-    for reader in dependents.iter().filter(|view| passing.iter().any(|it| view.dependencies.contains(&it.name))) {
-        check_query_compares_no_rows(&reader.relation).map_err(|error| would_fail(reader, &refusal, &error))?;
-    }
+    check_passed_rows(&dependents, &refusal)?;
     let mut edits = with_dependents(after, None, dependents, &refusal)?;
     edits.extend(follow_change(before, after, &Table { id: new.id, ..old.clone() })?);
     Ok(edits)
+}
+
+/// Fails if one of the `dependents` of a relation that gains a column may compare its whole row, which another only passes on.
+fn check_passed_rows(dependents: &[&Arc<View>], refusal: &str) -> Result<()> {
+    let passing = Vec::from_iter(dependents.iter().filter(|view| has_rows(view)));
+    for reader in dependents.iter().filter(|view| passing.iter().any(|it| view.dependencies.contains(&it.name))) {
+        check_query_compares_no_rows(&reader.relation).map_err(|error| would_fail(reader, refusal, &error))?;
+    }
+    Ok(())
+}
+
+/// Whether one of the view's columns holds rows.
+pub(super) fn has_rows(view: &View) -> bool {
+    view.fields.iter().any(|field| field.ty == Type::Record)
 }
 
 /// What the text of `view` means in `catalog`, unless it cannot be bound there.

@@ -201,13 +201,13 @@ fn a_prepared_statement_fails_once_its_columns_have_other_names() {
 
 #[test]
 fn a_whole_row_gains_later_columns_and_nothing_else_does() {
-    let reads =
-        "TABLE docs\n TABLE above\n TABLE complete\n TABLE padded\n TABLE grouped\n TABLE frozen\n TABLE of_view";
+    let reads = "TABLE docs\n TABLE above\n TABLE complete\n TABLE padded\n TABLE grouped\n TABLE frozen\n TABLE of_view\n TABLE printed";
     play(&format!(
         "CREATE TABLE t (id int PRIMARY KEY, CHECK (to_jsonb(t) ->> 'n' <> '13')); CREATE TABLE u (k int, n int)
         INSERT INTO t VALUES (1); INSERT INTO u VALUES (1, 5), (9, 6)
         CREATE VIEW docs AS SELECT *, to_jsonb(p) AS body, p::text AS line FROM t p (key)
         CREATE VIEW above AS SELECT body ->> 'n' FROM docs
+        CREATE VIEW printed AS SELECT concat(t, '.'), format('%s', t) FROM t
         CREATE VIEW complete AS SELECT id FROM t WHERE t IS NOT NULL
         CREATE VIEW padded AS SELECT n, to_jsonb(t), t IS NULL AS is_missing FROM u LEFT JOIN t ON id = k
         CREATE VIEW grouped AS SELECT to_jsonb(t), count(*) FROM t GROUP BY id
@@ -246,6 +246,13 @@ fn no_column_is_added_beneath_a_comparison_of_whole_rows() {
         ALTER TABLE t ADD d int; INSERT INTO t (d) VALUES (4)
         TABLE docs => 4
         VERIFY docs",
+    );
+    expect(
+        "CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 2); CREATE VIEW base AS TABLE t
+        CREATE VIEW passed AS SELECT base AS r FROM base; CREATE VIEW v AS SELECT 1 FROM passed WHERE r = (1, 2)
+        CREATE OR REPLACE VIEW base AS SELECT a, b, 3 AS c FROM t => 2BP01
+        CREATE OR REPLACE VIEW base AS SELECT a, b FROM t WHERE a > 0
+        TABLE v => 1",
     );
 }
 

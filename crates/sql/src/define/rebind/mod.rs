@@ -22,9 +22,12 @@ use itertools::Itertools;
 
 use self::prints::{LostQuotes, constants_of_query};
 use super::archive::check_replacement;
+use super::replace::has_rows;
 use super::view::{bind_query, bind_text};
 use crate::algebra::{limit_drift, meaning_of};
+use crate::bind::later_columns::check_query_compares_no_rows;
 use crate::parse::{ViewSyntax, with_view_syntax};
+use crate::system::read_columns::read_columns;
 
 /// The change that brings a catalog's definitions up to date.
 pub struct Rebinding {
@@ -62,11 +65,24 @@ pub fn rebind(catalog: &Catalog) -> Rebinding {
 
     // Each view comes after all that it reads, so it is bound against their new forms.
     let mut suspensions = Vec::new();
+    // The views that pass on a whole row which gains a column now. No view that reads them may compare it.
+    let mut widened = BTreeSet::new();
     for old in views {
         let id = ViewId(rebinding.draft.next_id());
         let bind = |view: &View| contain_objection(|| rebind_view(view, catalog, &rebinding.draft));
         let bound =
             bind(&old).or_else(|objection| with_pairs_as_records(&old).and_then(|it| bind(&it).ok()).ok_or(objection));
+        let reads_widened = !old.dependencies.is_disjoint(&widened);
+        let bound = bound.and_then(|view| {
+            if reads_widened {
+                check_query_compares_no_rows(&view.relation)?;
+            }
+            let reads_more = || !read_columns(&view.relation).is_subset(&read_columns(&old.relation));
+            if has_rows(&view) && (reads_widened || contain(reads_more) == Ok(true)) {
+                widened.insert(view.name.clone());
+            }
+            Ok(view)
+        });
         let view = bound.unwrap_or_else(|objection| {
             rebinding.warnings.push(format!("view \"{}\" is suspended: {objection}", old.name));
             old.in_doubt(id, objection.doubt)
