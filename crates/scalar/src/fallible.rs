@@ -4,16 +4,15 @@
 //! The analysis should also be as precise as possible, since tracking errors costs a second evaluation and prevents
 //! sharing.
 
-use deltaflow_model::{Layout, Type, Value};
+use deltaflow_model::{Alphabet, Layout, Type, Value};
 
 use crate::calendar::{self, Unit};
 use crate::expr::VISIT_UNITS;
 use crate::numeric::{Numeric, scale_of, whole_digits_of};
 use crate::types::{TypeFamily, is_subtype, range};
-use crate::zones::Zone;
 use crate::{
     ArrayFunction, BytesFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction,
-    TimeFunction, eval, work,
+    TimeFunction, eval, work, zones,
 };
 
 impl Expr {
@@ -55,16 +54,17 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),
         Math(function) => is_total_math(function, arguments, ty),
-        Text(function) => is_total_text(function, arguments),
+        Text(function) => is_total_text(function, Alphabet::Ascii, arguments),
+        UnicodeText(function) => is_total_text(function, Alphabet::Unicode, arguments),
         Time(TimeFunction::DateBin) => arguments[0]
             .as_interval()
             .is_some_and(|stride| calendar::is_ordinary(stride) && eval::stride(stride).is_ok()),
-        Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)) => {
-            arguments[1].as_text().is_some_and(|zone| Zone::named(zone).is_ok())
-        }
+        Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)) => zones::is_one_of(&arguments[1], &|_| true),
         Time(function) => {
             use TimeFunction::*;
             matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | RoundTime(_))
+                // Only the binder and the planner call these, with zones that exist.
+                || matches!(function, PrintInZone | JsonInZone | LocalCrossing(_) | InstantCrossing(_))
                 || (function == ToChar && arguments[0].ty() != Type::Interval)
         }
         Json(function) => {
@@ -163,7 +163,7 @@ fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
     }
 }
 
-fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
+fn is_total_text(function: TextFunction, alphabet: Alphabet, arguments: &[Expr]) -> bool {
     use TextFunction::*;
     match function {
         Length | OctetLength | Lower | Upper | Initcap | Reverse | Ascii | Left | Right => true,
@@ -179,11 +179,11 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
         Replace => {
             matches!((arguments[1].as_text(), arguments[2].as_text()), (Some(from), Some(to)) if to.len() <= from.len())
         }
-        Like | Ilike | Matches | MatchesAnyCase | Matched => eval::is_valid_pattern(function, arguments),
+        Like | Ilike | Matches | MatchesAnyCase | Matched => eval::is_valid_pattern(function, alphabet, arguments),
         // The numbers that they take are all valid if they are positive, apart from a group of 0.
         RegexpSubstr | RegexpCount => {
             let is_valid = |(at, number): (usize, &Expr)| Bounds::of(number).least >= i128::from(at < 4);
-            eval::is_valid_pattern(function, arguments) && arguments.iter().enumerate().skip(2).all(is_valid)
+            eval::is_valid_pattern(function, alphabet, arguments) && arguments.iter().enumerate().skip(2).all(is_valid)
         }
         RegexpFlags | RegexpInstr | SimilarToEscape | Format | QuoteIdent | QuoteLiteral | ToNumber => false,
         Chr | Repeat | Overlay | RegexpReplace | FormatNumber => false,

@@ -24,6 +24,7 @@ use std::time::SystemTime;
 use anstream::println;
 use anyhow::{Context, Result, anyhow, ensure};
 use deltaflow_model::Field;
+use deltaflow_scalar::SessionZone;
 use itertools::Itertools;
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -63,6 +64,9 @@ pub struct LoadOptions {
     /// The order of the day, the month and the year in a date such as 03.01.2027. Without it, such a date is refused.
     #[arg(long, value_name = "ORDER", value_parser = ["dmy", "mdy", "ymd"], ignore_case = true)]
     date_order: Option<String>,
+    /// The time zone of the times in a timestamptz column that have no offset, such as Europe/Berlin. By default it is UTC.
+    #[arg(long, value_name = "ZONE", value_parser = time_zone)]
+    time_zone: Option<SessionZone>,
     /// What a number in a timestamp column counts since 1970. Without it, such a number is refused.
     #[arg(long, value_name = "UNIT", value_parser = ["seconds", "milliseconds", "microseconds", "nanoseconds"])]
     epoch_unit: Option<String>,
@@ -119,10 +123,14 @@ struct Loader {
     doubts: Vec<String>,
 }
 
+fn time_zone(name: &str) -> Result<SessionZone, String> {
+    SessionZone::parse(name).map_err(|error| error.hint.unwrap_or(error.message))
+}
+
 /// Loads the files. Fails if rows were refused without `--skip-bad-rows`, if it is not clear which rows of a file are new, or
 /// if nothing was loaded.
 pub async fn run(options: LoadOptions) -> Result<()> {
-    let LoadOptions { table, file, format, null, date_order, epoch_unit, again, target, .. } = options;
+    let LoadOptions { table, file, format, null, date_order, epoch_unit, time_zone, again, target, .. } = options;
     let inputs = inputs::list(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
     if options.suggest_table {
         let partitions: Vec<_> = inputs.iter().map(LoadInput::partition_values).try_collect()?;
@@ -147,6 +155,7 @@ pub async fn run(options: LoadOptions) -> Result<()> {
         null,
         date_order,
         epoch_unit,
+        time_zone,
         defaults: PartitionValues::new(),
     };
     let columns = fields.iter().map(|field| field.name.clone()).collect();

@@ -30,7 +30,7 @@ pub(super) enum ValueFit {
 
 impl ValueFit {
     /// Fails if `value`, which was parsed from `given` as a `ty`, has lost a part of it.
-    pub(super) fn check(self, given: &str, value: ValueRef<'_>, ty: Type, times: TimeFormat) -> Result<()> {
+    pub(super) fn check(self, given: &str, value: ValueRef<'_>, ty: Type, times: &TimeFormat) -> Result<()> {
         let is_kept = match (ty, value) {
             _ if self == Self::Rounded || !may_round(ty) => true,
             (Type::Array(_), _) => {
@@ -102,7 +102,7 @@ pub fn may_round(ty: Type) -> bool {
 }
 
 /// A date keeps a timestamp only if that is at midnight.
-fn keeps_date(given: &str, days: i64, times: TimeFormat) -> bool {
+fn keeps_date(given: &str, days: i64, times: &TimeFormat) -> bool {
     given.len() <= "2027-01-31".len() && !given.contains(':')
         || !matches!(times.parse(given, Type::Timestamp, &mut Vec::new()),
             Ok(ValueRef::Word(micros)) if days.checked_mul(MICROS_PER_DAY) != Some(micros))

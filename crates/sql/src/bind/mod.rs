@@ -10,6 +10,7 @@ mod array;
 mod attach;
 mod call;
 mod clauses;
+mod collation;
 mod compare;
 mod declared;
 mod exclusion;
@@ -49,13 +50,16 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+pub(crate) use collation::{collation_named, is_collatable};
 use deltaflow_catalog::{ArchivedWindows, Catalog, KnownColumn};
 use deltaflow_ir::Aggregate;
 use deltaflow_model::{CommitTime, EnumType, Result, Table, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
+use deltaflow_scalar::text::LocalTime;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;
 
+use self::collation::DerivedCollation;
 use self::declared::DeclaredType;
 use self::list::ListCall;
 use self::scope::Scope;
@@ -73,6 +77,8 @@ const MAX_DEPTH: usize = 200;
 pub(crate) struct Binder<'a> {
     pub catalog: &'a Catalog,
     pub parameters: QueryParameters<'a>,
+    /// The time zone and the date order of the catalog's locale.
+    times: LocalTime,
     /// The index of each parameter that occurs in the statement that is being described.
     used_parameters: BTreeSet<usize>,
     /// Those that are whole items of the select lists being bound, and have no type yet.
@@ -132,6 +138,8 @@ pub(crate) struct Binder<'a> {
     pub final_windows: Option<ArchivedWindows>,
     /// Those windows, of whatever kind.
     pub windows: Option<deltaflow_catalog::FinalWindows>,
+    /// The collation that the operands so far have together, in the node of an expression that is being bound.
+    derived: Cell<DerivedCollation>,
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
@@ -213,6 +221,7 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             parameters,
+            times: LocalTime::of(catalog.locale()),
             used_parameters: BTreeSet::new(),
             bare_parameters: Vec::new(),
             now: Expr::Now,
@@ -243,6 +252,7 @@ impl<'a> Binder<'a> {
             emits_final: false,
             final_windows: None,
             windows: None,
+            derived: Cell::default(),
             depth: 0,
             parts_copied: 0,
             marks_rows: false,
@@ -260,7 +270,7 @@ impl<'a> Binder<'a> {
 
     fn in_new_level<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.levels.push(Level { clause, ..Level::default() });
-        let bound = bind(self)?;
+        let bound = self.aside(bind)?;
         self.levels.pop();
         Ok(bound)
     }

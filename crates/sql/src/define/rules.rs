@@ -106,7 +106,7 @@ impl<'a> RulePlace<'a> {
         names: &RuleNames,
         later_columns: LaterColumns,
     ) -> Result<BoundRule, Box<UnboundRule>> {
-        let catalog = catalog.with_named_types(&names.types);
+        let catalog = catalog.with_named_types(&names.types).in_locale(names.locale.clone());
         let mut binder = Binder::new(&catalog, QueryParameters::Given(&[]));
         binder.later_columns = later_columns;
         let bound = with_view_syntax(&format!("SELECT 1 WHERE {sql}"), false, |written| {
@@ -126,7 +126,8 @@ impl<'a> RulePlace<'a> {
                 (binder.row_condition(&Arc::new(table.clone()), text, "CHECK")?.fold(), RuleNames::of(table))
             }
         };
-        Ok(BoundRule { expr, names: RuleNames { types: std::mem::take(&mut binder.named_types), ..names } })
+        let locale = binder.catalog.locale().clone();
+        Ok(BoundRule { expr, names: RuleNames { types: std::mem::take(&mut binder.named_types), locale, ..names } })
     }
 }
 
