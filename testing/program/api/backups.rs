@@ -174,7 +174,7 @@ async fn a_servers_folder_is_salvaged_up_to_its_first_damaged_segment() {
     let later = folder.list("segments").await.unwrap().into_iter().filter(|segment| !sound.contains(segment));
     later.for_each(|segment| fs::write(engine.data.path().join(segment.as_str()), "rot").unwrap());
     engine.sql("INSERT INTO t VALUES (3)").await.expect(200);
-    engine.sql("PURGE FROM t WHERE a = 1").await.expect(200);
+    engine.sql("PURGE IN PLACE FROM t WHERE a = 1").await.expect(200);
 
     let (salvaged, rows) = salvage(&engine, "TABLE t").await;
     assert!(salvaged.limit.contains("is damaged"), "{salvaged:?}");
