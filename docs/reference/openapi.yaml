@@ -865,6 +865,7 @@ components:
           key: { type: array, items: { type: string } }
           is_append_only: { type: boolean }
           event_time: { type: [string, "null"] }
+          version_column: { type: [string, "null"] }
           lateness_ms: { type: [integer, "null"] }
           retention_ms: { type: [integer, "null"] }
     Input:

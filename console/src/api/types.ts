@@ -101,6 +101,7 @@ export type TableStatus = {
   key: string[];
   is_append_only: boolean;
   event_time: string | null;
+  version_column: string | null;
   lateness_ms: number | null;
   retention_ms: number | null;
 };

@@ -46,6 +46,7 @@ export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string 
                   <td class="number">
                     {table.key.includes(name) && <span class="badge">key</span>}
                     {table.event_time === name && <span class="badge">event time</span>}
+                    {table.version_column === name && <span class="badge">version</span>}
                   </td>
                 </tr>
               ))}

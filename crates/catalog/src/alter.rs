@@ -186,13 +186,14 @@ impl Catalog {
     pub fn recent_retractions(&self, time: CommitTime) -> impl Iterator<Item = Arc<Purge>> {
         let time = time.saturating_sub(std::time::Duration::from_hours(24));
         let mut seen = BTreeSet::new();
-        let is_wanted = move |it: &&Arc<Purge>| it.method() == PurgeMethod::Retract && it.table.purged_at >= time;
+        let may_retract = |it: &Purge| it.method() == PurgeMethod::Retract || it.needs_its_turn();
+        let is_wanted = move |it: &&Arc<Purge>| may_retract(it) && it.table.purged_at >= time;
         self.purges
             .values()
             .rev()
             .filter(is_wanted)
             .filter(move |it| seen.insert(it.table.id))
-            .map(|purge| Arc::new(purge.erased()))
+            .map(|purge| Arc::new(purge.erased().as_retraction()))
     }
 
     /// Whether rows may ever have been purged from this log, or from one that it was restored from.

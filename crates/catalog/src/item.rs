@@ -115,6 +115,16 @@ impl Item {
         }
     }
 
+    /// Whether users know of this column. Only a table with a version column has one that they do not.
+    pub fn is_visible(&self, column: usize) -> bool {
+        self.as_table().is_none_or(|table| table.is_visible(column))
+    }
+
+    /// The columns that users know of.
+    pub fn visible_fields(&self) -> impl Iterator<Item = &Field> {
+        self.fields().iter().enumerate().filter(|&(column, _)| self.is_visible(column)).map(|(_, field)| field)
+    }
+
     pub(crate) fn fields_mut(&mut self) -> &mut Vec<Field> {
         match self {
             Self::Table(table) => &mut Arc::make_mut(table).fields,

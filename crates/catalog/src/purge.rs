@@ -114,6 +114,17 @@ impl Purge {
         self.method.unwrap_or(PurgeMethod::Rebuild)
     }
 
+    /// Whether the outcome depends on the purge's place among the table's changes. A purged row with a version has kept
+    /// older rows out until then and does not afterwards, so it cannot just be [left out](Self::leave_out) of earlier batches.
+    pub fn needs_its_turn(&self) -> bool {
+        self.table.versioning.is_some()
+    }
+
+    /// The same purge, for workers that must follow it by retracting its rows.
+    pub fn as_retraction(&self) -> Self {
+        Self { method: Some(PurgeMethod::Retract), ..self.clone() }
+    }
+
     /// The condition for the table as it was when it had only `width` columns. Those that it has gained are null in such rows.
     pub fn condition_within(&self, width: usize) -> Expr {
         let mut condition = self.condition.clone();
@@ -221,7 +232,8 @@ impl Purge {
         Some(matches)
     }
 
-    /// Rewrites `batches`, which came before these `purges`, to leave out the rows that those remove.
+    /// Rewrites `batches`, which came before these `purges`, to leave out the rows that those remove. If a purge
+    /// [needs its turn](Self::needs_its_turn), that is right only for stored rows, or if it removes the lowest versions.
     pub fn leave_out<'a>(
         purges: impl IntoIterator<Item = &'a Arc<Self>>,
         mut batches: Vec<(TableId, Op, Chunk)>,
@@ -245,7 +257,8 @@ impl Purge {
 
         // Filtering is enough if the condition treats all writes of a row alike: without a key, or if it reads only the
         // key.
-        if key.is_empty() || self.condition.columns().iter().all(|column| key.contains(column)) {
+        if key.is_empty() || self.needs_its_turn() || self.condition.columns().iter().all(|column| key.contains(column))
+        {
             return vec![(op, self.remove_from(&rows))];
         }
         if op == Op::Delete {

@@ -259,10 +259,10 @@ impl Engine {
     /// Gives each worker its rows of each table, in the order in which they were sent. Rows of other shards are left
     /// out.
     fn route_batches(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<CommandPart> {
-        let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
         let mut shares = vec![Vec::new(); self.workers];
-        for (id, batches) in batches.into_iter().map(signed).into_group_map() {
+        for (id, batches) in batches.into_iter().map(|(id, op, rows)| (id, (op, rows))).into_group_map() {
             let Some(table) = self.tables.get(&id) else { continue };
+            let batches = Vec::from_iter(batches.into_iter().map(|(op, rows)| table.changes_of(op, rows)));
             let inputs = TableInput::divide(table, &batches, self.shared.place, self.workers);
             shares.iter_mut().zip(inputs).for_each(|(share, input)| share.push((id, input)));
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_ir::{Aggregate, Operator, Relation};
+use deltaflow_ir::{Aggregate, Relation};
 use deltaflow_model::{Code, Result, Table, TableId, ValueRef};
 use deltaflow_scalar::Expr;
 
@@ -46,7 +46,7 @@ impl Gateway {
         }
         let count = |check| Aggregate { filter: Some(!Expr::from_stored(check)), ..Aggregate::count_rows() };
         let counts = checks.iter().map(|&(_, check)| count(check)).collect();
-        let query = Relation::from(Operator::Table(table.clone())).aggregate(Vec::new(), counts);
+        let query = Relation::of_table(table).aggregate(Vec::new(), counts);
         let found = self.replicas.query(query, head.time, None).await?;
 
         // No line quotes a row, since whoever reads the log may have no right to it.

@@ -228,6 +228,21 @@ impl Relation {
         Operator::Project { input: self, exprs }.into()
     }
 
+    /// The rows of `table` with all its columns, but without its [tombstones](deltaflow_model::Versioning).
+    pub fn of_table(table: &Arc<Table>) -> Self {
+        let stored = Self::from(Operator::Table(table.clone()));
+        match table.versioning {
+            Some(versioning) => stored.clone().filter(stored.column(versioning.mark).test_null()),
+            None => stored,
+        }
+    }
+
+    /// The rows of `table` as users know them, which is also without the hidden column.
+    pub fn of_visible_table(table: &Arc<Table>) -> Self {
+        let rows = Self::of_table(table);
+        if table.versioning.is_some() { rows.select(table.visible_columns()) } else { rows }
+    }
+
     /// Keeps only these columns, in this order.
     pub fn select(self, columns: impl IntoIterator<Item = usize>) -> Self {
         let exprs = columns.into_iter().map(|index| self.column(index)).collect();

@@ -18,9 +18,10 @@ pub(crate) struct Cutoffs<'a> {
 impl<'a> Cutoffs<'a> {
     /// The cutoffs for rows that are judged at `judged_at`. Both err towards accepting, wherever in the admission
     /// window the stamp falls. No delete is too early, since a row that was stored before the earliness was set must be
-    /// able to leave.
+    /// able to leave. Nor is one too late for its version, since it could always be sent without that.
     pub(crate) fn new(table: &'a Table, op: Op, judged_at: CommitTime) -> Self {
-        let oldest = table.oldest_accepted(judged_at).unwrap_or(EventTime(i64::MIN));
+        let is_version = op == Op::Delete && table.versioning.is_some_and(|it| Some(it.column) == table.event_time);
+        let oldest = table.oldest_accepted(judged_at).filter(|_| !is_version).unwrap_or(EventTime(i64::MIN));
         let newest = table.newest_accepted(judged_at).filter(|_| op != Op::Delete).unwrap_or(EventTime(i64::MAX));
         Self { table, oldest, newest }
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use deltaflow_catalog::Catalog;
-use deltaflow_model::{Op, Result, TableId, Value, ValueRef};
+use deltaflow_catalog::{Catalog, Purge};
+use deltaflow_model::{Chunk, Op, Result, TableId, Value, ValueRef, Versioning};
 
 use crate::{Base, Position, Write};
 
@@ -36,6 +36,20 @@ impl PlainTables {
         let key = &catalog.table(*id).expect("rows are admitted only to tables that exist").key;
         assert_eq!(rows.layouts(), catalog.table(*id).unwrap().layouts());
         for mut row in (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect::<Row>()) {
+            let mut op = *op;
+            // A delete from a table with a version column is kept as a row with a mark.
+            if let Some(Versioning { column, mark }) = catalog.table(*id).unwrap().versioning {
+                let held = self.rows.get(&(*id, key.iter().map(|&column| row[column].clone()).collect()));
+                let held = held.map_or(Value::Null, |(held, _)| held[column].clone());
+                if row[column] == Value::Null {
+                    row[column] = held.clone();
+                }
+                if row[column] == Value::Null || held != Value::Null && row[column] < held {
+                    continue;
+                } else if std::mem::replace(&mut op, Op::Upsert) == Op::Delete {
+                    row[mark] = Value::Word(1);
+                }
+            }
             // Drop trailing nulls, so that a row stays the same when its table gains a column.
             while row.pop_if(|last| *last == Value::Null).is_some() {}
             let identity =
@@ -50,6 +64,15 @@ impl PlainTables {
                 self.rows.insert((*id, identity), (row, copies));
             }
         }
+    }
+
+    /// Removes the rows that a purge does.
+    pub fn purge(&mut self, purge: &Purge) {
+        let layouts = purge.table.layouts();
+        self.rows.retain(|(id, _), (row, _)| {
+            let values = Vec::from_iter(row.iter().cloned().chain(std::iter::repeat(Value::Null)).take(layouts.len()));
+            *id != purge.table.id || purge.find_in(&Chunk::from_rows(&layouts, [(values, 1)])).is_empty()
+        });
     }
 
     /// A copy without the rows that have expired by `position`, or whose table has been dropped.

@@ -84,6 +84,9 @@ impl Replay {
         if latest.purges_since(&earlier).any(|purge| purge.is_erased()) {
             return Err(Error::new(Code::Unavailable, "the log was compacted meanwhile").with_hint("Try again."));
         }
+        if latest.purges_since(&earlier).any(|purge| purge.needs_its_turn() && self.tables.contains(&purge.table.id)) {
+            return Err(Error::new(Code::Unavailable, "a table was purged meanwhile").with_hint("Try again."));
+        }
         let latest = latest.clone();
         let clearings = latest.clearings_since(&earlier);
         Ok(Some(offload(move || Purge::leave_out(latest.purges_since(&earlier).chain(&clearings), batches)).await))

@@ -28,6 +28,7 @@ mod time;
 mod time_limits;
 mod types;
 mod value;
+mod versions;
 pub mod work;
 
 pub use binder_version::BinderVersion;
@@ -51,6 +52,7 @@ pub use time::{ADMISSION_WINDOW, CommitTime, EventTime, round_time};
 pub use time_limits::{LATENESS_GRACE, TimeLimits};
 pub use types::{Element, Field, Layout, Type};
 pub use value::{Value, ValueRef, float_to_word, word_to_float};
+pub use versions::{VersionVerdict, Versioning};
 
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BinderVersion, Chunk, Code, Column, CommitTime, Error, Field, Layout, Result, RuleNames, TimeLimits, Type,
-    ValueRef, round_time,
+    ValueRef, Versioning, round_time,
 };
 
 /// The permanent id of a table. A table that is dropped and created again gets a new id.
@@ -70,6 +70,8 @@ pub struct Table {
     pub defaults: BTreeMap<usize, StoredExpr>,
     /// The `CHECK` constraints, by name.
     pub checks: BTreeMap<String, StoredExpr>,
+    /// The `version_column`, and the hidden column among `fields` that comes with it.
+    pub versioning: Option<Versioning>,
 }
 
 /// An expression in a table's definition.
@@ -91,7 +93,7 @@ pub enum Op {
     /// Adds each row, in place of any with the same key.
     Upsert,
     /// Removes the row with each key or, from a multiset, one copy of each row. The batch has all the table's columns
-    /// even so; those outside a key are null.
+    /// even so; those outside a key are null, apart from a version.
     Delete,
 }
 
@@ -129,6 +131,7 @@ impl Table {
             precisions: BTreeMap::new(),
             defaults: BTreeMap::new(),
             checks: BTreeMap::new(),
+            versioning: None,
         }
     }
 

@@ -55,7 +55,7 @@ impl CopyIn {
     ) -> Result<Self> {
         let table = names::table(catalog, name)?.clone();
         let columns = match listed {
-            [] => (0..table.fields.len()).collect(),
+            [] => table.visible_columns().collect(),
             _ => names::columns_of(&table, &listed.iter().map(names::folded).collect_vec())?,
         };
         Ok(Self { table, columns, spelling })

@@ -143,9 +143,13 @@ pub(crate) fn check_distinct<'a>(columns: impl Iterator<Item = &'a String>) -> R
 pub(crate) fn columns_of(table: &Table, names: &[String]) -> Result<Vec<usize>> {
     check_distinct(names.iter())?;
     let position = |name: &String| {
-        table.fields.iter().position(|field| field.name == *name).ok_or_else(|| {
+        table.visible_columns().find(|&column| table.fields[column].name == *name).ok_or_else(|| {
             let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
-            suggest(Error::new(Code::UndefinedColumn, message), name, table.fields.iter().map(|field| &*field.name))
+            suggest(
+                Error::new(Code::UndefinedColumn, message),
+                name,
+                table.visible_columns().map(|column| &*table.fields[column].name),
+            )
         })
     };
     names.iter().map(position).collect()

@@ -110,7 +110,7 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
             }),
         ),
         Listing::Columns(name) => {
-            let fields = names::look_up(catalog, &names::relation(catalog, name)?)?.fields().iter();
+            let fields = names::look_up(catalog, &names::relation(catalog, name)?)?.visible_fields();
             answer(
                 [("name", Type::Text), ("type", Type::Text), ("nullable", Type::Bool)],
                 fields.map(|field| [text(&field.name), text(&field.ty.to_string()), flag(field.nullable)]),

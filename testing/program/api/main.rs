@@ -39,4 +39,5 @@ mod suspension;
 mod tls;
 mod traces;
 mod unfinished_requests;
+mod versions;
 mod views;

@@ -33,6 +33,7 @@ mod servers;
 mod shards;
 mod tools;
 mod tpcds;
+mod versions;
 mod windows;
 
 use std::fs;

@@ -78,7 +78,7 @@ impl Lookahead {
     /// Leaves out of `batches` the rows that are gone by a rebuild for their table after this `position`, and gives the others
     /// the columns that the table has by then.
     pub(super) async fn without_purged_rows(&self, position: &Position, batches: Vec<Write>) -> Vec<Write> {
-        let later = self.purges.iter().filter(|(tick, _)| *tick >= position.next);
+        let later = self.purges.iter().filter(|(tick, purge)| *tick >= position.next && !purge.needs_its_turn());
         let expiries = self.head.catalog.expiries_by_reload(&position.catalog, position.time);
         let mut batches = leave_out(later.map(|(_, purge)| purge.clone()).chain(expiries).collect(), batches).await;
         for table in self.head.catalog.reloaded_since(&position.catalog) {
@@ -88,6 +88,13 @@ impl Lookahead {
                 .for_each(|(.., rows)| *rows = table.fit(rows.clone()));
         }
         batches
+    }
+
+    /// How the workers are to follow a `purge` at the tick after this `position`. One that a rebuild would have seen to, but
+    /// whose rows could not be left out, retracts them. The views that could fail on them have not begun by then.
+    pub(super) fn as_followed(&self, purge: &Arc<Purge>, position: &Position) -> Arc<Purge> {
+        let is_rebuilt = self.purges.iter().any(|(tick, _)| *tick == position.next);
+        if is_rebuilt && purge.needs_its_turn() { Arc::new(purge.as_retraction()) } else { purge.clone() }
     }
 
     /// The table that `edit`, which follows this `position`, alters or purges, unless a reload has seen to that.

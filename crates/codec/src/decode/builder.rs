@@ -240,8 +240,7 @@ impl<'a> BatchBuilder<'a> {
     /// Charges the quota for the faults that [`Self::finish`] will find where the input has left out a `NOT NULL`
     /// column.
     pub(super) fn charge_for_missing_values(&mut self) -> Result<()> {
-        let required =
-            (0..self.columns.len()).filter(|&column| self.needs(column) && !self.table.fields[column].nullable);
+        let required = (0..self.columns.len()).filter(|&column| self.requires(column));
         let missing = required.map(|column| self.rows - self.columns[column].len()).max();
         self.quota.spend_nanos(missing.unwrap_or(0) * FAULT_NANOS)
     }
@@ -269,7 +268,7 @@ impl<'a> BatchBuilder<'a> {
         self.fill_with_nulls();
         let columns: Vec<Column> = std::mem::take(&mut self.columns).into_iter().map(ColumnBuilder::finish).collect();
         for (index, column) in columns.iter().enumerate() {
-            if let Some(nulls) = column.nulls().filter(|_| self.needs(index) && !self.table.fields[index].nullable) {
+            if let Some(nulls) = column.nulls().filter(|_| self.requires(index)) {
                 for row in (0..nulls.len()).filter(|&row| nulls[row]) {
                     self.reject_cell(index, row, &"a value is required, since the column is NOT NULL");
                 }
@@ -286,9 +285,16 @@ impl<'a> BatchBuilder<'a> {
         Decoded { rows, malformed: self.faults.into_iter().collect() }
     }
 
-    /// Whether the operation needs this column. A delete from a table with a primary key needs only the key.
+    /// Whether the operation needs this column. A delete from a table with a primary key needs only the key, and
+    /// takes a version if there is one.
     fn needs(&self, column: usize) -> bool {
-        self.op == Op::Upsert || self.table.key.is_empty() || self.table.key.contains(&column)
+        self.op == Op::Upsert || self.table.is_part_of_delete(column)
+    }
+
+    /// Whether this column must have a value.
+    fn requires(&self, column: usize) -> bool {
+        let is_version = self.table.versioning.is_some_and(|versioning| versioning.column == column);
+        self.needs(column) && !self.table.fields[column].nullable && !(is_version && self.op == Op::Delete)
     }
 
     /// Fills the cells that the input has left out so far, in the columns that have defaults.

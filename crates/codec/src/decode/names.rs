@@ -52,7 +52,7 @@ impl<'a> ColumnMatcher<'a> {
         let mut inexact = Vec::new();
         for name in names {
             let name = name.as_ref();
-            let column = fields.iter().position(|field| field.name == name);
+            let column = fields.iter().position(|field| field.name == name).filter(|&at| self.table.is_visible(at));
             match column {
                 Some(column) if std::mem::replace(&mut is_named_exactly[column], true) => {
                     return Err(Error::new(
@@ -96,8 +96,8 @@ impl<'a> ColumnMatcher<'a> {
     fn candidates(&self, name: &str) -> Option<&[usize]> {
         let by_folded_name = self.by_folded_name.get_or_init(|| {
             let mut columns = HashMap::<_, Vec<usize>>::default();
-            for (column, field) in self.table.fields.iter().enumerate() {
-                columns.entry(folded_name(&field.name)).or_default().push(column);
+            for column in self.table.visible_columns() {
+                columns.entry(folded_name(&self.table.fields[column].name)).or_default().push(column);
             }
             columns
         });
@@ -106,7 +106,7 @@ impl<'a> ColumnMatcher<'a> {
 
     fn unknown(&self, name: &str) -> Error {
         let name = excerpt(name);
-        let names: Vec<&str> = self.table.fields.iter().map(|field| field.name.as_str()).collect();
+        let names: Vec<&str> = self.table.visible_columns().map(|at| self.table.fields[at].name.as_str()).collect();
         let cause =
             if name.contains([';', '\t', '|']) { "The fields of CSV must be separated by commas. " } else { "" };
         Error::new(Code::UndefinedColumn, format!("table \"{}\" has no column \"{name}\"", self.table.name))

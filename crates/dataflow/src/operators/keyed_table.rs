@@ -3,10 +3,11 @@
 #[cfg(test)]
 mod tests;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{self as model, Chunk, CommitTime, RowOrder};
+use deltaflow_model::{self as model, Chunk, CommitTime, RowOrder, VersionVerdict, Versioning};
 use deltaflow_state::{Arrangement, HeldRows, KeyRevision};
 use parking_lot::Mutex;
 
@@ -33,9 +34,12 @@ impl PhysicalOperator for KeyedTableOperator {
         let Self { table, rows, expiry, sketch } = self.clone();
         let revise = move || {
             let admission = TableAdmission::new(&table, now, &expiry.and_then(|expiry| expiry.schedule()), &sketch);
-            let sent = admission.expired_as_deletes(&first_input(&sent));
-            revise_in_batches(&rows, now, sent, RUN_WEIGHT, last_changes)
-                .inspect(move |changes| admission.record(changes))
+            let sent = first_input(&sent);
+            let changes = match table.versioning {
+                Some(versioning) => keep_newest(versioning, rows, now, admission.unexpired_versions(&sent)),
+                None => revise_in_batches(&rows, now, admission.expired_as_deletes(&sent), RUN_WEIGHT, last_changes),
+            };
+            changes.inspect(move |changes| admission.record(changes))
         };
         Box::new(expired.chain(std::iter::once_with(revise).flatten()))
     }
@@ -71,4 +75,29 @@ fn last_changes(sent: &KeyedChanges, held: &HeldRows) -> Vec<KeyRevision> {
         _ => KeyRevision::Take(last),
     };
     lasts.into_iter().zip(&held.places).map(revision).collect()
+}
+
+/// Gives each key of `rows` the newest of what it has and what it is `sent`, and yields the changes.
+///
+/// A key can only be given one of the sent rows, so the tombstones that take their versions from held rows go in a second pass.
+fn keep_newest(versioning: Versioning, rows: Arrangement, now: CommitTime, sent: Chunk) -> Pieces {
+    let buried = Rc::new(RefCell::new(Vec::new()));
+    let noted = Rc::clone(&buried);
+    let choose = move |sent: &KeyedChanges, held: &HeldRows| {
+        let version = |place: &Option<u32>| place.and_then(|old| versioning.of(&held.rows, old as usize));
+        let versions = held.places.iter().map(|place| version(place).unwrap_or(Versioning::NONE)).collect();
+        let verdicts = versioning.judge(&sent.rows, &sent.keys, versions);
+        noted.borrow_mut().push(versioning.buried(&sent.rows, &verdicts));
+        let order = RowOrder::by_columns(&sent.rows, &held.rows, (0..sent.rows.width()).rev());
+        let revision = |(verdict, place): (VersionVerdict, &Option<u32>)| match (verdict, *place) {
+            (VersionVerdict::Take(new), Some(old)) if order.equal(new as usize, old as usize) => KeyRevision::Keep,
+            (VersionVerdict::Take(new), _) => KeyRevision::Take(new),
+            (VersionVerdict::Keep, _) => KeyRevision::Keep,
+            (VersionVerdict::Forget | VersionVerdict::Bury(..), _) => KeyRevision::Delete,
+        };
+        verdicts.into_iter().zip(&held.places).map(revision).collect()
+    };
+    let first = revise_in_batches(&rows, now, sent, RUN_WEIGHT, choose);
+    let bury = move |tombstones| revise_in_batches(&rows, now, tombstones, RUN_WEIGHT, last_changes);
+    Box::new(first.chain(std::iter::once_with(move || buried.take()).flatten().flat_map(bury)))
 }

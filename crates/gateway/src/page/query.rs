@@ -91,9 +91,10 @@ impl PageQuery {
         let order = Vec::from_iter(table.key.iter().map(|&column| SortKey::ascending(column)));
         let origin = catalog.table_origin(table.id).0;
         // Columns can swap their names, so the order that was asked for is taken by their positions.
-        let asked = request.order.as_ref().map(|order| parse_terms(order, &table.fields)).transpose()?;
+        let fields = table.visible_fields();
+        let asked = request.order.as_ref().map(|order| parse_terms(order, &fields)).transpose()?;
         let key = CursorKey::new(secret, &(origin, &order, asked));
-        Self::new(Operator::Table(table.clone()).into(), origin, &table.fields, &order, request, key, quota)
+        Self::new(Relation::of_visible_table(table), origin, &fields, &order, request, key, quota)
     }
 
     /// Parsing the values of the filters is charged to `quota`.

@@ -7,7 +7,7 @@ use deltaflow_catalog::{Catalog, Item};
 use deltaflow_cluster::RowSet;
 use deltaflow_codec::decode::variable_bytes;
 use deltaflow_log::Write;
-use deltaflow_model::{Chunk, Code, Column, Error, Field, Op, Result, Table, ValueRef};
+use deltaflow_model::{Chunk, Code, Column, Error, Field, Op, Result, Table, ValueRef, VersionVerdict, Versioning};
 use parking_lot::Mutex;
 
 use super::trail::Trail;
@@ -99,7 +99,7 @@ impl TransactionChanges {
         room.grow(bytes)?;
         allowance.grow(bytes)?;
         self.bytes += bytes;
-        refuse_nulls(&table, changes)?;
+        refuse_nulls(&table, &table.without_tombstones(changes))?;
         if !changes.is_empty() {
             if let Some(arrivals) = self.arrivals.get_mut(&table.name) {
                 arrivals.push(changes.clone());
@@ -155,7 +155,7 @@ impl TransactionChanges {
         Ok(())
     }
 
-    /// Returns the net changes to a table: the last change to each key or, if the table has no key, the sum of each
+    /// Returns the net changes to a table: the last or the newest change to each key or, if the table has no key, the sum of each
     /// row's diffs.
     ///
     /// For example, with the key `id`, the changes `+(1, a), -(1, a), +(1, b), -(2, c)` come to `+(1, b), -(2, c)`.
@@ -182,6 +182,13 @@ fn net(table: &Table, chunks: &Trail<Chunk>) -> Chunk {
         return all.consolidate();
     }
     let (mut lasts, keys) = all.group(table.key.iter().copied());
+    if let Some(versioning) = table.versioning {
+        // A statement deletes a row that it has read, so each delete has a version.
+        let verdicts =
+            versioning.judge(&table.with_tombstones(all.clone()), &keys, vec![Versioning::NONE; lasts.len()]);
+        let taken = |verdict| if let VersionVerdict::Take(row) = verdict { Some(row) } else { None };
+        return all.gather(&Vec::from_iter(verdicts.into_iter().filter_map(taken)));
+    }
     all.positions().zip(keys).for_each(|(row, key)| lasts[key as usize] = row);
     all.gather(&lasts)
 }
@@ -266,10 +273,9 @@ fn has_labels(old: &Field, new: &Field) -> bool {
     }
 }
 
-/// Sets every column outside the key to null, if the table has a key. Such a delete has no event time, and so cannot be
-/// refused as late.
+/// Sets every column outside the key and the version to null, if the table has a key. Such a delete cannot be refused as late.
 fn as_deletes(table: &Table, rows: &Chunk) -> Chunk {
-    let column = |(index, column): (usize, &Column)| match table.key.is_empty() || table.key.contains(&index) {
+    let column = |(index, column): (usize, &Column)| match table.is_part_of_delete(index) {
         true => column.clone(),
         false => Column::repeat(column.layout(), ValueRef::Null, rows.len()),
     };

@@ -110,6 +110,8 @@ impl Transaction {
         let is_left = |row: usize| net.column(column).words()[row] > cutoff.0;
         Some(match table.key.is_empty() {
             true => net.filter(|row| is_left(row) || net.diffs()[row] < 0),
+            // Whatever such a key still holds is newer.
+            false if table.versioning.is_some() => net.filter(is_left),
             false => {
                 net.with_diffs((0..net.len()).map(|row| if is_left(row) { net.diffs()[row] } else { -1 }).collect())
             }

@@ -56,6 +56,13 @@ impl SqlSession {
             let relation = Operator::View { id, types: self.view(id).relation.types().to_vec() }.into();
             source = SelectSource::Query { relation, order: Vec::new() };
         }
+        // A copy must remember the same deletes.
+        if let Some(Item::Table(old)) = self.transaction.catalog().get(&table.name)
+            && is_copy
+            && old.versioning.is_some()
+        {
+            source = SelectSource::Query { relation: Operator::Table(old.clone()).into(), order: Vec::new() };
+        }
         let width = table.fields.len();
         let names = self.transaction.with_free_rivals(mentions.clone(), &lookups);
         let (time, rows) = self.rows_to_write(&source, &names, width).await?;
@@ -63,9 +70,9 @@ impl SqlSession {
             self.check_sinks_need_no_more(&table, time.max(self.transaction.read_set.rerun.stamp.unwrap_or(time)))
                 .await?;
         }
-        let mut rows = rows.project(0..width);
+        let mut rows = rows.project(0..if is_copy { width } else { fields.len() });
         if !is_copy {
-            rows = with_padding(&rows, &fields, &table)?;
+            rows = table.fit(with_padding(&rows, &fields, &table)?);
             drift::check_stored(&table, &rows, None)?;
         }
         let count: i64 = rows.diffs().iter().sum();

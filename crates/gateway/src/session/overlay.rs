@@ -101,13 +101,22 @@ impl Overlay<'_> {
 /// For example, with the key `id`, the changes `+(1, b), -(2, c)` give the rows of `old` whose `id` is neither 1 nor 2,
 /// plus `(1, b)`.
 fn changed(old: Relation, table: &Table, net: &Chunk) -> Relation {
+    // These conditions are on a row of the table's shape that is joined with another.
+    let compared = |column: usize, comparison| {
+        let ty = table.fields[column].ty;
+        Expr::Column(column, ty).compare(comparison, Expr::Column(table.fields.len() + column, ty))
+    };
+    let same_key = Expr::and(table.key.iter().map(|&column| compared(column, Comparison::Eq)));
+    // With versions, each side loses what the other displaces, and the transaction's changes win a tie.
+    if let Some(versioning) = table.versioning {
+        let own = constant(table, &table.with_tombstones(net.clone()));
+        let displaced = |comparison| Expr::and([same_key.clone(), compared(versioning.column, comparison)]);
+        let kept = old.clone().join(own.clone(), JoinType::Anti, displaced(Comparison::Le));
+        return Operator::Union { inputs: vec![kept, own.join(old, JoinType::Anti, displaced(Comparison::Lt))] }.into();
+    }
     // Remove every row whose key was changed or, without a key, the copies that were deleted.
     let kept = if !table.key.is_empty() {
-        let touched = constant(table, &net.with_diffs(vec![1; net.len()]));
-        let same =
-            |&key: &usize| old.column(key).compare(Comparison::Eq, Expr::Column(old.width() + key, old.types()[key]));
-        let on = Expr::and(table.key.iter().map(same));
-        old.join(touched, JoinType::Anti, on)
+        old.join(constant(table, &net.with_diffs(vec![1; net.len()])), JoinType::Anti, same_key)
     } else if net.diffs().iter().any(|&diff| diff < 0) {
         Operator::Except { left: old, right: constant(table, &net.negate()), all: true }.into()
     } else {

@@ -207,7 +207,7 @@ impl SqlSession {
             return Ok(());
         }
         let table = table.clone();
-        let added = changes.filter(|row| changes.diffs()[row] > 0);
+        let added = table.without_tombstones(&changes.filter(|row| changes.diffs()[row] > 0));
         let check = move || rules::violations(&table, &added).next().map_or(Ok(()), |(_, error)| Err(error));
         self.interruptible(self.gateway.interpret(&self.caller, check)).await
     }

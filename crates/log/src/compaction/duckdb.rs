@@ -34,7 +34,8 @@ pub(super) fn script(tables: &BTreeMap<TableId, TableFiles>, position: &Position
             script += &format!(
                 "CREATE OR REPLACE MACRO {reader}(path) AS TABLE FROM read_parquet(path) AS file({columns});\n"
             );
-            script += &format!("CREATE OR REPLACE VIEW {name} AS FROM {union}{filter};\n");
+            let rows = without_tombstones(table, format!("FROM {union}{filter}"));
+            script += &format!("CREATE OR REPLACE VIEW {name} AS {rows};\n");
         }
         Some(script)
     };
@@ -43,6 +44,13 @@ pub(super) fn script(tables: &BTreeMap<TableId, TableFiles>, position: &Position
         "-- The tables that had rows at time {}. Run this from the folder that holds `tables`.\n{views}",
         position.time
     )
+}
+
+/// Leaves out of the `query` of a table's stored rows the tombstones, and the column that marks them.
+fn without_tombstones(table: &Table, query: String) -> String {
+    let Some(versioning) = table.versioning else { return query };
+    let mark = &distinct(table.fields.iter().map(|field| &*field.name))[versioning.mark];
+    format!("SELECT * EXCLUDE ({mark}) FROM ({query}) WHERE {mark} IS NULL")
 }
 
 /// A subquery for the rows of these files. It is a balanced tree, since DuckDB limits how deep a query may be.

@@ -30,6 +30,7 @@ mod sweep;
 mod table_files;
 mod table_writer;
 mod tables;
+mod versioned;
 
 use std::sync::Arc;
 use std::time::Duration;

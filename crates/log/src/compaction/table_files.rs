@@ -34,6 +34,7 @@ use super::net::{KeySpan, NetChanges, Prefix};
 use super::size::{SMALL_FILE_BYTES, SMALL_FILES_MERGED};
 use super::steps::CompactionSteps;
 use super::table_writer::{RowFile, TableWriter};
+use super::versioned::VersionedChanges;
 use crate::BlobName;
 use crate::tasks::offload;
 
@@ -286,6 +287,9 @@ impl TableFiles {
     /// Applies one step of `changes`. Only files whose keys they may hit are rewritten.
     async fn apply_step(&mut self, changes: Chunk, writer: &TableWriter) -> Result<()> {
         let table = writer.table.clone();
+        if table.versioning.is_some() {
+            return self.apply_versions(changes, writer).await;
+        }
         let (hits, net) =
             offload(move || (KeySpan::hit_by(&table, &changes), Arc::new(NetChanges::of(&table, &changes)))).await;
 
@@ -293,6 +297,18 @@ impl TableFiles {
         let rewrites = hit.map(|file| writer.remove(file, net.clone()).boxed());
         let jobs = [writer.write(net.added.clone()).boxed()].into_iter().chain(rewrites).collect();
         self.files.extend(writer.together(jobs).await?.into_iter().flatten());
+        Ok(())
+    }
+
+    /// The same for a table with a version column, whose new rows are known only once the files have been read.
+    async fn apply_versions(&mut self, changes: Chunk, writer: &TableWriter) -> Result<()> {
+        let table = writer.table.clone();
+        let prepare = move || (KeySpan::hit_by(&table, &changes), Arc::new(VersionedChanges::of(&table, changes)));
+        let (hits, changes) = offload(prepare).await;
+        let hit = self.files.extract_if(.., |file| file.keys.overlaps(hits));
+        let rewrites = hit.map(|file| writer.remove_older(file, changes.clone())).collect();
+        self.files.extend(writer.together(rewrites).await?.into_iter().flatten());
+        self.files.extend(writer.write(offload(move || changes.added()).await).await?);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Reads, writes and rewrites the files of a table's rows, one file at a time.
 //!
-//! Invariant: the Parquet files hold plain rows, with no tombstones or old versions, so any tool can read them.
+//! Invariant: the Parquet files hold plain rows, with no old versions, so any tool can read them. Only a table with a
+//! version column has tombstones, which are rows with a mark.
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use super::packing::FilePacking;
 use super::parquet;
 use super::periods::Periods;
 use super::size::{FILE_BYTES, estimate};
+use super::versioned::VersionedChanges;
 use crate::BlobName;
 use crate::tasks::offload;
 
@@ -72,6 +74,26 @@ impl TableWriter {
             }
             let survivors = net.remove_from(&rows);
             let filter = (survivors.len() == rows.len()).then(|| Arc::new(net.filter_of(&rows)));
+            (survivors, filter)
+        })
+        .await;
+        self.replace(RowFile { filter, ..file }, survivors).await
+    }
+
+    /// Like [`Self::remove`], for a table with a version column.
+    pub(super) async fn remove_older(&self, file: RowFile, changes: Arc<VersionedChanges>) -> Result<Vec<RowFile>> {
+        let asked = changes.clone();
+        if let Some(filter) = file.filter.clone()
+            && offload(move || filter.rules_out(&asked.wanted)).await
+        {
+            return Ok(vec![file]);
+        }
+        let rows = self.read(&file.blob).await?;
+        let key = self.table.key.clone();
+        let (survivors, filter) = offload(move || {
+            let survivors = changes.remove_from(&rows);
+            let filter = || Arc::new(KeyFilter::new(key.clone(), rows.hashes(key.iter().copied())));
+            let filter = (survivors.len() == rows.len()).then(filter);
             (survivors, filter)
         })
         .await;

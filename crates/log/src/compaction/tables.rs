@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::Purge;
-use deltaflow_model::{Chunk, Code, Op, Result, Table, TableId};
+use deltaflow_model::{Chunk, Code, Result, Table, TableId};
 
 use super::file_store::FileStore;
 use super::periods::Periods;
@@ -105,7 +105,8 @@ impl Tables {
         for (id, op, rows) in batches.into_iter().filter(|&(id, ..)| !is_dropped_by(&self.horizon, id)) {
             let held = self.held.entry(id).or_default();
             held.bytes += rows.value_bytes();
-            held.changes.push(if op == Op::Delete { rows.negate() } else { rows });
+            held.changes
+                .push(position.catalog.table(id).expect("only a table that exists is written to").changes_of(op, rows));
         }
         if self.held.values().map(|held| held.bytes).sum::<usize>()
             > BUFFER_BYTES_PER_TASK.min(self.step_bytes) * self.concurrency
@@ -134,7 +135,7 @@ impl Tables {
         if writer.may_rewrite {
             files = files.purge(purge, &writer).await?;
         } else {
-            files.begin_purge(purge);
+            files.begin_purge(purge, &writer).await?;
         }
         self.files.insert(table.id, files);
         Ok(())

@@ -210,6 +210,11 @@ impl Proposer {
             |header: &Header| header.change().is_none() || conflicts.is_outdated(header, &position.catalog, time);
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| goes_with_rows(&notice.header)).collect();
         rows.sort_by_key(|notice| precedence(&notice.header));
+        // Workers purge a table before the rows of that tick, and the compactor after them. Where that matters, rows wait.
+        let change = self.choose_change(time, &conflicts).and_then(|segment| self.header(&segment)?.change());
+        if change.is_some_and(|change| change.purges().any(|purge| purge.needs_its_turn())) {
+            rows.clear();
+        }
 
         // Admit rows within the budget, and then choose a catalog change that can follow them.
         let mut connector_records = Vec::new();

@@ -21,6 +21,7 @@ mod resends;
 mod room;
 mod shares;
 mod table_leases;
+mod versions;
 mod wide_rows;
 
 use std::sync::Arc;

@@ -378,6 +378,12 @@ impl Writer {
 
     /// Opens a reader of all past and future writes to these tables.
     pub async fn replay(&self, tables: Vec<TableId>) -> Result<Replay> {
+        // Such a purge cannot be left out of the batches before it, so the replay must begin after it.
+        let Position { catalog, time, .. } = self.head().await?;
+        let purges = catalog.recent_retractions(time).filter(|it| it.needs_its_turn() && tables.contains(&it.table.id));
+        if let Some(time) = purges.map(|purge| purge.table.purged_at).max() {
+            self.0.log.snapshot_through(time).await?;
+        }
         Replay::open(self.0.log.clone(), self.0.link.clone(), tables).await
     }
 

@@ -28,7 +28,9 @@ impl Binder<'_> {
         let resolution = self.catalog.resolution();
         let view = match item {
             Item::Table(table) => {
-                return Ok(Query::unordered(Operator::Table(table.clone()).into(), resolution.written_fields(item)));
+                let mut fields = resolution.written_fields(item);
+                table.versioning.inspect(|versioning| drop(fields.remove(versioning.mark)));
+                return Ok(Query::unordered(Relation::of_visible_table(table), fields));
             }
             Item::View(view) => view,
         };
@@ -83,7 +85,7 @@ impl Binder<'_> {
         };
         match self.view_columns.get(item.name()) {
             Some(known) => known.iter().map(|it| it.present.as_ref().unwrap_or(&it.written).clone()).collect(),
-            None => item.fields().iter().map(|field| field.name.clone()).collect(),
+            None => item.visible_fields().map(|field| field.name.clone()).collect(),
         }
     }
 }

@@ -127,14 +127,15 @@ impl Binder<'_> {
         values: Vec<Option<BoundOperand>>,
         row_number: &Expr,
     ) -> Result<Vec<Expr>> {
-        if values.len() > targets.map_or(table.fields.len(), <[usize]>::len) {
+        let all = Vec::from_iter(table.visible_columns());
+        if values.len() > targets.unwrap_or(&all).len() {
             return Err(syntax("INSERT has more expressions than target columns"));
         } else if targets.is_some_and(|targets| targets.len() > values.len()) {
             return Err(syntax("INSERT has more target columns than expressions"));
         }
         let mut row = vec![None; table.fields.len()];
         for (index, value) in values.into_iter().enumerate() {
-            let column = targets.map_or(index, |targets| targets[index]);
+            let column = targets.unwrap_or(&all)[index];
             row[column] = value.map(|value| self.assign(value, table, column)).transpose()?;
         }
         let or_default =

@@ -105,9 +105,13 @@ fn sort_key(item: &Item, ast::IndexColumn { column, operator_class }: &ast::Inde
     };
     let name = names::folded(name);
     let known = || item.fields().iter().map(|field| &*field.name);
-    let position = known().position(|known| known == name).ok_or_else(|| {
+    let position = known().position(|known| known == name).filter(|&at| item.is_visible(at)).ok_or_else(|| {
         let message = format!("column \"{name}\" of relation \"{}\" does not exist", item.name());
-        names::suggest(Error::new(Code::UndefinedColumn, message), &name, known())
+        names::suggest(
+            Error::new(Code::UndefinedColumn, message),
+            &name,
+            item.visible_fields().map(|field| &*field.name),
+        )
     })?;
     let descending = column.options.sort == Some(OrderBySort::Desc);
     Ok(SortKey { column: position, descending, nulls_first: column.options.nulls_first.unwrap_or(descending) })

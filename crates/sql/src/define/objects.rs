@@ -172,7 +172,7 @@ fn commented(catalog: &Catalog, kind: &str, name: &ObjectName) -> Result<Comment
 }
 
 fn position(item: &Item, column: &str) -> Result<usize> {
-    item.fields().iter().position(|field| field.name == column).ok_or_else(|| {
+    item.fields().iter().position(|field| field.name == column).filter(|&at| item.is_visible(at)).ok_or_else(|| {
         Error::new(Code::UndefinedColumn, format!("column \"{column}\" of relation \"{}\" does not exist", item.name()))
     })
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deltaflow_model::{Result, Table, Type, Value};
+use deltaflow_model::{Field, Result, Table, Type, Value, Versioning};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast::{self, CreateTableOptions, SqlOption};
@@ -11,8 +11,17 @@ use super::invalid;
 use crate::errors::{syntax, unsupported};
 use crate::{names, spans};
 
-const OPTIONS: [&str; 8] =
-    ["append_only", "earliness", "event_time", "lateness", "max_row_size", "partition_by", "replicated", "retention"];
+const OPTIONS: [&str; 9] = [
+    "append_only",
+    "earliness",
+    "event_time",
+    "lateness",
+    "max_row_size",
+    "partition_by",
+    "replicated",
+    "retention",
+    "version_column",
+];
 
 /// The options of PostgreSQL's tables, other than those that begin with `autovacuum_`.
 const STORAGE_PARAMETERS: &str = "fillfactor log_autovacuum_min_duration oids parallel_workers toast_tuple_target \
@@ -43,6 +52,7 @@ pub(super) fn set(table: &mut Table, options: &[(String, String)]) -> Result<()>
             "max_row_size" => table.max_row_bytes = row_size(text)?,
             "partition_by" => table.partition_by = columns(table, text)?,
             "event_time" => set_event_time(table, text)?,
+            "version_column" => set_version_column(table, text)?,
             "lateness" => table.lateness = Some(span(name, text)?),
             "earliness" => table.earliness = Some(span(name, text)?),
             "retention" => table.retention = Some(span(name, text)?),
@@ -59,6 +69,14 @@ pub(super) fn set(table: &mut Table, options: &[(String, String)]) -> Result<()>
         return Err(invalid("the retention must not be shorter than the lateness".to_owned())
             .with_detail("A row that is older than the one and within the other would be accepted, and never seen.")
             .with_hint("Make the retention longer, or the lateness shorter."));
+    }
+    if let Some(versioning) = table.versioning
+        && table.retention.is_some()
+        && table.event_time.is_some_and(|column| column != versioning.column)
+    {
+        return Err(invalid("with a retention, the version_column must be the event_time")
+            .with_detail("Otherwise an older row could come back once a newer one had expired.")
+            .with_hint("Name one column as both, or leave out the retention."));
     }
     let spans = [("lateness", table.lateness), ("earliness", table.earliness), ("retention", table.retention)];
     match spans.into_iter().find(|(_, span)| span.is_some() && table.event_time.is_none()) {
@@ -149,6 +167,31 @@ fn set_event_time(table: &mut Table, text: &str) -> Result<()> {
         }
         _ => Err(invalid(format!("event_time must be one column of type timestamptz or timestamp, not \"{text}\""))),
     }
+}
+
+/// Sets the version column, and adds the hidden column that marks tombstones.
+fn set_version_column(table: &mut Table, text: &str) -> Result<()> {
+    use Type::{Date, Int2, Int4, Int8, Timestamp, TimestampTz};
+    let column = match columns(table, text)?[..] {
+        [column] if matches!(table.fields[column].ty, Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz) => column,
+        _ => {
+            let message =
+                format!("version_column must be one column of an integer, date or timestamp type, not \"{text}\"");
+            return Err(invalid(message));
+        }
+    };
+    if table.key.is_empty() || table.key.contains(&column) {
+        return Err(invalid("option \"version_column\" needs a primary key that the column is not part of")
+            .with_detail("Versions decide among the rows that have the same key."));
+    }
+    let name = Versioning::MARK_NAME;
+    if table.fields.iter().any(|field| field.name == name) {
+        return Err(invalid(format!("a table with a version_column cannot have a column called \"{name}\"")));
+    }
+    table.fields[column].nullable = false;
+    table.versioning = Some(Versioning { column, mark: table.fields.len() });
+    table.fields.push(Field { name: name.into(), ty: Type::Bool, nullable: true });
+    Ok(())
 }
 
 fn span(name: &str, text: &str) -> Result<Duration> {

@@ -132,7 +132,8 @@ impl Class<'_> {
     }
 
     fn columns(&self) -> impl Iterator<Item = Vec<Value>> {
-        (1..).zip(&self.fields).map(|(position, Field { name, ty, nullable })| {
+        let is_visible = |&(position, _): &(i64, _)| self.item.is_none_or(|it| it.is_visible(position as usize - 1));
+        (1..).zip(&self.fields).filter(is_visible).map(|(position, Field { name, ty, nullable })| {
             let about = postgres::about(*ty);
             // PostgreSQL reports `NOT NULL` only for a table's columns, so it is left out for views even where it is
             // known.
@@ -157,6 +158,7 @@ fn dependencies(catalog: &Catalog, view: &View) -> impl Iterator<Item = Vec<Valu
         // A plain view leaves no trace in the query, so every column that the text knows of a view counts as read.
         let of_view = item.as_view().map(|_| view.resolution.known_columns(item)).into_iter().flatten();
         let of_table = columns.iter().filter(|(table, _)| table.0 == item.id()).map(|&(_, column)| column);
+        let of_table = of_table.filter(|&column| item.is_visible(column));
         let mut positions = of_table.chain(of_view.filter_map(|(_, position)| position)).map(|column| column + 1);
         vec![oid(view.id.0).into(), oid(item.id()).into(), text(&positions.join(","))]
     })
@@ -216,6 +218,7 @@ fn options(table: &Table) -> Value {
         ("lateness", table.lateness.map(span)),
         ("earliness", table.earliness.map(span)),
         ("retention", table.retention.map(span)),
+        ("version_column", table.versioning.map(|versioning| name(&versioning.column))),
         ("partition_by", (!table.partition_by.is_empty()).then(|| table.partition_by.iter().map(name).join(", "))),
         (
             "max_row_size",

@@ -10,6 +10,7 @@ mod sinks;
 mod sources;
 mod strikes;
 mod topic;
+mod versions;
 
 pub(crate) use self::broker::Broker;
 use crate::engine::until;

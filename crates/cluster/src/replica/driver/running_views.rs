@@ -105,8 +105,12 @@ impl RunningViews {
         // A purge comes after the batches of its tick, whereas a table is searched for its rows before them.
         let batches = leave_out(change.iter().flat_map(|change| change.purges()).cloned().collect(), batches).await;
         for edit in change.iter().flat_map(|change| &change.edits) {
-            if let Edit::Purge(purge) | Edit::PreparePurge(purge) = edit {
-                self.process.send(Command::Purge(purge.clone()));
+            match edit {
+                Edit::Purge(purge) => {
+                    self.process.send(Command::Purge(self.lookahead.as_followed(purge, &self.position)))
+                }
+                Edit::PreparePurge(purge) => self.process.send(Command::Purge(purge.clone())),
+                _ => {}
             }
             let altered = self.lookahead.table_altered_by(edit, &self.position);
             self.altered_tables.extend(altered.map(|table| (Node::Table(table.clone()).id(), table.id)));

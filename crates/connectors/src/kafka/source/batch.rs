@@ -447,6 +447,13 @@ fn in_order(upserts: RowRun, deletes: RowRun, table: &Table) -> Vec<RowRun> {
     if deletes.records.is_empty() {
         return vec![upserts];
     }
+    // With versions every change counts, and a tombstone can keep its place among the upserts.
+    if table.versioning.is_some() {
+        let records = upserts.records.iter().chain(&deletes.records).copied();
+        let (records, order): (Vec<u32>, Vec<u32>) = records.zip(0..).sorted_unstable().unzip();
+        let rows = Chunk::concat(&[upserts.rows, table.changes_of(Op::Delete, deletes.rows)]).gather(&order);
+        return vec![RowRun { op: Op::Upsert, rows, records }];
+    }
     // Number the distinct keys, and find the record of each key's last delete.
     let (keys, groups) = Chunk::concat(&[upserts.rows.clone(), deletes.rows.clone()]).group(table.key.iter().copied());
     let mut last_delete = vec![0; keys.len()];

@@ -210,6 +210,9 @@ impl CatalogDraft {
         if let Some(other) = self.catalog.connectors().find(|other| other.dependencies().contains(&&*name)) {
             return Err(unfit(upstream, &name, &format!("{} \"{}\" uses that table", other.kind(), other.name)));
         }
+        if table.versioning.is_some() {
+            return Err(unfit(upstream, &name, "it has a version_column, which would pass over some changes"));
+        }
         let (mut table, targets) = with_new_columns(&self.catalog, table, known, upstream)?;
         check_fit(&table, upstream, &targets)?;
         if let Some(&at) = table.defaults.keys().find(|&&at| known.is_none() && !targets.contains(&Some(at))) {

@@ -73,6 +73,13 @@ impl TableAdmission {
         sent.with_diffs(diffs.collect())
     }
 
+    /// Leaves out those `sent` rows and tombstones of a table with a version column that have expired. Its version is its
+    /// event time, so they are older than whatever their keys still hold.
+    pub(crate) fn unexpired_versions(&self, sent: &Chunk) -> Chunk {
+        let Some((is_live, column)) = self.liveness(sent).zip(self.expiring_column()) else { return sent.clone() };
+        sent.filter(|row| sent.diffs()[row] < 0 || sent.column(column).is_null(row) || is_live(row))
+    }
+
     /// Notes `changes` that the table has taken.
     pub(crate) fn record(&self, changes: &Chunk) {
         // A piece that is empty may lack the columns.
@@ -82,12 +89,16 @@ impl TableAdmission {
         }
     }
 
+    /// The column of event times, if rows expire or once did.
+    fn expiring_column(&self) -> Option<usize> {
+        self.expiry.map(|expiry| expiry.column).or(self.formerly_expired.map(|(column, _)| column))
+    }
+
     /// The test of whether one of `rows` is live, or `None` if rows never expire. The log's files may still hold rows
     /// that expired under a former retention.
     fn liveness<'a>(&'a self, rows: &'a Chunk) -> Option<impl Fn(usize) -> bool + 'a> {
         let expiry = self.expiry;
-        let column = expiry.map(|expiry| expiry.column).or(self.formerly_expired.map(|(column, _)| column))?;
-        let times = rows.column(column).words();
+        let times = rows.column(self.expiring_column()?).words();
         Some(move |row: usize| {
             self.formerly_expired.is_none_or(|(_, through)| times[row] > through.0)
                 && expiry.is_none_or(|expiry| expiry.of(times[row]) > self.now)

@@ -34,7 +34,7 @@ pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>,
 fn definition(item: &Item, catalog: &Catalog) -> Value {
     let column = |field: &Field| json!({ "name": field.name, "type": outward(field.ty).to_string() });
     let name = item.name();
-    let columns = Vec::from_iter(item.fields().iter().map(column));
+    let columns = Vec::from_iter(item.visible_fields().map(column));
     let view = match item {
         Item::Table(table) => {
             let origin = catalog.table_origin(table.id);

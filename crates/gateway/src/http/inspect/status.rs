@@ -113,6 +113,7 @@ pub(super) async fn tables(State(gateway): State<Gateway>) -> Json<Value> {
             "key": Vec::from_iter(table.key.iter().map(column)),
             "is_append_only": table.append_only,
             "event_time": table.event_time.as_ref().map(column),
+            "version_column": table.versioning.map(|versioning| column(&versioning.column)),
             "lateness_ms": table.lateness.map(millis),
             "retention_ms": table.retention.map(millis),
         })

@@ -16,8 +16,9 @@ use super::TableFiles;
 use crate::BlobName;
 use crate::compaction::base::as_writes;
 use crate::compaction::deferred::{self, ChangeFile, ChangeSummary};
-use crate::compaction::net::NetChanges;
+use crate::compaction::net::{KeySpan, NetChanges};
 use crate::compaction::table_writer::TableWriter;
+use crate::compaction::versioned::VersionedChanges;
 use crate::tasks::offload;
 
 /// How many files one snapshot tries in vain to purge, before it leaves the others to the next.
@@ -31,9 +32,15 @@ pub(super) struct UnfinishedPurge {
 }
 
 impl TableFiles {
-    /// Notes that `purge` applies to all the present files, without rewriting any.
-    pub(in crate::compaction) fn begin_purge(&mut self, purge: &Arc<Purge>) {
+    /// Notes that `purge` applies to all the present files. It rewrites none, unless the purge must come after deferred changes.
+    pub(in crate::compaction) async fn begin_purge(&mut self, purge: &Arc<Purge>, writer: &TableWriter) -> Result<()> {
+        if purge.needs_its_turn() && self.parts().any(|part| !part.deferred.is_empty()) {
+            // An unfinished purge has all changes applied, and this one has no files to rewrite.
+            self.purges.push(UnfinishedPurge { purge: purge.clone(), blobs: Vec::new() });
+            self.rewrite_piecemeal(writer).await?;
+        }
         self.purges.push(UnfinishedPurge { purge: purge.clone(), blobs: self.blobs().cloned().collect() });
+        Ok(())
     }
 
     /// Whether some files still hold purged rows. Until they do not, files are rewritten only piecemeal.
@@ -124,6 +131,7 @@ impl TableFiles {
             }
             match writer.table.key.is_empty() {
                 true => leaf.cancel_deleted_rows(writer).await?,
+                false if writer.table.versioning.is_some() => leaf.drop_older_versions(writer).await?,
                 false => leaf.drop_replaced_rows(writer).await?,
             }
         }
@@ -143,6 +151,28 @@ impl TableFiles {
         while let Some((oldest, later)) = self.deferred.split_first() {
             let added = net_of(writer.read(&oldest.blob).await?, writer).await.added;
             self.files.extend(writer.write(not_hit_by(later, added, writer).await?).await?);
+            writer.file_store.discard(&self.deferred.remove(0).blob).await;
+        }
+        Ok(())
+    }
+
+    /// Applies the changes of a table with a version column, oldest first. The outcome for the keys of one file of rows takes
+    /// that file's place, and may meet the changes again: to apply a series of them twice is to apply it once.
+    async fn drop_older_versions(&mut self, writer: &TableWriter) -> Result<()> {
+        while let Some(oldest) = self.deferred.first().cloned() {
+            let changes = writer.table.fit(writer.read(&oldest.blob).await?);
+            let hits = KeySpan::hit_by(&writer.table, &changes);
+            let table = writer.table.clone();
+            let net = Arc::new(offload(move || VersionedChanges::of(&table, changes)).await);
+            for at in (0..self.files.len()).rev().filter(|&at| self.files[at].keys.overlaps(hits)).collect::<Vec<_>>() {
+                let rows = writer.table.fit(writer.read(&self.files[at].blob).await?);
+                let net = net.clone();
+                if let Some(rows) = offload(move || net.apply_to(&rows)).await {
+                    self.files.extend(writer.write(rows).await?);
+                    writer.file_store.discard(&self.files.remove(at).blob).await;
+                }
+            }
+            self.files.extend(writer.write(offload(move || net.of_new_keys()).await).await?);
             writer.file_store.discard(&self.deferred.remove(0).blob).await;
         }
         Ok(())

@@ -6,7 +6,7 @@ use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast::{self, ConflictTarget, OnConflictAction};
 
-use super::{Target, Writing, exprs_of, same_key};
+use super::{Target, Writing, is_not_older, row_of, same_key};
 use crate::algebra::LogicalRows;
 use crate::algebra::decorrelate::join;
 use crate::bind::{Binder, Clause};
@@ -39,7 +39,7 @@ impl Binder<'_> {
         };
         self.in_new_level(Clause::From, |binder| {
             let (rows, scope) = binder.rows_named(&target, &target.name, relation)?;
-            let row = exprs_of(&scope.columns);
+            let row = row_of(&target.table, &scope.columns);
             binder.level().scope = scope;
             let keys = sort_keys(&rows, &order);
             let writing = binder.returning((target, verb), rows, [row, keys], insert.returning.as_deref())?;
@@ -62,9 +62,9 @@ impl Binder<'_> {
             proposed = first_with_each_key(table, proposed, order);
         }
         let (proposed, excluded) = self.rows_named(target, "excluded", proposed)?;
-        let (held, mut scope) = self.rows_named(target, &target.name, Operator::Table(table.clone()).into())?;
-        let old = exprs_of(&scope.columns);
-        let offered = exprs_of(&excluded.columns);
+        let (held, mut scope) = self.rows_named(target, &target.name, Relation::of_table(table))?;
+        let old = row_of(table, &scope.columns);
+        let offered = row_of(table, &excluded.columns);
         let meeting = |kind| join(&proposed, &proposed, &held, kind, same_key(table, &offered, &old));
         let mut free = meeting(JoinType::Anti).relation;
         // A proposed row must meet the constraints even if it conflicts. This branch has no rows, only errors.
@@ -81,7 +81,11 @@ impl Binder<'_> {
         }
         let condition = self.optional_condition(selection.as_ref(), Clause::Where)?;
         let conflicts = self.filter(meeting(JoinType::Inner), Expr::and(condition))?;
-        let updated = self.with_subqueries(conflicts, &new)?.project([new, sort_keys(&proposed, order)].concat());
+        let mut conflicts = self.with_subqueries(conflicts, &new)?;
+        if let Some(condition) = is_not_older(table, &new, &old) {
+            conflicts.relation = conflicts.relation.clone().filter(conflicts.place(condition));
+        }
+        let updated = conflicts.project([new, sort_keys(&proposed, order)].concat());
         Ok(Operator::Union { inputs: vec![free, updated] }.into())
     }
 }

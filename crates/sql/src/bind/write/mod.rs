@@ -67,8 +67,13 @@ impl Binder<'_> {
         let target = Target { table: table.clone(), name: split_name(&table.name).1.into() };
         let condition = self.in_new_level(Clause::From, |binder| {
             let (rows, mut scope) = binder.rows_named(&target, &target.name, Operator::Table(table.clone()).into())?;
-            let present = binder.catalog.table(table.id).into_iter().flat_map(|table| &table.fields);
-            scope.ranges[0].present_names = present.map(|field| field.name.clone()).collect();
+            let present = binder.catalog.table(table.id).into_iter().flat_map(|table| table.visible_fields());
+            scope.ranges[0].present_names = present.map(|field| field.name).collect();
+            // A purge also judges tombstones, and so may ask for them alone.
+            scope.synonyms.extend(table.versioning.filter(|_| construct == "PURGE").map(|versioning| ScopeColumn {
+                name: table.fields[versioning.mark].name.clone(),
+                expr: rows.variables[versioning.mark].read(Type::Bool),
+            }));
             binder.level().scope = scope;
             Ok(rows.place(Expr::and(binder.optional_condition(Some(condition), Clause::Where)?)))
         })?;
@@ -86,13 +91,17 @@ impl Binder<'_> {
     }
 
     /// Names the columns of `relation` as those of the target table, under the table name `name`. Any further columns
-    /// stay in the rows, without a name.
+    /// stay in the rows, without a name, and so does the hidden one.
     fn rows_named(&mut self, target: &Target, name: &str, relation: Relation) -> Result<(LogicalRows, Scope)> {
         // Rows that are being inserted have not been checked for nulls yet.
-        let is_stored = matches!(relation.operator(), Operator::Table(_));
+        let is_stored = relation == Relation::of_table(&target.table);
         let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
         let query = Query::unordered(relation, target.table.fields.iter().map(field).collect());
-        let (mut rows, scope) = self.name_columns(&query, Some(name.into()), None)?;
+        let (mut rows, mut scope) = self.name_columns(&query, Some(name.into()), None)?;
+        if let Some(versioning) = target.table.versioning {
+            scope.columns.remove(versioning.mark);
+            scope.ranges[0].columns.remove(versioning.mark);
+        }
         rows.relation = query.relation;
         while rows.variables.len() < rows.relation.width() {
             rows.variables.push(self.new_variable("?column?", true));
@@ -154,6 +163,19 @@ impl Binder<'_> {
 
 fn exprs_of(columns: &[ScopeColumn]) -> Vec<Expr> {
     columns.iter().map(|column| column.expr.clone()).collect()
+}
+
+/// The row of `table` that has these visible `columns`.
+fn row_of(table: &Table, columns: &[ScopeColumn]) -> Vec<Expr> {
+    let mut row = exprs_of(columns);
+    table.versioning.inspect(|versioning| row.insert(versioning.mark, Expr::null(Type::Bool)));
+    row
+}
+
+/// The condition that the `new` row may replace the `old`, unless it always may. A null is left for `NOT NULL` to refuse.
+fn is_not_older(table: &Table, new: &[Expr], old: &[Expr]) -> Option<Expr> {
+    let column = table.versioning.map(|versioning| versioning.column).filter(|&it| new[it] != old[it])?;
+    Some(Expr::or([new[column].clone().compare(Comparison::Ge, old[column].clone()), new[column].clone().test_null()]))
 }
 
 fn same_key(table: &Table, this: &[Expr], that: &[Expr]) -> Expr {

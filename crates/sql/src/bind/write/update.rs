@@ -1,11 +1,11 @@
 //! `UPDATE` and `DELETE`, which choose their rows in the same way.
 
-use deltaflow_ir::{Aggregate, JoinType, Operator};
+use deltaflow_ir::{Aggregate, JoinType, Operator, Relation};
 use deltaflow_model::Result;
 use deltaflow_scalar::Expr;
 use sqlparser::ast::{self, FromTable, TableFactor, UpdateTableFromKind};
 
-use super::{Target, Writing, append_only, exprs_of, one_of_each, same_key};
+use super::{Target, Writing, append_only, is_not_older, one_of_each, row_of, same_key};
 use crate::Verb;
 use crate::algebra::LogicalRows;
 use crate::algebra::decorrelate::join;
@@ -51,6 +51,10 @@ impl Binder<'_> {
         let assigns_key = table.key.iter().any(|&column| assigned[column] != old[column]);
         if table.only_grows() || table.append_only && assigns_key {
             return Err(append_only(&table, "a row can only be replaced by one with the same primary key"));
+        } else if assigns_key && table.versioning.is_some() {
+            return Err(unsupported("changing the key of a table with a version_column")
+                .with_detail("The new key may have a newer version, and the row would then be lost.")
+                .with_hint("Insert the row under its new key, and delete the old one."));
         }
 
         // From here on, the table's name stands for the new row.
@@ -62,13 +66,16 @@ impl Binder<'_> {
         let relation =
             rows.relation.clone().project(kept.chain(assigned.into_iter().map(|expr| rows.place(expr))).collect());
         let mut rows = LogicalRows { relation, variables: [&rows.variables[..width], &named.variables].concat() };
-        let new = exprs_of(&scope.columns);
+        let new = row_of(&table, &scope.columns);
+        if let Some(condition) = is_not_older(&table, &new, &old) {
+            rows.relation = rows.relation.clone().filter(rows.place(condition));
+        }
         let mut rest = old;
         scope.append(others)?;
         self.level().scope = scope;
         if assigns_key {
-            let (held, names) = self.rows_named(&target, &target.name, Operator::Table(table.clone()).into())?;
-            let holder = exprs_of(&names.columns);
+            let (held, names) = self.rows_named(&target, &target.name, Relation::of_table(&table))?;
+            let holder = row_of(&table, &names.columns);
             rows = join(&rows, &rows, &held, JoinType::Left, same_key(&table, &new, &holder));
             rest.push(!holder[table.key[0]].clone().test_null());
         }
@@ -93,10 +100,9 @@ impl Binder<'_> {
         from: &[ast::TableWithJoins],
         selection: Option<&ast::Expr>,
     ) -> Result<Chosen> {
-        let (mut rows, mut scope) =
-            self.rows_named(target, &target.name, Operator::Table(target.table.clone()).into())?;
-        let old = exprs_of(&scope.columns);
-        let width = scope.columns.len();
+        let (mut rows, mut scope) = self.rows_named(target, &target.name, Relation::of_table(&target.table))?;
+        let old = row_of(&target.table, &scope.columns);
+        let width = old.len();
         let (joined, others) = self.from(from)?;
         scope.append(others.clone())?;
         self.level().scope = scope;

@@ -171,6 +171,11 @@ fn check_inflow(catalog: &Catalog, inflow: &Inflow) -> Result<()> {
         return Err(invalid(format!("table \"{}\" can't take Debezium's updates and deletes", table.name))
             .with_hint("Give it a primary key, and don't make it append_only."));
     }
+    if inflow.envelope == Envelope::Debezium && table.versioning.is_some() {
+        return Err(invalid(format!("table \"{}\" has a version_column, and so can't follow Debezium", table.name))
+            .with_detail("Debezium's changes come in order, and passing over one would make the copy differ.")
+            .with_hint("Create the table without the option."));
+    }
     if inflow.refused == inflow.table {
         return Err(invalid("refused records need a table of their own"));
     }
