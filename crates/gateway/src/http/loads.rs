@@ -36,7 +36,7 @@ pub(super) async fn list(
     let table = ingest::table(&head.catalog, &name)?;
     let answer = LoadsAnswer {
         origin: head.catalog.table_origin(table.id).0,
-        fields: table.fields.clone(),
+        fields: table.visible_fields(),
         replaces_rows: !table.key.is_empty() && !table.key.iter().any(|column| table.defaults.contains_key(column)),
         loads: gateway.writer.loads(table.id, &head).await?,
     };
