@@ -209,6 +209,7 @@ async fn no_reader_or_writer_meets_a_remembered_delete_or_its_column() {
     let copy = "CREATE TABLE copy WITH (version_column = 'v') AS TABLE t";
     for (statement, words) in [
         (copy, "needs a primary key"),
+        ("ALTER TABLE t RENAME note TO _deleted", "already exists"),
         ("UPDATE t SET k = 3", "changing the key"),
         ("UPDATE t SET v = NULL", "not-null"),
         ("CREATE TABLE u (k int PRIMARY KEY, v text) WITH (version_column = 'v')", "integer, date or timestamp"),

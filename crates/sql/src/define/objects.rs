@@ -164,7 +164,7 @@ fn rename(catalog: &Catalog, item: &Item, change: &NameChange) -> Result<Vec<Edi
     let to = match change {
         NameChange::Name(name) => full_name(schema, name),
         NameChange::Schema(schema) => full_name(names::schema_named(catalog, schema)?, name),
-        NameChange::Column { to, .. } if position(item, to).is_ok() => {
+        NameChange::Column { to, .. } if item.fields().iter().any(|field| field.name == *to) => {
             let message = format!("column \"{to}\" of relation \"{}\" already exists", item.name());
             return Err(Error::new(Code::DuplicateColumn, message));
         }
