@@ -65,11 +65,28 @@ struct KeyRangeFiles {
 impl TableFiles {
     /// The table's blobs, in the order in which they must be applied.
     pub(super) fn blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.row_files().chain(self.parts().flat_map(|part| &part.deferred).map(|changes| &changes.blob))
+        self.row_files().chain(self.parts().flat_map(Self::own_deferred))
+    }
+
+    /// Those of the [blobs](Self::blobs) of a table with a key that may have some of these `keys`.
+    pub(super) fn blobs_among(&self, keys: KeySpan) -> impl Iterator<Item = &BlobName> {
+        let rows = self.parts().flat_map(|part| &part.files).map(|file| (&file.blob, file.keys));
+        let changes = self.parts().flat_map(|part| &part.deferred).map(|file| (&file.blob, file.hits));
+        rows.chain(changes).filter(move |(_, span)| span.overlaps(keys)).map(|(blob, _)| blob)
     }
 
     pub(super) fn row_files(&self) -> impl Iterator<Item = &BlobName> {
         self.parts().flat_map(|part| &part.files).map(|file| &file.blob)
+    }
+
+    /// The files of deferred changes: first those of each range, and then the table's own, which are later.
+    pub(super) fn deferred_in_turns(&self) -> [Vec<Vec<&BlobName>>; 2] {
+        let blobs = |part| Self::own_deferred(part).collect();
+        [self.ranges.iter().map(|range| blobs(&range.content)).collect(), vec![blobs(self)]]
+    }
+
+    fn own_deferred(&self) -> impl Iterator<Item = &BlobName> {
+        self.deferred.iter().map(|changes| &changes.blob)
     }
 
     /// The size of the files that have no row later than this event `time`.

@@ -75,6 +75,13 @@ impl VersionedChanges {
         self.outcome(|_| true)
     }
 
+    /// One change to each key that loses what it holds. Call it once all earlier rows have been met.
+    pub(super) fn displacing(&self) -> Chunk {
+        let key = |&row: &u32| self.keys[row as usize] as usize;
+        let rows = self.by_hash.iter().filter(|row| self.held[key(row)].0.load(Relaxed) <= self.reach[key(row)]);
+        self.changes.gather(&Vec::from_iter(rows.copied()))
+    }
+
     /// Meets the earlier `rows`, and returns what their keys hold after the changes, unless they all keep what they have.
     pub(super) fn apply_to(&self, rows: &Chunk) -> Option<Chunk> {
         let displaced = self.meet(rows);
