@@ -19,6 +19,7 @@ use crate::offload::{QUICK_ROWS, offload_if};
 struct LoadsAnswer {
     origin: u64,
     fields: Vec<Field>,
+    /// The columns in which rows must agree for their order to matter: the primary key, and any version.
     key: Vec<usize>,
     /// Whether a row that is sent again takes its own place.
     replaces_rows: bool,
@@ -38,7 +39,7 @@ pub(super) async fn list(
     let answer = LoadsAnswer {
         origin: head.catalog.table_origin(table.id).0,
         fields: table.visible_fields(),
-        key: table.key.clone(),
+        key: table.key.iter().copied().chain(table.versioning.map(|versioning| versioning.column)).collect(),
         replaces_rows: !table.key.is_empty() && !table.key.iter().any(|column| table.defaults.contains_key(column)),
         loads: gateway.writer.loads(table.id, &head).await?,
     };
