@@ -155,11 +155,16 @@ pub(super) fn script(
         let exported = exported.get(&table.id);
         let columns = distinct(table.fields.iter().map(|field| &*field.name));
         // This gives every column a type, although one that was added lately may be in no file.
-        let typed = |(column, ty)| format!("NULL::{} AS {column}", parquet::type_in_duckdb(ty));
-        let nulls = columns.iter().zip(table.fields.iter().map(|field| field.ty)).map(typed).join(", ");
+        let all = |value: &str| {
+            let typed = |(column, ty)| format!("{value}::{} AS {column}", parquet::type_in_duckdb(ty));
+            columns.iter().zip(table.fields.iter().map(|field| field.ty)).map(typed).join(", ")
+        };
+        let nulls = all("NULL");
         if let Some(obstacle) = obstacle(files, exported) {
             let message = format!("cannot read the table {name}: {obstacle}").replace('\'', "''");
-            script += &format!("CREATE OR REPLACE VIEW {name} AS SELECT {nulls} WHERE error('{message}');\n");
+            // Each column fails too, or DuckDB would answer a filter on it without looking at the row.
+            let error = format!("error('{message}')");
+            script += &format!("CREATE OR REPLACE VIEW {name} AS SELECT {} WHERE {error};\n", all(&error));
             continue;
         }
 
