@@ -779,11 +779,11 @@ components:
               name: { type: string }
               kind: { type: string, enum: [source, sink] }
               is_stalled: { type: boolean, description: Whether the connector is neither running nor paused. }
-              system: { type: string, enum: [kafka, postgres, archive] }
+              system: { type: string, enum: [kafka, postgres, archive, table] }
               relations: { type: array, items: { type: string }, description: The tables that it writes or the views that it reads. }
               status: { type: string, enum: [starting, snapshotting, running, failing, paused] }
               refused_table: { type: [string, "null"], description: A source's dead-letter table. }
-              archive_table: { type: [string, "null"], description: The table that an archive fills. }
+              archive_table: { type: [string, "null"], description: The table that an archive or a sink into a table fills. }
               refused_rows: { type: [integer, "null"], description: How many rows that table has. }
               lag_records: { type: [integer, "null"] }
               lag_bytes: { type: [integer, "null"] }

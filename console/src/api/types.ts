@@ -48,7 +48,7 @@ export type WorkerNode = {
 export type Connector = {
   name: string;
   kind: "source" | "sink";
-  system: "kafka" | "postgres" | "archive";
+  system: "kafka" | "postgres" | "archive" | "table";
   relations: string[];
   status: "starting" | "snapshotting" | "running" | "failing" | "paused";
   is_stalled: boolean;

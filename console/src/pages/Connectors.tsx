@@ -12,7 +12,7 @@ import { connectorStanding } from "./standing";
 
 type Props = { catalog: Catalog; chosen?: string };
 
-const SYSTEMS = { kafka: "Kafka", postgres: "PostgreSQL", archive: "Archive" };
+const SYSTEMS = { kafka: "Kafka", postgres: "PostgreSQL", archive: "Archive", table: "Table" };
 const EXAMPLES = {
   source: "CREATE SOURCE trucks INTO scans FROM KAFKA (brokers = 'kafka:9092', topic = 'scans');",
   sink: "CREATE SINK alerts FROM delayed_routes INTO KAFKA (brokers = 'kafka:9092', topic = 'alerts');",

@@ -138,7 +138,7 @@ export function viewProblems(views: ViewStatus[], catalog?: Catalog, listed = vi
 export function connectorProblem(connector: Connector): Problem | undefined {
   const { name, kind, status, error, lag_ms, address } = connector;
   const subject = `${kind === "source" ? "Source" : "Sink"} ${name}`;
-  const system = { kafka: "Kafka", postgres: "PostgreSQL", archive: "the log" }[connector.system];
+  const system = { kafka: "Kafka", postgres: "PostgreSQL", archive: "the log", table: "the log" }[connector.system];
   const other = `${system}${address ? ` at ${address}` : ""}`;
   const cost = connector.system === "archive" ? " Meanwhile the log keeps expired rows for it, and so grows." : "";
   const href = link(`${kind}s`, name);

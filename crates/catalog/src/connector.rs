@@ -9,7 +9,7 @@ use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::text::DateOrder;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, PostgresInflow, split_name};
+use crate::{Archive, PostgresInflow, TableSink, split_name};
 
 /// A connector's permanent id. A connector that is dropped and created again gets a new id, and so new offsets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub enum Flow {
     PostgresSink(PostgresOutflow),
     /// From the sealed windows of a view into a table of our own.
     Archive(Archive),
+    /// From any view into a keyed table of our own.
+    TableSink(TableSink),
 }
 
 /// The direction of a [`Flow`].
@@ -183,7 +185,7 @@ impl Connector {
     pub fn kind(&self) -> ConnectorKind {
         match self.flow {
             Flow::KafkaSource(_) | Flow::PostgresSource(_) => ConnectorKind::Source,
-            Flow::KafkaSink(_) | Flow::PostgresSink(_) | Flow::Archive(_) => ConnectorKind::Sink,
+            Flow::KafkaSink(_) | Flow::PostgresSink(_) | Flow::Archive(_) | Flow::TableSink(_) => ConnectorKind::Sink,
         }
     }
 
@@ -193,6 +195,7 @@ impl Connector {
             Flow::KafkaSource(_) | Flow::KafkaSink(_) => "kafka",
             Flow::PostgresSource(_) | Flow::PostgresSink(_) => "postgres",
             Flow::Archive(_) => "archive",
+            Flow::TableSink(_) => "table",
         }
     }
 
@@ -204,6 +207,7 @@ impl Connector {
             Flow::PostgresSource(inflow) => inflow.state.tables.iter().map(|table| &*table.name).collect(),
             Flow::PostgresSink(outflow) => outflow.views.iter().map(String::as_str).collect(),
             Flow::Archive(archive) => vec![&archive.view],
+            Flow::TableSink(sink) => vec![&sink.view],
         }
     }
 
@@ -213,16 +217,24 @@ impl Connector {
             Flow::KafkaSource(Inflow { refused, .. }) | Flow::PostgresSource(PostgresInflow { refused, .. }) => {
                 Some(refused)
             }
-            Flow::KafkaSink(_) | Flow::PostgresSink(_) | Flow::Archive(_) => None,
+            Flow::KafkaSink(_) | Flow::PostgresSink(_) | Flow::Archive(_) | Flow::TableSink(_) => None,
+        }
+    }
+
+    /// The name of the table of our own that a sink fills.
+    pub fn filled_table(&self) -> Option<&str> {
+        match &self.flow {
+            Flow::Archive(Archive { table, .. }) | Flow::TableSink(TableSink { table, .. }) => Some(table),
+            _ => None,
         }
     }
 
     /// The names of all the tables and views that the connector needs.
     pub fn dependencies(&self) -> Vec<&str> {
         let mut names = self.relations();
-        names.extend(self.refused().into_iter().chain(self.staging_tables()));
-        if let Flow::Archive(Archive { table, progress, union, windows, .. }) = &self.flow {
-            names.extend([table, progress, union].into_iter().chain(&windows.tables).map(String::as_str));
+        names.extend(self.refused().into_iter().chain(self.filled_table()).chain(self.staging_tables()));
+        if let Flow::Archive(Archive { progress, union, windows, .. }) = &self.flow {
+            names.extend([progress, union].into_iter().chain(&windows.tables).map(String::as_str));
         }
         names
     }

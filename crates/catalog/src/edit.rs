@@ -249,10 +249,11 @@ impl Catalog {
             Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table));
         }
         self.date_reloads();
-        if self.purges.values().next_back().is_some_and(|purge| purge.table.purged_at == CommitTime::END)
-            && let Some(purge) = Arc::make_mut(&mut self.purges).values_mut().next_back()
-        {
-            Arc::make_mut(&mut Arc::make_mut(purge).table).purged_at = time;
+        let undated = self.purges.values().rev().take_while(|purge| purge.table.purged_at == CommitTime::END).count();
+        if undated > 0 {
+            for purge in Arc::make_mut(&mut self.purges).values_mut().rev().take(undated) {
+                Arc::make_mut(&mut Arc::make_mut(purge).table).purged_at = time;
+            }
         }
         let created = Vec::from_iter(self.archives().filter(|(_, archive)| archive.since == CommitTime::END));
         let dated = |(connector, archive): (&Arc<Connector>, &Archive)| {
@@ -292,7 +293,10 @@ impl Catalog {
             }
             Edit::Connect(connector) => {
                 self.next_id = self.next_id.max(connector.id.0 + 1);
-                Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());
+                let former = Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());
+                if let (None, Flow::TableSink(sink)) = (former, &connector.flow) {
+                    self.check_table_sinks(&sink.view)?;
+                }
             }
             Edit::Disconnect(name) => {
                 let connector = Arc::make_mut(&mut self.connectors).remove(name);
@@ -303,7 +307,10 @@ impl Catalog {
             Edit::LiftGuard(name) => self.lift_guard(name),
             Edit::SwapIn { name, staging } => self.swap_in(name, staging)?,
             Edit::Names(edit) => self.edit_names(edit)?,
-            Edit::SetRules(table) => self.set_rules(table),
+            Edit::SetRules(table) => {
+                self.set_rules(table);
+                self.check_table_sinks(&table.name)?;
+            }
             Edit::Revise(table) => self.revise(table),
             &Edit::Reload(table) => self.reload(table),
             Edit::Recreate(table) => self.recreate(table)?,
@@ -311,7 +318,10 @@ impl Catalog {
             Edit::CreateIndex(index) => _ = Arc::make_mut(&mut self.indexes).insert(index.name.clone(), index.clone()),
             Edit::DropIndex(name) => drop(Arc::make_mut(&mut self.indexes).remove(name)),
             Edit::Widen(table) => self.widen(table),
-            Edit::Replace(view) => self.replace(view)?,
+            Edit::Replace(view) => {
+                self.replace(view)?;
+                self.check_table_sinks(&view.name)?;
+            }
             Edit::Purge(purge) => self.purge(purge),
             Edit::PreparePurge(purge) => Arc::make_mut(&mut self.prepared_purges).push(purge.clone()),
             Edit::BeginShadows { statement, views, until } => self.begin_shadows(*statement, views, *until)?,

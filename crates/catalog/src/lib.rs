@@ -28,6 +28,7 @@ mod replication;
 mod shadows;
 mod superseded;
 mod suspension;
+mod table_sink;
 
 pub use access::{ADMIN, Access, AccessEdit, AccessToken, Limits, MONITOR, Privilege, Role, Verifier};
 pub use archive::{Archive, ArchivedWindows};
@@ -48,3 +49,4 @@ pub use purge::{Purge, PurgeMethod};
 pub use rebinding::Doubt;
 pub use replication::{PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn, UpstreamEnum, UpstreamTable};
 pub use suspension::SuspensionCause;
+pub use table_sink::TableSink;

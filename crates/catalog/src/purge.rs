@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{BinderVersion, Chunk, Column, CommitTime, EventTime, Op, Table, TableId, Type, ValueRef};
+use deltaflow_model::{BinderVersion, Chunk, Column, CommitTime, EventTime, Op, Table, TableId, Type, Value, ValueRef};
 use deltaflow_scalar::{Comparison, Expr, Function, Map, PreparedMap, TextFunction, meter, with_fresh_patterns, work};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub struct Purge {
     pub method: Option<PurgeMethod>,
     /// The release whose functions first judged the rows. Releases before 0.4.0 did not state it.
     pub bound_by: BinderVersion,
+    /// The keys whose rows go as well, in order. They are those that a sink has computed from another table's purged rows.
+    pub keys: Vec<Vec<Value>>,
 }
 
 /// How the workers follow a purge, from the cheapest way to the one that always works. Views have the same rows by each.
@@ -55,8 +57,20 @@ pub enum PurgeMethod {
 impl Catalog {
     /// The edits that purge a table, by the cheapest method from `least` on that its readers allow.
     pub fn purge_edits(&self, table: TableId, condition: Expr, least: PurgeMethod) -> Vec<Edit> {
+        self.purge_edits_with(table, condition, Vec::new(), least)
+    }
+
+    /// Like [`Self::purge_edits`], for a purge that also removes the rows with these `keys`.
+    pub fn purge_edits_with(
+        &self,
+        table: TableId,
+        condition: Expr,
+        mut keys: Vec<Vec<Value>>,
+        least: PurgeMethod,
+    ) -> Vec<Edit> {
         let table = self.table(table).expect("it was bound against this catalog").clone();
-        let mut purge = Purge { table, condition, method: Some(least), bound_by: BinderVersion::CURRENT };
+        keys.sort_unstable();
+        let mut purge = Purge { table, condition, method: Some(least), bound_by: BinderVersion::CURRENT, keys };
         if !self.can_retract(&purge) {
             purge.method = Some(least.max(PurgeMethod::Revise));
         }
@@ -86,12 +100,13 @@ impl Catalog {
         &self.prepared_purges
     }
 
-    /// Plans rely on a table that only grows, all views wait while a table is searched, and an archive learns of a purge
+    /// Plans rely on a table that only grows, all views wait while a table is searched, and a sink into a table of our own learns of a purge
     /// from its view's new id.
     fn can_retract(&self, purge: &Purge) -> bool {
         let archived = self.archives().filter_map(|(_, archive)| self.get(&archive.view).and_then(Item::as_view));
         let is_archived = archived.flat_map(|view| self.tables_read_by(view)).any(|table| table.id == purge.table.id);
-        !purge.table.only_grows() && !purge.may_be_too_costly() && !is_archived
+        let feeds_table = self.table_sinks_reading(&purge.table.name).next().is_some();
+        !purge.table.only_grows() && !purge.may_be_too_costly() && !is_archived && !feeds_table
     }
 }
 
@@ -106,6 +121,7 @@ impl Purge {
             condition,
             method: Some(PurgeMethod::Revise),
             bound_by: BinderVersion::CURRENT,
+            keys: Vec::new(),
         }))
     }
 
@@ -145,7 +161,7 @@ impl Purge {
 
     /// A record of the purge that lacks its condition.
     pub(crate) fn erased(&self) -> Self {
-        Self { table: self.table.clone(), condition: Expr::null(Type::Int8), ..*self }
+        Self { table: self.table.clone(), condition: Expr::null(Type::Int8), keys: Vec::new(), ..*self }
     }
 
     /// Whether this release is sure to remove the same rows as the one that made the purge. It is not if that was an earlier
@@ -194,9 +210,14 @@ impl Purge {
         self.matches_or(&rows.project(0..rows.width().min(self.table.fields.len())), None).is_none()
     }
 
-    /// For each of the `rows`, whether the condition is true.
+    /// For each of the `rows`, whether the condition is true or its key is listed.
     fn matches(&self, rows: &Chunk) -> Vec<bool> {
-        self.matches_or(rows, Some(false)).expect("every row has a verdict")
+        let mut matches = self.matches_or(rows, Some(false)).expect("every row has a verdict");
+        for (row, matches) in matches.iter_mut().enumerate().filter(|_| !self.keys.is_empty()) {
+            let key = Vec::from_iter(self.table.key.iter().map(|&column| rows.column(column).get(row).to_value()));
+            *matches |= self.keys.binary_search(&key).is_ok();
+        }
+        matches
     }
 
     /// The same, with the verdict for a row that is too costly by itself. If there is none, such a row ends the work. A

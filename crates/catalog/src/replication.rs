@@ -138,10 +138,11 @@ impl ReplicatedTable {
 }
 
 impl Catalog {
-    /// Fails if the table called `name` belongs to a PostgreSQL source or holds an archive's progress, so that nothing else
+    /// Fails if the table called `name` belongs to a PostgreSQL source or to a sink, so that nothing else
     /// may write to it.
     pub fn check_not_replicated(&self, name: &str) -> Result<()> {
         self.check_not_progress(name)?;
+        self.check_not_kept_equal(name)?;
         let is_it = |table: &ReplicatedTable| table.name == name || table.staging.as_deref() == Some(name);
         match self.connectors().find(|connector| connector.replicated_tables().iter().any(is_it)) {
             Some(source) => {

@@ -36,7 +36,7 @@ pub use host::{Host, memory_budget};
 pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slots};
 pub use protocol::{WorkerAddress, WorkerStatus};
 pub use reading::{no_replica, unreadable};
-pub use recompute::{recompute, recompute_final_windows, recompute_windows};
+pub use recompute::{ViewRerun, recompute, recompute_final_windows, recompute_windows};
 pub use replicas::{LOCAL_NODE, Replicas};
 pub use stats::{ProcessStats, TickStages};
 pub use topology::Topology;

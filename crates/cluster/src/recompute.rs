@@ -1,5 +1,5 @@
 //! Recomputes a view from the log on a separate engine, so that its maintained content can be verified, or so that a
-//! sink can get windows that the view has lost.
+//! sink can get rows that the view has lost.
 //!
 //! Invariant: the recomputation uses no arrangement, checkpoint or change from any replica. It computes the view once
 //! from whole tables, whereas the replicas have maintained it incrementally.
@@ -107,6 +107,66 @@ pub async fn recompute_final_windows(
     }
     let view = View { relation, ..View::clone(whole) };
     compute_from_rows(replay, catalog, view, windows.rows_of(&starts), time, store).await
+}
+
+/// Takes a view through a span of time that has passed, with every row that the log has now. Its first step is its content.
+pub struct ViewRerun {
+    run: Recomputation,
+    /// The times of the steps to come, the last of them first.
+    times: Vec<CommitTime>,
+    /// Whether the view has reported its content.
+    has_begun: bool,
+}
+
+impl ViewRerun {
+    /// Loads the tables of `view` as they are at the tick `until`, and starts the view at the first of these rising `times`.
+    /// This relies on the log having kept the rows that have expired since then.
+    pub async fn start(
+        mut replay: Replay,
+        catalog: Arc<Catalog>,
+        view: ViewId,
+        mut times: Vec<CommitTime>,
+        until: CommitTime,
+        store: &RowStore,
+    ) -> Result<Self> {
+        let planned = catalog.clone();
+        // Without its former limits, a table takes the rows that have expired under one of those.
+        let adapt = |table: &Table| Table { name: table.name.clone(), ..table.anonymous() };
+        let Migration { graph, tables, views, .. } = blocking(move || Planner::alone_over(&planned, view, adapt)).await;
+        let mut run = Recomputation::start(store);
+        run.send(Command::Tick { time: run.sent, batches: Vec::new() });
+        run.send(Install { graph: graph.clone(), tables: tables.clone(), ..Install::default() }.into());
+        while let Some(batches) = replay.next(until, &catalog).await? {
+            let fit = |(id, op, rows): Write| (id, op, catalog.table(id).expect("it was asked for").fit(rows));
+            run.load(batches.into_iter().map(fit).collect()).await?;
+        }
+        times.reverse();
+        run.sent = times.pop().expect("there is a time to start at");
+        run.send(Command::Tick { time: run.sent, batches: Vec::new() });
+        let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
+        run.send(Install { graph, tables, views, ..Install::default() }.into());
+        Ok(Self { run, times: [times, vec![CommitTime::default()]].concat(), has_begun: false })
+    }
+
+    /// The view's next changes, or `None` after the last time.
+    pub async fn next(&mut self) -> Result<Option<Vec<ChangeSet>>> {
+        let Some(time) = self.times.pop() else { return Ok(None) };
+        // The time of the first step was sent with the view.
+        if time > self.run.sent {
+            self.run.sent = time;
+            self.run.send(Command::Tick { time, batches: Vec::new() });
+        }
+        let mut changes = Vec::new();
+        loop {
+            if let EngineReport::Completed { time, views, .. } = self.run.next_report().await? {
+                changes.extend(views.into_iter().map(|(_, changes)| changes));
+                if time >= self.run.sent && (self.has_begun || !changes.is_empty()) {
+                    self.has_begun = true;
+                    return Ok(Some(changes));
+                }
+            }
+        }
+    }
 }
 
 /// Turns the `predicate` of `EMIT FINAL` into one for the windows that are final at any time, and then leave the view at

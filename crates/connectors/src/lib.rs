@@ -30,6 +30,7 @@ mod report;
 mod runner;
 mod secrets;
 mod status;
+mod table_sink;
 mod thread;
 
 pub use context::{ConnectorContext, RowCounters};

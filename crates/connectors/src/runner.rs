@@ -16,7 +16,7 @@ use crate::context::ConnectorContext;
 use crate::kafka;
 use crate::lease::LeaseCandidate;
 use crate::report::StatusReporter;
-use crate::{archive, final_windows, postgres, refused};
+use crate::{archive, final_windows, postgres, refused, table_sink};
 
 /// How often the catalog is checked for connectors that were created, changed or dropped.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -103,6 +103,7 @@ async fn run_instance(
             Err(deltaflow_model::Error::new(deltaflow_model::Code::Unavailable, message))
         }
         Flow::Archive(settings) => archive::run(context, connector, settings, reporter).await,
+        Flow::TableSink(sink) => table_sink::run(context, connector, sink, reporter).await,
         Flow::PostgresSource(_) => postgres::source::run(context, connector, reporter).await,
         Flow::PostgresSink(outflow) => postgres::sink::run(context, connector, outflow, reporter).await,
     }

@@ -243,6 +243,11 @@ impl Relation {
         if table.versioning.is_some() { rows.select(table.visible_columns()) } else { rows }
     }
 
+    /// Whether `now()` occurs anywhere in the relation.
+    pub fn mentions_now(&self) -> bool {
+        self.parts().into_iter().flat_map(|part| part.operator().exprs()).any(|expr| expr.mentions_now())
+    }
+
     /// Keeps only these columns, in this order.
     pub fn select(self, columns: impl IntoIterator<Item = usize>) -> Self {
         let exprs = columns.into_iter().map(|index| self.column(index)).collect();

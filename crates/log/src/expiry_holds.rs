@@ -1,6 +1,6 @@
 //! Keeps expired rows in the log's files until the windows that they belong to have reached every sink.
 //!
-//! An archive holds back the rows from its next window on. A sink of a view with `EMIT FINAL` holds back all that have
+//! An archive holds back the rows from its next window on. A sink of a view with `EMIT FINAL`, or one that keeps what expires in a table, holds back all that have
 //! expired since the time that it has delivered. Neither hold has a time limit, but a sink's lapses if the stores need
 //! its room, which a tick then says.
 //!
@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Archive, Catalog, ConnectorId, KeptWindows};
+use deltaflow_catalog::{Archive, Catalog, ConnectorId, KeptWindows, TableSink};
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table, TableId, ViewId};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use crate::{ConnectorRecord, ConnectorRecordId, Position};
 
 /// The running time at which a hold lapses, unless the stores run short of room.
 const NEVER: Duration = Duration::MAX;
+/// A sink into a table that is no further behind than this is running. It records its time once a second.
+const USUAL_SINK_LAG: Duration = Duration::from_secs(5);
 
 /// What one sink holds back of one table, for the sake of one view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +92,12 @@ impl Position {
         holds.find(|hold| self.running >= hold.lapses_at)?.next_window
     }
 
+    /// The time since which the log has been asked to keep expired rows for `sink`, and whether it has given any up.
+    pub fn hold_of(&self, sink: ConnectorId) -> Option<(CommitTime, bool)> {
+        let holds = || self.expiry_holds.iter().filter(|hold| hold.sink == sink);
+        Some((holds().map(|hold| hold.time).min()?, holds().any(|hold| self.running >= hold.lapses_at)))
+    }
+
     /// The earliest time that the target of any sink of final windows may be at, if there is such a sink.
     pub(crate) fn least_delivered(&self) -> Option<CommitTime> {
         let sinks = self.catalog.connectors().filter(|sink| self.catalog.final_views_of(sink).next().is_some());
@@ -142,17 +150,20 @@ impl Position {
         let archive = archives.find(|(sink, archive)| deadline(archive, self.next_window(sink.id, archive)) <= time);
         let if_behind = |hold: &ExpiryHold| {
             catalog.table(hold.table).filter(|held| held.name == table.name)?;
-            let windows = self.windows_of(&hold.view)?;
-            let is_behind = self.first_lacking(hold, &windows) < windows.first_kept(time);
+            let is_behind = match self.windows_of(&hold.view) {
+                Some(windows) => self.first_lacking(hold, &windows) < windows.first_kept(time),
+                None => {
+                    catalog.table_sinks().any(|(sink, _)| sink.id == hold.sink)
+                        && time.since(self.held_at(hold)) > TableSink::slack(table).max(USUAL_SINK_LAG)
+                }
+            };
             catalog.connectors().find(|sink| is_behind && sink.id == hold.sink)
         };
         match archive.map(|(sink, _)| sink).or_else(|| self.expiry_holds.iter().find_map(if_behind)) {
             Some(sink) => {
                 let message = format!("cannot alter \"{}\" while sink \"{}\" is behind", table.name, sink.name);
                 Err(Error::new(Code::DependentObjects, message)
-                    .with_detail(
-                        "The sink has yet to get the windows of rows that have expired, and they would be lost.",
-                    )
+                    .with_detail("The sink has yet to get what came of rows that have expired, and that would be lost.")
                     .with_hint("Let the sink catch up first."))
             }
             None => Ok(()),
@@ -214,7 +225,7 @@ impl Position {
         let catalog = &self.catalog;
         let mut holds = Vec::new();
         for sink in catalog.connectors() {
-            for view in catalog.final_views_of(sink) {
+            for view in catalog.views_held_for(sink) {
                 for table in catalog.tables_read_by(view).into_iter().filter(|table| table.retention.is_some()) {
                     let is_recreated = |old: TableId| {
                         catalog.table(old).is_none()

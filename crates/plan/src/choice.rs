@@ -92,7 +92,7 @@ fn choose(
         for ((plan, choice), is_due) in plans.iter_mut().zip(&mut is_due).filter(|(_, is_due)| **is_due) {
             let context = planner.context(Sharing::By(&demand), places_per_query, &choice.statistics);
             let survey = lower(&plan.relation, LoweringContext { is_survey: true, ..context });
-            *is_due = places_per_query || survey.depends_on_demand || mentions_now(&plan.relation);
+            *is_due = places_per_query || survey.depends_on_demand || plan.relation.mentions_now();
             choice.candidates = survey.candidates;
         }
         demand = demand_of(catalog, &plans);
@@ -135,10 +135,6 @@ fn choose(
     let older = catalog.choices().flat_map(|choice| &choice.windows);
     choose_schedules(older, choices.iter_mut().flat_map(|choice| &mut choice.windows).collect());
     choices
-}
-
-fn mentions_now(relation: &Relation) -> bool {
-    relation.parts().into_iter().flat_map(|part| part.operator().exprs()).any(|expr| expr.mentions_now())
 }
 
 /// Gives each plan of `views` the figures that it is to be made from.

@@ -36,6 +36,7 @@ mod shadow_views;
 mod sql;
 mod steady_expiry;
 mod suspension;
+mod table_sinks;
 mod tls;
 mod traces;
 mod unfinished_requests;

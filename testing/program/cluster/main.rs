@@ -32,6 +32,7 @@ mod salvage;
 mod secure;
 mod servers;
 mod shards;
+mod table_sinks;
 mod tools;
 mod tpcds;
 mod versions;

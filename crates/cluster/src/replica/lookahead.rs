@@ -93,7 +93,7 @@ impl Lookahead {
     /// How the workers are to follow a `purge` at the tick after this `position`. One that a rebuild would have seen to, but
     /// whose rows could not be left out, retracts them. The views that could fail on them have not begun by then.
     pub(super) fn as_followed(&self, purge: &Arc<Purge>, position: &Position) -> Arc<Purge> {
-        let is_rebuilt = self.purges.iter().any(|(tick, _)| *tick == position.next);
+        let is_rebuilt = self.purges.iter().any(|(tick, it)| *tick == position.next && it.table.id == purge.table.id);
         if is_rebuilt && purge.needs_its_turn() { Arc::new(purge.as_retraction()) } else { purge.clone() }
     }
 

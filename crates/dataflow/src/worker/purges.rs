@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Purge, PurgeMethod};
 use deltaflow_ir::{Node, NodeId};
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, TableId};
 
 use super::erasure::PendingErasure;
 use super::running::RunningGraph;
@@ -20,8 +20,8 @@ use crate::wiring::{Backfill, Inlet};
 /// The purges that one worker has been told of.
 #[derive(Default)]
 pub(super) struct WorkerPurges {
-    /// The purge whose rows the next tick retracts.
-    pub(super) due: Option<Arc<Purge>>,
+    /// The purges whose rows the next tick retracts.
+    pub(super) due: BTreeMap<TableId, Arc<Purge>>,
     /// The purges that revise their tables, by the node of the revision.
     revising: BTreeMap<NodeId, Arc<Purge>>,
     pub(super) erasure: PendingErasure,
@@ -31,7 +31,9 @@ impl WorkerPurges {
     pub(super) fn note(&mut self, purge: Arc<Purge>) {
         match purge.method() {
             PurgeMethod::Retract if purge.is_erased() => _ = self.erasure.tables.insert(purge.table.id),
-            PurgeMethod::Retract => assert!(self.due.replace(purge).is_none(), "a tick has at most one purge"),
+            PurgeMethod::Retract => {
+                assert!(self.due.insert(purge.table.id, purge).is_none(), "a tick purges a table at most once")
+            }
             PurgeMethod::Revise => _ = self.revising.insert(Node::Table((*purge.table).clone()).id(), purge),
             PurgeMethod::Rebuild => {}
         }

@@ -86,7 +86,7 @@ impl WorkerTables {
         }
     }
 
-    /// Carries out the purge that is due at the coming `time`, if one is. Returns those of the tick's `rows` that are
+    /// Carries out the purges that are due at the coming `time`. Returns those of the tick's `rows` that are
     /// still to be sent.
     pub(super) fn retract_purged_rows(
         &mut self,
@@ -94,9 +94,8 @@ impl WorkerTables {
         time: CommitTime,
         mut rows: BTreeMap<TableId, Chunk>,
     ) -> BTreeMap<TableId, Chunk> {
-        if let Some(purge) = self.purges.due.take()
-            && let Some(&(node, _)) = self.latest.get(&purge.table.id)
-        {
+        for purge in std::mem::take(&mut self.purges.due).into_values() {
+            let Some(&(node, _)) = self.latest.get(&purge.table.id) else { continue };
             self.purges.erasure.tables.insert(purge.table.id);
             let sent = rows.remove(&purge.table.id);
             purges::retract(running, node, purge, time, sent);

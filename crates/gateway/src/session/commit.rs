@@ -21,6 +21,7 @@ use futures::FutureExt;
 use super::call::StatementCall;
 use super::changes::takes_same_rows;
 use super::digest::OutcomeDigest;
+use super::purge::purge_among;
 use super::rerun::Rerun;
 use super::shadow_lease::ShadowViews;
 use super::shadow_view::ShadowPlan;
@@ -90,6 +91,10 @@ impl SqlSession {
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
         let mut last = self.backfill_shadow_views().await?;
+        // This comes last, since the sinks go on writing until the commit.
+        if let Some(purge) = purge_among(self.transaction.edits()).cloned() {
+            self.transaction.purged_facts = Box::pin(self.facts_of(&purge)).await?;
+        }
         self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;
         for _ in 0..MAX_RETIMINGS {
             match self.commit_or_run_again().await {

@@ -18,6 +18,7 @@ mod overlay;
 mod parse;
 mod prepared;
 mod purge;
+mod purged_facts;
 mod read_basis;
 mod read_set;
 mod rerun;

@@ -21,6 +21,7 @@ use super::changes::{RowOrigin, TransactionChanges};
 use super::commit::conflict;
 use super::committed::CommittedWork;
 use super::digest::OutcomeDigest;
+use super::purged_facts::PurgedFacts;
 use super::read_basis::{ReadBasis, define_the_same};
 use super::read_set::ReadSet;
 use super::shadow_lease::ShadowViews;
@@ -81,6 +82,8 @@ pub(super) struct Transaction {
     pub statistics: Option<Statistics>,
     /// The cheapest method of a purge that the workers are fit for.
     pub least_purge_method: PurgeMethod,
+    /// What a purge takes out of the tables that sinks have filled from its rows.
+    pub purged_facts: PurgedFacts,
     /// What the last attempt to commit has sent to the log.
     pub effect: CommittedWork,
 }
@@ -147,6 +150,7 @@ impl Transaction {
             shadow_views: None,
             statistics: None,
             least_purge_method: PurgeMethod::Retract,
+            purged_facts: PurgedFacts::default(),
             effect: CommittedWork::default(),
         }
     }
@@ -532,6 +536,7 @@ impl Transaction {
         self.shadow_views = earlier.shadow_views;
         self.statistics = earlier.statistics;
         self.least_purge_method = earlier.least_purge_method;
+        self.purged_facts = earlier.purged_facts;
     }
 
     /// Fixes `now()`, unless an earlier statement has. It may be long past unless the log `was_ticking` when it was read.
@@ -620,8 +625,9 @@ impl Transaction {
         deltaflow_connectors::check_dropped_sources(&self.head, &self.edits, &self.catalog)?;
         let mut draft = self.catalog.clone();
         let reloads = self.gateway.make_room_for(&self.edits, &self.head.catalog, &draft).await?;
-        let drop_edits = Vec::from_iter(self.shadow_views.iter().map(|views| views.end()).chain(reloads));
+        let mut drop_edits = Vec::from_iter(self.shadow_views.iter().map(|views| views.end()).chain(reloads));
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
+        drop_edits.extend(self.purged_facts.edit(&mut draft)?);
         self.gateway.check_room_for_views(&self.head.catalog, &draft)?;
         // A view that replaces a running one must begin at the very tick at which the other ends.
         let head = &self.head.catalog;

@@ -137,7 +137,7 @@ fn restarted(catalog: &Catalog, keeps_tokens: bool) -> Result<Catalog> {
                     );
                 }
             }
-            Flow::KafkaSource(_) | Flow::Archive(_) => {}
+            Flow::KafkaSource(_) | Flow::Archive(_) | Flow::TableSink(_) => {}
         }
         Edit::Connect(Arc::new(connector))
     });

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Purge, PurgeMethod};
-use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, Type};
+use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, Type, Value};
 use deltaflow_scalar::Expr;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -123,7 +123,7 @@ async fn run(copy: &Path, purges: &PendingPurges, original: &Writer) -> Result<(
                     true => Expr::boolean(false),
                     false => purge.condition_within(table.fields.len()),
                 };
-                purged_before = purge_copy(table, condition, &writer).await?.next;
+                purged_before = purge_copy(table, condition, &purge.keys, &writer).await?.next;
                 trimmed_in = None;
             }
             purges.send_modify(|purges| drop(purges.pop_front()));
@@ -141,10 +141,10 @@ async fn run(copy: &Path, purges: &PendingPurges, original: &Writer) -> Result<(
 }
 
 /// Purges a `table` of the `copy`, and returns the position after that.
-async fn purge_copy(table: &Table, condition: Expr, copy: &Writer) -> Result<Position> {
+async fn purge_copy(table: &Table, condition: Expr, keys: &[Vec<Value>], copy: &Writer) -> Result<Position> {
     loop {
         let catalog = copy.head().await?.catalog;
-        let edits = catalog.purge_edits(table.id, condition.clone(), PurgeMethod::Rebuild);
+        let edits = catalog.purge_edits_with(table.id, condition.clone(), keys.to_vec(), PurgeMethod::Rebuild);
         if let Some(after) = copy.change_catalog(CatalogChange { version: catalog.version(), edits }).await? {
             return Ok(after);
         }
@@ -202,7 +202,7 @@ async fn delete_lost_rows(purge: &Purge, original: &Writer, table: &Table, copy:
 
     let has_columns = purge.condition.columns().iter().all(|&column| column < table.fields.len());
     // Even a purge of nothing applies the deferred changes, so that the files hold just the copy's rows.
-    purge_copy(table, Expr::boolean(false), copy).await?;
+    purge_copy(table, Expr::boolean(false), &[], copy).await?;
     copy.log().snapshot_through(copy.head().await?.time).await?;
     let mut copied = copy.log().latest_base(&[table.id]).await?;
     while let Some((.., rows)) = copied.next().await? {

@@ -81,6 +81,7 @@ async fn rows_that_were_read_from_a_view_before_a_purge_are_passed_over() {
             table,
             condition: Expr::null(Type::Bool),
             method: None,
+            keys: Vec::new(),
             bound_by: Default::default(),
         })))
         .await;

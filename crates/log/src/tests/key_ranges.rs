@@ -92,6 +92,7 @@ async fn a_purged_key_does_not_stay_as_the_bound_of_a_range() {
             table: Arc::new(parcels(vec![0])),
             condition,
             method: None,
+            keys: Vec::new(),
             bound_by: deltaflow_model::BinderVersion::CURRENT,
         })))
         .await;
@@ -117,7 +118,7 @@ async fn a_purge_in_little_room_leaves_no_key_in_a_bound_or_among_the_changes() 
     server.writer.submit(batch(parcel_rows(0..100, 1))).await.unwrap();
     let condition = Expr::bigint(id).compare(Comparison::Eq, Expr::Column(0, Type::Int8));
     let bound_by = deltaflow_model::BinderVersion::CURRENT;
-    let purge = Purge { table: Arc::new(parcels(vec![0])), condition, method: None, bound_by };
+    let purge = Purge { table: Arc::new(parcels(vec![0])), condition, method: None, keys: Vec::new(), bound_by };
     server.edit(Edit::Purge(Arc::new(purge))).await;
     let purged_at = server.writer.head().await.unwrap().time;
     sleep(Duration::from_secs(15)).await;

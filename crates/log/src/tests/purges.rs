@@ -14,6 +14,7 @@ pub(super) fn purge_ids(table: Table, from: i64) -> Edit {
         table: Arc::new(table),
         condition,
         method: None,
+        keys: Vec::new(),
         bound_by: deltaflow_model::BinderVersion::CURRENT,
     }))
 }
@@ -60,7 +61,13 @@ async fn an_earlier_releases_purge_is_not_repeated_with_functions_that_may_have_
     server.create(scans()).await;
     let condition = Expr::call("abs", vec![Expr::Column(0, Type::Int8)]).unwrap().test_null();
     let earlier = |condition| {
-        Edit::Purge(Arc::new(Purge { table: Arc::new(scans()), condition, method: None, bound_by: Default::default() }))
+        Edit::Purge(Arc::new(Purge {
+            table: Arc::new(scans()),
+            condition,
+            method: None,
+            keys: Vec::new(),
+            bound_by: Default::default(),
+        }))
     };
     server.edit(earlier(Expr::Column(0, Type::Int8).test_null())).await;
     assert!(crate::sequencer::recover(&stores.log()).await.is_ok());
@@ -107,8 +114,13 @@ fn a_purge_keeps_the_rows_that_are_too_costly_to_judge_however_they_are_batched(
         let row = |at| if at == 100 { costly } else { (1000, "short") };
         let row = |at| ([Value::Word(row(at).0), Value::from(row(at).1)], 1);
         let rows = Chunk::from_rows(&table.layouts(), (0..300).map(row));
-        let purge =
-            Purge { table: table.clone(), condition, method: None, bound_by: deltaflow_model::BinderVersion::CURRENT };
+        let purge = Purge {
+            table: table.clone(),
+            condition,
+            method: None,
+            keys: Vec::new(),
+            bound_by: deltaflow_model::BinderVersion::CURRENT,
+        };
         for piece_rows in [300, 7, 1] {
             let pieces = (0..300).step_by(piece_rows).map(|start| rows.slice(start..300.min(start + piece_rows)));
             let kept = Chunk::concat(&Vec::from_iter(pieces.map(|piece| purge.remove_from(&piece))));

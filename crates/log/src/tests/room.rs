@@ -55,7 +55,7 @@ impl Notes {
     async fn purge(&mut self, customer: i64) {
         let condition = Expr::Column(1, Type::Int8).compare(Comparison::Eq, Expr::bigint(customer));
         let table = Arc::new(self.table.clone());
-        let purge = Purge { table, condition, method: None, bound_by: BinderVersion::CURRENT };
+        let purge = Purge { table, condition, method: None, keys: Vec::new(), bound_by: BinderVersion::CURRENT };
         self.server.edit(Edit::Purge(Arc::new(purge))).await;
         self.expected.retain(|id, _| id % 7 != customer);
     }

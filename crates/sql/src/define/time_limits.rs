@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, Edit, Flow, Item, View};
+use deltaflow_catalog::{Catalog, Edit, Item, View};
 use deltaflow_ir::Operator;
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use itertools::Itertools;
@@ -126,10 +126,9 @@ fn check_writers(catalog: &Catalog, old: &Table, table: &Table) -> Result<()> {
     if table.lateness.is_some() || table.earliness.is_some() { check_may_refuse_rows(catalog, table) } else { Ok(()) }
 }
 
-/// Fails if `table` holds an archive's windows or a source's refused records, and so must not have a rule that refuses rows.
+/// Fails if `table` holds a sink's rows or a source's refused records, and so must not have a rule that refuses rows.
 pub(super) fn check_may_refuse_rows(catalog: &Catalog, table: &Table) -> Result<()> {
-    let needs_every_row = |flow: &Flow| matches!(flow, Flow::Archive(archive) if archive.table == table.name);
-    match catalog.connectors().find(|it| it.refused() == Some(&table.name) || needs_every_row(&it.flow)) {
+    match catalog.connectors().find(|it| it.refused() == Some(&table.name) || it.filled_table() == Some(&table.name)) {
         Some(it) => {
             Err(invalid(format!("table \"{}\" must take every row of the {} \"{}\"", table.name, it.kind(), it.name)))
         }

@@ -38,11 +38,12 @@ pub(crate) enum Action {
     },
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(crate) enum ExternalSystem {
     Kafka,
     Postgres,
     Archive,
+    Table(ObjectName),
 }
 
 #[derive(Debug)]
@@ -64,7 +65,8 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserErr
             };
             expect_words(parser, &[far])?;
             let system = system(parser)?;
-            let is_bare = matches!(system, ExternalSystem::Archive) && parser.peek_token_ref().token != Token::LParen;
+            let is_bare = matches!(system, ExternalSystem::Archive | ExternalSystem::Table(_))
+                && parser.peek_token_ref().token != Token::LParen;
             let options = if is_bare { Vec::new() } else { options(parser)? };
             (name, Action::Create { if_not_exists, relations, system, options })
         } else if take_words(parser, &["alter", noun]) {
@@ -89,8 +91,10 @@ fn system(parser: &mut Parser<'_>) -> Result<ExternalSystem, ParserError> {
         Ok(ExternalSystem::Postgres)
     } else if take_words(parser, &["archive"]) {
         Ok(ExternalSystem::Archive)
+    } else if take_words(parser, &["table"]) {
+        parser.parse_object_name(false).map(ExternalSystem::Table)
     } else {
-        expected(parser, "KAFKA, POSTGRES or ARCHIVE")
+        expected(parser, "KAFKA, POSTGRES, TABLE or ARCHIVE")
     }
 }
 

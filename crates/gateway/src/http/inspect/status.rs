@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use deltaflow_catalog::{Connector, Flow, View};
+use deltaflow_catalog::{Connector, View};
 use deltaflow_cluster::{ProcessStats, WorkerStats};
 use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::Position;
@@ -154,7 +154,7 @@ fn connector(connector: &Connector, latest: &Position, is_admin: bool) -> Value 
         "status": status.state_name(),
         "is_stalled": status.is_stalled(),
         "refused_table": connector.refused(),
-        "archive_table": if let Flow::Archive(archive) = &connector.flow { Some(&archive.table) } else { None },
+        "archive_table": connector.filled_table(),
         "refused_rows": status.refused_rows(),
         "lag_records": status.lag_records,
         "lag_bytes": status.lag_bytes,

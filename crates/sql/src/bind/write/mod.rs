@@ -60,7 +60,13 @@ impl Binder<'_> {
     pub(crate) fn purge(&mut self, name: &ast::ObjectName, condition: &ast::Expr) -> Result<Purge> {
         let target = self.target(name, None)?;
         let condition = self.row_condition(&target.table, condition, "PURGE")?;
-        Ok(Purge { table: target.table, condition, method: None, bound_by: deltaflow_model::BinderVersion::CURRENT })
+        Ok(Purge {
+            table: target.table,
+            condition,
+            method: None,
+            bound_by: deltaflow_model::BinderVersion::CURRENT,
+            keys: Vec::new(),
+        })
     }
 
     /// Binds the condition of `construct`, which may depend on nothing but one row of `table`.

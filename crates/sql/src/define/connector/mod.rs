@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{
     Catalog, Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Edit, Envelope, Flow, Inflow, Item, KeptWindows,
-    Outflow, PostgresInflow, PostgresOutflow, SinkFormat, split_name,
+    Outflow, PostgresInflow, PostgresOutflow, SinkFormat, TableSink, split_name,
 };
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use itertools::Itertools;
@@ -45,7 +45,7 @@ pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement, now: 
         }
         (Action::Create { relations, system, options, .. }, None) => {
             let relations = relations.iter().map(|name| names::relation(catalog, name)).collect::<Result<_>>()?;
-            let flow = default_flow(kind, *system, &name, relations)?;
+            let flow = default_flow(catalog, kind, system, &name, relations)?;
             create(catalog, name, flow, options)?
         }
         (Action::Set(options), _) => {
@@ -91,6 +91,11 @@ fn create(
         Flow::PostgresSource(inflow) => provide_for_refusals(catalog, &inflow.refused, POSTGRES_ORIGIN_COLUMNS)?,
         Flow::KafkaSink(outflow) => check_kafka_outflow(catalog, outflow).map(|()| Vec::new())?,
         Flow::PostgresSink(outflow) => check_postgres_outflow(catalog, outflow).map(|()| Vec::new())?,
+        Flow::TableSink(sink) => {
+            check_table_sink(catalog, sink)?;
+            connector.resource.clone_from(&sink.table);
+            Vec::new()
+        }
         Flow::Archive(_) => unreachable!("an archive has no default settings"),
     };
     connector.id.0 += edits.len() as u64;
@@ -99,7 +104,13 @@ fn create(
 }
 
 /// The settings of a new connector called `name`, before its options are applied.
-fn default_flow(kind: ConnectorKind, system: ExternalSystem, name: &str, relations: Vec<String>) -> Result<Flow> {
+fn default_flow(
+    catalog: &Catalog,
+    kind: ConnectorKind,
+    system: &ExternalSystem,
+    name: &str,
+    relations: Vec<String>,
+) -> Result<Flow> {
     let refused = format!("{name}_refused");
     Ok(match (system, kind, &relations[..]) {
         (ExternalSystem::Kafka, ConnectorKind::Source, [table]) => Flow::KafkaSource(Inflow {
@@ -121,6 +132,13 @@ fn default_flow(kind: ConnectorKind, system: ExternalSystem, name: &str, relatio
         }
         (ExternalSystem::Postgres, ConnectorKind::Sink, [_, ..]) => {
             Flow::PostgresSink(PostgresOutflow { views: relations, schema: "public".into() })
+        }
+        (ExternalSystem::Table(table), ConnectorKind::Sink, [view]) => {
+            let table = names::table(catalog, table)?.name.clone();
+            Flow::TableSink(TableSink { view: view.clone(), table, ignores_deletes: false })
+        }
+        (ExternalSystem::Table(_), ..) => {
+            return Err(invalid("only a sink writes into a table, and it needs FROM and the name of one view"));
         }
         (ExternalSystem::Archive, ..) => {
             return Err(invalid("an archive is a sink, and needs FROM and the name of one view"));
@@ -202,6 +220,30 @@ fn provide_for_refusals(catalog: &Catalog, refused: &str, origin_columns: &str) 
         _ => Err(invalid(format!("table \"{refused}\" exists, and is not one for refused records"))
             .with_hint("Name another with refused = 'name', and it will be created.")),
     }
+}
+
+fn check_table_sink(catalog: &Catalog, sink: &TableSink) -> Result<()> {
+    check_view(catalog, &sink.view, &[])?;
+    let table = sink.table_in(catalog);
+    catalog.check_not_replicated(&table.name)?;
+    let refusal = |why: &str| Err(invalid(format!("a sink cannot write into table \"{}\", {why}", table.name)));
+    if table.key.is_empty() {
+        return refusal("which has no primary key");
+    } else if table
+        .former_limits
+        .iter()
+        .copied()
+        .chain([table.limits()])
+        .any(|it| it.lateness.or(it.earliness).is_some())
+    {
+        return refusal("which limits lateness or earliness, or once did, and so might refuse a row");
+    }
+    let is_shared = catalog.connectors().any(|other| other.dependencies().contains(&&*table.name));
+    if !sink.ignores_deletes && (table.append_only || is_shared) {
+        let why = if is_shared { "which another connector writes to" } else { "which is append-only" };
+        return refusal(&format!("{why}, unless it has deletes = 'ignore'"));
+    }
+    Ok(())
 }
 
 fn check_kafka_outflow(catalog: &Catalog, outflow: &Outflow) -> Result<()> {

@@ -41,6 +41,9 @@ pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOpti
         return Err(invalid("an archive has no option that can be altered")
             .with_hint(format!("Its retention is that of table \"{}\", which ALTER TABLE can set.", archive.table)));
     }
+    if let Flow::TableSink(_) = connector.flow {
+        return Err(invalid("a sink into a table has no option that can be altered").with_hint("Create it again."));
+    }
     let mut alterable = endpoint_options(&connector.flow).to_vec();
     if let Flow::KafkaSource(_) = connector.flow {
         alterable.extend(["epoch_unit", "date_order", "replica_identity", "nulls", "on_divergence"]);
@@ -67,7 +70,7 @@ pub(super) fn apply(connector: &mut Connector, options: &[(String, ConnectorOpti
         return Err(invalid(format!("option \"{name}\" specified more than once")));
     }
     options.iter().try_for_each(|(name, setting)| Given { name, setting }.apply(connector))?;
-    check(connector)
+    if let Flow::TableSink(_) = connector.flow { Ok(()) } else { check(connector) }
 }
 
 struct Given<'a> {
@@ -144,6 +147,9 @@ impl Given<'_> {
                 inflow.omits_inherited_rows = self.one_of([("include", false), ("omit", true)])?.unwrap_or(false);
             }
             ("schema", Flow::PostgresSink(outflow)) => outflow.schema = self.text()?.unwrap_or("public".into()),
+            ("deletes", Flow::TableSink(sink)) => {
+                sink.ignores_deletes = self.one_of([("apply", false), ("ignore", true)])?.unwrap_or(false);
+            }
             (name, _) => unreachable!("option {name} is listed for this kind of connector"),
         }
         Ok(())
@@ -208,6 +214,7 @@ fn own_options(flow: &Flow) -> &'static [&'static str] {
         Flow::KafkaSink(_) => &["topic", "format", "key"],
         Flow::PostgresSource(_) => &["database", "publication", "refused", "on_refused", "inherited_rows"],
         Flow::PostgresSink(_) => &["database", "schema"],
+        Flow::TableSink(_) => &["deletes"],
         Flow::Archive(_) => &[],
     }
 }
@@ -217,7 +224,7 @@ fn endpoint_options(flow: &Flow) -> &'static [&'static str] {
     match flow {
         Flow::KafkaSource(_) | Flow::KafkaSink(_) => &OF_BROKERS,
         Flow::PostgresSource(_) | Flow::PostgresSink(_) => &OF_SERVER,
-        Flow::Archive(_) => &[],
+        Flow::Archive(_) | Flow::TableSink(_) => &[],
     }
 }
 
