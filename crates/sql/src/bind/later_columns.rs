@@ -10,7 +10,7 @@ use deltaflow_scalar::{Expr, Function};
 use sqlparser::ast;
 
 use super::scope::Scope;
-use super::stored::rows_of_view;
+use super::stored::{rows_of_table, rows_of_view};
 use super::{Binder, Query};
 use crate::algebra::LogicalRows;
 use crate::names;
@@ -49,8 +49,9 @@ impl Binder<'_> {
         match self.mentioned_item(name)? {
             Item::Table(table) => {
                 let whole = self.catalog.whole_table(table.id)?;
-                let fields = [&known.fields, &whole.visible_fields()[known.fields.len()..]].concat();
-                Some(Query::unordered(Relation::of_visible_table(whole), fields))
+                let mut query = rows_of_table(whole, whole.fields.clone());
+                query.fields.splice(..known.fields.len(), known.fields.iter().cloned());
+                Some(query)
             }
             item @ Item::View(view) => {
                 let resolution = self.catalog.resolution();

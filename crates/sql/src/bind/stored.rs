@@ -11,6 +11,7 @@ use deltaflow_model::{Field, Result, SortKey, Table, TableId, Type};
 use deltaflow_scalar::Expr;
 use sqlparser::ast;
 
+use super::collation::DerivedCollation;
 use super::{Binder, Query};
 use crate::algebra::position_or_push;
 use crate::{budget, names, types};
@@ -28,9 +29,7 @@ impl<'a> Binder<'a> {
         let resolution = self.catalog.resolution();
         let view = match item {
             Item::Table(table) => {
-                let mut fields = resolution.written_fields(item);
-                table.versioning.inspect(|versioning| drop(fields.remove(versioning.mark)));
-                return Ok(Query::unordered(Relation::of_visible_table(table), fields));
+                return Ok(rows_of_table(table, resolution.written_fields(item)));
             }
             Item::View(view) => view,
         };
@@ -50,7 +49,12 @@ impl<'a> Binder<'a> {
         };
         let fields = known.iter().zip(&positions).map(field).collect();
         self.view_columns.insert(view.name.clone(), known);
-        let query = Query { order: view.order.clone(), ..Query::unordered(relation, fields) };
+        let collation = |at: &Option<usize>| view.resolution.collations.get(at.as_ref()?).copied();
+        let collations = positions
+            .iter()
+            .map(|at| collation(at).map_or(DerivedCollation::None, DerivedCollation::Implicit))
+            .collect();
+        let query = Query { collations, order: view.order.clone(), ..Query::unordered(relation, fields) };
         let is_unchanged = positions.iter().copied().eq((0..view.fields.len()).map(Some));
         Ok(if is_unchanged { query } else { self.rearranged(query, &positions) })
     }
@@ -89,6 +93,14 @@ impl<'a> Binder<'a> {
         let is_query = self.named_queries.iter().any(|(known, _)| path == std::slice::from_ref(known));
         self.mentions.get(&path).and_then(|name| self.catalog.get(name)).filter(|_| !is_query)
     }
+}
+
+/// The rows of a table, whose columns have the names in `fields`, as users know them.
+pub(super) fn rows_of_table(table: &Arc<Table>, mut fields: Vec<Field>) -> Query {
+    table.versioning.inspect(|versioning| drop(fields.remove(versioning.mark)));
+    let collations = DerivedCollation::of_columns(table).into_iter().enumerate();
+    let collations = collations.filter(|&(column, _)| table.is_visible(column)).map(|(_, it)| it).collect();
+    Query { collations, ..Query::unordered(Relation::of_visible_table(table), fields) }
 }
 
 /// The rows of a view, which for a plain one are its query.

@@ -112,7 +112,8 @@ impl Binder<'_> {
         // Rows that are being inserted have not been checked for nulls yet.
         let is_stored = relation == Relation::of_table(&target.table);
         let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
-        let query = Query::unordered(relation, target.table.fields.iter().map(field).collect());
+        let collations = super::collation::DerivedCollation::of_columns(&target.table);
+        let query = Query { collations, ..Query::unordered(relation, target.table.fields.iter().map(field).collect()) };
         let (mut rows, mut scope) = self.name_columns(&query, Some(name.into()), None)?;
         if let Some(versioning) = target.table.versioning {
             scope.columns.remove(versioning.mark);
@@ -169,7 +170,7 @@ impl Binder<'_> {
         let outputs =
             items.map(|items| self.in_clause(Clause::Returning, |binder| binder.outputs(items))).transpose()?;
         let field =
-            |ScopeColumn { name, expr }: &ScopeColumn| Field { name: name.clone(), ty: expr.ty(), nullable: true };
+            |ScopeColumn { name, expr, .. }: &ScopeColumn| Field { name: name.clone(), ty: expr.ty(), nullable: true };
         let returning = outputs.as_ref().map(|outputs| outputs.iter().map(field).collect());
         let returned = exprs_of(&outputs.unwrap_or_default());
         let relation = self.with_subqueries(rows, &returned)?.project([row, returned, rest].concat());
