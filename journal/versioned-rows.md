@@ -16,6 +16,9 @@
 **Choice.** The hidden column. Checkpoints, resharding, retentions, backups and restores needed no change at all. `Versioning::judge` is the rule, and the operator, the compactor and transactions call it.
 A transaction's reads state it once more, as two anti-joins, since they must be a query.
 
+**A wrong guess.** We took the filter on the mark to be all that readers need. But the planner believed `NOT NULL` of stored rows, and kept an index in an order that has no place for nulls.
+`ORDER BY ... LIMIT` then missed rows, which a comparison of 24 queries with a plain table showed. The planner now goes by `stored_fields`.
+
 **Ties go to the later change**, deletes included. If a delete won its tie, `DELETE` and then `INSERT` of the same row would lose it, and so would a sink whose row leaves its view and returns.
 
 **A delete without a version takes the one that it finds.** So a key's version is always the highest that it was ever sent, which lets the compactor learn it from files in any order.

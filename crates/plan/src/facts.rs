@@ -166,7 +166,7 @@ impl Facts {
             placement: Placement::Hashed(table.placement()),
             worker: None,
             keys: if table.key.is_empty() { Vec::new() } else { vec![table.key.iter().copied().collect()] },
-            nullable: table.fields.iter().map(|field| field.nullable).collect(),
+            nullable: crate::indexes::stored_fields(table).iter().map(|field| field.nullable).collect(),
             expiry: Expiry::of_table(table),
             only_expires: table.only_grows(),
             small: table.replicated || is_small_reference(table, statistics),

@@ -3,6 +3,7 @@
 //! Workers maintain every index of a table. A gateway builds an index of a view when a lookup first needs it, so a view
 //! is offered every index that its query suggests.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use deltaflow_catalog::{Catalog, DeclaredIndex, View};
@@ -25,8 +26,18 @@ pub(crate) fn table_indexes(catalog: &Catalog, table: &Table) -> Vec<IndexShape>
     let implicit = keys.filter(|key| !key.is_empty()).map(|key| IndexShape::keyed(key));
     let ascending =
         |index: &DeclaredIndex| index.columns.iter().map(|key| SortKey::ascending(key.column)).collect_vec();
-    let declared = catalog.indexes_on(table.id.0).map(|index| shape_of(index, &ascending(index), &table.fields));
+    let fields = stored_fields(table);
+    let declared = catalog.indexes_on(table.id.0).map(|index| shape_of(index, &ascending(index), &fields));
     implicit.chain(declared).unique().collect()
+}
+
+/// The columns of the rows that a table stores. A tombstone has nulls even in columns that are `NOT NULL`.
+pub(crate) fn stored_fields(table: &Table) -> Cow<'_, [Field]> {
+    if table.versioning.is_none() {
+        return Cow::Borrowed(&table.fields);
+    }
+    let stored = |(at, field): (usize, &Field)| Field { nullable: !table.is_part_of_delete(at), ..field.clone() };
+    table.fields.iter().enumerate().map(stored).collect()
 }
 
 /// The indexes that were declared on a materialized view.

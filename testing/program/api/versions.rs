@@ -198,6 +198,15 @@ async fn no_reader_or_writer_meets_a_remembered_delete_or_its_column() {
     }
     engine.csv("t", "k,v,n,_deleted\n1,9,3,true\n").await.fails(400, "undefined_column");
 
+    // Tombstones are in the index of `n` too, with nulls, and must not be taken for its first rows.
+    let many = "INSERT INTO t SELECT g, 1, g FROM generate_series(10, 99) g; DELETE FROM t WHERE k >= 60";
+    engine.sql(many).await.expect(200);
+    let keys = Vec::from_iter([1].into_iter().chain(10..60).map(|key| [key]));
+    for limit in 1..keys.len() {
+        assert_eq!(engine.rows(&format!("SELECT k FROM t ORDER BY n, k LIMIT {limit}")).await, json!(keys[..limit]));
+    }
+    engine.sql("DELETE FROM t WHERE k >= 10").await.expect(200);
+
     // A statement counts only the rows that it has replaced, and `COPY` goes by versions as any write does.
     let session = session(engine.server.pg).await;
     assert_eq!(session.execute("UPDATE t SET v = 0, note = 'older'", &[]).await.unwrap(), 0);

@@ -10,7 +10,7 @@ use deltaflow_scalar::{Comparison, Expr};
 use super::constraint::{ColumnTest, Constraint};
 use super::narrow::FirstRows;
 use super::{BoundForm, BoundPlan, KeyValues, LookupSource, ProbePlan};
-use crate::indexes::{table_indexes, view_indexes};
+use crate::indexes::{stored_fields, table_indexes, view_indexes};
 
 /// A table or a view, and what is wanted of it.
 struct AccessRequest<'a> {
@@ -42,13 +42,15 @@ pub(super) fn choose_probe(
     wanted: &[Constraint],
     first: Option<&FirstRows>,
 ) -> Option<(ProbePlan, Vec<bool>)> {
+    let stored;
     let (request, shapes) = match leaf.operator() {
         // A plain view may know the table from before it gained columns, whereas its indexes have them all.
         Operator::Table(known) => {
             let table = catalog.table(known.id)?;
             let retention_since = table.revised_at();
             let source = LookupSource::Table { id: table.id, is_replicated: table.replicated, retention_since };
-            let fields = &table.fields;
+            stored = stored_fields(table);
+            let fields = &*stored;
             let types = fields.iter().map(|field| field.ty).collect();
             let placement = Some(table.placement());
             let request = AccessRequest { source, fields, types, primary_key: &table.key, placement, wanted, first };

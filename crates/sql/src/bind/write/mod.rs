@@ -85,6 +85,7 @@ impl Binder<'_> {
             scope.synonyms.extend(table.versioning.filter(|_| construct == "PURGE").map(|versioning| ScopeColumn {
                 name: table.fields[versioning.mark].name.clone(),
                 expr: rows.variables[versioning.mark].read(Type::Bool),
+                collation: Default::default(),
             }));
             scope.hide_later_columns(known - usize::from(table.versioning.is_some()));
             binder.level().scope = scope;
