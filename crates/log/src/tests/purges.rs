@@ -90,7 +90,8 @@ fn a_purge_by_a_pattern_is_repeatable_since_the_fourth_release() {
     let condition = Expr::call("~", matches).unwrap();
     for (version, is_repeatable) in [(1, false), (2, true)] {
         let bound_by = deltaflow_model::BinderVersion::new(version);
-        let purge = Purge { table: Arc::new(scans()), condition: condition.clone(), method: None, bound_by };
+        let purge =
+            Purge { table: Arc::new(scans()), condition: condition.clone(), method: None, keys: Vec::new(), bound_by };
         assert_eq!(purge.is_repeatable(), is_repeatable);
     }
 }
