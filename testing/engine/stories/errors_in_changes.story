@@ -76,7 +76,7 @@ ERROR:  relation "nothing" does not exist [undefined_table]
 CREATE TABLE t (a int) WITH (appendonly = true)
 ---
 ERROR:  unrecognized option "appendonly" [invalid_definition]
-HINT:   The options are append_only, earliness, event_time, lateness, max_row_size, partition_by, replicated, retention.
+HINT:   The options are append_only, earliness, event_time, lateness, max_row_size, partition_by, replicated, retention, version_column.
 
 CREATE TABLE t (a int) WITH (replicated = 'maybe')
 ---
