@@ -108,17 +108,20 @@ async fn duckdb_reads_exactly_a_backups_rows_and_refuses_a_table_whose_files_lac
     let create = "CREATE TABLE keyed (id int, part text, v int, pad text, PRIMARY KEY (part, id));
          CREATE TABLE bag (id int, v int, pad text, doc jsonb, kg numeric);
          CREATE TABLE \"it's empty\" (id int);
+         CREATE TABLE newest (id int PRIMARY KEY, v int, pad text NOT NULL) WITH (version_column = 'v');
          CREATE TABLE unfit (kg numeric[])";
     let scratch = TempDir::new().unwrap();
     let fill = "INSERT INTO keyed SELECT g, 'p', 0, md5(g::text) FROM generate_series(1, 150000) g;
         INSERT INTO bag SELECT g / 3, 0, md5((g / 3)::text), '[1]', 1.50 FROM generate_series(1, 150000) g;
+        INSERT INTO newest SELECT g, 5, md5(g::text) FROM generate_series(1, 150000) g; DELETE FROM newest WHERE id = 3;
         INSERT INTO unfit SELECT array_fill(1e100000, ARRAY[200])";
     let change = "UPDATE keyed SET v = 1 WHERE id % 10000 = 7; DELETE FROM keyed WHERE id % 10000 = 8;
-        UPDATE bag SET v = 1 WHERE id % 10000 = 7; DELETE FROM bag WHERE id % 10000 = 8";
+        UPDATE bag SET v = 1 WHERE id % 10000 = 7; DELETE FROM bag WHERE id % 10000 = 8;
+        INSERT INTO newest VALUES (1, 4, ''), (2, 6, ''), (3, 4, ''); DELETE FROM newest WHERE id = 4";
     let alter = "ALTER TABLE keyed RENAME v TO w; ALTER TABLE keyed ADD v text; ALTER TABLE bag ADD at timestamp";
     let change_again = "UPDATE keyed SET v = 'x' WHERE id % 10000 IN (7, 9); INSERT INTO keyed VALUES (8, 'p', 5);
         DELETE FROM keyed WHERE id = 10007; UPDATE bag SET at = '2027-01-01' WHERE id % 10000 IN (7, 9);
-        INSERT INTO bag VALUES (8, 2), (8, 2)";
+        INSERT INTO bag VALUES (8, 2), (8, 2); INSERT INTO newest VALUES (2, 5, 'x'), (4, 4, 'x'), (0, 1, 'x')";
     let place = scratch.path().join("backups");
     for scripts in [&[create, fill][..], &[change], &[alter, change_again]] {
         for script in scripts {
@@ -131,6 +134,7 @@ async fn duckdb_reads_exactly_a_backups_rows_and_refuses_a_table_whose_files_lac
     let queries = [
         "SELECT count(*), sum(id), sum(w), count(v), count(DISTINCT pad) FROM keyed",
         "SELECT count(*), sum(id), sum(v), count(\"at\"), count(doc), min(kg)::text FROM bag",
+        "SELECT * FROM newest WHERE id < 6 ORDER BY id",
         "SELECT count(*) FROM \"it's empty\"",
     ];
     let in_folder = ask_duckdb(data.path(), &queries).await;

@@ -15,10 +15,11 @@ use deltaflow_model::{Chunk, Result, Table, TableId};
 use itertools::Itertools;
 
 use super::file_store::{self, PARQUET};
-use super::net::NetChanges;
+use super::net::{KeySpan, NetChanges};
 use super::packing::FilePacking;
 use super::parquet;
 use super::table_files::TableFiles;
+use super::versioned::VersionedChanges;
 use crate::tasks::offload;
 use crate::{BlobName, Position};
 
@@ -63,7 +64,9 @@ impl ExportedChanges {
                 for (at, &blob) in blobs.iter().enumerate() {
                     changes.push(table.fit(file_store::decode(table, blob, get(blob).await?).await?));
                     if at + 1 == blobs.len() || changes.iter().map(Chunk::value_bytes).sum::<usize>() >= STEP_BYTES {
-                        exported.add(step, table, std::mem::take(&mut changes), &put).await?;
+                        let first = blobs[at + 1 - changes.len()];
+                        let effect = net_effect(table, std::mem::take(&mut changes), (files, first), &get).await?;
+                        exported.add(step, table, effect, &put).await?;
                         step += 1;
                     }
                 }
@@ -72,25 +75,23 @@ impl ExportedChanges {
         Ok(exported)
     }
 
-    /// Writes the net effect of `changes` as a part of this `step`.
+    /// Writes the rows that an `effect` removes and those that it adds as a part of this `step`.
     async fn add(
         &mut self,
         step: usize,
         table: &Arc<Table>,
-        changes: Vec<Chunk>,
+        effect: [Chunk; 2],
         put: impl AsyncFn(&BlobName, Bytes) -> Result<()>,
     ) -> Result<()> {
         let folder = format!("{EXPORTS}/{}", table.id.0);
         let table = table.clone();
         let encode = move || {
-            let net = NetChanges::of(&table, &Chunk::concat(&changes));
-            let replaced = net.added.filter(|_| !table.key.is_empty());
             let encode = |rows: Chunk| {
                 let packing = FilePacking::plain(rows);
                 let encode = || parquet::encode(&table.fields, &packing.rows, &packing.encodings);
                 (!packing.rows.is_empty()).then(encode).transpose()
             };
-            [Chunk::concat(&[net.unused_deletes(), replaced]), net.added].map(encode)
+            effect.map(encode)
         };
         let [Ok(removed), Ok(added)] = offload(encode).await else {
             self.has_unfit_values = true;
@@ -109,6 +110,36 @@ impl ExportedChanges {
     }
 }
 
+/// The rows that `changes` remove, and those that they then add. They begin with the `first` of the table's `files`, and if
+/// they have versions, they must be judged by the files before that.
+async fn net_effect(
+    table: &Arc<Table>,
+    changes: Vec<Chunk>,
+    (files, first): (&TableFiles, &BlobName),
+    get: impl AsyncFn(&BlobName) -> Result<Bytes>,
+) -> Result<[Chunk; 2]> {
+    let owned = table.clone();
+    if table.versioning.is_none() {
+        let effect = move || {
+            let net = NetChanges::of(&owned, &Chunk::concat(&changes));
+            let replaced = net.added.filter(|_| !owned.key.is_empty());
+            [Chunk::concat(&[net.unused_deletes(), replaced]), net.added]
+        };
+        return Ok(offload(effect).await);
+    }
+    let (hits, changes) = offload(move || {
+        let changes = Chunk::concat(&changes);
+        (KeySpan::hit_by(&owned, &changes), Arc::new(VersionedChanges::of(&owned, changes)))
+    })
+    .await;
+    for blob in Vec::from_iter(files.blobs_among(hits).take_while(|&blob| blob != first)) {
+        let rows = file_store::decode(table, blob, get(blob).await?).await?;
+        let changes = changes.clone();
+        offload(move || changes.meet(&rows)).await;
+    }
+    Ok(offload(move || [changes.displacing(), changes.added()]).await)
+}
+
 /// The script for the `tables` at `position`, given the changes of those that have been `exported`.
 pub(super) fn script(
     tables: &BTreeMap<TableId, TableFiles>,
@@ -124,11 +155,16 @@ pub(super) fn script(
         let exported = exported.get(&table.id);
         let columns = distinct(table.fields.iter().map(|field| &*field.name));
         // This gives every column a type, although one that was added lately may be in no file.
-        let typed = |(column, ty)| format!("NULL::{} AS {column}", parquet::type_in_duckdb(ty));
-        let nulls = columns.iter().zip(table.fields.iter().map(|field| field.ty)).map(typed).join(", ");
+        let all = |value: &str| {
+            let typed = |(column, ty)| format!("{value}::{} AS {column}", parquet::type_in_duckdb(ty));
+            columns.iter().zip(table.fields.iter().map(|field| field.ty)).map(typed).join(", ")
+        };
+        let nulls = all("NULL");
         if let Some(obstacle) = obstacle(files, exported) {
             let message = format!("cannot read the table {name}: {obstacle}").replace('\'', "''");
-            script += &format!("CREATE OR REPLACE VIEW {name} AS SELECT {nulls} WHERE error('{message}');\n");
+            // Each column fails too, or DuckDB would answer a filter on it without looking at the row.
+            let error = format!("error('{message}')");
+            script += &format!("CREATE OR REPLACE VIEW {name} AS SELECT {} WHERE {error};\n", all(&error));
             continue;
         }
 
@@ -152,9 +188,17 @@ pub(super) fn script(
         let columns = columns.join(", ");
         script +=
             &format!("CREATE OR REPLACE MACRO {reader}(path) AS TABLE FROM read_parquet(path) AS file({columns});\n");
-        script += &format!("CREATE OR REPLACE VIEW {name} AS FROM {rows}{};\n", filter.unwrap_or_default());
+        let rows = without_tombstones(table, format!("FROM {rows}{}", filter.unwrap_or_default()));
+        script += &format!("CREATE OR REPLACE VIEW {name} AS {rows};\n");
     }
     script
+}
+
+/// Leaves out of the `query` of a table's stored rows the tombstones, and the column that marks them.
+fn without_tombstones(table: &Table, query: String) -> String {
+    let Some(versioning) = table.versioning else { return query };
+    let mark = &distinct(table.fields.iter().map(|field| &*field.name))[versioning.mark];
+    format!("SELECT * EXCLUDE ({mark}) FROM ({query}) WHERE {mark} IS NULL")
 }
 
 /// Why no view can have exactly the rows of a table that has these `files`.

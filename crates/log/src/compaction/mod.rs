@@ -32,6 +32,7 @@ mod sweep;
 mod table_files;
 mod table_writer;
 mod tables;
+mod versioned;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

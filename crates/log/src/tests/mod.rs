@@ -22,6 +22,7 @@ mod room;
 mod salvage;
 mod shares;
 mod table_leases;
+mod versions;
 mod wide_rows;
 
 use std::sync::Arc;
