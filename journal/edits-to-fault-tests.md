@@ -289,3 +289,20 @@ No seed has changed. Four edits check less than before, and are marked below.
 | `poison.rs` splits its helper, the rig can start PostgreSQL 18, and the other tests of clusters are new. | Yes. The old tests get the same retries, deadlines and server. |
 
 After that reading, the last step of `filling_disk.py` became what the reviewer proposed, and `full_disk.rs` got back its limit of two reads. The excuse for a replica that waits remains.
+
+## From 72a31b1b to c47f56c1: Debezium by evidence
+
+A reviewer (a model) that wrote none of the edits read those to `history.rs`, `sources.rs` and `debezium.rs` in `testing/program/cluster/kafka`. Most went with guesses that [were deleted](debezium-by-evidence.md).
+
+| edit | is it as strict? |
+| --- | --- |
+| Four tests of changes of schema, with imitated events, are gone. | Yes for exact sources: 23 real migrations and 9 refusals replace them, with harmless cases too. **Less in two respects.** None restarts the engine between the shape and its change, and none widens a `char(n)`. Inexact sources no longer promise these stops. |
+| The tests of second snapshots and of counted reads moved to `evidence.rs`. | Yes. The read that is held up, the restart, the snapshot of one row and the second source remain, and an empty snapshot is new. **Less in two respects.** The second source now exists before the snapshot, where it was created while the count was awaited. And no create is repeated after a snapshot that has read its row. |
+| The test of a key that two rows of a snapshot share became one step of `evidence.rs`. | **No.** The stop is still promised, but no restart lies between the two rows, and no record is sent twice, which must not stop the source. |
+| A topic with the events of two tables is no longer tested. | **No.** An exact source promises to refuse it. |
+| The tests of a create whose key is taken, and of an update that changes its key, are gone. | Yes, for the new rules. A `DEFERRABLE` key and another key are refused beforehand, with the real Debezium. |
+| The real truncation no longer goes on under `on_divergence = 'continue'`, and its message is matched more loosely. | Yes, for the new rule that the evidence still stops such a source. Nothing tests that rule itself. |
+| The test of a partitioned table's second snapshot, and that of defaults in a snapshot, became steps of other tests. | Yes. Rows are now deleted only after `RESNAPSHOT`, and both sides of that are checked. |
+| Other tests gained `exact = false`. | Yes, with the same assertions, except for the stop at a dropped column. |
+
+After that reading, `evidence.rs` gained a test of a record that is sent twice, a shared key across a restart, and a topic of two tables.

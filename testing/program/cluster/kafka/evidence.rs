@@ -95,6 +95,68 @@ async fn rows_are_deleted_only_for_an_announced_snapshot_whose_rows_have_all_com
     sql.fails_with("s", "added here after events had given it values").await;
 }
 
+#[tokio::test]
+async fn a_source_stops_again_if_debezium_repeats_what_came_before_a_mended_fault() {
+    let broker = Broker::with(&["erp.public.t", "erp.message", "deltaflow-snapshots"]).await;
+    let engine = broker.engine();
+    let sql = &engine.sql;
+    let erp = Imitation { producer: broker.producer(&[]), last_ms: Cell::new(0) };
+    erp.snapshot(&[1]);
+    erp.message(json!({"table": ["public", "t"], "shape": {"key": ["id"], "columns": {"id": {}, "v": {}}}}));
+    erp.beat(1, "a");
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("erp.public.t"));
+    sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY); {source}")).await;
+    sql.shows("s", |line| line["status"] == "running").await;
+    let mut insert = erp.event("c", json!(2));
+    erp.send_event(0, insert.clone());
+    let mut truncation = erp.message(json!({"table": ["public", "t"], "changes": [{"what": "has been truncated"}]}));
+    sql.fails_with("s", "has been truncated").await;
+    sql.run("ALTER SOURCE s RESNAPSHOT").await;
+    sql.shows("s", |line| line["status"] == "snapshotting").await;
+    erp.snapshot(&[3]);
+    erp.beat(2, "a");
+    sql.comes_to(IDS, json!([["3"]])).await;
+    sql.shows("s", |line| line["status"] == "running").await;
+
+    insert["ts_ms"] = erp.now_ms().into();
+    erp.send_event(0, insert);
+    truncation["ts_ms"] = erp.now_ms().into();
+    erp.send("erp.message", 0, "", &truncation);
+    sql.fails_with("s", "has been truncated").await;
+}
+
+#[tokio::test]
+async fn a_snapshot_may_repeat_a_record_but_not_share_a_key_or_a_topic() {
+    let broker = Broker::with(&["erp.public.t", "erp.message", "deltaflow-snapshots"]).await;
+    let mut engine = broker.engine();
+    let erp = Imitation { producer: broker.producer(&[]), last_ms: Cell::new(0) };
+    erp.notify("STARTED", 0);
+    let read = erp.event("r", json!(1));
+    [read.clone(), read].into_iter().for_each(|read| erp.send_event(0, read));
+    erp.notify("TABLE_SCAN_COMPLETED", 1);
+    erp.message(json!({"table": ["public", "t"], "shape": {"key": ["id"], "columns": {"id": {}, "v": {}}}}));
+    erp.beat(1, "a");
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("erp.public.t"));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY); {source}")).await;
+    engine.sql.shows("s", |line| line["status"] == "running").await;
+
+    engine.sql.run("ALTER SOURCE s RESNAPSHOT").await;
+    engine.sql.shows("s", |line| line["status"] == "snapshotting").await;
+    erp.notify("STARTED", 0);
+    erp.send_event(0, erp.event("r", json!("2")));
+    engine.sql.comes_to(IDS, json!([["12"]])).await;
+    engine.crash_and_restart().await;
+    erp.send_event(0, erp.event("r", json!("02")));
+    erp.notify("TABLE_SCAN_COMPLETED", 2);
+    erp.beat(2, "a");
+    engine.sql.fails_with("s", "two rows that have one key here").await;
+
+    let mut stranger = erp.event("c", json!(3));
+    stranger["source"]["table"] = "u".into();
+    erp.send_event(0, stranger);
+    engine.sql.fails_with("s", "the events of both public.t and public.u").await;
+}
+
 impl Imitation {
     fn now_ms(&self) -> u64 {
         let clock_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;

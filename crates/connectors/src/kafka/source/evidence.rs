@@ -16,7 +16,7 @@ use super::history::{DebeziumTable, EventHistory, check_key};
 
 /// How many of the latest snapshots are remembered. A source needs an earlier one only if it is that far behind.
 const MAX_SCANS: usize = 16;
-/// A fault that a snapshot has mended is kept for a day, so that it is recognized if Debezium repeats its message.
+/// A fault that a snapshot has mended is forgotten after a day.
 const MENDED_FAULT_MS: u64 = 24 * 60 * 60 * 1_000;
 const NO_SNAPSHOT: &str = "has had no snapshot since this source's evidence begins";
 
@@ -60,11 +60,10 @@ pub(super) struct UpstreamMessage {
     added: Vec<String>,
 }
 
-/// When a message was committed, by the database's clock and in its WAL, and when Debezium sent it.
+/// When a message was committed, by the database's clock, and when Debezium sent it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct MessageTimes {
     pub committed_ms: u64,
-    pub lsn: u64,
     pub sent_ms: u64,
 }
 
@@ -163,13 +162,9 @@ impl Evidence {
         if self.upstream.as_ref().is_some_and(|upstream| upstream.0[1..] == message.table) {
             self.shape = message.shape.or(self.shape.take());
             self.added_ms.extend(message.added.iter().map(|name| (folded_name(name), times.committed_ms)));
+            // A message that Debezium repeats counts again, since the events before it have undone the snapshot that mended it.
             for change in message.changes {
-                let is_repeat = |it: &UpstreamFault| {
-                    it.change == change && times.lsn <= it.times.lsn && times.committed_ms <= it.times.committed_ms
-                };
-                if !self.faults.iter().any(is_repeat) {
-                    self.add_fault(UpstreamFault { change, times, resumed_ms: None });
-                }
+                self.add_fault(UpstreamFault { change, times, resumed_ms: None });
             }
         }
     }

@@ -52,7 +52,6 @@ struct MessageEvent {
 #[derive(Deserialize)]
 struct MessageSource {
     ts_ms: u64,
-    lsn: u64,
 }
 
 #[derive(Deserialize)]
@@ -86,7 +85,7 @@ impl EvidenceTopics {
         let [mut next_message, mut next_notification] = evidence.progress.next.clone();
         // The notifications come second, so that the snapshot before any heartbeat is known.
         self.messages.read(&mut next_message, |event: MessageEvent, follows_expired| {
-            let times = MessageTimes { committed_ms: event.source.ts_ms, lsn: event.source.lsn, sent_ms: event.ts_ms };
+            let times = MessageTimes { committed_ms: event.source.ts_ms, sent_ms: event.ts_ms };
             let content = Some(event.message).filter(|it| it.prefix == "deltaflow").and_then(MessageContent::bytes);
             if let Some(message) = content.and_then(|json| serde_json::from_slice(&json).ok()) {
                 evidence.note_message(message, times, follows_expired);
