@@ -34,5 +34,18 @@ Debezium's own clock dates events, messages and notifications, so no positions a
 
 **Sources of 0.4.0** have no evidence behind their rows, so they become inexact. Stopping them at the upgrade would have broken programs that work. Keeping the guesses for them would have kept the code. They lose the stops that the guesses gave, and the changelog says so.
 
+**What a tester found.** Each of these was seen with the real PostgreSQL, and the first with the real Debezium.
+
+| find | cause and cure |
+| --- | --- |
+| A row was inserted, its partition truncated, and the table mended. Debezium was then killed before it had saved its position. The row came back for good, in a source that was `running`. | Debezium repeated the insert and the fault, and only the fault was passed over as a repeat. Now it counts again. Passing over the events too would need positions that compare across snapshots. |
+| With 2,000 tables and a table of 2,000 partitions, `CREATE PUBLICATION` kept them locked for 119 s, `TRUNCATE` of the latter took 63 s, and any `CREATE TABLE` 0.1 s. `ALTER TYPE` and each minute's heartbeat reviewed every table in the same way. | The queries read whole catalogs for each table. They now take 8 s, 3 s and 5 ms, on a busy machine. Turning off the planner's scans did not help by itself: the recursive query for partitions had to become a function, and some joins subqueries. `ALTER TYPE` reviews only tables that have a type of the user's. |
+| `pg_dump` failed for the database's owner. | It had no rights on the schema. Every role may now read it, and none may call its functions. |
+| A table without a key, with a generated column and in a publication of the user's, could no longer be updated. | The script took its full identity away. |
+| A migration under `REPEATABLE READ` was reported a minute late if another had overtaken it. | The failure to store the shape took the message back. The heartbeat now reports it a second time instead. |
+| A concurrent detachment that was cancelled was never reported, though its rows were gone. | The partition still counted. No trigger runs then, so the heartbeat reports it within a minute. |
+
+Two `SERIALIZABLE` migrations can still conflict on the stored shapes. Leaving the writes to the heartbeat would make each new partition look as if it had come with rows.
+
 **Tombstones.** An option for the key's format would leave the default wrong. Comparing each record's key with its row's also catches a topic that is keyed by another column. It costs a second decoding of each key, only for tables that take deletes.
 A tombstone that comes before any record with a value cannot be checked.

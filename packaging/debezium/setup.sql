@@ -13,24 +13,29 @@ CREATE TABLE heartbeat (is_only boolean PRIMARY KEY, number bigint NOT NULL, rev
 INSERT INTO heartbeat VALUES (true, 0, NULL);
 -- What each table was like when it was last described.
 CREATE TABLE shapes (name text[] PRIMARY KEY, shape jsonb NOT NULL);
+CREATE INDEX ON shapes USING gin ((shape -> 'parts')) WITH (fastupdate = off);
 
+-- OFFSET 0 keeps a subquery from becoming a join, which might read a whole catalog for each table.
 CREATE VIEW published AS
 SELECT r.prrelid AS id, r.oid AS membership, p.*, to_jsonb(r) ->> 'prqual' IS NOT NULL AS has_filter
-FROM pg_publication_rel r
-JOIN (SELECT oid AS publication, pubname, pubinsert AND pubupdate AND pubdelete AS has_all_changes, pubviaroot
-      FROM pg_publication WHERE starts_with(pubname, 'deltaflow_cdc')) p ON p.publication = r.prpubid;
+FROM pg_publication_rel r,
+LATERAL (SELECT pubname, pubinsert AND pubupdate AND pubdelete AS has_all_changes, pubviaroot
+         FROM pg_publication WHERE oid = r.prpubid AND starts_with(pubname, 'deltaflow_cdc') OFFSET 0) p;
 
 CREATE VIEW followed AS
 SELECT c.oid AS id, ARRAY[n.nspname, c.relname]::text[] AS name
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.oid IN (SELECT id FROM published) AND n.nspname <> 'deltaflow_cdc'
-  AND NOT EXISTS (SELECT FROM pg_partition_ancestors(c.oid) a JOIN published p ON p.id = a.relid WHERE a.relid <> c.oid AND p.pubviaroot);
+WHERE EXISTS (SELECT FROM published WHERE id = c.oid OFFSET 0) AND n.nspname <> 'deltaflow_cdc'
+  AND NOT EXISTS (SELECT FROM pg_partition_ancestors(c.oid) a
+      WHERE a.relid <> c.oid AND EXISTS (SELECT FROM published WHERE id = a.relid AND pubviaroot OFFSET 0));
 
-CREATE FUNCTION parts_of(root oid) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
-    WITH RECURSIVE parts (id) AS (
-        SELECT root UNION SELECT i.inhrelid FROM parts JOIN pg_inherits i ON i.inhparent = parts.id
-        JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition)
-    TABLE parts $$;
+-- A partition's rows leave its table when a concurrent detachment begins, which may never end.
+CREATE FUNCTION parts_of(root oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE ROWS 1 AS $$ BEGIN
+    RETURN NEXT root;
+    IF (SELECT relkind = 'p' FROM pg_class WHERE oid = root) THEN
+        RETURN QUERY SELECT parts_of(inhrelid) FROM pg_inherits WHERE inhparent = root AND NOT inhdetachpending;
+    END IF;
+END $$;
 
 CREATE FUNCTION send(message jsonb) RETURNS void LANGUAGE sql AS $$
     SELECT pg_logical_emit_message(true, 'deltaflow', message::text) $$;
@@ -66,7 +71,7 @@ CREATE FUNCTION shape_of(root oid) RETURNS jsonb LANGUAGE sql STABLE AS $$
             WHEN EXISTS (SELECT FROM parts_of(root) id JOIN pg_class p ON p.oid = id WHERE p.relkind = 'f' OR p.relpersistence <> 'p')
                 THEN 'it has a foreign or an unlogged partition'
             WHEN EXISTS (SELECT FROM parts_of(root) id WHERE NOT EXISTS (
-                    SELECT FROM pg_trigger WHERE tgrelid = id AND tgname = 'deltaflow_cdc' AND tgenabled = 'A'))
+                    SELECT FROM pg_trigger WHERE tgrelid = id AND tgname = 'deltaflow_cdc' AND tgenabled = 'A' OFFSET 0))
                 THEN 'its trigger deltaflow_cdc could not be enabled yet'
             END,
         'columns', (SELECT coalesce(jsonb_object_agg(a.attname, jsonb_build_object(
@@ -90,9 +95,10 @@ CREATE FUNCTION changes_between(old jsonb, new jsonb) RETURNS jsonb LANGUAGE sql
             WHEN old -> 'key' <> new -> 'key' THEN 'has been given another primary key'
             WHEN old ->> 'obstacle' NOT LIKE 'its trigger%' AND new -> 'obstacle' IS NULL
                 THEN 'could not be followed while ' || (old ->> 'obstacle')
-            WHEN NOT new -> 'parts' @> (old -> 'parts') THEN 'has lost a partition'
-            WHEN EXISTS (SELECT FROM jsonb_array_elements_text(new -> 'parts') id
-                         WHERE NOT old -> 'parts' @> to_jsonb(id) AND pg_relation_size(id::oid) > 0)
+            WHEN EXISTS (SELECT jsonb_array_elements(old -> 'parts') EXCEPT SELECT jsonb_array_elements(new -> 'parts'))
+                THEN 'has lost a partition'
+            WHEN EXISTS (SELECT FROM (SELECT jsonb_array_elements_text(new -> 'parts') EXCEPT SELECT jsonb_array_elements_text(old -> 'parts')) it (id)
+                         WHERE pg_relation_size(id::oid) > 0)
                 THEN 'has gained a partition with rows'
             END
         UNION ALL SELECT key, CASE
@@ -111,6 +117,7 @@ CREATE FUNCTION changes_between(old jsonb, new jsonb) RETURNS jsonb LANGUAGE sql
 
 -- Gives a table its trigger and the full replica identity. PostgreSQL would refuse updates and deletes under that identity if a
 -- publication left out a column, so such a table keeps its key's. One whose updates would be refused anyway leaves the publication.
+-- A table without a key never loses the full identity, which another publication may need.
 CREATE FUNCTION prepare(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     part record;
@@ -119,8 +126,10 @@ DECLARE
     may_be_full boolean := hidden = '{}' AND NOT EXISTS (
         SELECT FROM parts_of(root) id JOIN pg_publication_rel r ON prrelid = id WHERE to_jsonb(r) ->> 'prattrs' IS NOT NULL);
 BEGIN
-    FOR part IN SELECT c.oid::regclass AS name, relreplident, tgenabled FROM parts_of(root) id JOIN pg_class c ON c.oid = id
-                LEFT JOIN pg_trigger ON tgrelid = id AND tgname = 'deltaflow_cdc' WHERE relkind <> 'f' LOOP
+    FOR part IN SELECT c.oid::regclass AS name, relreplident,
+                       (SELECT tgenabled FROM pg_trigger WHERE tgrelid = id AND tgname = 'deltaflow_cdc'),
+                       EXISTS (SELECT FROM pg_index WHERE indrelid = id AND indisprimary AND indimmediate) AS has_key
+                FROM parts_of(root) id JOIN pg_class c ON c.oid = id WHERE relkind <> 'f' LOOP
         BEGIN
             IF part.tgenabled IS NULL THEN
                 EXECUTE format('CREATE TRIGGER deltaflow_cdc AFTER TRUNCATE ON %s EXECUTE FUNCTION on_truncate()', part.name);
@@ -128,7 +137,7 @@ BEGIN
             IF part.tgenabled IS DISTINCT FROM 'A' THEN
                 EXECUTE format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER deltaflow_cdc', part.name);
             END IF;
-            IF may_be_full <> (part.relreplident = 'f') THEN
+            IF may_be_full <> (part.relreplident = 'f') AND (may_be_full OR part.has_key) THEN
                 EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', part.name, CASE WHEN may_be_full THEN 'FULL' ELSE 'DEFAULT' END);
             END IF;
         EXCEPTION WHEN OTHERS THEN RAISE WARNING 'deltaflow_cdc cannot prepare % yet: %', part.name, SQLERRM;
@@ -146,7 +155,9 @@ BEGIN
 END $$;
 
 -- Prepares and describes the tables that have one of these parts, or all of them. Unless it repeats, it sends only what has changed.
-CREATE FUNCTION review(parts oid[], repeats boolean) RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
+-- The planner would read whole catalogs for each table, while the tables before it stay locked, so it is held to their indexes.
+CREATE FUNCTION review(parts oid[], repeats boolean) RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms'
+    SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off AS $$
 DECLARE
     it record;
     new jsonb;
@@ -154,21 +165,29 @@ DECLARE
         || ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = ANY (parts));
 BEGIN
     PERFORM set_config('deltaflow_cdc.is_reviewing', 'on', true);
-    FOR it IN SELECT name, f.id, s.shape AS old FROM followed f FULL JOIN shapes s USING (name)
-              WHERE parts IS NULL OR f.id = ANY (roots) OR s.shape -> 'parts' @> ANY (ARRAY(SELECT to_jsonb(unnest(parts)))) LOOP
+    FOR it IN SELECT names.name, f.id, s.shape AS old FROM (
+                  SELECT name FROM followed WHERE parts IS NULL UNION SELECT name FROM followed WHERE id = ANY (roots)
+                  UNION SELECT name FROM shapes WHERE parts IS NULL
+                  UNION SELECT name FROM shapes WHERE shape -> 'parts' @> ANY (ARRAY(SELECT to_jsonb(unnest(parts))))) names
+              LEFT JOIN shapes s USING (name)
+              LEFT JOIN followed f ON f.id = to_regclass(format('%I.%I', names.name[1], names.name[2])) LOOP
         BEGIN
             IF it.id IS NOT NULL THEN PERFORM prepare(it.id); END IF;
-            new := (SELECT shape_of(it.id) WHERE it.id IN (SELECT id FROM published));
+            new := (SELECT shape_of(it.id) WHERE EXISTS (SELECT FROM published WHERE id = it.id));
             IF coalesce(new, it.old) IS NOT NULL AND (repeats OR new IS DISTINCT FROM it.old) THEN
                 PERFORM send(jsonb_build_object('table', it.name, 'shape', coalesce(new, '{"obstacle": "it is not in the publication"}'),
                     'changes', changes_between(it.old, new),
                     'added', ARRAY(SELECT name FROM jsonb_object_keys(new -> 'columns') name WHERE it.old -> 'columns' -> name IS NULL)));
             END IF;
-            IF new IS NULL THEN
-                DELETE FROM shapes WHERE name = it.name;
-            ELSIF new IS DISTINCT FROM it.old THEN
-                INSERT INTO shapes VALUES (it.name, new) ON CONFLICT (name) DO UPDATE SET shape = new;
-            END IF;
+            -- A failure in this block must not take the message back.
+            BEGIN
+                IF new IS NULL THEN
+                    DELETE FROM shapes WHERE name = it.name;
+                ELSIF new IS DISTINCT FROM it.old THEN
+                    INSERT INTO shapes VALUES (it.name, new) ON CONFLICT (name) DO UPDATE SET shape = new;
+                END IF;
+            EXCEPTION WHEN serialization_failure OR lock_not_available THEN NULL;
+            END;
         EXCEPTION WHEN OTHERS THEN RAISE WARNING 'deltaflow_cdc cannot describe % yet: %', it.name, SQLERRM;
         END;
     END LOOP;
@@ -181,9 +200,10 @@ EXCEPTION WHEN OTHERS THEN RAISE WARNING 'deltaflow_cdc has failed: %', SQLERRM;
 END $$;
 
 -- Reports a change to a table or to one of its partitions, which no shape shows.
-CREATE FUNCTION report(part oid, changes jsonb) RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION report(part oid, changes jsonb) RETURNS void LANGUAGE sql
+    SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off AS $$
     SELECT send(jsonb_build_object('table', name, 'changes', changes)) FROM followed
-    WHERE changes IS NOT NULL AND (id = part OR id IN (SELECT relid FROM pg_partition_ancestors(part))) $$;
+    WHERE changes IS NOT NULL AND id = ANY (part || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(part))) $$;
 
 CREATE FUNCTION on_truncate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $$ BEGIN
     PERFORM report(tg_relid, '[{"what": "has been truncated, or one of its partitions has"}]');
@@ -204,9 +224,12 @@ CREATE FUNCTION on_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
             SELECT to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid FROM pg_event_trigger_dropped_objects()
             WHERE object_type = 'trigger' AND NOT is_temporary), false)
         FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary HAVING count(*) > 0;
-        PERFORM review(NULL, false) WHERE tg_tag ~ 'PUBLICATION|TYPE';
-    ELSIF tg_tag ~ 'PUBLICATION|ALTER (TYPE|SCHEMA)' THEN
+        PERFORM review(NULL, false) WHERE tg_tag ~ 'PUBLICATION';
+    ELSIF tg_tag ~ 'PUBLICATION|ALTER SCHEMA' THEN
         PERFORM review(NULL, false);
+    ELSIF tg_tag ~ '(ALTER|DROP) TYPE' THEN
+        PERFORM review(ARRAY(SELECT id FROM published JOIN pg_class c ON c.oid = id
+            WHERE reloftype <> 0 OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = id AND atttypid >= 16384)), false);
     ELSE
         PERFORM review(array_agg(objid), false) FROM pg_event_trigger_ddl_commands()
         WHERE classid = 'pg_class'::regclass AND schema_name <> 'pg_temp' HAVING count(*) > 0;
@@ -251,5 +274,10 @@ CREATE EVENT TRIGGER deltaflow_cdc_rewrite ON table_rewrite EXECUTE FUNCTION on_
 ALTER EVENT TRIGGER deltaflow_cdc_end ENABLE ALWAYS;
 ALTER EVENT TRIGGER deltaflow_cdc_drop ENABLE ALWAYS;
 ALTER EVENT TRIGGER deltaflow_cdc_rewrite ENABLE ALWAYS;
+-- pg_dump fails unless its role may read every table. Only a role that is granted the heartbeat may send one.
+GRANT USAGE ON SCHEMA deltaflow_cdc TO PUBLIC;
+GRANT SELECT ON signals, heartbeat, shapes TO PUBLIC;
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA deltaflow_cdc FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION on_truncate TO PUBLIC;
 PERFORM review(NULL, false);
 END $setup$;

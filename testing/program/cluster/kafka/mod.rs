@@ -7,6 +7,7 @@ mod final_windows;
 mod formats;
 mod history;
 mod placement;
+mod setup_script;
 mod sinks;
 mod sources;
 mod strikes;
