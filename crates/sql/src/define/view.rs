@@ -59,6 +59,7 @@ pub(super) fn bind_query(
     let bind = |later_columns| {
         let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
         binder.later_columns = later_columns;
+        binder.is_plain_view = !statement.materialized;
         let query = if *is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
         Ok::<_, Error>((query, binder))
     };
