@@ -37,6 +37,24 @@ No cost shows, though three runs could hide a few percent. The cluster's better 
 
 Elsewhere, [several lists in one group](bugs/bug-query-02-several-lists-are-slow.md) take ten to thirty times as long, and `deltaflow load` reads a new file two or three times.
 
+### The fixes of 0.5.0
+
+Commits 72a31b1b and 745fb1d4 took turns at the same two commands, three times each, on an idle machine with 32 cores. All twelve runs took the full rate and gave the right answers.
+The later commit lacks versions and sinks into tables.
+
+| | p99, ms | cores | steady memory, GB |
+| --- | --- | --- | --- |
+| 72a31b1b, one process | 119, 121, 118 | 5.84, 5.56, 5.75 | 2.9, 3.0, 2.9 |
+| 745fb1d4, one process | 127, 119, 124 | 6.21, 5.69, 6.00 | 3.0, 3.0, 2.9 |
+| 72a31b1b, twelve nodes | 145, 131, 133 | 13.76, 13.48, 13.49 | 7.4, 7.2, 7.1 |
+| 745fb1d4, twelve nodes | 151, 136, 147 | 14.67, 14.14, 14.90 | 7.5, 7.2, 7.4 |
+
+The cluster's median cores rose by 9%, and the ranges do not overlap. Its links now use TLS by default, which an earlier measurement put at 4%. One process rose by 4%, and in each of the three pairs.
+We did not profile either, so the rest has no known cause.
+
+745fb1d4 also ran `deltaflow bench --rate 400000 --barcodes --hold 200000000 --steady --live-parcels 16700000 --seconds 40 --replan busiest --lookups 100 -- --memory 32GiB` once, with the right answers.
+It took 10.8 cores and 35.3 bytes of state a scan, with a p99 of 375 ms. One run of 72a31b1b on another day had 9.9 cores, 35.7 bytes and 290 ms. The two were not run in turn, so they say little about a change.
+
 ## While nodes fail
 
 The referee ran three times on commit e45dea68, with twelve nodes on one idle machine, for 45 s at 400,000 scans a second, with `--faults kill,pause,cut`. Each run passed.
