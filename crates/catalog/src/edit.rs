@@ -172,6 +172,15 @@ pub enum Edit {
     /// Has the workers start again and load this table as it is now defined, instead of copying it. The views that depend on
     /// it get new ids, as if each had been replaced by itself.
     Reload(TableId),
+    /// Has the sinks that fill tables from a table wait for as long as a statement, which purges it, has its lease.
+    HoldSinks {
+        /// The statement, which gets a lease if it has none.
+        statement: u64,
+        /// The table that it purges.
+        table: TableId,
+        /// The running time at which the lease is to lapse.
+        until: Duration,
+    },
 }
 
 impl CatalogChange {
@@ -209,7 +218,9 @@ impl Catalog {
                     && self.build(*pool) == *build
                     && views.iter().all(|&view| self.is_running(view))
             }
-            [Edit::RenewShadows { .. } | Edit::EndShadows(_)] => change.version <= self.version,
+            [Edit::RenewShadows { .. } | Edit::EndShadows(_) | Edit::HoldSinks { .. }] => {
+                change.version <= self.version
+            }
             _ => change.version == self.version,
         }
     }
@@ -326,6 +337,7 @@ impl Catalog {
             Edit::PreparePurge(purge) => Arc::make_mut(&mut self.prepared_purges).push(purge.clone()),
             Edit::BeginShadows { statement, views, until } => self.begin_shadows(*statement, views, *until)?,
             &Edit::RenewShadows { statement, until } => self.renew_shadows(statement, until),
+            &Edit::HoldSinks { statement, table, until } => self.hold_sinks(statement, table, until),
             &Edit::EndShadows(statement) => self.end_shadows(statement),
             &Edit::RestartFrom(base) => {
                 self.restart_base = base;

@@ -10,24 +10,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, Error, Result, Table, ViewId};
+use deltaflow_model::{Code, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Item, View};
 
 /// One statement's claim to its shadow views.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShadowLease {
     /// The shadow views, each after those that it reads. Other statements may have dropped some.
     views: Vec<ViewId>,
     /// The running time at which the lease lapses.
     until: Duration,
+    /// The table whose sinks into tables wait for the statement's purge.
+    held: Option<TableId>,
 }
 
 impl Catalog {
     /// Each statement that has shadow views, with the running time at which its lease lapses.
     pub fn shadow_leases(&self) -> impl Iterator<Item = (u64, Duration)> {
         self.shadow_leases.iter().map(|(&statement, lease)| (statement, lease.until))
+    }
+
+    /// Each statement for whose purge sinks into tables wait, with the table that it purges.
+    pub fn holds_on_sinks(&self) -> impl Iterator<Item = (u64, TableId)> {
+        self.shadow_leases.iter().filter_map(|(&statement, lease)| Some((statement, lease.held?)))
     }
 
     /// Fails if this draft has renamed a shadow view, or has a view or a connector that needs one.
@@ -53,9 +60,14 @@ impl Catalog {
             self.next_id = self.next_id.max(view.id.0);
             self.create(&Item::View(view.clone()))?;
         }
-        let lease = ShadowLease { views: views.iter().map(|view| view.id).collect(), until };
+        let lease = ShadowLease { views: views.iter().map(|view| view.id).collect(), until, held: None };
         Arc::make_mut(&mut self.shadow_leases).insert(statement, lease);
         Ok(())
+    }
+
+    pub(crate) fn hold_sinks(&mut self, statement: u64, table: TableId, until: Duration) {
+        Arc::make_mut(&mut self.shadow_leases).entry(statement).or_default().held = Some(table);
+        self.renew_shadows(statement, until);
     }
 
     pub(crate) fn renew_shadows(&mut self, statement: u64, until: Duration) {

@@ -12,9 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Connector, Flow, Item, View};
 
-/// The most that [`TableSink::slack`] allows for rows that arrive nearly expired. It is as long as a view's history.
-const MAX_GRACE: Duration = Duration::from_mins(1);
-
 /// The settings of a sink into a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSink {
@@ -58,11 +55,10 @@ impl TableSink {
         table.fields.iter().enumerate().map(column).collect()
     }
 
-    /// For how long a sink may be away before a row of `table` could both arrive and expire unseen. Where the lateness
-    /// lets a row arrive nearly expired, one that has under a tenth of the retention left, and under a minute, does not count.
+    /// For how long a sink may be away before a row of `table` could both arrive and expire unseen.
     pub fn slack(table: &Table) -> Duration {
         let Some(retention) = table.retention else { return Duration::MAX };
-        retention.saturating_sub(table.lateness.unwrap_or(retention)).max((retention / 10).min(MAX_GRACE))
+        retention.saturating_sub(table.lateness.unwrap_or(retention))
     }
 }
 
@@ -81,6 +77,14 @@ impl Catalog {
         table: &'a str,
     ) -> impl Iterator<Item = (&'a Arc<Connector>, &'a TableSink)> {
         self.table_sinks().filter(move |(_, sink)| self.view_reads(&sink.view, table))
+    }
+
+    /// Whether `sink` must wait for the purge of a table that its view reads, directly or through other sinks.
+    pub fn is_held(&self, sink: &TableSink) -> bool {
+        self.holds_on_sinks().filter_map(|(_, table)| self.table(table)).any(|purged| {
+            let mut tables = self.tables_fed_by(&purged.name).into_iter().chain([purged.name.as_str()]);
+            tables.any(|table| self.view_reads(&sink.view, table))
+        })
     }
 
     /// The views whose expired rows the log must keep until `connector` has had what they gave.

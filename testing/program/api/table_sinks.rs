@@ -1,5 +1,6 @@
 //! Sinks that write a view into a keyed table, where its rows may outlive their events.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -114,6 +115,39 @@ async fn a_purged_row_leaves_every_table_that_it_has_reached_and_an_expired_one_
 }
 
 #[tokio::test]
+async fn a_short_absence_misses_no_row_that_arrived_nearly_expired() {
+    let engine = Engine::with(SCHEMA).await;
+    kinds(&engine, "status").await;
+    engine.sql("ALTER SINK keep PAUSE").await.expect(200);
+    engine.sql("INSERT INTO scans VALUES (1, 'delivered', now() - interval '59 minutes 30 seconds')").await.expect(200);
+    skip(&engine, &engine, 35).await;
+    engine.sql("PURGE FROM scans WHERE parcel = 9").await.expect(200);
+    engine.sql("ALTER SINK keep RESUME").await.expect(200);
+    assert_eq!(kinds(&engine, "status").await, json!([[1, "delivered"]]));
+}
+
+#[tokio::test]
+async fn rows_that_arrive_while_a_purge_runs_leave_the_table_if_they_leave_the_view() {
+    let engine = Engine::with(SCHEMA).await;
+    kinds(&engine, "status").await;
+    let is_done = Cell::new(false);
+    let scan = async |first: u32| {
+        for parcel in (first..).step_by(4).take_while(|_| !is_done.get()) {
+            engine.sql(&format!("INSERT INTO scans VALUES ({parcel}, 'secret', now())")).await.expect(200);
+        }
+    };
+    let purge = async {
+        for method in ["", "", "REBUILD", ""] {
+            kinds(&engine, "status").await;
+            engine.sql(&format!("PURGE {method} FROM scans WHERE kind = 'secret'")).await.expect(200);
+        }
+        is_done.set(true);
+    };
+    tokio::join!(scan(0), scan(1), scan(2), scan(3), purge);
+    assert_eq!(kinds(&engine, "status").await, kinds(&engine, "latest").await);
+}
+
+#[tokio::test]
 async fn a_sink_stops_at_a_row_that_does_not_fit_and_goes_on_once_that_is_gone() {
     let engine = Engine::with(
         "CREATE TABLE source (id int PRIMARY KEY, parcel int, kind text);
@@ -152,6 +186,7 @@ async fn cycles_and_tables_that_do_not_fit_are_refused() {
     let engine = Engine::with(SCHEMA).await;
     let more = "CREATE MATERIALIZED VIEW again AS TABLE status;
         CREATE TABLE other (parcel int PRIMARY KEY, kind text, at timestamptz);
+        CREATE TABLE newest (parcel int PRIMARY KEY, kind text, at timestamptz) WITH (version_column = 'at');
         CREATE TABLE narrow (parcel int PRIMARY KEY);
         CREATE SINK onward FROM again INTO TABLE other (deletes = 'ignore');
         CREATE MATERIALIZED VIEW back AS TABLE other";
@@ -161,6 +196,7 @@ async fn cycles_and_tables_that_do_not_fit_are_refused() {
         ("CREATE SINK s FROM back INTO TABLE status (deletes = 'ignore')", "feed itself"),
         ("CREATE OR REPLACE MATERIALIZED VIEW latest AS TABLE other", "feed itself"),
         ("CREATE OR REPLACE MATERIALIZED VIEW latest AS SELECT parcel, at FROM scans", "lacks column"),
+        ("CREATE SINK s FROM latest INTO TABLE newest", "has a version_column"),
         ("CREATE SINK s FROM latest INTO TABLE narrow", "has no column"),
         ("CREATE SINK s FROM again INTO TABLE scans", "no primary key"),
         ("CREATE SINK s FROM latest INTO TABLE other", "another connector"),

@@ -31,8 +31,11 @@ const COMMIT_BYTES: usize = 4 << 20;
 /// This follows the time in an offset if the table already has some of the later changes. They are then not repeated, which
 /// could take a row back to an earlier value, and the table is loaded again.
 const PARTLY_BEYOND: &str = " 0";
-/// A view that goes by `now()` is taken through an absence of this length or more, in steps of [`MIN_STEP`] or in [`MAX_STEPS`].
-const CLOCKED_SLACK: Duration = Duration::from_secs(10);
+/// How often a sink that is paused, or waits for a purge, looks whether it may go on.
+const WAIT_EVERY: Duration = Duration::from_millis(50);
+/// The longest step in a view of final windows that is taken to have skipped none.
+const MAX_FINAL_STEP: Duration = Duration::from_secs(10);
+/// A view that goes by `now()` is taken through an absence in steps of this length, or in [`MAX_STEPS`].
 const MIN_STEP: Duration = Duration::from_millis(250);
 const MAX_STEPS: u32 = 10_000;
 
@@ -113,6 +116,7 @@ impl TableSinkInstance<'_> {
         let replicas = &self.context.replicas;
         let resumed = match self.delivered.filter(|_| is_whole) {
             Some(time) => unless_gone(replicas.while_live(self.resume(time)).await)?,
+            None if self.sink.ignores_deletes && self.is_new() => self.begin().await?,
             None => None,
         };
         let mut subscription = match resumed {
@@ -124,7 +128,8 @@ impl TableSinkInstance<'_> {
             let from = subscription.position();
             let step = unless_gone(replicas.while_live(subscription.next()).await)?;
             // A window that is final may come and go within the one tick that ends an outage.
-            let Some(step) = step.filter(|it| !(self.view.is_final() && it.complete.since(from) > self.slack())) else {
+            let longest = || (self.slack() / 2).clamp(IDLE_COMMIT_EVERY, MAX_FINAL_STEP);
+            let Some(step) = step.filter(|it| !(self.view.is_final() && it.complete.since(from) > longest())) else {
                 subscription = self.load().await?;
                 continue;
             };
@@ -160,6 +165,16 @@ impl TableSinkInstance<'_> {
         Ok(subscription)
     }
 
+    /// Starts a sink that keeps what expires from the time of its creation, if the view can be read as of then. It has then
+    /// missed nothing, and need not read the log.
+    async fn begin(&mut self) -> Result<Option<FeedSubscription>> {
+        let Some((time, _)) = self.head.hold_of(self.connector.id) else { return Ok(None) };
+        let Ok(subscription) = self.context.replicas.while_live(self.resume(time)).await else { return Ok(None) };
+        let Ok(content) = self.survey(time).await else { return Ok(None) };
+        self.write_content(&content, time).await?;
+        Ok(Some(subscription))
+    }
+
     /// Reads the view as of `time`, and notes its keys. Fails if the table cannot take all its rows.
     async fn survey(&self, time: CommitTime) -> Result<RowSet> {
         let content = self.context.replicas.while_live(self.feed.read_as_of(time)).await?;
@@ -180,9 +195,14 @@ impl TableSinkInstance<'_> {
             true => self.write_missed(time).await?,
             false => self.delete_surplus(at_least).await?,
         }
-        self.write(&content, |rows, piece| Ok((Op::Upsert, rows.convert(&piece)?))).await??;
-        self.commit(Some(time)).await?;
+        self.write_content(&content, time).await?;
         Ok(subscription)
+    }
+
+    /// Writes and commits the `content` that the view has at `time`.
+    async fn write_content(&mut self, content: &RowSet, time: CommitTime) -> Result<()> {
+        self.write(content, |rows, piece| Ok((Op::Upsert, rows.convert(&piece)?))).await??;
+        self.commit(Some(time)).await
     }
 
     /// Deletes the keys that the table has and the view has not. A new sink fails instead, since those rows are not its own.
@@ -190,7 +210,7 @@ impl TableSinkInstance<'_> {
         let replicas = &self.context.replicas;
         let keys = Relation::of_table(self.table).project(self.rows.lock().delete_of_row());
         let held = replicas.while_live(replicas.query(keys, at_least, None)).await?.rows;
-        let is_new = committed_offsets(self.head, self.connector.id).is_none() && self.delivered.is_none();
+        let is_new = self.is_new();
         let name = self.table.name.clone();
         let surplus = move |rows: &mut SinkRows, held: Chunk| match rows.absent(&held) {
             surplus if is_new && !surplus.is_empty() => {
@@ -210,7 +230,13 @@ impl TableSinkInstance<'_> {
         let ConnectorContext { writer, replicas, .. } = self.context;
         let hold = writer.latest().hold_of(self.connector.id);
         let Some(from) = self.delivered.or(hold.map(|(since, _)| since)) else { return Ok(()) };
-        if until.since(from) <= self.slack() {
+        // The clock can take a row through a view in any time, unless it is a final window, which stays until it expires.
+        let slack = match self.is_clocked() {
+            true if self.view.is_final() => (self.slack() / 2).min(MAX_FINAL_STEP),
+            true => Duration::ZERO,
+            false => self.slack(),
+        };
+        if until.since(from) <= slack {
             return Ok(());
         }
         tracing::info!("sink \"{}\" computes from the log the rows that have left its view", self.connector.name);
@@ -289,12 +315,20 @@ impl TableSinkInstance<'_> {
 
     /// Commits the pending writes, which take the table `through` that time or else part of the way.
     async fn commit(&mut self, through: Option<CommitTime>) -> Result<()> {
-        // A paused instance is about to be stopped, and stores nothing that came after the pause.
-        let catalog = || self.context.writer.latest().catalog;
-        while catalog().connector(&self.connector.name).is_some_and(|current| current.paused) {
-            tokio::time::sleep(IDLE_COMMIT_EVERY).await;
+        // A paused instance is about to be stopped, and stores nothing that came after the pause. Nor is anything stored that
+        // came after a purge began its search. So the catalog must be at least as recent as the rows.
+        let writer = &self.context.writer;
+        let mut position = writer.latest();
+        if through.is_none_or(|time| position.time < time) {
+            position = writer.head().await?;
         }
-        if catalog().table(self.table.id) != Some(self.table) {
+        while position.catalog.is_held(self.sink)
+            || position.catalog.connector(&self.connector.name).is_some_and(|current| current.paused)
+        {
+            tokio::time::sleep(WAIT_EVERY).await;
+            position = Some(writer.latest()).filter(|latest| latest.time > position.time).unwrap_or(position);
+        }
+        if position.catalog.table(self.table.id) != Some(self.table) {
             return Err(Error::new(Code::Unavailable, "the table has been altered"));
         }
         let note = match through {
@@ -317,11 +351,15 @@ impl TableSinkInstance<'_> {
         Err(Error::new(error.code, message))
     }
 
-    /// For how long the sink may be away before a row could enter the view and expire from it unseen.
+    /// For how long the sink may be away before a row could enter a table of the view and expire unseen.
     fn slack(&self) -> Duration {
         let tables = self.head.catalog.tables_read_by(self.view).into_iter().map(|table| TableSink::slack(table));
-        let slack = tables.min().unwrap_or(Duration::MAX);
-        if self.is_clocked() { (slack / 2).min(CLOCKED_SLACK) } else { slack }
+        tables.min().unwrap_or(Duration::MAX)
+    }
+
+    /// Whether the sink has yet to commit anything.
+    fn is_new(&self) -> bool {
+        committed_offsets(self.head, self.connector.id).is_none() && self.delivered.is_none()
     }
 
     fn is_clocked(&self) -> bool {

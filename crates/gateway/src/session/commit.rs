@@ -21,7 +21,6 @@ use futures::FutureExt;
 use super::call::StatementCall;
 use super::changes::takes_same_rows;
 use super::digest::OutcomeDigest;
-use super::purge::purge_among;
 use super::rerun::Rerun;
 use super::shadow_lease::ShadowViews;
 use super::shadow_view::ShadowPlan;
@@ -91,10 +90,8 @@ impl SqlSession {
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
         let mut last = self.backfill_shadow_views().await?;
-        // This comes last, since the sinks go on writing until the commit.
-        if let Some(purge) = purge_among(self.transaction.edits()).cloned() {
-            self.transaction.purged_facts = Box::pin(self.facts_of(&purge)).await?;
-        }
+        // This comes last, since sinks wait from here until the commit.
+        Box::pin(self.find_purged_facts()).await?;
         self.gateway.make_room_for_input(self.transaction.changes.bytes()).await;
         for _ in 0..MAX_RETIMINGS {
             match self.commit_or_run_again().await {
@@ -103,6 +100,9 @@ impl SqlSession {
                         && self.transaction.move_now_if_outdated() =>
                 {
                     last = self.run_again().await?;
+                }
+                Err(error) if error.code == Code::Conflict && self.transaction.has_unheld_sinks() => {
+                    Box::pin(self.find_purged_facts()).await?;
                 }
                 outcome => return Ok(outcome?.or(last)),
             }

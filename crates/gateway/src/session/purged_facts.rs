@@ -4,17 +4,20 @@
 //! asks which of the view's rows would be gone without its rows, and purges their keys at the same tick. The sink then
 //! writes whatever the view still has for them.
 //!
-//! Invariant: both sides of that question are of one time, so no row that merely expires is taken for a purged one. See
-//! `journal/sinks-into-tables.md`.
+//! Invariant: both sides of that question are of one time, so no row that merely expires is taken for a purged one. The sinks
+//! write nothing from after that time until the commit. See `journal/sinks-into-tables.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, Edit, Purge, PurgeMethod, TableSink};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Purge, PurgeMethod, TableSink};
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Code, Error, Result, Table, Value, ValueRef};
 use deltaflow_scalar::{Comparison, Expr};
 
+use super::purge::purge_among;
+use super::shadow_lease::ShadowViews;
+use super::transaction::Transaction;
 use super::{SqlNotice, SqlSession};
 use crate::offload::offload_if;
 
@@ -72,9 +75,35 @@ impl PurgedFacts {
     }
 }
 
+impl Transaction {
+    /// Whether the transaction purges a table from which sinks fill others, and they are free to write.
+    pub(super) fn has_unheld_sinks(&self) -> bool {
+        let catalog = &self.head().catalog;
+        purge_among(self.edits()).is_some_and(|purge| {
+            catalog.table_sinks_reading(&purge.table.name).next().is_some()
+                && !self.shadow_views.as_ref().is_some_and(|lease| lease.holds_sinks(purge.table.id, catalog))
+        })
+    }
+}
+
 impl SqlSession {
+    /// If the transaction purges a table from which sinks fill others, has them wait, and notes what goes with the purge.
+    pub(super) async fn find_purged_facts(&mut self) -> Result<()> {
+        let purge = purge_among(self.transaction.edits()).filter(|_| self.transaction.has_unheld_sinks());
+        let Some(table) = purge.map(|purge| purge.table.id) else { return Ok(()) };
+        let version = self.transaction.head().catalog.version();
+        let writer = &self.gateway.writer;
+        let lease = self.transaction.shadow_views.get_or_insert_with(|| ShadowViews::hold(writer).into());
+        writer.change_catalog(CatalogChange { version, edits: vec![lease.hold_sinks(table)] }).await?;
+        self.refresh().await?;
+        if let Some(purge) = purge_among(self.transaction.edits()).cloned() {
+            self.transaction.purged_facts = self.facts_of(&purge).await?;
+        }
+        Ok(())
+    }
+
     /// Finds what goes with `purge`, in the tables that sinks fill from its table and in those that are filled from them.
-    pub(super) async fn facts_of(&mut self, purge: &Purge) -> Result<PurgedFacts> {
+    async fn facts_of(&mut self, purge: &Purge) -> Result<PurgedFacts> {
         let catalog = self.transaction.head().catalog.clone();
         let mut facts = PurgedFacts::default();
         let mut unvisited = vec![purge.table.name.clone()];

@@ -8,8 +8,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{CatalogChange, Edit, View};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, View};
 use deltaflow_log::Writer;
+use deltaflow_model::TableId;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -50,7 +51,17 @@ impl ShadowViews {
         Edit::BeginShadows { statement: self.statement, views, until: self.writer.latest().running + LEASE }
     }
 
-    /// The edit that drops them.
+    /// The edit that has the sinks that fill tables from `table` wait until the lease ends.
+    pub(super) fn hold_sinks(&self, table: TableId) -> Edit {
+        Edit::HoldSinks { statement: self.statement, table, until: self.writer.latest().running + LEASE }
+    }
+
+    /// Whether that edit is in force in `catalog`.
+    pub(super) fn holds_sinks(&self, table: TableId, catalog: &Catalog) -> bool {
+        catalog.holds_on_sinks().any(|hold| hold == (self.statement, table))
+    }
+
+    /// The edit that drops the shadow views, and lets the sinks go on.
     pub(super) fn end(&self) -> Edit {
         Edit::EndShadows(self.statement)
     }

@@ -622,6 +622,9 @@ impl Transaction {
 
     /// The definitions' edits, with the plans of the views that they create.
     async fn planned_change(&mut self) -> Result<CatalogChange> {
+        if self.has_unheld_sinks() {
+            return Err(conflict().with_detail("A sink may have written more of the rows that are being purged."));
+        }
         deltaflow_connectors::check_dropped_sources(&self.head, &self.edits, &self.catalog)?;
         let mut draft = self.catalog.clone();
         let reloads = self.gateway.make_room_for(&self.edits, &self.head.catalog, &draft).await?;

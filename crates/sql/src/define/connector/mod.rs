@@ -247,11 +247,14 @@ fn check_table_sink(catalog: &Catalog, sink: &TableSink) -> Result<()> {
         return refusal("which limits lateness or earliness, or once did, and so might refuse a row");
     }
     let is_shared = catalog.connectors().any(|other| other.dependencies().contains(&&*table.name));
-    if !sink.ignores_deletes && (table.append_only || is_shared) {
-        let why = if is_shared { "which another connector writes to" } else { "which is append-only" };
-        return refusal(&format!("{why}, unless it has deletes = 'ignore'"));
-    }
-    Ok(())
+    let why = match sink.ignores_deletes {
+        false if is_shared => "which another connector writes to",
+        false if table.append_only => "which is append-only",
+        // It would pass over a row whose version has fallen, and so differ from the view.
+        false if table.versioning.is_some() => "which has a version_column",
+        _ => return Ok(()),
+    };
+    refusal(&format!("{why}, unless it has deletes = 'ignore'"))
 }
 
 fn check_kafka_outflow(catalog: &Catalog, outflow: &Outflow) -> Result<()> {
