@@ -65,7 +65,7 @@ pub struct Witness {
     /// The addresses of the peers that an operator has declared lost since the start.
     lost_peers: parking_lot::Mutex<BTreeSet<String>>,
     /// Why the witness has stopped.
-    failure: SetOnce<Error>,
+    failure: Arc<SetOnce<Error>>,
 }
 
 /// How a peer's ticks compare with a witness's own.
@@ -100,7 +100,7 @@ impl Witness {
             has_caught_up,
             audited,
             lost_peers: Default::default(),
-            failure: SetOnce::new_with(check_history_not_lost(folder).err()),
+            failure: SetOnce::new_with(check_history_not_lost(folder).err()).into(),
         }))
     }
 
@@ -139,8 +139,8 @@ impl Witness {
         !self.failure.initialized() && (self.number().is_none() || *self.has_caught_up.borrow())
     }
 
-    /// Resolves if both peers hold another history, the log has lost ticks, or this disk has been replaced. The process
-    /// should then exit, so that its disk stays as it is.
+    /// Resolves if both peers hold another history, the log has lost ticks, or this disk has been replaced or cannot
+    /// be written. The process should then exit, so that its disk stays as it is.
     pub async fn failed(&self) -> Error {
         self.failure.wait().await.clone()
     }
@@ -458,7 +458,8 @@ impl Witness {
         Ok(())
     }
 
-    /// Syncs the entries that `decide` derives from the ledger, and only then makes them visible.
+    /// Syncs the entries that `decide` derives from the ledger, and only then makes them visible. If they cannot be
+    /// written, the witness fails, and neither this call nor a later one returns.
     async fn amend(&self, decide: impl FnOnce(&TickLedger) -> Vec<LedgerEntry>) {
         let mut file = self.file.clone().lock_owned().await;
         let entries = decide(&self.ledger.borrow());
@@ -467,16 +468,25 @@ impl Witness {
         }
         // The task keeps the lock and finishes the write, even if the caller is cancelled.
         let ledger = self.ledger.clone();
+        let failure = self.failure.clone();
         let writing = offload(move || {
-            // After a failed sync the disk's content is unknown, so the only safe course is a restart.
-            file.append(&entries).expect("a witness stops when it can't write its ledger");
-            ledger.send_modify(|ledger| entries.into_iter().for_each(|entry| ledger.apply(entry)));
-            if file.is_mostly_trimmed(&ledger.borrow()) {
+            let written = file.append(&entries).and_then(|()| {
+                ledger.send_modify(|ledger| entries.into_iter().for_each(|entry| ledger.apply(entry)));
+                if !file.is_mostly_trimmed(&ledger.borrow()) {
+                    return Ok(());
+                }
                 let entries = ledger.borrow().entries();
-                file.rewrite(&entries).expect("a witness stops when it can't write its ledger");
-            }
+                file.rewrite(&entries)
+            });
+            written.inspect_err(|error| {
+                failure.set(unwritable(file.folder(), error)).ok();
+                // After a failed write or sync the file's content is unknown, so its lock is never released.
+                std::mem::forget(file);
+            })
         });
-        writing.await;
+        if writing.await.is_err() {
+            std::future::pending().await
+        }
     }
 
     /// Waits until the ledger's head is at least `head`.
@@ -509,6 +519,12 @@ impl Witness {
         let number = self.number();
         (0..Witnesses::COUNT).filter(move |&peer| number.is_some_and(|number| peer != number))
     }
+}
+
+fn unwritable(folder: &Path, error: &io::Error) -> Error {
+    let code = if error.kind() == io::ErrorKind::StorageFull { Code::DiskFull } else { Code::Damaged };
+    Error::new(code, format!("this witness cannot write its ledger in {}: {error}", folder.display()))
+        .with_hint("Make room on its disk or replace it, and start the node again. It catches up from the others.")
 }
 
 fn diverged() -> Error {
