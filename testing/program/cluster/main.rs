@@ -27,6 +27,7 @@ mod postgres;
 mod recovery;
 mod releases;
 mod reshaping;
+mod restarts;
 mod rig;
 mod secure;
 mod servers;

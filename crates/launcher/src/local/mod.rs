@@ -5,6 +5,7 @@
 //! DIR/cluster.toml         the cluster's configuration, which every node reads
 //! DIR/cluster.json         the processes, for other programs
 //! DIR/node-certificates/   without --tls, the certificates by which the nodes of one machine know each other
+//! DIR/restart.json         how far a rolling restart has got, until it is finished
 //! DIR/worker-0/            a node's data
 //! DIR/worker-0.log         that node's output
 //! ```
@@ -14,6 +15,7 @@
 
 mod following;
 mod reshaping;
+mod restart_record;
 mod upgrading;
 mod upkeep;
 
@@ -60,6 +62,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often an etcd member that exits is restarted. One that starts from its disk exits on learning that the disk is
 /// out of date, and its next start repairs that.
 const ETCD_RESTARTS: usize = 5;
+/// How long an etcd member is first given to follow the others. One that is only slow looks like one that never will,
+/// and loses its progress when it is restarted, so the time doubles with each restart.
+const ETCD_PATIENCE: Duration = Duration::from_secs(15);
 const RESTART_AFTER: Duration = Duration::from_millis(500);
 /// A killed worker with 4 GiB of state has taken over 4 s to exit. One that takes this long is stuck, as on a hung disk,
 /// and must not keep the other nodes from being started.
@@ -347,22 +352,27 @@ impl LocalCluster {
         let mut restarts = if name.role == NodeRole::Etcd { ETCD_RESTARTS } else { 0 };
         let began = Instant::now();
         let mut report_at = began + REPORT_EVERY;
+        let mut patience = ETCD_PATIENCE;
+        let mut started = began;
         while let Err(why_not) = health::ask_reporting(&self.config, name, REPORT_EVERY, report).await {
             let process = self.listing()?.node(name).map(|node| node.process);
             if process.is_some_and(|process| !process.is_alive()) {
                 restarts = restarts.checked_sub(1).with_context(|| self.exit_report(name))?;
                 sleep(RESTART_AFTER).await;
                 self.start(&[name], None)?;
+                started = Instant::now();
                 report_at = Instant::now() + REPORT_EVERY;
             } else if Instant::now() > report_at {
                 report(&why_not);
                 if name.role == NodeRole::Etcd
+                    && started.elapsed() >= patience
                     && let Some(process) = process
                     && !process.is_paused()
                     && health::is_left_out_of_etcd(&self.config, name).await
                 {
                     eprintln!("{name} does not follow the other members, so it will join them anew");
                     process.kill().await;
+                    patience *= 2;
                 }
                 report_at = Instant::now() + REPORT_EVERY;
             }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use itertools::Itertools;
 
+use super::restart_record::RestartRecord;
 use super::{LocalCluster, write_config};
 use crate::{NodeName, NodeRole, Resize};
 
@@ -53,11 +54,19 @@ impl LocalCluster {
     }
 
     /// Restarts this machine's nodes in waves: one worker of every shard at once, and the other nodes one by one.
-    /// `on_wave` is called before each wave.
+    /// `on_wave` is called before each wave. If an earlier call was interrupted, this goes on where that one was.
     pub async fn restart(&self, mut on_wave: impl FnMut(&[NodeName])) -> Result<()> {
         self.check_layout().await?;
         self.certify()?;
-        let names = self.names();
+        let mut record = RestartRecord::open(self).await?;
+        let mut names = self.names();
+        names.retain(|name| !record.restarted.contains(name));
+        if !record.restarted.is_empty() {
+            eprintln!(
+                "going on with an interrupted restart, which has restarted {}",
+                record.restarted.iter().join(", ")
+            );
+        }
         // An earlier restart may have been interrupted between ending a node and starting it.
         self.keep_running_until_caught_up(&Vec::from_iter(self.config.nodes().map(|(name, _)| name))).await?;
         let (workers, others): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.role == NodeRole::Worker);
@@ -70,8 +79,9 @@ impl LocalCluster {
             let listing = self.listing()?;
             join_all(wave.iter().filter_map(|&name| listing.node(name)).map(|node| node.process.kill())).await;
             self.start(&wave, None)?;
+            record.add(&wave)?;
             self.wait_for(&wave).await?;
         }
-        Ok(())
+        record.finish()
     }
 }
