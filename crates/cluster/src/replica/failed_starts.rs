@@ -2,11 +2,13 @@
 //!
 //! Any dashboard can put a live query in the log, and it may end the process in a way that no operator is blamed for. The
 //! gateways create again those that still have subscribers, but nobody can resume them. A kill from outside looks like
-//! such a death, so they are dropped only as a last resort.
+//! such a death, so they are dropped only as a last resort. What another replica of the shard is seen to serve counts as
+//! if this one had served it, since both run the same queries.
 //!
 //! Invariant: the count of starts is only a hint. If its file is lost or damaged, no answer changes.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::fs;
 use std::io::Write;
 use std::time::Duration;
@@ -17,8 +19,10 @@ use deltaflow_model::{CommitTime, ViewId};
 use itertools::Itertools;
 
 use super::amend::amend;
+use super::build::head;
 use super::suspension::OtherReplicas;
 use crate::Host;
+use crate::stats::CAUGHT_UP_WITHIN;
 use crate::threads::spawn_critical;
 
 /// After this many starts in a row that did not last, the next one drops the live queries. Fewer may be coincidence.
@@ -29,6 +33,8 @@ const MIN_FAILING_FOR: Duration = Duration::from_secs(120);
 const MAX_GAP: Duration = Duration::from_secs(30);
 /// A start that has caught up and run for this long has lasted, even if a live query is still being computed.
 const LASTS_AFTER: Duration = Duration::from_secs(10);
+/// A replica brings its condition up to date once a second.
+const ASK_OTHERS_EVERY: Duration = Duration::from_secs(1);
 
 /// The starts in a row that have not lasted. Its file holds the fields as numbers, in order.
 #[derive(Default)]
@@ -37,13 +43,13 @@ struct FailedStarts {
     failing_for_ms: u64,
     /// When the last of them began, in Unix milliseconds.
     last_ms: u64,
-    /// The live queries that have caught up in one of them.
+    /// The live queries that have caught up in one of them, here or in another replica.
     cleared: BTreeSet<ViewId>,
 }
 
 /// Counts a start. If too many have failed before it, this returns only once the log has no live query but those that
 /// have caught up in one of them.
-pub(super) async fn note_start(host: &Host, writer: &Writer, others: Option<OtherReplicas<'_>>) {
+pub(crate) async fn note_start(host: &Host, writer: &Writer, others: Option<OtherReplicas<'_>>) {
     let now_ms = SystemClock.now().unwrap_or_default().0;
     let count = move |host: &Host| {
         let recorded = fs::read_to_string(&host.failed_starts).ok().and_then(|text| FailedStarts::parse(&text));
@@ -73,6 +79,34 @@ pub(super) async fn note_start(host: &Host, writer: &Writer, others: Option<Othe
     // If starts go on failing, the others must catch up again to be spared.
     let anew = FailedStarts::default().with_another(now_ms);
     host.on_disk(move |host| fs::write(&host.failed_starts, anew.to_text()).ok()).await;
+}
+
+/// Notes the live queries that the `others` have caught up with, and counts this start as one that lasted once they have
+/// done so with all. It never returns.
+///
+/// Otherwise a replica that is slow to catch up, and is killed a few times while another serves, would drop every live
+/// query at its first start after the other had failed too.
+pub(crate) async fn keep_noting_others(host: &Host, writer: &Writer, others: Option<OtherReplicas<'_>>) -> Infallible {
+    let mut noted = BTreeSet::new();
+    while let Some(ask) = others {
+        let latest = head(writer).await;
+        let current = Vec::from_iter(ask().await.into_iter().filter(|other| other.is_current));
+        let has_caught_up = |query: &ViewId| {
+            let mut times = current.iter().filter_map(|other| other.complete.get(query));
+            times.any(|&complete| latest.time.since(complete) < CAUGHT_UP_WITHIN)
+        };
+        let queries = || latest.catalog.live_queries().keys().copied();
+        if !current.is_empty() && queries().all(|query| has_caught_up(&query)) {
+            note_lasting_start(host);
+            break;
+        }
+        let newly = Vec::from_iter(queries().filter(has_caught_up).filter(|&query| noted.insert(query)));
+        if !newly.is_empty() {
+            note_caught_up(host, &newly);
+        }
+        tokio::time::sleep(ASK_OTHERS_EVERY).await;
+    }
+    std::future::pending().await
 }
 
 /// Records that these live `queries` have caught up during this start. It does not wait for the disk, which may hang.

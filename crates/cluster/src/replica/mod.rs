@@ -14,7 +14,7 @@ mod build;
 mod caught_up;
 mod checkpoints;
 mod driver;
-mod failed_starts;
+pub(crate) mod failed_starts;
 mod footprint;
 mod handle;
 mod held_errors;
@@ -35,6 +35,7 @@ mod suspension;
 mod takeover;
 pub(crate) mod trouble;
 
+use std::pin::pin;
 use std::time::Instant;
 
 use deltaflow_dataflow::Shape;
@@ -104,10 +105,14 @@ impl ReplicaRunner {
         failed_starts::note_start(host, &writer, others).await;
         let origin =
             part.head.map_or(ReplicaOrigin::Tables { ends_an_outage }, |head| ReplicaOrigin::Checkpoint(head.into()));
-        let opened = match opening::open(origin, host, incarnation, &writer, &progress, &mut process, &publisher).await
-        {
-            Ok(opened) => opened,
-            Err(error) => return error,
+        let mut noting_others = pin!(failed_starts::keep_noting_others(host, &writer, others));
+        let opening = opening::open(origin, host, incarnation, &writer, &progress, &mut process, &publisher);
+        let opened = tokio::select! {
+            outcome = opening => match outcome {
+                Ok(opened) => opened,
+                Err(error) => return error,
+            },
+            never = &mut noting_others => match never {},
         };
 
         let (done, done_watch) = watch::channel(CommitTime::default());
@@ -133,6 +138,7 @@ impl ReplicaRunner {
             error = reviewing => error,
             error = caught_up::keep_checking(replica, &writer, done_watch, is_from_tables) => error,
             error = superseded => error,
+            never = noting_others => match never {},
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use super::*;
 use crate::protocol::WorkerProtocol;
-use crate::replica::Condition;
+use crate::replica::{Condition, failed_starts};
 
 const TWO_SHARDS: Sharding = Sharding { leaves: 2, root_shards: 0 };
 /// Nothing listens on this port, and the system never hands it out.
@@ -365,4 +365,41 @@ async fn a_replica_pauses_no_queries_while_the_other_replica_of_its_shard_saves_
         until(async || has_paused()).await;
     };
     amid_slow_queries(&world, &cluster, stamp, watching).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_live_query_that_only_the_other_replica_has_served_is_not_blamed_for_failed_starts() {
+    for has_suspect in [false, true] {
+        let world = TestWorld::new().await;
+        let mut queries = Vec::new();
+        for text in ["SELECT count(*) FROM parcels"].into_iter().chain(has_suspect.then_some("TABLE parcels")) {
+            let catalog = world.head().await.catalog;
+            let query = deltaflow_sql::bind_live_query(text, &[], ADMIN, &catalog).unwrap();
+            queries.push(query.view.id);
+            let edits = vec![Edit::AddLiveQuery(query.into())];
+            world.change(CatalogChange { version: catalog.version(), edits }).await;
+        }
+        let served = queries[0];
+
+        // Four starts in two minutes have not lasted. During the last, the other replica serves the first query.
+        let host = world.host("worker-0");
+        std::fs::create_dir_all(host.failed_starts.parent().unwrap()).unwrap();
+        std::fs::write(&host.failed_starts, "4 120000 0").unwrap();
+        let other = || Condition {
+            is_current: true,
+            complete: [(served, world.writer.latest().time)].into(),
+            ..Condition::default()
+        };
+        let ask = || async { vec![other()] }.boxed();
+        let is_noted = async || std::fs::read_to_string(&host.failed_starts).ok().as_deref() != Some("4 120000 0");
+        tokio::select! {
+            never = failed_starts::keep_noting_others(&host, &world.writer, Some(&ask)) => match never {},
+            () = until(is_noted) => {}
+        }
+        assert_eq!(host.failed_starts.exists(), has_suspect, "the starts count only while a query may be to blame");
+
+        // At the next start the other replica is down too.
+        failed_starts::note_start(&host, &world.writer, Some(&|| async { Vec::new() }.boxed())).await;
+        assert_eq!(Vec::from_iter(world.head().await.catalog.live_queries().keys().copied()), [served]);
+    }
 }
