@@ -1,7 +1,7 @@
 """Judges a history. Each check has a name, and PROMISES.md says which promises it covers."""
 import bisect, collections, itertools, json, os, random, re, tempfile
 import numpy as np, pyarrow as pa
-import oracle, passing_time, rig
+import oracle, passing_time, rig, whole_requests
 from oracle import NEVER, Definition, Limit, Model, digest
 from record import NO_ANSWER, NOT_SENT, UNKNOWN, History, error_code
 from schema import *
@@ -285,7 +285,8 @@ class Judge:
         events = [(f"after-{d.op}", d.target, d.latest, d.latest + AFTERMATH_MS) for d in self.definitions if d.op in (*REBUILDS, "add-column", "rename", "index", "lateness", "update", "delete")]
         events += [("after-backlog", "scans", batch["stamp"], batch["stamp"] + AFTERMATH_MS) for batch in self.applied if batch["client"] == "backlog"]
         names = dict(kill="kill", restart="kill", kill_role="kill", pause="pause", pause_all="pause", slow="slow", cut="cut", cut_one_way="cut", partition="cut", cut_link="cut", lossy="cut", no_files="slow", old_machine="old-machine",
-                     ambush="kill", long_outage="long-outage", kill_all="kill-all", reshard="reshard", replace_store="replace-store", upgrade="upgrade", rolling_restart="rolling-restart", resize="resize", rescale="rescale", set_zones="set-zones")
+                     ambush="kill", long_outage="long-outage", kill_all="kill-all", reshard="reshard", replace_store="replace-store", upgrade="upgrade", rolling_restart="rolling-restart", resize="resize", rescale="rescale", set_zones="set-zones",
+                     wrong_clock="wrong-clock", slow_disk="slow", full_disk="bad-disk", bad_syncs="bad-disk", pause_bucket="pause")
         events += [(f"after-{names[fault['fault']]}", None, fault["t0"], fault["t1"] + AFTERMATH_MS) for fault in self.history["fault"] if fault["fault"] in names]
         events += [("after-lost-zone", None, fault["t0"], fault["t1"] + AFTERMATH_MS) for fault in self.history["fault"] if fault["fault"].endswith("_zone")]
         return events + [("after-old-disk" if disk["old"] else "after-empty-disk", None, disk["t0"], disk["t0"] + 6 * AFTERMATH_MS) for disk in self.history["disk"]]
@@ -450,7 +451,8 @@ class Judge:
     def check_nodes(self):
         history = self.history
         for event in history["one-fault"]:
-            self.expect("one-fault" + " one-slow" * (event["fault"] == "slow"), event["served"] or len(event["dead"]) > (event["fault"] == "kill"), lambda: f"nothing was served for a minute from {self.when(event['t0'])}, with only this fault: {event['fault']} {event['node']}")
+            is_meant_to_die = event["fault"] == "kill" or event["fault"] == "full_disk" and event["node"] in event["dead"]
+            self.expect("one-fault" + dict(slow=" one-slow", slow_disk=" one-slow", full_disk=" one-full").get(event["fault"], ""), event["served"] or len(event["dead"]) > is_meant_to_die, lambda: f"nothing was served for a minute from {self.when(event['t0'])}, with only this fault: {event['fault']} {event['node']}")
             self.notes["longest wait in ms under one fault"] = max(self.notes["longest wait in ms under one fault"], int(event["t1"] - event["t0"]))
         for event in history["one-zone"]:
             self.expect("one-zone", event["served"], lambda: f"nothing was served for a minute from {self.when(event['t0'])}, with only this fault: {event['fault']} {event['nodes']}")
@@ -483,7 +485,7 @@ def judge(history, seconds, jobs):
     self.read_streams(); self.find_order(); self.find_definitions()
     self.check_batches(); self.check_seals(); self.check_reads(); self.check_streams()
     self.check_transactions(); self.check_scenarios(); self.check_access(); self.check_backups(); self.check_nodes()
-    passing_time.check(self)
+    passing_time.check(self); whole_requests.check(self)
     self.check_claims(seconds, jobs)
     self.notes["batches applied"] = len(self.applied)
     return self
@@ -492,7 +494,7 @@ def judge(history, seconds, jobs):
 def promises():
     """Each promise's number and its checks, from the last column of PROMISES.md."""
     for line in open(os.path.dirname(os.path.abspath(__file__)) + "/PROMISES.md"):
-        if re.match(r"\| P\d+ ", line): yield line.split()[1], re.findall(r"`([a-z-]+)`", line.rstrip(" |\n").rsplit("|", 1)[1])
+        if re.match(r"\| P\d+[a-z]? ", line): yield line.split()[1], re.findall(r"`([a-z-]+)`", line.rstrip(" |\n").rsplit("|", 1)[1])
 
 
 def report(judge, ignored=()):

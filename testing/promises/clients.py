@@ -544,7 +544,7 @@ class Operator(Client):
         self.rest(20, 50)
         if not self.going(): return
         t0 = now()
-        try: done = subprocess.run([rig.BIN, "backup", self.run.backups, "--http", ",".join(self.run.gateways), "--token", self.run.token], capture_output=True, text=True, timeout=120)
+        try: done = subprocess.run([rig.BIN, "backup", self.run.backups, "--http", ",".join(self.run.gateways), "--token", self.run.token, *["--authority", *rig.AUTHORITY] * bool(rig.AUTHORITY)], capture_output=True, text=True, timeout=120)
         except subprocess.TimeoutExpired: return
         self.log("backup", t0=t0, t1=now(), code=done.returncode, output=(done.stdout + done.stderr)[-400:])
 
@@ -560,7 +560,7 @@ def groups(run):
     readers += [Teller(run, name) for name in ("teller-1", "teller-2", "teller-pg-3", "teller-pg-4")]
     if run.ddl != "none":
         readers += [Administrator(run, "administrator"), Migrator(run, "migrator"), Prober(run, "prober-0"), Prober(run, "prober-1")]
-        readers += [Builder(run, f"builder-{i}") for i in range(5)]
+        readers += [Builder(run, f"builder-{i}") for i in range(2 if run.light else 5)]
         if run.ddl == "all" or "replace" in run.ddl.split(","): readers.append(Replacer(run, "replacer"))
     return [writers, readers, [Subscriber(run, f"follow-{name}") for name in SUBSCRIPTIONS] + [Page(run, f"page-{i}") for i in range(4)]]
 

@@ -4,12 +4,15 @@ Invariant: at most one disk of the log (a store's or an etcd member's) is empty 
 may go only once those nodes report that they have caught up, so a false report shows as lost rows. Any other fault may meet any other.
 """
 import os, random, resource, shutil, signal, subprocess, threading, time, traceback
-import rig
+import rig, surroundings
 from record import Recorder, call, now
 from rig import say
 
 NODE_FAULTS = dict(kill=4, restart=2, pause=3, slow=2, cut=3, cut_one_way=3, empty_disk=2.5, old_disk=2.5, no_files=1)
 WIDE_FAULTS = dict(kill_all=1, kill_role=1, pause_all=0.4, partition=1.2, cut_link=2, lossy=0.6)
+HARDWARE_FAULTS = dict(wrong_clock=4, slow_disk=1.5, full_disk=1.5, bad_syncs=1)
+BUCKET_FAULTS = dict(pause_bucket=1)
+WEIGHTS = {**NODE_FAULTS, **WIDE_FAULTS, **HARDWARE_FAULTS, **BUCKET_FAULTS}
 TIMED_FAULTS = ["ambush", "long_outage", "old_machine"]
 RESHAPES = ["reshard", "replace_store", "upgrade", "rolling_restart", "resize"]
 SERVE_FAULTS = ["kill", "restart", "pause", "slow", "empty_disk", "old_disk", "cut", "no_files", "rescale"]
@@ -18,8 +21,9 @@ ONE_FAULT_LIMIT_S, RECOVERY_LIMIT_S = 60, 240
 
 
 def chosen(names):
-    """The faults that `--faults` names. `default` is all but the long outage and the changes of shape."""
-    groups = dict(none=[], default=[*NODE_FAULTS, *WIDE_FAULTS, "ambush", "old_machine"], reshape=RESHAPES, all=[*NODE_FAULTS, *WIDE_FAULTS, *TIMED_FAULTS, *RESHAPES, "rescale"])
+    """The faults that `--faults` names. `default` is all but the long outage, the wrong clocks and bad disks, and the changes of shape."""
+    groups = dict(none=[], default=[*NODE_FAULTS, *WIDE_FAULTS, *BUCKET_FAULTS, "ambush", "old_machine"], hardware=list(HARDWARE_FAULTS), reshape=RESHAPES,
+                  all=[*WEIGHTS, *TIMED_FAULTS, *RESHAPES, "rescale"])
     faults = [fault for name in names.replace("-", "_").split(",") for fault in groups.get(name, [name])]
     assert set(faults) <= set(groups["all"]), f"the faults are {', '.join(groups['all'])}"
     return faults
@@ -187,7 +191,9 @@ class ServeNemesis(Nemesis):
 class ClusterNemesis(Nemesis):
     def __init__(self, run, engine):
         self.log_disk, self.stores_made, self.deck = None, 3, []
+        self.witness, self.spoiled = "sequencer" if run.bucket else "store", {"clock": threading.Lock(), "disk": threading.Lock()}
         super().__init__(run, engine)
+        self.faults = [fault for fault in self.faults if fault != ("replace_store" if run.bucket else "pause_bucket")]
 
     def pids(self): return self.engine.pids()
     def nodes(self): return {node["name"]: node for node in self.engine.info()["nodes"]}
@@ -220,9 +226,43 @@ class ClusterNemesis(Nemesis):
     def cut(self, node, dice, hold): self.cut_between([node], self.others(node), ["input", "output"], hold)
     def cut_one_way(self, node, dice, hold): self.cut_between([node], self.others(node), [dice.choice(["input", "output"])], hold)
 
+    def switched(self, node, switch, value, hold):
+        self.log("switch", node=node, switch=switch, value=value, t0=now())
+        surroundings.set_switch(node, switch, value); hold(); surroundings.set_switch(node, switch, 0)
+
+    def wrong_clock(self, node, dice, hold):
+        def held():
+            if dice.random() < 0.4: self.end(node); self.start(node)
+            hold()
+        self.switched(node, "clock_offset_seconds", dice.choice([-1, 1]) * dice.choice([3, 8, 45, 600, 3600, 86400, 400 * 86400]), held)
+        self.wait(5)  # The witnesses must have heard that this clock is right again before another goes wrong.
+
+    def failing_disk(self, node, switch, hold):
+        """A node may exit when it cannot trust its disk, but not by a panic."""
+        self.may_exit.add(self.pids().get(node))
+        self.switched(node, switch, 1, hold)
+
+    def slow_disk(self, node, dice, hold): self.switched(node, "sync_delay_ms", dice.choice([50, 300, 2000]), hold)
+    def bad_syncs(self, node, dice, hold): self.failing_disk(node, "syncs_fail", hold)
+    def full_disk(self, node, dice, hold): self.failing_disk(node, "writes_fail", hold)
+
+    def spoil_hardware(self, fault, dice, hold):
+        """One node at a time has a wrong clock, and one a bad disk. etcd does not call the C library, so it is spared."""
+        turn = self.spoiled["clock" if fault == "wrong_clock" else "disk"]
+        if not turn.acquire(blocking=False): return
+        nodes = self.take([dice.choice([node for node in self.pids() if not node.startswith("etcd")])])
+        try:
+            if nodes: self.deal(fault, nodes, lambda: getattr(self, fault)(nodes[0], dice, hold))
+        finally:
+            with self.lock: self.busy.difference_update(nodes)
+            turn.release()
+
+    def pause_bucket(self, hold):
+        self.run.bucket_server.send_signal(signal.SIGSTOP); hold(); self.run.bucket_server.send_signal(signal.SIGCONT)
+
     def change_disk(self, node, dice, hold, old):
         folder = f"{self.engine.dir}/{node}"
-        copy, is_log = folder + ".old", node.startswith(("store", "etcd"))
+        copy, is_log = folder + ".old", node.startswith((self.witness, "etcd"))
         with self.lock:
             allowed = not self.reshaping and not (old and not os.path.exists(copy)) and not (is_log and self.log_disk)
             if allowed and is_log: self.log_disk = node
@@ -248,9 +288,9 @@ class ClusterNemesis(Nemesis):
         with self.lock:
             if self.log_disk: return
             self.log_disk = "a machine"
-        old, lagging, late = dice.sample(list(zip(self.engine.names("store"), self.engine.names("etcd"))), 3)
+        old, lagging, late = dice.sample(list(zip(self.engine.names(self.witness), self.engine.names("etcd"))), 3)
         folders = {node: f"{self.engine.dir}/{node}" for node in old}
-        restarted = [*old, *lagging] + self.engine.names("sequencer") * (dice.random() < 0.5)
+        restarted = [*old, *lagging] + self.engine.names("sequencer") * (dice.random() < 0.5 and not self.run.bucket)
         def action():
             for node in old: self.signal(node, signal.SIGSTOP)
             time.sleep(0.05)
@@ -271,7 +311,7 @@ class ClusterNemesis(Nemesis):
     def keep_old_disks(self):
         """Copies the disks while their nodes stand still, as a snapshot of the machines would."""
         for node in self.pids():
-            if node.startswith(("store", "etcd", "worker")):
+            if node.startswith((self.witness, "etcd", "worker")):
                 self.signal(node, signal.SIGSTOP); time.sleep(0.05)
                 subprocess.run(["cp", "-a", f"{self.engine.dir}/{node}", f"{self.engine.dir}/{node}.old"], capture_output=True)
                 self.signal(node, signal.SIGCONT)
@@ -283,13 +323,12 @@ class ClusterNemesis(Nemesis):
             return free
 
     def pick(self, dice):
-        role = dice.choice(["worker", "worker", "worker", "store", "store", "sequencer", "sequencer", "etcd", "gateway"])
+        role = dice.choice(["worker", "worker", "worker", self.witness, self.witness, "sequencer", "sequencer", "etcd", "gateway"])
         return dice.choice(self.engine.names(role))
 
     def one(self, dice, faults):
         """Deals one fault and heals it."""
-        weights = {**NODE_FAULTS, **WIDE_FAULTS}
-        fault = dice.choices(faults, [weights[fault] for fault in faults])[0]
+        fault = dice.choices(faults, [WEIGHTS[fault] for fault in faults])[0]
         seconds = self.duration(dice)
         hold, everyone = lambda: self.wait(seconds), list(self.pids())
         if fault in ("partition", "cut_link", "lossy"):
@@ -298,6 +337,8 @@ class ClusterNemesis(Nemesis):
             hooks = dice.choice([["input", "output"], ["input", "output"], ["input"], ["output"]])
             return self.deal(fault, some + (["from", *others] if fault == "cut_link" else []),
                              lambda: self.cut_between(some, others, hooks, hold, "numgen random mod 100 < 25" if fault == "lossy" else ""))
+        if fault in HARDWARE_FAULTS: return self.spoil_hardware(fault, dice, hold)
+        if fault == "pause_bucket": return self.deal(fault, [], lambda: self.pause_bucket(hold))
         if fault == "kill_all": return self.kill_some(fault, everyone, dice, seconds)
         if fault == "kill_role": return self.kill_some(fault, self.engine.names(self.pick(dice).split("-")[0]), dice, seconds)
         nodes = self.take(everyone if fault == "pause_all" else [self.pick(dice)])
@@ -315,14 +356,14 @@ class ClusterNemesis(Nemesis):
         nodes = self.take(list(self.pids()))
         def action():
             self.end(*nodes)
-            if "empty_disk" in self.faults: self.empty_disk(dice.choice(self.engine.names("store")), dice, lambda: self.wait(1))
+            if "empty_disk" in self.faults: self.empty_disk(dice.choice(self.engine.names(self.witness)), dice, lambda: self.wait(1))
             for node in dice.sample(nodes, len(nodes)): self.start(node)
         self.deal("kill_all", nodes, action)
         with self.lock: self.busy.difference_update(nodes)
 
     def storm(self, name, seconds):
         dice, end = random.Random(f"{self.run.seed}/{name}"), time.monotonic() + seconds
-        faults = [fault for fault in self.faults if fault in NODE_FAULTS or fault in WIDE_FAULTS]
+        faults = [fault for fault in self.faults if fault in WEIGHTS]
         while self.going() and time.monotonic() < end:
             self.wait(dice.uniform(0.5, 7))
             if faults and self.going(): self.one(dice, faults)
@@ -387,10 +428,11 @@ class ClusterNemesis(Nemesis):
 
     def alone(self, dice):
         """One fault in a cluster that has caught up. It is held until the cluster has served under it."""
-        faults = [fault for fault in ("kill", "pause", "cut", "cut_one_way", "slow") if fault in self.faults]
+        faults = [fault for fault in ("kill", "pause", "cut", "cut_one_way", "slow", "wrong_clock", "slow_disk", "full_disk") if fault in self.faults]
         if not faults: return self.wait(1)
         if not self.deck:  # Every role meets every fault in turn. A fault that hits a standby proves little, so both sequencers get it.
-            self.deck = [(fault, role) for fault in faults for role in ("worker", "store", "etcd", "gateway", "sequencer-0", "sequencer-1")]
+            self.deck = [(fault, role) for fault in faults for role in ("worker", self.witness, "etcd", "gateway", "sequencer-0", "sequencer-1")
+                         if role != "etcd" or fault not in HARDWARE_FAULTS]
             dice.shuffle(self.deck)
         fault, role = self.deck.pop()
         node, seconds = dice.choice(self.engine.names(role)), dice.choice([3, 3, 8, 20])

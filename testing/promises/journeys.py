@@ -50,7 +50,8 @@ class Inspections(Manifests):
     """Sends bursts of rows that cost their view seconds. It then reads shared state at earlier times."""
 
     def make(self, n):
-        n, effort = (2_000, 12_000) if self.random.random() < 0.03 else (n, 1)
+        costly = 1_500 if self.run.light else 12_000
+        n, effort = (2_000, costly) if self.random.random() < 0.03 else (n, 1)
         return "insert", pa.table(dict(id=self.ids(n), waybill=self.keys(n) // 4, effort=np.full(n, effort)))
 
 

@@ -3,7 +3,7 @@ import argparse, glob, json, multiprocessing, os, re, shutil, subprocess, sys, t
 import pyarrow as pa
 import rig
 from rig import say
-import clients, faults, journeys, passing_time, state_forms, triggers, zones
+import clients, faults, journeys, passing_time, state_forms, surroundings, triggers, whole_requests, zones
 from record import History, Recorder, call, now
 from schema import *
 
@@ -23,7 +23,7 @@ def arguments():
     option("--seconds", type=int, default=180, help="how long the load and the faults last")
     option("--shape", choices=["serve", *SHAPES], default="cluster")
     option("--memory", default="1GiB", help="the budget of each worker and gateway")
-    option("--faults", default="default", help="a list of: none, default, reshape, all, " + ", ".join(faults.chosen("all")).replace("_", "-"))
+    option("--faults", default="default", help="a list of: none, default, hardware, reshape, all, " + ", ".join(faults.chosen("all")).replace("_", "-"))
     option("--overlap", type=int, default=3, help="how many faults are dealt independently at a time; with 0 they come singly, and only availability is at stake")
     option("--ddl", default="all", help="all, none, or a list of: replace, " + ", ".join(clients.Administrator.OPS).replace("_", "-"))
     option("--ddl-every", type=float, default=4, help="the mean number of seconds between alterations")
@@ -33,8 +33,14 @@ def arguments():
     option("--out", help="the folder for the history and the nodes' logs [default: a temporary one, which is kept only after a violation]")
     option("--check", metavar="FOLDER", help="starts nothing, and checks a history that was recorded before")
     option("--self-test", action="store_true", help="falsifies the history in many ways, and fails unless each is noticed")
+    option("--light", action="store_true", help="for a busy machine: builds fewer new views at a time, and makes the costly rows cheaper")
+    option("--tls", action="store_true", help="has a cluster's clients use TLS too, as its nodes always do")
+    option("--bucket", action="store_true", help="keeps a cluster's log in a bucket, which is paused at times")
     option("--ignore", default="", help="checks whose violations are printed but do not fail the run, such as memory")
-    return parser.parse_args()
+    run = parser.parse_args()
+    if (run.tls or run.bucket) and run.shape == "serve": parser.error("--tls and --bucket need a cluster")
+    if run.bucket and run.shape.endswith("zones"): parser.error("the shapes with zones have stores, and no bucket")
+    return run
 
 
 def start(run):
@@ -43,7 +49,11 @@ def start(run):
         engine = rig.Serve(memory=run.memory, token=run.token)
         run.gateways, run.dsns = [engine.addr], [engine.dsn]
         return faults.ServeNemesis(run, engine)
-    engine = rig.Cluster(*SHAPES[run.shape], "--memory", run.memory, "--isolate", token=run.token)
+    flags, env = list(SHAPES[run.shape]), {}
+    if run.tls: surroundings.with_tls(flags)
+    if set(faults.chosen(run.faults)) & set(faults.HARDWARE_FAULTS): surroundings.with_shim(env)
+    if run.bucket: run.bucket_server = surroundings.with_bucket(flags, env)
+    engine = rig.Cluster(*flags, "--memory", run.memory, "--isolate", token=run.token, env=env)
     run.gateways, run.dsns = engine.gateways, engine.dsns
     return (zones.ZoneNemesis if run.shape.endswith("zones") else faults.ClusterNemesis)(run, engine)
 
@@ -105,14 +115,14 @@ def record(run):
     run.added = {table: shared("i", 0, lock=False) for table in ("scans", "parcels", "trucks", "pings")}
     run.lateness = {name: shared("i", table["lateness"], lock=False) for name, table in TABLES.items() if "lateness" in table}
     nemesis = start(run)
-    for statement in definitions(): rig.must(run.gateways[0], statement, token=run.token)
+    for statement in [*definitions(), whole_requests.DEFINITIONS]: rig.must(run.gateways[0], statement, token=run.token)
     rig.background(nemesis.guarded, state_forms.watch, run, nemesis.log)
     for table, batches, rows in (("parcels", 4, 75_000), ("routes", 1, 1_000)):
         loader = clients.Writer(run, f"load-{table}", table, rows, 0)
         for _ in range(batches): loader.send(*loader.make(rows))
     journeys.load(run)
     nemesis.log("settings", t0=now(), **{key: getattr(run, key) for key in ("seed", "seconds", "shape", "memory", "faults", "ddl", "rate")})
-    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run), journeys.group(run)]]
+    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run)]]
     for process in processes: process.start()
     dealer = rig.background(nemesis.guarded, nemesis.main)
     time.sleep(run.seconds)

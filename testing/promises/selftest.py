@@ -94,6 +94,17 @@ def resumed_into_another_view(history):
 def expired_row_noted(history): next(e for e in history["oldest-noted"] if e["status"] == 200)["answer"]["time"] += 7_000
 
 
+def last_orders(history): return history["request-audit"][-1]["reads"][1]["answer"]["rows"]
+def half_a_request(history): last_orders(history).pop()
+def request_lost(history): last_orders(history).clear()
+def failed_request_applied(history): last_orders(history).extend([next(e["id"] for e in history["request"] if e["spoiled"]), part] for part in (1, 2, 3))
+
+
+def token_of_failed_request(history):
+    number = next(e["id"] for e in history["request"] if e["spoiled"] and e["has_token"])
+    history["request-audit"][-1]["reads"][0]["answer"]["rows"].append([f"order_{number}"])
+
+
 def place_lost(history):
     history["fault"].clear()
     resumed = next(e for e in history["stream"] if e["client"] == "follow-bank" and e["after"])
@@ -119,7 +130,8 @@ LIES = [(applied_but_never_sent, "total"), (acknowledged_but_lost, "total"), (wr
         (history_gone, "resume"), (status_500, "status"), (node_exits, "alive"), (over_budget, "memory"),
         (wrong_answers, "reads as-of queries lookups backfill archive"), (wrong_live_queries, "live"),
         (resend_accepts_more, "altered-resend"), (swept_row_lost, "sweep"), (stale_read_after_revocation, "revoke-stale"), (another_choice, "same-choice"),
-        (resumed_into_another_view, "resumed-name"), (place_lost, "kept-place"), (expired_row_noted, "expiry")]
+        (resumed_into_another_view, "resumed-name"), (place_lost, "kept-place"), (expired_row_noted, "expiry"),
+        (half_a_request, "request"), (request_lost, "request"), (failed_request_applied, "request"), (token_of_failed_request, "request-token")]
 
 
 def main(run):
