@@ -842,7 +842,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [keeper-03](bug-keeper-03-full-stores-with-one-down.md): With one store down, a full disk was not known as one
 - [keeper-04](bug-keeper-04-piecemeal-purge-keeps-a-key.md): A purged key stayed in every later manifest
 - [keeper-05](bug-keeper-05-purge-before-a-stop-stays-in-the-copy.md): A purge just before an outage left its rows in `before-outage`
-- [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table (open without a key)
+- [keeper-06](bug-keeper-06-copy-is-purged-of-other-rows.md): A purge removed other rows from `before-outage` than from the table
 - [keeper-07](bug-keeper-07-one-file-blocks-a-purge.md): One file that did not fit kept a purge from freeing others
 - [K4](bug-K4-only-etcd-shows-lost-ticks.md): The log went on in silence although etcd showed that it had lost ticks
 - [K57](bug-K57-etcd-begins-a-term-twice.md): A witness that was vouched for caught up to a shortened log
@@ -922,6 +922,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [feeds-02](bug-feeds-02-json-strings-are-parsed-again.md): A string in `jsonb` became another value on its way from a sink to a source
 - [ci-09](bug-ci-09-etcd-starves-the-stores-tests.md): Tests of the stores took a store for dead while etcd members started beside them
 - [ci-10](bug-ci-10-late-write-restores-a-wiped-blob.md): A late write put back a blob that a test had wiped from every store
+- [ci-11](bug-ci-11-rebuild-waits-for-room-that-dead-checkpoints-hold.md): A rebuild waited for ever for the room that its own dead checkpoints held
 - [crux-01](bug-crux-01-repeatable-read-commits-two-answers.md): A repeatable read committed two states of one table
 - [crux-05](bug-crux-05-rollback-is-refused-at-a-roles-limit.md): ROLLBACK TO was refused at a role's memory limit
 - [crux-06](bug-crux-06-savepoints-refuse-what-should-commit.md): Transactions with savepoints were refused needlessly

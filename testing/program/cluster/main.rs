@@ -29,6 +29,7 @@ mod releases;
 mod reshaping;
 mod restarts;
 mod rig;
+mod salvage;
 mod secure;
 mod servers;
 mod shards;

@@ -24,6 +24,8 @@ mod packing;
 mod parquet;
 mod periods;
 mod read_timeout;
+mod restore;
+mod salvage;
 mod size;
 mod steps;
 mod sweep;
@@ -31,6 +33,7 @@ mod table_files;
 mod table_writer;
 mod tables;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,12 +43,13 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-pub use self::backup::Inventory;
 pub(crate) use self::backup::RECORDS;
+pub use self::backup::{Inventory, holds_backups};
 pub use self::base::Base;
 pub(crate) use self::manifest::Manifest;
 pub use self::needed::NeededBlobs;
 use self::read_timeout::TimedReads;
+pub use self::salvage::{LogRemains, Salvaged};
 pub(crate) use self::sweep::sweep;
 use self::tables::Tables;
 use crate::entry::CompactionState;
@@ -55,6 +59,7 @@ use crate::{BlobName, Log, Position, TICK, TickIndex};
 
 pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const MANIFEST_EXTENSION: &str = "manifest";
+const SCRIPT_EXTENSION: &str = "sql";
 pub(crate) const TABLES: &str = "tables";
 
 /// The running time between snapshots. It is also about as much of the log as a starting sequencer or gateway has to
@@ -208,16 +213,8 @@ impl CompactionTask {
         let budget_bytes = self.status.borrow().budget_bytes;
         let mut ticks = self.log.fetched(ledger.position.next, budget_bytes).boxed();
         while let Some(tick) = ticks.try_next().await? {
-            // Apply the tick to the tables and the ledger.
             tables.keep_up_with(&self.status.borrow(), &ledger.position);
-            tables.add(tick.batches, &ledger.position).await?;
-            let change = tick.entry.change_in(&tick.headers).map(|change| (change, ledger.position.clone()));
-            ledger.apply(&tick.entry, &tick.headers);
-            if let Some((change, before)) = change {
-                for purge in change.purges().chain(&ledger.position.catalog.clearings_since(&before.catalog)) {
-                    tables.purge(purge, &before).await?;
-                }
-            }
+            tables.apply(tick.batches, &tick.entry, &tick.headers, &mut ledger).await?;
             // A compactor that is far behind would not read the tick that publishes its snapshot for minutes, so it asks the latest.
             let compaction = match offered.is_some() && offered_at.elapsed() >= SNAPSHOT_EVERY {
                 true => self.log.compaction().await?,
@@ -269,7 +266,7 @@ impl CompactionTask {
         let save = |extension, bytes| self.log.put_snapshot(generation, self.grant.epoch, extension, bytes);
         let files = tables.finish(&ledger.position).await?;
         let (dedup, ledger) = self.log.save_dedup_state(parent, self.grant.epoch, ledger).await?;
-        let script = save("sql", duckdb::script(&files, &ledger.position).into()).await?;
+        let script = save(SCRIPT_EXTENSION, duckdb::script(&files, &BTreeMap::new(), &ledger.position).into()).await?;
 
         let pinned_from = self.status.borrow().pinned_from;
         // Far behind, a minute of the log may span many snapshots, and the disk may have no room for them all.
