@@ -451,7 +451,7 @@ class Judge:
     def check_nodes(self):
         history = self.history
         for event in history["one-fault"]:
-            is_meant_to_die = event["fault"] == "kill" or event["fault"] == "full_disk" and event["node"] in event["dead"]
+            is_meant_to_die = event["fault"] == "kill" or event["fault"] in ("full_disk", "wrong_clock") and event["node"] in event["dead"]
             self.expect("one-fault" + dict(slow=" one-slow", slow_disk=" one-slow", full_disk=" one-full").get(event["fault"], ""), event["served"] or len(event["dead"]) > is_meant_to_die, lambda: f"nothing was served for a minute from {self.when(event['t0'])}, with only this fault: {event['fault']} {event['node']}")
             self.notes["longest wait in ms under one fault"] = max(self.notes["longest wait in ms under one fault"], int(event["t1"] - event["t0"]))
         for event in history["one-zone"]:
@@ -466,7 +466,10 @@ class Judge:
         for event in history["reshape"]: self.expect("reshape", event["finished"], lambda: f"{event['command']} never finished: {event['failures']}")
         for event in history["exit"]:  # An etcd member may exit, and a change of shape stops nodes.
             stopped = event["reshaping"] and not re.search(r"^error:|panicked|memory allocation", "\n".join(event["tail"].splitlines()[-2:]), re.M)
-            self.expect("alive", event["node"].startswith("etcd") or stopped or event.get("starved"), lambda: f"{event['node']} exited at {self.when(event['t0'])}:\n{event['tail'][-900:]}")
+            # A bucket refuses a node whose clock is over 15 minutes wrong, which then cannot start.
+            offsets = [s["value"] for s in history["switch"] if s["node"] == event["node"] and s["switch"] == "clock_offset_seconds" and s["t0"] <= event["t0"]]
+            is_refused = "RequestTimeTooSkewed" in event["tail"] and bool(offsets) and abs(offsets[-1]) > 900
+            self.expect("alive", event["node"].startswith("etcd") or stopped or is_refused or event.get("starved"), lambda: f"{event['node']} exited at {self.when(event['t0'])}:\n{event['tail'][-900:]}")
         for event in history["node-log"]: self.expect("alive", all("Too many open files" in panic for panic in event["panics"]), lambda: f"{event['node']}: {event['panics']}")
         number, unit = re.fullmatch(r"(\d+) ?([MG])iB", self.settings["memory"]).groups()
         budget = int(number) << (10 if unit == "G" else 0)

@@ -395,7 +395,7 @@ class ClusterNemesis(Nemesis):
             self.program = rig.BIN if getattr(self, "program", rig.BIN) != rig.BIN else self.other_program()
         command = {"reshard": ["reshard", "--shards", str(dice.choice([n for n in (1, 2, 3) if n != shards]))], "upgrade": ["upgrade"], "rolling_restart": ["restart"],
                    "resize": ["resize", "--nodes", str(len(self.pids()) + (shards if len(self.engine.names("worker")) <= 2 * shards else -shards))],
-                   "replace_store": ["replace-store", dice.choice(stores), next(f"store-{n}" for n in range(self.stores_made, 99))]}[fault]
+                   "replace_store": ["replace-store", dice.choice(stores or [None]), next(f"store-{n}" for n in range(self.stores_made, 99))]}[fault]
         self.stores_made += fault == "replace_store"
         def action():
             end, failures = time.monotonic() + 2 * RECOVERY_LIMIT_S, []
