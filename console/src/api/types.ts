@@ -48,7 +48,7 @@ export type WorkerNode = {
 export type Connector = {
   name: string;
   kind: "source" | "sink";
-  system: "kafka" | "postgres" | "archive";
+  system: "kafka" | "postgres" | "archive" | "table";
   relations: string[];
   status: "starting" | "snapshotting" | "running" | "failing" | "paused";
   is_stalled: boolean;
@@ -101,6 +101,7 @@ export type TableStatus = {
   key: string[];
   is_append_only: boolean;
   event_time: string | null;
+  version_column: string | null;
   lateness_ms: number | null;
   retention_ms: number | null;
 };

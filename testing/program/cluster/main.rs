@@ -33,8 +33,10 @@ mod salvage;
 mod secure;
 mod servers;
 mod shards;
+mod table_sinks;
 mod tools;
 mod tpcds;
+mod versions;
 mod windows;
 
 use std::fs;

@@ -19,6 +19,7 @@ use crate::offload::{QUICK_ROWS, offload_if};
 struct LoadsAnswer {
     origin: u64,
     fields: Vec<Field>,
+    /// The columns in which rows must agree for their order to matter: the primary key, and any version.
     key: Vec<usize>,
     /// Whether a row that is sent again takes its own place.
     replaces_rows: bool,
@@ -37,8 +38,8 @@ pub(super) async fn list(
     let table = ingest::table(&head.catalog, &name)?;
     let answer = LoadsAnswer {
         origin: head.catalog.table_origin(table.id).0,
-        fields: table.fields.clone(),
-        key: table.key.clone(),
+        fields: table.visible_fields(),
+        key: table.key.iter().copied().chain(table.versioning.map(|versioning| versioning.column)).collect(),
         replaces_rows: !table.key.is_empty() && !table.key.iter().any(|column| table.defaults.contains_key(column)),
         loads: gateway.writer.loads(table.id, &head).await?,
     };

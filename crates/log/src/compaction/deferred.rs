@@ -39,7 +39,7 @@ pub(super) struct ChangeFile {
     rows: usize,
     bytes: usize,
     /// The keys of the earlier rows that these changes may remove.
-    hits: KeySpan,
+    pub hits: KeySpan,
     /// The generation that first deferred any of the changes.
     pub generation: u64,
 }

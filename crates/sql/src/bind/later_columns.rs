@@ -4,13 +4,13 @@
 //! `journal/whole-rows-follow-their-tables.md`.
 
 use deltaflow_catalog::Item;
-use deltaflow_ir::{Operator, Relation};
+use deltaflow_ir::Relation;
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Expr, Function, TextFunction};
 use sqlparser::ast;
 
 use super::scope::Scope;
-use super::stored::rows_of_view;
+use super::stored::{rows_of_table, rows_of_view};
 use super::{Binder, Query};
 use crate::algebra::LogicalRows;
 use crate::names;
@@ -49,8 +49,9 @@ impl Binder<'_> {
         match self.mentioned_item(name)? {
             Item::Table(table) => {
                 let whole = self.catalog.whole_table(table.id)?;
-                let fields = [&known.fields, &whole.fields[known.fields.len()..]].concat();
-                Some(Query::unordered(Operator::Table(whole.clone()).into(), fields))
+                let mut query = rows_of_table(whole, whole.fields.clone());
+                query.fields.splice(..known.fields.len(), known.fields.iter().cloned());
+                Some(query)
             }
             item @ Item::View(view) => {
                 let resolution = self.catalog.resolution();

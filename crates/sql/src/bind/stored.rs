@@ -29,8 +29,7 @@ impl<'a> Binder<'a> {
         let resolution = self.catalog.resolution();
         let view = match item {
             Item::Table(table) => {
-                let query = Query::unordered(Operator::Table(table.clone()).into(), resolution.written_fields(item));
-                return Ok(Query { collations: DerivedCollation::of_columns(table), ..query });
+                return Ok(rows_of_table(table, resolution.written_fields(item)));
             }
             Item::View(view) => view,
         };
@@ -84,7 +83,7 @@ impl<'a> Binder<'a> {
         let Some(item) = self.mentioned_item(name) else { return Vec::new() };
         match self.view_columns.get(item.name()) {
             Some(known) => known.iter().map(|it| it.present.as_ref().unwrap_or(&it.written).clone()).collect(),
-            None => item.fields().iter().map(|field| field.name.clone()).collect(),
+            None => item.visible_fields().map(|field| field.name.clone()).collect(),
         }
     }
 
@@ -94,6 +93,14 @@ impl<'a> Binder<'a> {
         let is_query = self.named_queries.iter().any(|(known, _)| path == std::slice::from_ref(known));
         self.mentions.get(&path).and_then(|name| self.catalog.get(name)).filter(|_| !is_query)
     }
+}
+
+/// The rows of a table, whose columns have the names in `fields`, as users know them.
+pub(super) fn rows_of_table(table: &Arc<Table>, mut fields: Vec<Field>) -> Query {
+    table.versioning.inspect(|versioning| drop(fields.remove(versioning.mark)));
+    let collations = DerivedCollation::of_columns(table).into_iter().enumerate();
+    let collations = collations.filter(|&(column, _)| table.is_visible(column)).map(|(_, it)| it).collect();
+    Query { collations, ..Query::unordered(Relation::of_visible_table(table), fields) }
 }
 
 /// The rows of a view, which for a plain one are its query.

@@ -154,7 +154,7 @@ fn commented(catalog: &Catalog, kind: &str, name: &ObjectName) -> Result<Comment
 }
 
 fn position(item: &Item, column: &str) -> Result<usize> {
-    item.fields().iter().position(|field| field.name == column).ok_or_else(|| {
+    item.fields().iter().position(|field| field.name == column).filter(|&at| item.is_visible(at)).ok_or_else(|| {
         Error::new(Code::UndefinedColumn, format!("column \"{column}\" of relation \"{}\" does not exist", item.name()))
     })
 }
@@ -164,7 +164,7 @@ fn rename(catalog: &Catalog, item: &Item, change: &NameChange) -> Result<Vec<Edi
     let to = match change {
         NameChange::Name(name) => full_name(schema, name),
         NameChange::Schema(schema) => full_name(names::schema_named(catalog, schema)?, name),
-        NameChange::Column { to, .. } if position(item, to).is_ok() => {
+        NameChange::Column { to, .. } if item.fields().iter().any(|field| field.name == *to) => {
             let message = format!("column \"{to}\" of relation \"{}\" already exists", item.name());
             return Err(Error::new(Code::DuplicateColumn, message));
         }

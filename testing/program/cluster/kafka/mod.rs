@@ -7,10 +7,12 @@ mod final_windows;
 mod formats;
 mod history;
 mod placement;
+mod setup_script;
 mod sinks;
 mod sources;
 mod strikes;
 mod topic;
+mod versions;
 
 pub(crate) use self::broker::Broker;
 use crate::engine::until;
