@@ -1,7 +1,7 @@
 # Checking the promises
 
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of promises](../testing/promises/PROMISES.md).
-[The last section](#from-020-to-030) has its runs since 0.2.0. The rest are all its runs during the round of fixes, failures included. Each used a debug build, unless it says otherwise, on a machine that was often overloaded about five times.
+[The last section](#from-040-to-050) has its runs since 0.4.0, and [the one before](#from-020-to-030) those since 0.2.0. The rest are all its runs during the round of fixes, failures included. Each used a debug build, unless it says otherwise, on a machine that was often overloaded about five times.
 
 **On the mended code no run that was judged found a lost row or a crash. One run on fbd25dd5 found a wrong answer, and two on 2fc83328 each found a bug. All three have been fixed.** In one of those two, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
@@ -625,3 +625,41 @@ To compare builds, it then ran three times on each of 09e5c3b9 and ea5d40d5. All
 **A plain restart rose from 118 to 124 MiB to 152 to 157 MiB.** The cause was not found. In three of the six, on both builds, a read of one view then got status 409, which the script allows.
 
 **One `PURGE` took 154 s** in a fuzzer's run on ea5d40d5, on a table of about 200,000 rows under 25 random views. No answer was wrong. It probably waited for a costly shadow view, but that is not proved.
+
+## From 0.4.0 to 0.5.0
+
+The checker gained TLS for clients, a bucket, wrong clocks, bad disks, and query strings and pipelines that must each be one transaction (`request`). The new check fails on 0.4.0 (62 of 125 comparisons), as it should.
+A proposed option that stopped waiting for a recovery after 20 s was left out, since it weakens `recover`. Every run used a debug build and `--light`, at a load average of 55 to 470 on 32 cores. None was repeated.
+
+**No run found a lost row or a wrong answer. Four of the six failed another check.** `S` stands for `--shape shards --rate 3000`, and every run had `--faults default,hardware`, with the further faults that are named.
+
+| build | options | faults | result |
+| --- | --- | --- | --- |
+| 08e868c1 | `--shape cluster --seed 5100 --seconds 45 --rate 1000 --tls --bucket` | 12 | No violation. |
+| 08e868c1 | `S --seed 5101 --seconds 480 --memory 64MiB --ignore memory`, `rolling-restart` | 68 | Only `memory`, which was ignored from the start, at 110 MiB. 25,858 batches, and 32 MiB spilled. |
+| 08e868c1 with the fixes below | `S --seed 5102 --seconds 240 --rate 2000 --memory 256MiB --tls --bucket`, `rolling-restart` | 8 | **The checker failed**, since it chose among stores that a bucket's cluster lacks. **`alive` 1**: the bucket refused a node whose clock was 400 days wrong, as the manual says. The checker now allows just that exit. |
+| cf266515, without those fixes | `S --seed 5103 --seconds 360 --memory 256MiB --tls`, `replace-store,reshard` | 40 | **`alive` 1**, which is the witness's panic below. 29 MiB spilled. |
+| 20d76f80 | `S --seed 5104 --seconds 480 --memory 256MiB --bucket`, `rolling-restart` | 18 | **`reshape` 1 and `recover` 1**: see below. It was stopped after its last reads, before the restore, and its history was judged afterwards. |
+| 52a2da9a | `S --seed 5105 --seconds 720 --memory 256MiB`, `rolling-restart,replace-store` | 58 | **`recover` 2**: see below. 23,673 batches, and only 3 MiB spilled. |
+
+Seed 5106 was begun by mistake on the same build as 5105 and on the same cores, and was abandoned with no verdict. **No run was made on ee35728e or later**, since that build was not ready in time.
+
+**With seed 5104, two workers never came back, and that is not fixed.** After a rolling restart, one worker of each shard gave up its replica every one or two minutes, as "cut off from the log", without having begun to form it.
+The other replica served. The bucket was a slow one, and 37,000 segments had piled up in it. From reading the code, each attempt starts a new `Writer`, which must first read the log up to its head. `watch_log` counts that time as being
+cut off, and after 15 s the attempt is thrown away with all that it has read. That cause is not proved.
+
+**With seed 5105, the cluster did not catch up for eight minutes.** All nodes were killed, and the views were then built from the log's tables, three times over, three minutes apart.
+Each began at the moment when a `PURGE` was committed while no replica was working, which rebuilds every worker (W2). It recovered two minutes after the last.
+The load average was over 400, and other runs shared its cores.
+
+**etcd logs a warning for every request** once the nodes have certificates, which they now do by default: "ignoring common name in gRPC-gateway proxy request". One member wrote 2.4 MB in six minutes. That is not fixed.
+
+### Three failures of a long run on 0.4.0
+
+| check | how it was repeated | fix, and what else was considered |
+| --- | --- | --- |
+| `live-resume` | One worker was killed early in four starts over two minutes, while the other served a live query. Then that one was killed too, and the first dropped the query at its next start. It took seven tries to make a small worker's starts fail reliably. The subscriber stayed connected, so no 410 was seen. | A starting replica asks the other what it has caught up with, and counts that as its own. Forgetting the count whenever the other is current would be simpler, but two replicas that a query kills in turn would excuse each other for ever. With the fix, ten such starts left no count. |
+| `reshape` | An interrupted restart began again at the first node. An etcd that took 17 s to start was killed six times, and the command failed. | The restart records the nodes that it has done, for an hour and for one program, configuration and authority, so that a later restart for another purpose passes over nothing. A member's time doubles with each restart. It cannot be asked whether it is slow, since it answers nothing until it has joined. |
+| `alive` | A store whose files could not grow aborted with a panic. | The witness fails with an error and a hint, and keeps its ledger's lock so that nothing more is written. |
+
+The tests are in `testing/program/cluster/restarts.rs`, and `a_live_query_that_only_the_other_replica_has_served_is_not_blamed_for_failed_starts` in `crates/cluster/src/tests/failover/illness.rs`. Each was seen to fail without its fix.
