@@ -631,7 +631,7 @@ To compare builds, it then ran three times on each of 09e5c3b9 and ea5d40d5. All
 The checker gained TLS for clients, a bucket, wrong clocks, bad disks, and query strings and pipelines that must each be one transaction (`request`). The new check fails on 0.4.0 (62 of 125 comparisons), as it should.
 A proposed option that stopped waiting for a recovery after 20 s was left out, since it weakens `recover`. Every run used a debug build and `--light`, at a load average of 55 to 470 on 32 cores. None was repeated.
 
-**No run found a lost row or a wrong answer. Four of the six failed another check.** `S` stands for `--shape shards --rate 3000`, and every run had `--faults default,hardware`, with the further faults that are named.
+**No run found a lost row or a wrong answer. Four of the seven failed another check.** `S` stands for `--shape shards --rate 3000`, and every run had `--faults default,hardware`, with the further faults that are named.
 
 | build | options | faults | result |
 | --- | --- | --- | --- |
@@ -641,8 +641,9 @@ A proposed option that stopped waiting for a recovery after 20 s was left out, s
 | cf266515, without those fixes | `S --seed 5103 --seconds 360 --memory 256MiB --tls`, `replace-store,reshard` | 40 | **`alive` 1**, which is the witness's panic below. 29 MiB spilled. |
 | 20d76f80 | `S --seed 5104 --seconds 480 --memory 256MiB --bucket`, `rolling-restart` | 18 | **`reshape` 1 and `recover` 1**: see below. It was stopped after its last reads, before the restore, and its history was judged afterwards. |
 | 52a2da9a | `S --seed 5105 --seconds 720 --memory 256MiB`, `rolling-restart,replace-store` | 58 | **`recover` 2**: see below. 23,673 batches, and only 3 MiB spilled. |
+| ee35728e | `S --seed 5107 --seconds 75 --memory 256MiB` | 18 | No violation, and nothing spilled. |
 
-Seed 5106 was begun by mistake on the same build as 5105 and on the same cores, and was abandoned with no verdict. **No run was made on ee35728e or later**, since that build was not ready in time.
+Seed 5106 was begun by mistake on the same build as 5105 and on the same cores, and was abandoned with no verdict. **The run on ee35728e was short**, since that build was ready too late for a long one.
 
 **With seed 5104, two workers never came back, and that is not fixed.** After a rolling restart, one worker of each shard gave up its replica every one or two minutes, as "cut off from the log", without having begun to form it.
 The other replica served. The bucket was a slow one, and 37,000 segments had piled up in it. From reading the code, each attempt starts a new `Writer`, which must first read the log up to its head. `watch_log` counts that time as being
