@@ -27,8 +27,8 @@ With the console and the lints that is about 19,000 CPU seconds, or ten minutes 
 ## Choice
 
 - Each test is a process with a network of its own, so the harnesses' ports need no change. They and the limit on clusters still serve a plain `cargo test`.
-- A test that may start a server reserves twice the cores that it used on average. So those tests together keep half of the machine idle, and the lints and the programs that only compute take that half at a low priority.
-  Memory and the rate of writing are reserved too. The factor of two and the limit of 250 MiB/s are first choices, and were not tuned.
+- A test that may start a server reserves two and a half times the cores that it used on average. So those tests together keep most of the machine idle, and the lints and the programs that only compute take that part at a low priority.
+  Memory and the rate of writing are reserved too. The factor was two until a test starved (see below). Neither it nor the limit of 250 MiB/s has been tuned.
 - A supervisor adopts a test's orphans, adds up what they used, and ends them. A namespace of process ids would also end them, but every test would then have the same ids, by which the JVM and others name their files.
 - `api` and `writes` keep their data on the disk again. They write only 6 GiB, a few tests most of it, and the queue keeps those apart from other heavy writers.
 - The installs run beside the build, and the two `npm ci` that tests ran have moved there, since a test's network has no route out.
@@ -36,7 +36,7 @@ With the console and the lints that is about 19,000 CPU seconds, or ten minutes 
 **Wrong guess.** We took `nice` to decide who gives way. With `sched_autogroup_enabled`, Linux first divides the cores among sessions, and `nice` counts only within one.
 The whole queue got four cores beside seven builds at `nice -n 15`, and each test a fifth of a core. Each test with deadlines now has a session of its own, and the jobs that only compute share one.
 
-**The first table** in `testing/costs.tsv` is from that busy machine. Its rows for `schedules` are scaled as above. It understates the cores of the largest tests, so it should be recorded again from a quiet run.
+**The table** in `testing/costs.tsv` is from a full run on that busy machine. It understates the cores of the largest tests, so it should be recorded again from a quiet run.
 
 ## The four checks that had become weaker
 
@@ -51,3 +51,13 @@ The whole queue got four cores beside seven builds at `nice -n 15`, and each tes
 
 - The upgrade amid failures waited 120 s for `cluster up`, with workers that stayed 600 ms behind. Its 19 processes got 1.7 cores. Under a lighter load they used 2.8, and it passed.
 - The console's test of an ended script waited for ever for that script's session, although its `INSERT` had been committed. **The cause is not known**, and 16 more runs passed. The wait now ends after three minutes, and prints the page.
+- `a_cluster_recovers_from_damaged_and_missing_files_of_state` failed in both of the first two full runs, at a load of 300 to 400. Once a live query was stopped for falling behind, and once a worker had not caught up after 120 s.
+  Its workers have 1 MiB each, and it got 1.6 and 2.0 cores. We then ran it on idle machines, with this build and with one from before any fix of 0.5.0, twice each:
+
+  | cores | this build | the earlier build |
+  | --- | --- | --- |
+  | 4 | passed in 56 and 83 s | passed in 60 and 61 s |
+  | 2 | passed in 77 and 125 s | passed in 137 s, and was cut off at 170 s |
+
+  So it wants about three cores, and the earlier build is no better with two. This is K60, a worker with no cores to spare. The table of costs said 1.2 cores, since a starved test cannot use more. Its row now comes from the idle machines.
+- The console's test of a swap saw the new value, and then found no headings at all. The page opens a view again when its definition changes, and by our reading the test's two looks fell on either side of that. It now takes both in one look.

@@ -43,8 +43,11 @@ test("a view is listed in its order, and under its own headings after a swap", a
   await page.goto(`${origin}/#sql/board`);
   await page.getByRole("cell", { name: "old value" }).waitFor();
   await sql(origin, "ALTER MATERIALIZED VIEW board RENAME TO former; ALTER MATERIALIZED VIEW next RENAME TO board");
-  await page.getByRole("cell", { name: "new value" }).waitFor();
-  assert.match((await texts("th")).join(), /new_heading/);
+  // The page opens the view once more when it learns of the new definition, so the value and its heading are read at once.
+  const headings = await page
+    .locator("table.rows", { has: page.getByRole("cell", { name: "new value" }) })
+    .textContent();
+  assert.match(headings, /new_heading/);
 });
 
 test("pages turn stale and stay so, whichever role is paused or dead", async (t) => {

@@ -12,7 +12,7 @@ use super::costs::Cost;
 use super::jobs::JobKind;
 
 /// A test with deadlines reserves this many times the cores that it uses on average, because it uses them in bursts.
-const HEADROOM: f64 = 2.0;
+const HEADROOM: f64 = 2.5;
 /// A test that mostly waits still needs a core at once when it wakes, and most of its work is to start its servers.
 const MIN_CORES: f64 = 0.4;
 /// The rate at which all tests together may write. Beyond it, one test's syncs wait for the others' data.

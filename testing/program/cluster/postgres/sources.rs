@@ -320,7 +320,7 @@ async fn a_character_that_has_no_equivalent_in_utf_8_sets_only_its_row_aside() {
     let Engine { sql, .. } = &database.engine(&[]);
     let administrator = database.connect_as("oracle").await;
     for (name, word, odd) in [("win1252", "é€", "81"), ("euc_jp", "日ｱ丂", "a9a1"), ("sql_ascii", "é", "ff")] {
-        let creation = format!("CREATE DATABASE {name} OWNER erp ENCODING '{name}' TEMPLATE template0");
+        let creation = format!("CREATE DATABASE {name} OWNER erp ENCODING '{name}' LOCALE 'C' TEMPLATE template0");
         administrator.batch_execute(&creation).await.unwrap();
         let settings = format!("host=127.0.0.1 port={} user=erp dbname={name}", database.ports.first);
         let (client, connection) = tokio_postgres::connect(&settings, tokio_postgres::NoTls).await.unwrap();

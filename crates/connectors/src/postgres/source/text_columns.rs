@@ -72,7 +72,8 @@ mod tests {
             column("doc", Some("xml")),
         ];
         let table = json!({"oid": 1, "schema": "public", "name": "t", "last_column": 6, "columns": columns,
-            "descendants": [], "last_defaulted_column": 0, "partitions": [], "files": [], "catalog_rows": ""});
+            "descendants": [], "last_defaulted_column": 0, "partitions": [], "files": [], "catalog_rows": "",
+            "locales": {}});
         let published: [PublishedTable; 1] = [serde_json::from_value(table).unwrap()];
         let mut inflow = PostgresInflow::default();
         inflow.state.tables.push(ReplicatedTable {
