@@ -16,7 +16,7 @@ use crate::process::explain;
 pub(crate) const BLOBS_FOLDER: &str = "blobs";
 /// The file in which the sequencer that has restored a cluster says what that has, for `cluster up` to print.
 pub(crate) const REPORT_FILE: &str = "restored";
-pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was revoked or purged after it was made. Its tokens \
+pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was purged or revoked after it was made. Its tokens \
     are kept only with --keep-tokens. Check SHOW TOKENS and SHOW GRANTS, and repeat any later PURGE";
 
 /// Initialises `log` from `source`, which is a place with an optional `@TIME`, and returns a sentence that says up to which
