@@ -61,3 +61,5 @@ The whole queue got four cores beside seven builds at `nice -n 15`, and each tes
 
   So it wants about three cores, and the earlier build is no better with two. This is K60, a worker with no cores to spare. The table of costs said 1.2 cores, since a starved test cannot use more. Its row now comes from the idle machines.
 - The console's test of a swap saw the new value, and then found no headings at all. The page opens a view again when its definition changes, and by our reading the test's two looks fell on either side of that. It now takes both in one look.
+- In the third full run, on an otherwise idle machine, the console never showed the page that a test opened just after signing in. The console read the address when it was first drawn, but began to listen for changes only a moment later,
+  so by our reading a change in between was lost. It now reads the address again once it listens. The failure was not reproduced on purpose.

@@ -138,6 +138,8 @@ function usePlace<Title extends string>(titles: Title[]): [Title, string] {
       if (!isTyping && titles[Number(key) - 1]) location.hash = titles[Number(key) - 1].toLowerCase();
     };
     addEventListener("hashchange", () => setHash(location.hash), stop);
+    // This runs some time after the page is first drawn, and the address may have changed since.
+    setHash(location.hash);
     addEventListener("keydown", onKey, stop);
     return () => stop.abort();
   }, [titles.length]);
