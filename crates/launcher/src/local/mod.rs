@@ -64,7 +64,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const ETCD_RESTARTS: usize = 5;
 /// How long an etcd member is first given to follow the others. One that is only slow looks like one that never will,
 /// and loses its progress when it is restarted, so the time doubles with each restart.
-const ETCD_PATIENCE: Duration = Duration::from_secs(15);
+const ETCD_FOLLOW_TIMEOUT: Duration = Duration::from_secs(15);
 const RESTART_AFTER: Duration = Duration::from_millis(500);
 /// A killed worker with 4 GiB of state has taken over 4 s to exit. One that takes this long is stuck, as on a hung disk,
 /// and must not keep the other nodes from being started.
@@ -367,7 +367,7 @@ impl LocalCluster {
         let mut restarts = if name.role == NodeRole::Etcd { ETCD_RESTARTS } else { 0 };
         let began = Instant::now();
         let mut report_at = began + REPORT_EVERY;
-        let mut patience = ETCD_PATIENCE;
+        let mut follow_timeout = ETCD_FOLLOW_TIMEOUT;
         let mut started = began;
         while let Err(why_not) = health::ask_reporting(&self.config, name, REPORT_EVERY, report).await {
             let process = self.listing()?.node(name).map(|node| node.process);
@@ -380,14 +380,14 @@ impl LocalCluster {
             } else if Instant::now() > report_at {
                 report(&why_not);
                 if name.role == NodeRole::Etcd
-                    && started.elapsed() >= patience
+                    && started.elapsed() >= follow_timeout
                     && let Some(process) = process
                     && !process.is_paused()
                     && health::is_left_out_of_etcd(&self.config, name).await
                 {
                     eprintln!("{name} does not follow the other members, so it will join them anew");
                     process.kill().await;
-                    patience *= 2;
+                    follow_timeout *= 2;
                 }
                 report_at = Instant::now() + REPORT_EVERY;
             }
