@@ -16,7 +16,7 @@ pub struct ProcessResources {
     pub resident_bytes: u64,
     /// What it has caused to be read from storage. Reads that the page cache served do not count.
     pub disk_read_bytes: u64,
-    /// What it has caused to be written to storage.
+    /// What it has caused to be written to storage, without what the system adds to fill its pages.
     pub disk_written_bytes: u64,
 }
 
@@ -76,9 +76,15 @@ impl ProcessResources {
             cpu_seconds: ticks as f64 / CLOCK_TICKS_PER_SECOND,
             resident_bytes: number_after("VmRSS:", &read_to_string("/proc/self/status").ok()?)? << 10,
             disk_read_bytes: number_after("read_bytes:", &io).unwrap_or(0),
-            disk_written_bytes: number_after("write_bytes:", &io).unwrap_or(0),
+            disk_written_bytes: written_bytes(&io),
         })
     }
+}
+
+/// Some kernels count a whole large page as written for each small append to a file. The bytes that were handed to the kernel
+/// bound that, although they include some that went to sockets.
+fn written_bytes(io: &str) -> u64 {
+    number_after("write_bytes:", io).min(number_after("wchar:", io)).unwrap_or(0)
 }
 
 fn number_after(label: &str, text: &str) -> Option<u64> {

@@ -36,7 +36,7 @@ const MERGED_TIERS: u32 = 4;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ChangeFile {
     pub blob: BlobName,
-    rows: usize,
+    pub rows: usize,
     bytes: usize,
     /// The keys of the earlier rows that these changes may remove.
     pub hits: KeySpan,

@@ -16,6 +16,7 @@ mod file_store;
 mod held_rows;
 mod key_bounds;
 mod key_filter;
+mod known_keys;
 mod layers;
 mod manifest;
 mod needed;

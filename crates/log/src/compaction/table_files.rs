@@ -1,6 +1,7 @@
 //! Applies changes to the files of one table.
 //!
-//! An upsert or a delete means rewriting the file that it hits. Where that would cost far more than the changes
+//! The rows of new keys are [appended](appends). Any other upsert or delete means rewriting the file that it hits.
+//! Where that would cost far more than the changes
 //! themselves, the changes are [deferred] until there are enough of them, and meanwhile the Parquet files
 //! show the table as it was a little earlier.
 //!
@@ -17,6 +18,7 @@
 //! Invariant: a range holds only rows and changes of its own keys, and they are all earlier than the changes that the
 //! table itself defers. See `journal/compacting-in-key-ranges.md`.
 
+mod appends;
 mod piecemeal;
 
 use std::collections::BTreeMap;
@@ -124,8 +126,9 @@ impl TableFiles {
             let mut has_divided = false;
             for leaf in self.leaves() {
                 has_divided = has_divided || leaf.divide_some_files(&writer).await?;
-                leaf.merge_small_files(&writer).await?;
             }
+            let merges = self.leaves().map(|leaf| leaf.merge_small_files(&writer)).collect();
+            writer.together(merges).await?;
         }
         Ok(self)
     }

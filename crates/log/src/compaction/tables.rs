@@ -14,6 +14,7 @@ use deltaflow_catalog::Purge;
 use deltaflow_model::{Chunk, Code, Result, Table, TableId};
 
 use super::file_store::FileStore;
+use super::known_keys::KnownKeys;
 use super::periods::Periods;
 use super::table_files::TableFiles;
 use super::table_writer::TableWriter;
@@ -31,6 +32,8 @@ const MAX_CONCURRENCY: usize = 8;
 /// The share of the process's memory budget that the rows of one step may take. A step holds about five times its rows:
 /// as they were read, joined, netted and encoded, and a file that they hit. With less, a large table has more key ranges.
 const STEPS_PER_BUDGET: usize = 16;
+/// The known keys of all tables may take this many times the memory of the steps, which is an eighth of the budget.
+const KEY_ROOM_PER_STEP: usize = 2;
 /// The smallest step is that of a budget of 256 MiB.
 const MIN_STEP_BYTES: usize = 16 << 20;
 /// Compaction takes one more core for each such span by which it trails the log. A steady load that one core keeps up
@@ -51,9 +54,13 @@ pub(super) struct Tables {
     horizon: Position,
     /// The files of the tables that are not being written out.
     files: BTreeMap<TableId, TableFiles>,
-    writing: BTreeMap<TableId, Task<Result<TableFiles>>>,
+    writing: BTreeMap<TableId, Task<Result<WrittenTable>>>,
+    /// The keys of those tables that have had many changes. A table that is being written out has taken its own.
+    known_keys: BTreeMap<TableId, KnownKeys>,
+    /// The memory that each table's known keys took when it was last written out.
+    key_bytes: BTreeMap<TableId, usize>,
     /// The tasks that write further files for tables that only grow, oldest first.
-    appending: VecDeque<(TableId, Task<Result<TableFiles>>)>,
+    appending: VecDeque<(TableId, Task<Result<WrittenTable>>)>,
     held: BTreeMap<TableId, BufferedChanges>,
     /// How many files of a table are worked on at once.
     concurrency: usize,
@@ -61,6 +68,11 @@ pub(super) struct Tables {
     step_bytes: usize,
     /// The first generation for which files may be rewritten.
     rewrites_from: u64,
+}
+
+struct WrittenTable {
+    files: TableFiles,
+    known_keys: Option<KnownKeys>,
 }
 
 #[derive(Default)]
@@ -77,6 +89,8 @@ impl Tables {
             horizon,
             files: published.tables.clone(),
             writing: BTreeMap::new(),
+            known_keys: BTreeMap::new(),
+            key_bytes: BTreeMap::new(),
             appending: VecDeque::new(),
             held: BTreeMap::new(),
             concurrency: 1,
@@ -151,6 +165,8 @@ impl Tables {
         }
         self.write_out(table, position).await?;
         self.settle_all().await?;
+        // Even a hash of a purged key is not kept.
+        self.known_keys.remove(&table.id);
         let mut files = self.files.remove(&table.id).unwrap_or_default();
         let writer = self.writer(table, &files, position);
         if writer.may_rewrite {
@@ -173,6 +189,8 @@ impl Tables {
         }
         self.settle_all().await?;
         self.files.retain(|&id, _| position.catalog.table(id).is_some());
+        self.known_keys.retain(|id, _| self.files.contains_key(id));
+        self.key_bytes.retain(|id, _| self.known_keys.contains_key(id));
         for table in position.catalog.stored_tables() {
             let writer = self.writer(table, &self.files[&table.id], position);
             if let Some(files) = self.files.get_mut(&table.id).filter(|_| !writer.may_rewrite) {
@@ -221,13 +239,19 @@ impl Tables {
     /// Starts a task that applies a table's buffered changes to `files`.
     fn start_absorbing(
         &mut self,
-        files: TableFiles,
+        mut files: TableFiles,
         table: &Arc<Table>,
         position: &Position,
-    ) -> Task<Result<TableFiles>> {
+    ) -> Task<Result<WrittenTable>> {
         let held = self.held.remove(&table.id).unwrap_or_default();
         let writer = self.writer(table, &files, position);
-        spawn(files.absorb(held.changes, writer))
+        let mut known_keys = self.known_keys.remove(&table.id);
+        let taken_bytes = self.key_bytes.iter().filter(|&(&id, _)| id != table.id).map(|(_, bytes)| bytes).sum();
+        let room_bytes = (KEY_ROOM_PER_STEP * self.step_bytes * self.concurrency).saturating_sub(taken_bytes);
+        spawn(async move {
+            let changes = files.append_new_keys(held.changes, &mut known_keys, room_bytes, &writer).await?;
+            Ok(WrittenTable { files: files.absorb(changes, writer).await?, known_keys })
+        })
     }
 
     fn writer(&self, table: &Arc<Table>, files: &TableFiles, position: &Position) -> TableWriter {
@@ -248,8 +272,12 @@ impl Tables {
 
     /// Waits until one more task may start.
     async fn wait_for_room(&mut self) -> Result<()> {
-        if self.writing.len() + self.appending.len() >= self.concurrency {
-            self.settle_all().await?;
+        while self.writing.len() + self.appending.len() >= self.concurrency {
+            let finished = self.writing.iter().find(|(_, task)| task.is_finished());
+            match finished.or(self.writing.first_key_value().filter(|_| self.appending.is_empty())) {
+                Some((&table, _)) => self.settle(table).await?,
+                None => self.settle_appends(self.appending.len() - 1).await?,
+            }
         }
         Ok(())
     }
@@ -260,7 +288,7 @@ impl Tables {
             let (table, appending) = self.appending.pop_front().expect("the queue is not empty");
             let appended = joined(appending.await).await?;
             self.settle(table).await?;
-            self.files.entry(table).or_default().extend(appended);
+            self.files.entry(table).or_default().extend(appended.files);
         }
         Ok(())
     }
@@ -276,7 +304,10 @@ impl Tables {
     /// Waits until a table has been written out, if that is in progress.
     async fn settle(&mut self, table: TableId) -> Result<()> {
         if let Some(writing) = self.writing.remove(&table) {
-            self.files.insert(table, joined(writing.await).await?);
+            let WrittenTable { files, known_keys } = joined(writing.await).await?;
+            self.files.insert(table, files);
+            self.key_bytes.insert(table, known_keys.as_ref().map_or(0, KnownKeys::bytes));
+            self.known_keys.extend(known_keys.map(|keys| (table, keys)));
         }
         Ok(())
     }

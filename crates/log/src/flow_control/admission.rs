@@ -277,6 +277,7 @@ impl AdmissionControl {
         let waiting_for_slow_views = self.backlogs.iter().map(|&(_, weight)| weight).sum();
         let backlog_weight =
             in_window.min(self.limit(MAX_BACKLOG_FOR_SLOW_VIEWS, BULK_WORK).saturating_sub(waiting_for_slow_views));
+        let backlog_weight = if compaction.holds_backlogs() { 0 } else { backlog_weight };
         AdmissionBudget { live_weight: self.limit(LIVE_WEIGHT_PER_TICK, LIVE_WORK_PER_TICK), backlog_weight }
     }
 

@@ -81,9 +81,10 @@ impl Ledger {
         self.unfinished = mixed.map(|(segment, header)| Notice { segment: segment.clone(), header: header.clone() });
         self.compaction.clone_from(&entry.compaction);
         self.compaction_lease = entry.compaction_lease;
-        let weight =
-            entry.admitted.iter().zip(headers).map(|(admission, header)| header.applied_weight(admission)).sum();
-        self.compaction_lag.record(self.position.running, weight, &entry.compaction);
+        let weights = || entry.admitted.iter().zip(headers).map(|(it, header)| (header, header.applied_weight(it)));
+        let weight = weights().map(|(_, weight)| weight).sum();
+        let backlog_weight = weights().filter(|(header, _)| header.is_backlog()).map(|(_, weight)| weight).sum();
+        self.compaction_lag.record(self.position.running, weight, backlog_weight, &entry.compaction);
         // Record which tables were written to, and a receipt for each batch that was applied.
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let is_applied = admission.passed_over(0) != Some(PassedOver::Outdated);

@@ -102,9 +102,14 @@ impl Memory {
 
     /// The size of all the blobs that have ever been in a folder.
     pub(super) fn bytes_ever(&self, folder: &str) -> usize {
+        self.bytes_ever_with(|name| name.as_str().starts_with(folder))
+    }
+
+    /// The size of all the blobs that have ever had a name that `counts`.
+    pub(super) fn bytes_ever_with(&self, counts: impl Fn(&BlobName) -> bool) -> usize {
         self.with(|contents| {
             let blobs = contents.blobs.iter().chain(&contents.deleted);
-            blobs.filter(|(name, _)| name.as_str().starts_with(folder)).map(|(_, bytes)| bytes.len()).sum()
+            blobs.filter(|(name, _)| counts(name)).map(|(_, bytes)| bytes.len()).sum()
         })
     }
 

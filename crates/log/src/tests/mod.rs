@@ -13,6 +13,7 @@ mod key_ranges;
 mod local;
 mod memory;
 mod mixed;
+mod new_keys;
 mod purged_copies;
 mod purges;
 mod receipts;
