@@ -6,14 +6,13 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use arrow_array::RecordBatch;
-use arrow_ipc::writer::StreamWriter;
-use arrow_schema::ArrowError;
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize};
 
 use super::hedging::HedgeBudget;
+use super::import::joined_stream;
 use super::{ApiClient, Problem, exchange, is_transient, percent_encoded, problem, refusal};
 
 pub(crate) const ARROW: &str = "application/vnd.apache.arrow.stream";
@@ -210,10 +209,5 @@ impl BatchUpload {
 
 /// Encodes rows in Arrow's IPC stream format.
 pub fn arrow_stream(rows: &RecordBatch) -> Bytes {
-    let write = || -> Result<Vec<u8>, ArrowError> {
-        let mut writer = StreamWriter::try_new(Vec::new(), &rows.schema())?;
-        writer.write(rows)?;
-        writer.into_inner()
-    };
-    write().expect("plain columns can be written to memory").into()
+    joined_stream(std::slice::from_ref(rows))
 }

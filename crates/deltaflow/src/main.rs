@@ -28,6 +28,8 @@ enum CommandLine {
     Demo(demo::DemoOptions),
     /// Sends CSV, NDJSON or Parquet files to a table. If it is stopped, run it again: no row is loaded twice.
     Load(load::LoadOptions),
+    /// Imports files of history into a table, all of them or none. It is faster than `load`, but views wait while they take it in.
+    Import(load::import::ImportOptions),
     /// Shows a view as a live table.
     Watch(watch::WatchOptions),
     /// Works a view out afresh from its stored tables, and checks that it is what readers are given.
@@ -64,6 +66,7 @@ fn main() -> ExitCode {
             CommandLine::Serve(options) => serve::run(options).await,
             CommandLine::Demo(options) => demo::run(options).await,
             CommandLine::Load(options) => load::run(options).await,
+            CommandLine::Import(options) => load::import::run(options).await,
             CommandLine::Verify(options) => verify::run(options).await,
             CommandLine::Backup(options) => backup::run(options).await,
             CommandLine::Watch(options) => watch::run(options).await,

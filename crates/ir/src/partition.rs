@@ -41,6 +41,11 @@ impl Partition {
         (u64::from(slot) * count as u64) >> SLOT_BITS
     }
 
+    /// Whether some slot is in both partitions.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.start.max(other.0.start) < self.0.end.min(other.0.end)
+    }
+
     /// Whether the keys of this `slot` belong to the partition.
     pub fn contains(&self, slot: u16) -> bool {
         self.0.contains(&u32::from(slot))

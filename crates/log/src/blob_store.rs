@@ -13,6 +13,7 @@ use deltaflow_model::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::import::PART_EXTENSION;
 use crate::segment::{ROWS_EXTENSION, Shares};
 
 /// Holds immutable blobs. Every call may be repeated, and ends by itself, with [`Code::Unavailable`] if the store can't
@@ -25,9 +26,9 @@ pub trait BlobStore: Send + Sync + 'static {
     /// Returns bytes that have passed [`BlobName::verify`], or `None` if there is surely no such blob.
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>>;
 
-    /// The [`Shares`] of a segment that one shard needs. A remote store should override this to send only those.
+    /// The [`Shares`] of a segment or of a table's file that one shard needs. A remote store should override this to send only those.
     async fn get_shares(&self, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
-        self.get(segment).await?.map(|bytes| Ok(Shares::of(segment, &bytes)?.needed_at(place))).transpose()
+        self.get(segment).await?.map(|bytes| Shares::cut(segment, &bytes, place)).transpose()
     }
 
     /// The blobs under a top-level `folder`, at any depth and in any order. It serves only to find garbage, so it may
@@ -64,10 +65,15 @@ impl BlobName {
         &self.0
     }
 
-    /// Whether the blob is a segment of rows. A nearly full disk refuses those first, and replicas read them soon after
-    /// they are written.
+    /// Whether the blob is a segment of rows, or announces staged ones. A nearly full disk refuses those first, and they
+    /// are read soon after they are written.
     pub fn holds_rows(&self) -> bool {
-        self.extension() == ROWS_EXTENSION
+        matches!(self.extension(), ROWS_EXTENSION | PART_EXTENSION)
+    }
+
+    /// The name without its folders, its checksum and its extension.
+    pub(crate) fn stem(&self) -> &str {
+        self.0.rsplit('/').next().and_then(|file| file.split('.').next()).unwrap_or_default()
     }
 
     pub(crate) fn extension(&self) -> &str {
@@ -86,8 +92,7 @@ impl BlobName {
     }
 
     fn number_at(&self, place: usize) -> Option<u64> {
-        let stem = self.0.rsplit('/').next()?.split('.').next()?;
-        stem.split('-').nth(place)?.parse().ok()
+        self.stem().split('-').nth(place)?.parse().ok()
     }
 
     /// Fails with [`Code::Damaged`] unless `bytes` match the checksum in the name.

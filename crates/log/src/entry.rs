@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::answer::BatchAnswer;
 use crate::compaction_lease::CompactionLease;
+use crate::import::Import;
 use crate::segment::Header;
 use crate::{BlobName, ConnectorRecord, TickIndex};
 
@@ -71,6 +72,8 @@ pub(crate) struct Admission {
     pub first_order: u32,
     /// The batches that are not applied, by rising place in the segment.
     pub passed_over: Vec<(u32, PassedOver)>,
+    /// The segment's import, if that is applied. It is repeated here for readers that fetch only shares.
+    pub import: Option<Arc<Import>>,
 }
 
 /// Why a batch in an admitted segment is not applied.

@@ -26,6 +26,12 @@ impl<'a> Cutoffs<'a> {
         Self { table, oldest, newest }
     }
 
+    /// The cutoffs for upserts that are checked `now`, and that may be judged to be in time as late as `deadline`.
+    pub(crate) fn until(table: &'a Table, now: CommitTime, deadline: CommitTime) -> Self {
+        let present = Self::new(table, Op::Upsert, now);
+        Self { oldest: Self::new(table, Op::Upsert, deadline).oldest.max(present.oldest), ..present }
+    }
+
     pub(crate) fn accepted(&self, rows: &Chunk) -> Chunk {
         let refused = self.refused(rows).map(|(row, _)| row);
         let mut refused = refused.peekable();

@@ -27,6 +27,7 @@ pub mod flow_control;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod history;
+mod import;
 mod lateness;
 mod ledger;
 mod link;
@@ -57,6 +58,7 @@ pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords}
 pub use entry::time_of_tick;
 pub use expiry_holds::{ExpiryHold, SinkOffset};
 pub use history::{LogHistory, QueryOutline};
+pub use import::{CommittedImport, ImportId, ImportPart, StagedPart};
 pub use ledger::{LoadNote, RememberedLoad};
 pub use link::SequencerLink;
 pub use log::Log;

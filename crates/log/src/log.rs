@@ -50,7 +50,7 @@ impl Log {
         if position.next < self.compaction().await?.oldest {
             return Err(self.missing(tick(position.next), position.next).await);
         }
-        Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.time))
+        Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.last_tick_time()))
     }
 
     /// Fails if the log has no tick, but its blob store holds backups, or the files of a log that has begun.

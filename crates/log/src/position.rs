@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
 use crate::segment::{Header, Write};
-use crate::{ConnectorRecords, ExpiryHold, LogHistory, TickIndex, ViewNames};
+use crate::{CommittedImport, ConnectorRecords, ExpiryHold, LogHistory, TickIndex, ViewNames};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
 const MAX_GAP: Duration = Duration::from_millis(250);
@@ -35,6 +35,10 @@ pub struct Position {
     pub expiry_holds: Arc<Vec<ExpiryHold>>,
     /// The time at which the log began again from a backup, or zero if it never did.
     pub restored_at: CommitTime,
+    /// The imports that were committed lately, oldest first.
+    pub imports: Arc<Vec<CommittedImport>>,
+    /// The time of the last tick, if `time` is that of a step of the next one's imports.
+    pub steps_after: Option<CommitTime>,
 }
 
 impl Position {
@@ -43,8 +47,20 @@ impl Position {
         (table, op, self.catalog.table(table).expect("only a table that exists is written to").fit(rows))
     }
 
+    /// The time of the last whole tick.
+    pub(crate) fn last_tick_time(&self) -> CommitTime {
+        self.steps_after.unwrap_or(self.time)
+    }
+
+    /// Advances to the `time` of a step of the next tick's imports, which is not their last.
+    pub(crate) fn advance_within_tick(&mut self, time: CommitTime) {
+        self.steps_after = Some(self.last_tick_time());
+        self.time = time;
+    }
+
     /// Advances past a tick, given the header of the segment whose catalog change it makes.
     pub(crate) fn advance(&mut self, entry: &TickEntry, changing: Option<&Header>) {
+        self.time = self.steps_after.take().unwrap_or(self.time);
         assert_eq!(entry.index, self.next, "ticks are read in order");
         assert!(entry.time > self.time, "tick {} at {} reopens completed time {}", entry.index, entry.time, self.time);
         assert!(
@@ -60,6 +76,7 @@ impl Position {
         }
         self.lapse_holds(entry.compaction.holds_lapsed_through);
         self.note_tick(entry);
+        self.note_imports(entry);
         self.next += 1;
         self.running += entry.time.since(self.time).min(MAX_GAP);
         self.time = entry.time;

@@ -12,12 +12,13 @@ use deltaflow_catalog::CatalogChange;
 use deltaflow_ir::Place;
 use deltaflow_model::{NARROW_ROW_BYTES, Result};
 use futures::future::try_join_all;
-use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::BlobName;
 use crate::entry::TickEntry;
 use crate::flow_control::tick_weight_within;
+use crate::import::{FetchedStep, TickStep};
 use crate::log::unreadable;
 use crate::segment::{Header, Segment, Write};
 use crate::share::Share;
@@ -32,6 +33,9 @@ const PREFETCH_BYTES: usize = 24 << 20;
 const INLINE_DECODE_BYTES: usize = 32 << 10;
 
 /// One tick. Its batches apply in order, to the tables of the catalog before it; then the catalog changes.
+///
+/// A large [import](crate::import) is read as several of these, which have times of their own. Only the last advances
+/// [`Position::next`].
 pub struct Tick {
     /// The position after the tick.
     pub position: Position,
@@ -54,6 +58,22 @@ pub(crate) struct Fetched {
     /// One header for each of [`TickEntry::segments`].
     pub headers: Vec<Arc<Header>>,
     pub batches: Vec<Write>,
+}
+
+/// What one shard needs of a step.
+struct FetchedShare {
+    step: TickStep,
+    imported: FetchedStep,
+    batches: Vec<Write>,
+    /// The header of the segment whose catalog change the tick makes.
+    changing: Option<Arc<Header>>,
+}
+
+/// What is known of a tick's size before it has been fetched.
+trait Prefetched {
+    fn segment_count(&self) -> usize;
+    /// Whether it is large, whatever its segments are.
+    fn is_large(&self) -> bool;
 }
 
 /// Limits the memory of the ticks that one reader has fetched ahead. A tick does not say how large it is, so that is
@@ -82,16 +102,25 @@ impl Log {
     /// budget.
     pub fn read_share_within(&self, mut position: Position, place: Place, budget_bytes: usize) -> LogReader {
         let (sender, ticks) = mpsc::channel(PREFETCH_TICKS);
-        let fetch = move |log: Self, entry| log.fetch_share(entry, place);
-        let mut fetched = self.prefetch(position.next, budget_bytes, fetch, |(_, batches, _)| batches).boxed();
+        let fetch = move |log: Self, step| log.fetch_share(step, place);
+        let mut fetched =
+            self.prefetch(self.steps_after(&position), budget_bytes, fetch, |share| &share.batches).boxed();
         let fetcher = spawn(async move {
             let failure = loop {
-                let ((entry, batches, changing), room) = match fetched.next().await.expect("the log has no end") {
-                    Ok(tick) => tick,
+                let (FetchedShare { step, imported, batches, changing }, room) =
+                    match fetched.next().await.expect("the log has no end") {
+                        Ok(tick) => tick,
+                        Err(error) => break error,
+                    };
+                let imported = match imported.decode(&position).await {
+                    Ok(imported) => imported,
                     Err(error) => break error,
                 };
-                let batches = batches.into_iter().map(|write| position.fit(write)).collect();
-                position.advance(&entry, changing.as_deref());
+                let batches = imported.into_iter().chain(batches).map(|write| position.fit(write)).collect();
+                match &step.entry {
+                    Some(entry) => position.advance(entry, changing.as_deref()),
+                    None => position.advance_within_tick(step.time),
+                }
                 let change = changing.and_then(|header| header.change().cloned());
                 sender.send(Ok((Tick { position: position.clone(), batches, change }, room))).await.ok();
             };
@@ -100,32 +129,45 @@ impl Log {
         LogReader { ticks, _fetcher: fetcher }
     }
 
+    /// An endless stream of the steps that follow `position`. Most ticks are one step.
+    fn steps_after(&self, position: &Position) -> impl Stream<Item = Result<TickStep>> + use<> {
+        let (mut previous, reached) = (position.last_tick_time(), position.time);
+        let divide = move |entry: TickEntry| {
+            let previous = std::mem::replace(&mut previous, entry.time);
+            let steps = TickStep::divide(entry, previous).into_iter();
+            stream::iter(steps.filter(move |step| step.entry.is_some() || step.time > reached).map(Ok))
+        };
+        self.entries(position.next).map_ok(divide).try_flatten()
+    }
+
+    /// The ticks from this one on, without the rows of their imports.
     pub(crate) fn fetched(&self, from: TickIndex, budget_bytes: usize) -> impl Stream<Item = Result<Fetched>> + use<> {
-        self.prefetch(from, budget_bytes, Self::fetch_whole, |tick| &tick.batches).map_ok(|(tick, _)| tick)
+        self.prefetch(self.entries(from), budget_bytes, Self::fetch_whole, |tick| &tick.batches)
+            .map_ok(|(tick, _)| tick)
     }
 
     /// Yields each tick with its claim on the room for prefetching, which is to be dropped once the tick has been taken.
-    fn prefetch<T, Fetch, F>(
+    fn prefetch<E: Prefetched, Entries: Stream<Item = Result<E>>, T, Fetch, F>(
         &self,
-        from: TickIndex,
+        entries: Entries,
         budget_bytes: usize,
         fetch: Fetch,
         batches_of: fn(&T) -> &Vec<Write>,
-    ) -> impl Stream<Item = Result<(T, OwnedSemaphorePermit)>> + use<T, Fetch, F>
+    ) -> impl Stream<Item = Result<(T, OwnedSemaphorePermit)>> + use<E, Entries, T, Fetch, F>
     where
-        Fetch: Fn(Self, TickEntry) -> F,
+        Fetch: Fn(Self, E) -> F,
         F: Future<Output = Result<T>>,
     {
         let log = self.clone();
         let room = Arc::new(PrefetchRoom::within(budget_bytes));
         // Claims are made one after another, so no tick waits for room that a later one holds.
-        let claimed = self.entries(from).and_then({
+        let claimed = entries.and_then({
             let room = Arc::clone(&room);
-            move |entry| room.claim(entry.admitted.len()).map(|claim| Ok((entry, claim)))
+            move |entry| room.claim(entry.segment_count(), entry.is_large()).map(|claim| Ok((entry, claim)))
         });
         let fetching = claimed.map_ok(move |(entry, claim)| {
             let room = Arc::clone(&room);
-            let segments = entry.admitted.len();
+            let segments = entry.segment_count();
             let noted = fetch(log.clone(), entry).inspect_ok(move |tick| room.note(segments, batches_of(tick)));
             noted.map_ok(|tick| (tick, claim))
         });
@@ -138,7 +180,11 @@ impl Log {
         offload_unless_small(bytes, move || Fetched::decode(entry, segments)).await
     }
 
-    async fn fetch_share(self, entry: TickEntry, place: Place) -> Result<(TickEntry, Vec<Write>, Option<Arc<Header>>)> {
+    async fn fetch_share(self, step: TickStep, place: Place) -> Result<FetchedShare> {
+        let imported = step.fetch_files(&self, place).await?;
+        let Some(entry) = &step.entry else {
+            return Ok(FetchedShare { step, imported, batches: Vec::new(), changing: None });
+        };
         let shares = entry.admitted.iter().map(|admission| self.shares(&admission.segment, place, entry.index));
         let shares = try_join_all(shares).await?;
         let changing = match &entry.change {
@@ -146,7 +192,31 @@ impl Log {
             None => None,
         };
         let bytes = shares.iter().flatten().map(Bytes::len).sum();
-        offload_unless_small(bytes, move || unpack(&entry, shares).map(|batches| (entry, batches, changing))).await
+        let unpack = move || {
+            let batches = unpack(step.entry.as_ref().expect("this is the tick's last step"), shares)?;
+            Ok(FetchedShare { step, imported, batches, changing })
+        };
+        offload_unless_small(bytes, unpack).await
+    }
+}
+
+impl Prefetched for TickEntry {
+    fn segment_count(&self) -> usize {
+        self.admitted.len()
+    }
+
+    fn is_large(&self) -> bool {
+        false
+    }
+}
+
+impl Prefetched for TickStep {
+    fn segment_count(&self) -> usize {
+        self.entry.as_ref().map_or(0, TickEntry::segment_count)
+    }
+
+    fn is_large(&self) -> bool {
+        self.has_files()
     }
 }
 
@@ -188,8 +258,8 @@ impl PrefetchRoom {
 
     /// Waits for room for a tick of this many `segments`. Unless ticks are large for the process's budget, two always
     /// fit, so one is fetched while another waits.
-    fn claim(&self, segments: usize) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
-        let bytes = segments * self.segment_bytes.load(Relaxed);
+    fn claim(&self, segments: usize, is_large: bool) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
+        let bytes = if is_large { PREFETCH_BYTES } else { segments * self.segment_bytes.load(Relaxed) };
         let bytes = if bytes > self.large_tick_bytes { PREFETCH_BYTES } else { bytes.min(PREFETCH_BYTES / 2) };
         Arc::clone(&self.free_bytes).acquire_many_owned(bytes as u32).map(|claim| claim.expect("it is never closed"))
     }

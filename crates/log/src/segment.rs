@@ -15,7 +15,9 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::answer::ReceiptDetail;
+use crate::compaction::{PARQUET, share_of_file};
 use crate::entry::{ADMISSION_BYTES, Admission, max_batch_bytes};
+use crate::import::Import;
 use crate::lateness::ADMISSION_WINDOW;
 use crate::log::unreadable;
 use crate::share::{Accepted, Share};
@@ -60,6 +62,8 @@ pub(crate) enum SegmentPayload {
     /// A transaction's definitions and its rows, which are for the catalog that the definitions lead to. One tick makes
     /// the change, and the very next must admit the rows. If the guard has a conflict, neither happens.
     Mixed { change: Arc<CatalogChange>, tables: Vec<TableId>, batch: BatchHeader, guard: Guard },
+    /// A batch whose rows are in staged files.
+    Import { import: Arc<Import>, batch: BatchHeader },
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -148,6 +152,14 @@ impl Shares {
         Ok(Segment::decode(bytes).map_err(unreadable(segment))?.shares)
     }
 
+    /// The shares that the shard at `place` needs of a `blob` with these `bytes`, which is a segment or a table's file.
+    pub fn cut(blob: &BlobName, bytes: &Bytes, place: Place) -> deltaflow_model::Result<Vec<Bytes>> {
+        match blob.extension() {
+            PARQUET => Ok(vec![share_of_file(blob, bytes, place)?]),
+            _ => Ok(Self::of(blob, bytes)?.needed_at(place)),
+        }
+    }
+
     /// The shares that hold all the rows of the shard at `place`. If the segment was written for another sharding, that
     /// is all of them.
     pub fn needed_at(&self, place: Place) -> Vec<Bytes> {
@@ -193,7 +205,9 @@ impl Header {
     pub(crate) fn batches(&self) -> &[BatchHeader] {
         match &self.payload {
             SegmentPayload::Batches { batches, .. } => batches,
-            SegmentPayload::Guarded { batch, .. } | SegmentPayload::Mixed { batch, .. } => std::slice::from_ref(batch),
+            SegmentPayload::Guarded { batch, .. }
+            | SegmentPayload::Mixed { batch, .. }
+            | SegmentPayload::Import { batch, .. } => std::slice::from_ref(batch),
             SegmentPayload::Change(_) | SegmentPayload::Claim(_) => &[],
         }
     }
@@ -204,6 +218,7 @@ impl Header {
             SegmentPayload::Batches { tables, .. }
             | SegmentPayload::Guarded { tables, .. }
             | SegmentPayload::Mixed { tables, .. } => tables,
+            SegmentPayload::Import { import, .. } => std::slice::from_ref(&import.table),
             SegmentPayload::Change(_) | SegmentPayload::Claim(_) => &[],
         }
     }
@@ -243,12 +258,18 @@ impl Header {
     }
 
     pub(crate) fn is_backlog(&self) -> bool {
-        matches!(self.payload, SegmentPayload::Batches { backlog: true, .. })
+        matches!(self.payload, SegmentPayload::Batches { backlog: true, .. } | SegmentPayload::Import { .. })
+    }
+
+    pub(crate) fn import(&self) -> Option<&Arc<Import>> {
+        if let SegmentPayload::Import { import, .. } = &self.payload { Some(import) } else { None }
     }
 
     /// The most that admitting the segment adds to a tick, apart from lists of refused rows.
     pub(crate) fn max_tick_bytes(&self) -> usize {
-        ADMISSION_BYTES + self.batches().iter().map(|batch| max_batch_bytes(batch.record.as_deref())).sum::<usize>()
+        ADMISSION_BYTES
+            + self.import().map_or(0, |import| import.max_tick_bytes())
+            + self.batches().iter().map(|batch| max_batch_bytes(batch.record.as_deref())).sum::<usize>()
     }
 
     /// The weight of the batches that were not passed over.

@@ -76,9 +76,12 @@ pub(crate) fn pool(client: &ApiClient, size: usize) -> Vec<BatchProducer> {
 
 /// Creates a producer whose name is unique across machines.
 pub(crate) fn producer(client: &ApiClient) -> BatchProducer {
+    BatchProducer::new(client.clone(), producer_name())
+}
+
+pub(crate) fn producer_name() -> String {
     static MADE: AtomicU64 = AtomicU64::new(0);
-    let name = format!("marrow-{}-{}-{}", now_ms(), std::process::id(), MADE.fetch_add(1, Ordering::Relaxed));
-    BatchProducer::new(client.clone(), name)
+    format!("marrow-{}-{}-{}", now_ms(), std::process::id(), MADE.fetch_add(1, Ordering::Relaxed))
 }
 
 fn settle(outcome: Result<(BatchProducer, Option<SentBatch>)>, record: impl FnMut(SentBatch)) -> Result<BatchProducer> {

@@ -9,6 +9,7 @@ mod documents;
 mod far_dates;
 mod files;
 mod function_reference;
+mod imports;
 mod ingest;
 mod intruders;
 mod limits;

@@ -12,6 +12,7 @@ mod drivers;
 mod engine;
 mod hedging;
 mod history;
+mod imports;
 mod interruptions;
 mod kafka;
 mod large_state;

@@ -5,6 +5,7 @@
 
 mod batches;
 mod exact;
+pub mod import;
 mod inputs;
 mod latest;
 mod layouts;
@@ -49,6 +50,32 @@ const MAY_BE_LOADED: &str = "nothing was loaded, because a release before 0.4.0 
 /// The arguments of `deltaflow load`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoadOptions {
+    #[command(flatten)]
+    files: FileOptions,
+    /// Loads nothing, and prints a CREATE TABLE that fits the first rows of the file.
+    #[arg(long)]
+    suggest_table: bool,
+    /// Leaves out malformed rows, in place of stopping at the first batch that has one. Refused rows are then no
+    /// failure.
+    #[arg(long)]
+    skip_bad_rows: bool,
+    /// Loads the file even if it was loaded before. To carry on after an interruption, give the label that this prints.
+    #[arg(long, value_name = "LABEL", require_equals = true)]
+    again: Option<Option<u64>>,
+    /// Takes a file that begins with the rows of one loaded before for that file, even if it has been moved or written anew.
+    #[arg(long, conflicts_with = "again")]
+    skip_copies: bool,
+    /// What to take the files for that the engine has no record of, if a release before 0.4.0 has loaded the table. Those that
+    /// are `loaded` get a record, and no row of them is sent.
+    #[arg(long, value_name = "WHAT", conflicts_with = "again")]
+    assume: Option<UnrecordedFiles>,
+    #[command(flatten)]
+    target: ConnectOptions,
+}
+
+/// The arguments that say which files go to which table, and how they are read.
+#[derive(Clone, Debug, clap::Args)]
+struct FileOptions {
     /// A table that exists.
     table: String,
     /// A file, a folder of files, `s3://BUCKET/KEY` of either, or `-` for standard input. Files may be compressed with
@@ -73,25 +100,21 @@ pub struct LoadOptions {
     /// Ignores the file's columns that the table lacks.
     #[arg(long)]
     ignore_extra_columns: bool,
-    /// Loads nothing, and prints a CREATE TABLE that fits the first rows of the file.
-    #[arg(long)]
-    suggest_table: bool,
-    /// Leaves out malformed rows, in place of stopping at the first batch that has one. Refused rows are then no
-    /// failure.
-    #[arg(long)]
-    skip_bad_rows: bool,
-    /// Loads the file even if it was loaded before. To carry on after an interruption, give the label that this prints.
-    #[arg(long, value_name = "LABEL", require_equals = true)]
-    again: Option<Option<u64>>,
-    /// Takes a file that begins with the rows of one loaded before for that file, even if it has been moved or written anew.
-    #[arg(long, conflicts_with = "again")]
-    skip_copies: bool,
-    /// What to take the files for that the engine has no record of, if a release before 0.4.0 has loaded the table. Those that
-    /// are `loaded` get a record, and no row of them is sent.
-    #[arg(long, value_name = "WHAT", conflicts_with = "again")]
-    assume: Option<UnrecordedFiles>,
-    #[command(flatten)]
-    target: ConnectOptions,
+}
+
+impl FileOptions {
+    fn query(&self, skips_bad_rows: bool) -> BatchQuery {
+        let Self { table, null, date_order, epoch_unit, time_zone, .. } = self.clone();
+        let ignores_extra_columns = self.ignore_extra_columns;
+        let defaults = PartitionValues::new();
+        BatchQuery { table, skips_bad_rows, ignores_extra_columns, null, date_order, epoch_unit, time_zone, defaults }
+    }
+
+    /// How to read the files for a table that has these `fields`.
+    fn reading(&self, fields: &[Field]) -> FileReading {
+        let columns = fields.iter().map(|field| field.name.clone()).collect();
+        FileReading { format: self.format, columns, ignores_extra_columns: self.ignore_extra_columns }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -130,7 +153,8 @@ fn time_zone(name: &str) -> Result<SessionZone, String> {
 /// Loads the files. Fails if rows were refused without `--skip-bad-rows`, if it is not clear which rows of a file are new, or
 /// if nothing was loaded.
 pub async fn run(options: LoadOptions) -> Result<()> {
-    let LoadOptions { table, file, format, null, date_order, epoch_unit, time_zone, again, target, .. } = options;
+    let FileOptions { table, file, format, null, .. } = options.files.clone();
+    let LoadOptions { again, target, .. } = options;
     let inputs = inputs::list(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
     if options.suggest_table {
         let partitions: Vec<_> = inputs.iter().map(LoadInput::partition_values).try_collect()?;
@@ -148,18 +172,8 @@ pub async fn run(options: LoadOptions) -> Result<()> {
     let mut records = FileRecords::new(&loads, label);
     records.skips_copies = options.skip_copies;
     records.replaces_rows = replaces_rows;
-    let query = BatchQuery {
-        table,
-        skips_bad_rows: options.skip_bad_rows,
-        ignores_extra_columns: options.ignore_extra_columns,
-        null,
-        date_order,
-        epoch_unit,
-        time_zone,
-        defaults: PartitionValues::new(),
-    };
-    let columns = fields.iter().map(|field| field.name.clone()).collect();
-    let reading = FileReading { format, columns, ignores_extra_columns: options.ignore_extra_columns };
+    let query = options.files.query(options.skip_bad_rows);
+    let reading = options.files.reading(&fields);
     let mut loader = Loader {
         sender: FileSender {
             client,

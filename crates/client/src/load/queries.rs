@@ -1,11 +1,14 @@
 //! The options that batches are sent with, as paths of the HTTP API.
 
+use anyhow::Result;
 use deltaflow_codec::decode::BatchDialect;
 use deltaflow_scalar::SessionZone;
 use deltaflow_scalar::text::TimeFormat;
 use itertools::Itertools;
 
+use super::inputs::LoadInput;
 use super::layouts::PartitionValues;
+use super::rows::FileReading;
 use crate::percent_encoded;
 
 /// How the engine is to read the batches of one file.
@@ -23,6 +26,14 @@ pub(super) struct BatchQuery {
 }
 
 impl BatchQuery {
+    /// Takes the values of the partitions that `input` is in, for the columns of this `reading`.
+    pub(super) fn enter(&mut self, input: &LoadInput, reading: &FileReading) -> Result<()> {
+        let of_columns = input.partition_values()?.into_iter().filter(|(name, _)| reading.has_column(name));
+        let unless_null = |value: Option<String>| value.filter(|value| Some(value) != self.null.as_ref());
+        self.defaults = of_columns.map(|(name, value)| (name, unless_null(value))).collect();
+        Ok(())
+    }
+
     /// The path and the query that batches are posted to.
     pub(super) fn path(&self) -> String {
         let defaults = serde_json::to_string(&self.defaults).expect("strings have a form in JSON");

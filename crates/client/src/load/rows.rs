@@ -1,5 +1,6 @@
 //! Turns the batches of a file into the rows that are sent: without a spreadsheet's empty rows, and with a frame's index.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -13,6 +14,7 @@ use super::batches::{self, CSV, FileBatch, FileFormat};
 use super::inputs::LoadInput;
 use super::parts;
 use crate::arrow_stream;
+use crate::import::joined_stream;
 use crate::producer::ARROW;
 
 /// Some consecutive rows of a file.
@@ -129,6 +131,28 @@ impl FileRows {
     /// The number of rows and the body of each [part](super::parts), from the row `start` on.
     pub(super) fn parts(&self, start: usize) -> impl Iterator<Item = (usize, Bytes)> {
         parts::split(self.rows - start, move |first, rows| self.body_of(start + first..start + first + rows))
+    }
+
+    /// The body of a `range` of the rows of some consecutive `batches` of one file, counted from the first one's start.
+    pub(super) fn joined_body(batches: &[Self], range: Range<usize>) -> Bytes {
+        let mut text = Vec::new();
+        let mut columns = Vec::new();
+        let mut start = 0;
+        for batch in batches {
+            let own = |row: usize| row.saturating_sub(start).min(batch.rows);
+            let rows = own(range.start)..own(range.end);
+            start += batch.rows;
+            match &batch.source {
+                _ if rows.is_empty() => {}
+                RowsAsRead::Columns(all) if rows.len() == batch.rows => columns.push(all.clone()),
+                RowsAsRead::Columns(all) => columns.push(parts::detached(all, rows)),
+                RowsAsRead::Text(all, ends) => {
+                    text.extend_from_slice(&all[..if text.is_empty() { ends[0] } else { 0 }]);
+                    text.extend_from_slice(&all[ends[rows.start]..ends[rows.end]]);
+                }
+            }
+        }
+        if columns.is_empty() { text.into() } else { joined_stream(&columns) }
     }
 
     /// The body of just these `rows`, of which there must be some.

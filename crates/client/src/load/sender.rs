@@ -61,32 +61,24 @@ struct FileTransfer<'a> {
 impl FileSender {
     /// Has what follows read with the values of the partitions that `input` is in.
     pub(super) fn enter(&mut self, input: &LoadInput) -> Result<()> {
-        let of_columns = input.partition_values()?.into_iter().filter(|(name, _)| self.reading.has_column(name));
-        let unless_null = |value: Option<String>| value.filter(|value| Some(value) != self.query.null.as_ref());
-        self.query.defaults = of_columns.map(|(name, value)| (name, unless_null(value))).collect();
-        Ok(())
+        self.query.enter(input, &self.reading)
     }
 
-    /// The producer of this `name`, at this `sequence`. A role's token may use only names that begin with its own.
+    /// The producer of this `name`, at this `sequence`.
     fn producer(&self, name: &str, sequence: u64) -> BatchProducer {
-        let owner = self.owner().map(|owner| format!("{owner}/"));
-        BatchProducer::at(self.client.clone(), owner.unwrap_or_default() + name, sequence)
+        BatchProducer::at(self.client.clone(), owned_name(&self.client, name), sequence)
     }
 
     fn hasher(&self) -> ValueHasher {
         ValueHasher::new(&self.fields, &self.key, &self.query)
     }
 
-    fn owner(&self) -> Option<&str> {
-        let (owner, secret) = self.client.token()?.split_once('~')?;
-        (secret.len() == SECRET_DIGITS).then_some(owner)
-    }
-
     /// The origin of `input`, whose first bytes have the hash `head`.
     fn origin(&self, input: &LoadInput, head: Option<u64>) -> FileOrigin {
         let hash = |json: serde_json::Value| xxh3_64(json.to_string().as_bytes());
         // Every machine sees the same objects.
-        let sender = matches!(input, LoadInput::File(_)).then(|| (sysinfo::System::host_name().ok(), self.owner()));
+        let sender =
+            matches!(input, LoadInput::File(_)).then(|| (sysinfo::System::host_name().ok(), owner(&self.client)));
         FileOrigin {
             sender: hash(json!(sender)),
             head,
@@ -322,6 +314,16 @@ fn has_only_grown(input: &LoadInput, place: Option<FilePlace>) -> Result<bool> {
     Ok(input.place(&[length_bytes].into())?.1.get(&length_bytes) == Some(&version))
 }
 
-fn progress_bar() -> Result<ProgressBar> {
+/// This `name` for a producer of the `client`'s. A role's token may use only names that begin with its own.
+pub(super) fn owned_name(client: &ApiClient, name: &str) -> String {
+    owner(client).map(|owner| format!("{owner}/")).unwrap_or_default() + name
+}
+
+fn owner(client: &ApiClient) -> Option<&str> {
+    let (owner, secret) = client.token()?.split_once('~')?;
+    (secret.len() == SECRET_DIGITS).then_some(owner)
+}
+
+pub(super) fn progress_bar() -> Result<ProgressBar> {
     Ok(ProgressBar::new(1000).with_style(ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?))
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{Command, HeldNodes, Install, Opening, WorkerState};
+use deltaflow_ir::{Node, Place};
 use deltaflow_log::{Base, Clock, Position, Progress, SystemClock, Writer};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::Planner;
@@ -191,7 +192,7 @@ pub(super) async fn open(
             progress.keep_from(base.position.next);
             publisher.exchange.open(build, process.inbox(), OutboxSnapshot::default(), base.position.time);
             let (mut opened, held) = plan(base.position.clone(), build, host, writer).await?;
-            load_tables(base, &mut opened, writer, process, publisher).await?;
+            load_tables(base, host.place, &mut opened, writer, process, publisher).await?;
             (opened, held, Vec::new())
         }
     };
@@ -244,6 +245,7 @@ async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) ->
 /// Loads the tables at artificial times near zero. No view is installed yet, so none sees those times.
 async fn load_tables(
     mut base: Base,
+    place: Place,
     opened: &mut Opened,
     writer: &Writer,
     process: &mut Process,
@@ -254,6 +256,11 @@ async fn load_tables(
         return Ok(());
     }
     tracing::info!("building the views from the log's tables as of {}", base.position.time);
+    for &node in &plans.tables {
+        if let Node::Table(table) = plans.graph.node(node) {
+            base.narrow(table, place);
+        }
+    }
     let mut time = CommitTime::default();
     let mut applied = publisher.applied.clone();
     process.send(Command::Tick { time, batches: Vec::new() });

@@ -136,7 +136,7 @@ impl<'a> BatchBuilder<'a> {
 
     /// Adds `count` rows, whose cells are filled next. The cells of earlier rows can no longer be filled.
     pub(super) fn open_rows(&mut self, count: usize) -> Result<()> {
-        if count > MAX_ROWS - self.rows {
+        if count > self.quota.max_rows - self.rows {
             return Err(too_large());
         }
         self.quota.spend_on_cells(count * self.cell_bytes_per_row)?;
@@ -349,7 +349,10 @@ impl<'a> BatchBuilder<'a> {
     }
 
     fn reject(&mut self, row: usize, fault: impl Display) {
-        self.faults.entry(row as u32).or_insert_with(|| excerpt(&fault.to_string()).to_owned());
+        // Only a part of an import can have more, and it is then refused whole.
+        if self.faults.len() <= MAX_ROWS {
+            self.faults.entry(row as u32).or_insert_with(|| excerpt(&fault.to_string()).to_owned());
+        }
     }
 }
 

@@ -94,7 +94,9 @@ impl BatchFormat {
         builder.fill_defaults()?;
         builder.charge_for_missing_values()?;
         builder.charge_for_constraints()?;
-        Ok(builder.finish())
+        Some(builder.finish())
+            .filter(|decoded| decoded.malformed.len() <= MAX_ROWS)
+            .ok_or_else(limits::too_many_malformed)
     }
 
     /// The size of the largest body that usually decodes in well under a millisecond, and so is worth trying within

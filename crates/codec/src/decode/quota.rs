@@ -7,7 +7,7 @@ use deltaflow_model::{Code, Error, Result, Table, Type, ValueRef};
 use deltaflow_scalar::Cost;
 use deltaflow_scalar::text::{LocalTime, TimeFormat};
 
-use super::limits::MAX_BYTES;
+use super::limits::{MAX_BYTES, MAX_PART_ROWS, MAX_ROWS};
 
 /// Input may expand to this many times its size. With the floor below, that keeps an input of 64 KiB within 100 MB,
 /// counting its buffers, its cells, its values and their copies. A body of 512 KiB may expand to a whole batch.
@@ -34,6 +34,7 @@ pub struct Quota {
     buffer_bytes: usize,
     cell_bytes: usize,
     value_bytes: usize,
+    pub(super) max_rows: usize,
     /// The estimated time that is left, or `None` once it has been exceeded.
     nanos: Option<usize>,
 }
@@ -44,8 +45,13 @@ pub(super) type Cell<'a> = Result<ValueRef<'a>>;
 impl Quota {
     /// The quota for decoding on an async thread, where the work delays other clients. An ordinary Arrow batch of 256
     /// KiB fits.
-    pub const QUICK: Self =
-        Self { buffer_bytes: 1 << 20, cell_bytes: 1 << 20, value_bytes: 1 << 20, nanos: Some(2_000_000) };
+    pub const QUICK: Self = Self {
+        buffer_bytes: 1 << 20,
+        cell_bytes: 1 << 20,
+        value_bytes: 1 << 20,
+        max_rows: MAX_ROWS,
+        nanos: Some(2_000_000),
+    };
 
     /// The quota for an input of this size.
     pub fn for_input(sent_bytes: usize) -> Self {
@@ -54,8 +60,14 @@ impl Quota {
             buffer_bytes: expanded_bytes.min(MAX_BYTES),
             cell_bytes: expanded_bytes.min(MAX_CELL_BYTES),
             value_bytes: expanded_bytes.min(MAX_BYTES),
+            max_rows: MAX_ROWS,
             nanos: Some(sent_bytes.saturating_mul(NANOS_PER_BYTE).clamp(MIN_NANOS, MAX_NANOS)),
         }
+    }
+
+    /// This quota, with as many rows as a part of an import may have.
+    pub fn for_import(self) -> Self {
+        Self { max_rows: MAX_PART_ROWS, ..self }
     }
 
     /// This quota with at most `limit_bytes` for each of its buffers, its cells and its values.

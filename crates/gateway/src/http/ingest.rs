@@ -4,6 +4,8 @@
 //! refuses it if the table's definition has changed meanwhile. Only if the batch is refused do we fetch the head of the
 //! log, and decode it again if the table has been created or changed.
 
+mod import;
+
 use std::collections::BTreeMap;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
@@ -63,6 +65,7 @@ pub(super) struct IngestOptions {
     time_zone: Option<String>,
     defaults: Option<String>,
     load: Option<String>,
+    within: Option<NonZeroU64>,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
@@ -73,14 +76,19 @@ enum ExtraColumns {
     Ignore,
 }
 
-#[derive(Default, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Operation {
     #[default]
     #[serde(alias = "insert")]
     Upsert,
     Delete,
+    /// The request only uses up its sequence.
     Mark,
+    /// The rows are a part of an import.
+    Stage,
+    /// The body lists the parts of an import.
+    Commit,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -96,8 +104,7 @@ struct BatchHeaders {
     format: BatchFormat,
     dialect: BatchDialect,
     op: Op,
-    /// Whether the request only uses up its sequence.
-    is_mark: bool,
+    operation: Operation,
     on_error: OnError,
     /// The producer's name and the batch's sequence number, which make a resend idempotent.
     identity: Option<(String, i64)>,
@@ -137,13 +144,17 @@ pub(super) async fn accept(
             return Err(rejection.into());
         }
     };
+    if let Ok(Query(IngestOptions { op: Operation::Stage, within, .. })) = options {
+        let upload = Upload::receive(&gateway, &caller, session, &name, options, request).await?;
+        return upload.stage(&gateway, &caller, &name, within).await;
+    }
     let outcome = async {
         let upload = Upload::receive(&gateway, &caller, session, &name, options, request).await?;
         let _timer = gateway.monitor.latencies.batches.start_timer();
-        if upload.batch_headers.is_mark {
-            upload.mark(&gateway, &name).await
-        } else {
-            upload.deliver(&gateway, &caller, &name).await
+        match upload.batch_headers.operation {
+            Operation::Mark => upload.mark(&gateway, &name).await,
+            Operation::Commit => upload.commit(&gateway, &caller, &name).await,
+            _ => upload.deliver(&gateway, &caller, &name).await,
         }
     };
     let outcome = outcome.await;
@@ -194,7 +205,8 @@ impl BatchHeaders {
         headers: &HeaderMap,
     ) -> Result<Self, HttpFailure> {
         let Query(IngestOptions {
-            op,
+            op: operation,
+            within,
             on_error,
             extra_columns,
             null,
@@ -215,14 +227,14 @@ impl BatchHeaders {
             defaults: defaults.as_deref().map(parse_defaults).transpose()?.unwrap_or_default(),
             now: None,
         };
-        let is_mark = op == Operation::Mark;
-        let op = match op {
-            Operation::Upsert | Operation::Mark => Op::Upsert,
-            Operation::Delete => Op::Delete,
-        };
-        let note = load.as_deref().map(parse_note).transpose()?;
-        let batch_headers =
-            Self { format: format(headers)?, dialect, op, is_mark, on_error, identity: identity(headers)?, note };
+        if within.is_some() && operation != Operation::Stage {
+            return Err(Error::new(Code::BadRequest, "within goes only with op=stage").into());
+        }
+        let op = if operation == Operation::Delete { Op::Delete } else { Op::Upsert };
+        let is_import = matches!(operation, Operation::Stage | Operation::Commit);
+        let note = load.as_deref().filter(|_| !is_import).map(parse_note).transpose()?;
+        let format = if operation == Operation::Commit { BatchFormat::Ndjson } else { format(headers)? };
+        let batch_headers = Self { format, dialect, op, operation, on_error, identity: identity(headers)?, note };
         // The privilege may have been granted a moment ago at another gateway, so check again at the head of the log.
         if batch_headers.authorize(gateway, caller, table).is_err() {
             gateway.writer.head().await?;
@@ -235,7 +247,7 @@ impl BatchHeaders {
 
     /// Hashes a batch that has a producer, and that was sent to the table with this `name`.
     async fn recognition(&self, name: &str, body: Bytes) -> Option<(Origin, BatchFingerprint)> {
-        let (producer, sequence) = self.identity.clone()?;
+        let (producer, sequence) = self.identity.clone().filter(|_| self.operation != Operation::Stage)?;
         let table_name = NonZeroU64::new(u64::from_le_bytes(sha256(&[name.as_bytes()]))).unwrap_or(NonZeroU64::MIN);
         // Receipts keep these hashes for a week, so a later release must compute the same.
         let format = match self.format {
@@ -277,7 +289,8 @@ impl BatchHeaders {
         let rights = gateway.rights(caller)?;
         let verdict = rights.check(if self.op == Op::Upsert { Privilege::Insert } else { Privilege::Delete }, table);
         // A mark may stand in for a batch of either kind.
-        if !(self.is_mark && self.note.is_none() && rights.check(Privilege::Delete, table).is_ok()) {
+        if !(self.operation == Operation::Mark && self.note.is_none() && rights.check(Privilege::Delete, table).is_ok())
+        {
             verdict?;
         }
         self.identity.iter().try_for_each(|(producer, _)| rights.check_producer(caller, producer))
@@ -425,7 +438,7 @@ impl Upload {
     }
 
     async fn decode(&self, gateway: &Gateway, caller: &Principal, table: Arc<Table>) -> Result<Batch> {
-        let BatchHeaders { format, op, .. } = self.batch_headers;
+        let BatchHeaders { format, op, operation, .. } = self.batch_headers;
         let (origin, fingerprint) = self.recognition.clone().unzip();
         let dialect = self.batch_headers.dialect.clone();
         let body = self.body.clone();
@@ -437,6 +450,7 @@ impl Upload {
                 let now = (!table.defaults.is_empty()).then(|| positions.borrow().time);
                 let defaults_as_of = now.filter(|_| may_decode_again).map(|now| (now, Instant::now()));
                 let dialect = BatchDialect { now, ..dialect.clone() };
+                let quota = if operation == Operation::Stage { quota.for_import() } else { quota };
                 let Decoded { rows, malformed } = format.decode_within(quota, body.clone(), &table, op, &dialect)?;
                 let origin = origin.clone();
                 let refusal = |(row, message)| Refusal { row: row as usize, error: Error::new(Code::BadRow, message) };

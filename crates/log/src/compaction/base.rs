@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Purge};
+use deltaflow_ir::{Place, Tier};
 use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Op, Result, Table, TableId};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 
-use super::file_store::FileStore;
 use super::manifest::{Manifest, SnapshotRef};
 use super::net::NetChanges;
-use crate::compaction_lease::CompactionLease;
 use crate::segment::Write;
 use crate::tasks::offload;
 use crate::{BlobName, Log, Position, TickIndex};
@@ -23,7 +22,20 @@ const BATCH_WEIGHT: usize = 100_000;
 pub struct Base {
     /// The position at which the snapshot was taken, and from which to read ticks afterwards.
     pub position: Position,
-    writes: BoxStream<'static, Result<Write>>,
+    log: Log,
+    /// The files to read, until reading has begun.
+    unread: Vec<BaseFile>,
+    writes: Option<BoxStream<'static, Result<Write>>>,
+}
+
+struct BaseFile {
+    table: Arc<Table>,
+    blob: BlobName,
+    /// The purges whose rows the file may still hold.
+    purges: Vec<Arc<Purge>>,
+    grouped_by: Vec<usize>,
+    /// The shard whose groups of the file are enough.
+    place: Option<Place>,
 }
 
 impl Log {
@@ -73,35 +85,57 @@ impl Log {
     async fn open_base(&self, snapshot_ref: SnapshotRef, is_wanted: impl Fn(TableId) -> bool) -> Result<Base> {
         let manifest = self.manifest(snapshot_ref.manifest, snapshot_ref.next).await?;
 
-        let mut blobs: Vec<(Arc<Table>, BlobName, Vec<Arc<Purge>>)> = Vec::new();
+        let mut unread = Vec::new();
         for table in manifest.position.catalog.stored_tables().filter(|table| is_wanted(table.id)) {
             let Some(files) = manifest.tables.get(&table.id) else { continue };
-            blobs.extend(files.blobs().map(|blob| (table.clone(), blob.clone(), files.purges_of(blob))));
+            unread.extend(files.grouped_blobs().map(|(blob, grouped_by)| BaseFile {
+                table: table.clone(),
+                blob: blob.clone(),
+                purges: files.purges_of(blob),
+                grouped_by: grouped_by.into(),
+                place: None,
+            }));
         }
-        let file_store = FileStore::new(self.clone(), &manifest, CompactionLease::default().epoch);
-        let read = move |(table, blob, purges): (Arc<Table>, BlobName, Vec<Arc<Purge>>)| {
-            let file_store = file_store.clone();
-            async move {
-                let pieces =
-                    table.fit_in_pieces(file_store.read(&table, &blob).await?, BATCH_WEIGHT * NARROW_ROW_BYTES);
-                let writes = stream::iter(pieces).then(move |changes| {
-                    let table = table.clone();
-                    let purges = purges.clone();
-                    offload(move || Purge::leave_out(purges.iter(), as_writes(&table, &changes)))
-                });
-                Ok(writes.flat_map(stream::iter).map(Ok)) as Result<_>
-            }
-        };
-        let writes = stream::iter(blobs).map(read).buffered(FILES_AT_ONCE).try_flatten().boxed();
-        Ok(Base { position: manifest.position, writes })
+        Ok(Base { position: manifest.position, log: self.clone(), unread, writes: None })
+    }
+}
+
+impl BaseFile {
+    async fn read(self, log: Log, needed_by: TickIndex) -> Result<impl Stream<Item = Result<Write>>> {
+        let Self { table, blob, purges, place, .. } = self;
+        let rows = log.fetch_table_file(&blob, place, needed_by).await?.decode(&table).await?;
+        let writes = stream::iter(table.fit_in_pieces(rows, BATCH_WEIGHT * NARROW_ROW_BYTES)).then(move |changes| {
+            let table = table.clone();
+            let purges = purges.clone();
+            offload(move || Purge::leave_out(purges.iter(), as_writes(&table, &changes)))
+        });
+        Ok(writes.flat_map(stream::iter).map(Ok))
     }
 }
 
 impl Base {
+    /// Leaves out most of the rows of `table` that the shard at `place` does not hold, if it places them by this definition.
+    /// Call it before reading.
+    pub fn narrow(&mut self, table: &Table, place: Place) {
+        if table.replicated {
+            return;
+        }
+        self.unread.retain(|file| file.table.id != table.id || place.is_in(Tier::Leaves));
+        let placement = table.placement();
+        let grouped = self.unread.iter_mut().filter(|file| file.table.id == table.id && file.grouped_by == placement);
+        grouped.filter(|file| !file.grouped_by.is_empty()).for_each(|file| file.place = Some(place));
+    }
+
     /// Returns the next batch, or `None` at the end. Applied in order to empty tables, the batches give the tables'
     /// content, and perhaps some expired rows. Cancel safe.
     pub async fn next(&mut self) -> Result<Option<Write>> {
-        self.writes.try_next().await
+        let begin = || {
+            let (log, needed_by) = (self.log.clone(), self.position.next);
+            let reads =
+                stream::iter(std::mem::take(&mut self.unread)).map(move |file| file.read(log.clone(), needed_by));
+            reads.buffered(FILES_AT_ONCE).try_flatten().boxed()
+        };
+        self.writes.get_or_insert_with(begin).try_next().await
     }
 }
 

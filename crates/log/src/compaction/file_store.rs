@@ -13,7 +13,8 @@ use crate::tasks::offload;
 use crate::{BlobName, Log, TickIndex};
 
 const CHANGES_FORMAT: Format = Format::new("table changes", 3);
-pub(super) const PARQUET: &str = "parquet";
+pub(crate) const PARQUET: &str = "parquet";
+pub(super) const CHANGES: &str = "changes";
 
 /// Access to the table files of one snapshot in progress. It is cheap to clone.
 #[derive(Clone)]
@@ -74,7 +75,7 @@ impl FileStore {
     /// Writes the rows as Parquet. Returns `None` if that cannot hold some of them.
     pub(super) async fn write_rows(&self, table: &Arc<Table>, packing: FilePacking) -> Result<Option<StoredBlob>> {
         let definition = table.clone();
-        match offload(move || parquet::encode(&definition.fields, &packing.rows, &packing.encodings)).await {
+        match offload(move || packing.encode(&definition.fields)).await {
             Ok(bytes) => self.put(table, PARQUET, bytes).await.map(Some),
             Err(error) => {
                 tracing::debug!("some rows of \"{}\" are not stored as Parquet: {error}", table.name);
@@ -84,7 +85,7 @@ impl FileStore {
     }
 
     pub(super) async fn write_changes(&self, table: &Table, changes: Chunk) -> Result<StoredBlob> {
-        self.put(table, "changes", offload(move || CHANGES_FORMAT.encode(&Packed::new(&changes))).await).await
+        self.put(table, CHANGES, offload(move || encode_changes(&changes)).await).await
     }
 
     /// Reads a blob of either kind, as changes. They lack any columns that the table has gained since.
@@ -107,6 +108,10 @@ impl FileStore {
     fn written(&self) -> MutexGuard<'_, Vec<BlobName>> {
         self.written.lock().expect("nothing panics while holding this lock")
     }
+}
+
+pub(super) fn encode_changes(changes: &Chunk) -> Bytes {
+    CHANGES_FORMAT.encode(&Packed::new(changes))
 }
 
 /// Decodes the `bytes` of a table's `blob`, as [`FileStore::read`] does.

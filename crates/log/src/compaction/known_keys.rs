@@ -85,7 +85,12 @@ impl KnownKeys {
     }
 
     /// Reads the keys of as many of the table's `files` as this number of `changes` pays for.
-    pub(super) async fn read_some(mut self, files: Vec<BlobName>, changes: usize, writer: &TableWriter) -> Result<Self> {
+    pub(super) async fn read_some(
+        mut self,
+        files: Vec<BlobName>,
+        changes: usize,
+        writer: &TableWriter,
+    ) -> Result<Self> {
         let Some(mut read) = self.read.take() else { return Ok(self) };
         let unread = Vec::from_iter(files.into_iter().filter(|blob| !read.contains(blob)));
         let mut rows_read = 0;
@@ -184,7 +189,8 @@ mod tests {
         let field = Field { name: "id".into(), ty: Type::Int8, nullable: false };
         let table = Table { key: vec![0], ..Table::new(TableId(0), "t", vec![field]) };
         let mut known = KnownKeys { read: None, ..KnownKeys::new(&table, 0, usize::MAX).unwrap() };
-        let rows = |step: i64| Chunk::new(vec![Vec::from_iter(step * 10_000..(step + 1) * 10_000).into()], vec![1; 10_000]);
+        let rows =
+            |step: i64| Chunk::new(vec![Vec::from_iter(step * 10_000..(step + 1) * 10_000).into()], vec![1; 10_000]);
         let twice = |step| Chunk::concat(&[rows(step), rows(step)]);
         let new: usize = (0..100).map(|step| known.sort(&twice(step)).new.len()).sum();
         assert!((985_000..=1_000_000).contains(&new) && known.bytes() <= 4 * new, "{new}, {}", known.bytes());

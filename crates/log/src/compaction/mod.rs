@@ -28,6 +28,8 @@ mod read_timeout;
 mod restore;
 mod salvage;
 mod size;
+mod slot_groups;
+mod staged;
 mod steps;
 mod sweep;
 mod table_files;
@@ -48,11 +50,15 @@ use tokio::time::Instant;
 pub(crate) use self::backup::RECORDS;
 pub use self::backup::{Inventory, holds_backups};
 pub use self::base::Base;
+pub(crate) use self::file_store::PARQUET;
 pub(crate) use self::manifest::Manifest;
 pub use self::needed::NeededBlobs;
 use self::read_timeout::TimedReads;
 pub use self::salvage::{LogRemains, Salvaged};
+pub(crate) use self::slot_groups::{FetchedFile, share_of_file};
+pub(crate) use self::staged::encode_staged_files;
 pub(crate) use self::sweep::sweep;
+use self::sweep::sweep_after;
 use self::tables::Tables;
 use crate::entry::CompactionState;
 use crate::ledger::Ledger;
@@ -227,8 +233,9 @@ impl CompactionTask {
                 let Some(ours) = offered.take().filter(|ours| ours.name == compaction.manifest) else {
                     break;
                 };
-                published = ours;
-                let is_swept = sweep(&self.log, &published, self.grant.epoch).await;
+                let previous = std::mem::replace(&mut published, ours);
+                let swept = Some(&previous).filter(|_| failed_sweeps == 0);
+                let is_swept = sweep_after(&self.log, swept, &published, self.grant.epoch).await;
                 failed_sweeps = if is_swept { 0 } else { failed_sweeps + 1 };
                 if failed_sweeps == MAX_FAILED_SWEEPS {
                     break;

@@ -18,7 +18,7 @@ pub struct NeededBlobs {
     /// The name of the manifest that `compacted` was taken from.
     manifest: Option<BlobName>,
     compacted: Vec<BlobName>,
-    /// Each segment with the tick that admitted it, oldest first.
+    /// Each segment and imported file with the tick that admitted it, oldest first.
     segments: VecDeque<(TickIndex, BlobName)>,
     /// The first tick that has not been read.
     next: TickIndex,
@@ -66,7 +66,8 @@ impl NeededBlobs {
         while self.next < head
             && let Some(entry) = entries.try_next().await?
         {
-            self.segments.extend(entry.segments().map(|segment| (entry.index, segment.clone())));
+            self.segments
+                .extend(entry.segments().chain(entry.imported_files()).map(|segment| (entry.index, segment.clone())));
             self.next += 1;
         }
         Ok(())

@@ -112,7 +112,7 @@ pub(super) struct KeySpan {
 pub(super) type Prefix = [u8; 32];
 
 impl KeySpan {
-    const EMPTY: Self = Self { min: [u8::MAX; _], max: [0; _] };
+    pub(super) const EMPTY: Self = Self { min: [u8::MAX; _], max: [0; _] };
 
     pub(super) fn of(table: &Table, rows: &Chunk) -> Self {
         Self::around(table, rows, |_| true)

@@ -5,9 +5,11 @@
 //!
 //! Invariant: a packing decides only how large a file is. Every packing holds the same rows, in standard Parquet.
 
-use deltaflow_model::{Chunk, Table};
+use bytes::Bytes;
+use deltaflow_model::{Chunk, Field, Table};
 
 use super::parquet::{self, ColumnEncoding};
+use super::slot_groups::SlotGroups;
 
 /// A sample is this share of a file. It is encoded four times, so choosing adds a sixteenth to the work of encoding.
 const ROWS_PER_SAMPLED_ROW: usize = 64;
@@ -19,32 +21,43 @@ const MIN_SAMPLE_ROWS: usize = 256;
 pub(super) struct FilePacking {
     pub rows: Chunk,
     pub encodings: Vec<ColumnEncoding>,
+    groups: SlotGroups,
 }
 
 impl FilePacking {
     /// Packs `rows` as they are, without trying anything.
     pub(super) fn plain(rows: Chunk) -> Self {
-        Self { encodings: vec![ColumnEncoding::Differences; rows.width()], rows }
+        Self { encodings: vec![ColumnEncoding::Differences; rows.width()], groups: SlotGroups(vec![rows.len()]), rows }
     }
 
-    /// Packs those of `rows` that are at `positions`, which are in rising order.
-    pub(super) fn choose(table: &Table, rows: &Chunk, positions: Vec<u32>) -> Self {
+    pub(super) fn is_grouped(&self) -> bool {
+        self.groups.0.len() > 1
+    }
+
+    pub(super) fn encode(&self, fields: &[Field]) -> ::parquet::errors::Result<Bytes> {
+        parquet::encode_groups(fields, &self.rows, &self.encodings, &self.groups)
+    }
+
+    /// Packs those of `rows` that are at `positions`, which are in rising order, in this many [groups](super::slot_groups).
+    /// Within each they keep their order, unless the packing `may_sort` them.
+    pub(super) fn choose(table: &Table, rows: &Chunk, positions: Vec<u32>, groups: usize, may_sort: bool) -> Self {
         let gather = |order: &[u32]| {
             if order.len() == rows.len() && order.is_sorted() { rows.clone() } else { rows.gather(order) }
         };
         let sample_rows = positions.len() / ROWS_PER_SAMPLED_ROW;
+        let (positions, groups) = SlotGroups::sort(table, rows, &positions, groups);
         if sample_rows < MIN_SAMPLE_ROWS {
-            return Self::plain(gather(&positions));
+            return Self { groups, ..Self::plain(gather(&positions)) };
         }
         // A sample is of neighbouring rows, since what they have in common is what an order gains.
-        let by_time = sorted_by_event_time(table, rows, &positions);
+        let by_time = may_sort.then(|| sorted_by_event_time(table, rows, &positions, &groups)).flatten();
         let trials = [&positions].into_iter().chain(&by_time).filter_map(|order| {
             let (bytes, encodings) = best_encodings(table, &rows.gather(&order[order.len() / 2..][..sample_rows]))?;
             Some((bytes, order, encodings))
         });
         match trials.min_by_key(|&(bytes, ..)| bytes) {
-            Some((_, order, encodings)) => Self { rows: gather(order), encodings },
-            None => Self::plain(gather(&positions)),
+            Some((_, order, encodings)) => Self { rows: gather(order), encodings, groups },
+            None => Self { groups, ..Self::plain(gather(&positions)) },
         }
     }
 }
@@ -60,12 +73,16 @@ fn best_encodings(table: &Table, sample: &Chunk) -> Option<(u64, Vec<ColumnEncod
     Some((sizes.iter().sum(), encodings))
 }
 
-/// The `positions` in the order of their rows' event times. Returns `None` if that is their order, or there is none.
-fn sorted_by_event_time(table: &Table, rows: &Chunk, positions: &[u32]) -> Option<Vec<u32>> {
+/// The `positions` in the order of their rows' event times, within each of their `groups`. Returns `None` if that is their order,
+/// or there is none.
+fn sorted_by_event_time(table: &Table, rows: &Chunk, positions: &[u32], groups: &SlotGroups) -> Option<Vec<u32>> {
     let times = rows.columns().get(table.event_time?)?.words();
     let mut timed = Vec::from_iter(positions.iter().map(|&row| (times[row as usize], row)));
     (!timed.is_sorted()).then(|| {
-        timed.sort_unstable_by_key(|&(time, _)| time);
+        let mut rest = &mut timed[..];
+        for &count in &groups.0 {
+            rest.split_off_mut(..count).expect("the groups have all the rows").sort_unstable_by_key(|&(time, _)| time);
+        }
         timed.iter().map(|&(_, row)| row).collect()
     })
 }
@@ -86,11 +103,13 @@ mod tests {
         let values = Vec::from_iter((0..ROWS).map(row));
         let columns = (0..3).map(|column| Vec::from_iter(values.iter().map(|row| row[column])).into());
         let rows = Chunk::new(columns.collect(), vec![1; values.len()]);
-        [FilePacking::plain(rows.clone()), FilePacking::choose(&table, &rows, rows.positions().collect())].map(|it| {
-            let file = parquet::encode(&table.fields, &it.rows, &it.encodings).unwrap();
-            assert!(parquet::decode(&table.fields, file.clone()).unwrap().sort(&[]) == rows.sort(&[]));
-            8 * file.len() / rows.len()
-        })
+        [FilePacking::plain(rows.clone()), FilePacking::choose(&table, &rows, rows.positions().collect(), 1, true)].map(
+            |it| {
+                let file = parquet::encode(&table.fields, &it.rows, &it.encodings).unwrap();
+                assert!(parquet::decode(&table.fields, file.clone()).unwrap().sort(&[]) == rows.sort(&[]));
+                8 * file.len() / rows.len()
+            },
+        )
     }
 
     #[test]

@@ -19,6 +19,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnPath, Type as Schema};
 
 use super::size::FILE_BYTES;
+use super::slot_groups::SlotGroups;
 
 /// Values are converted for the library this many at a time, so that they are still in the cache when it encodes them.
 const ROWS_AT_ONCE: usize = 4096;
@@ -34,22 +35,38 @@ pub(super) enum ColumnEncoding {
 
 /// Encodes the rows as one row group, since a file is small enough to be read at once.
 pub(super) fn encode(fields: &[Field], rows: &Chunk, encodings: &[ColumnEncoding]) -> Result<Bytes> {
+    encode_groups(fields, rows, encodings, &SlotGroups(vec![rows.len()]))
+}
+
+/// Encodes the rows as one row group for each of their `groups`.
+pub(super) fn encode_groups(
+    fields: &[Field],
+    rows: &Chunk,
+    encodings: &[ColumnEncoding],
+    groups: &SlotGroups,
+) -> Result<Bytes> {
     let columns = || fields.iter().zip(rows.columns());
     let schemas = columns().map(|(field, column)| schema(field, is_optional(field, column)).map(Arc::new));
     let schema = Schema::group_type_builder("row").with_fields(schemas.collect::<Result<_>>()?).build()?;
 
     let mut file = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties(fields, encodings)))?;
-    let mut group = file.next_row_group()?;
-    for (index, (field, column)) in columns().enumerate() {
-        let mut writer = group.next_column()?.expect("the schema has a column for each field");
-        let values = rows.project([index]);
-        for first in (0..rows.len()).step_by(ROWS_AT_ONCE) {
-            let some = values.slice(first..rows.len().min(first + ROWS_AT_ONCE));
-            write_values(writer.untyped(), field.ty, is_optional(field, column), some.column(0))?;
+    groups.metadata().into_iter().for_each(|ranges| file.append_key_value_metadata(ranges));
+    let mut end = 0;
+    for &count in groups.0.iter().filter(|&&count| count > 0 || rows.is_empty()) {
+        let start = end;
+        end += count;
+        let mut group = file.next_row_group()?;
+        for (index, (field, column)) in columns().enumerate() {
+            let mut writer = group.next_column()?.expect("the schema has a column for each field");
+            let values = rows.project([index]);
+            for first in (start..end).step_by(ROWS_AT_ONCE) {
+                let some = values.slice(first..end.min(first + ROWS_AT_ONCE));
+                write_values(writer.untyped(), field.ty, is_optional(field, column), some.column(0))?;
+            }
+            writer.close()?;
         }
-        writer.close()?;
+        group.close()?;
     }
-    group.close()?;
     Ok(file.into_inner()?.into())
 }
 
@@ -72,13 +89,19 @@ pub(super) fn can_encode(fields: &[Field], rows: &Chunk) -> Vec<bool> {
 /// Decodes a file. The result has only those `fields` that the table had when the file was written.
 pub(super) fn decode(fields: &[Field], file: Bytes) -> Result<Chunk> {
     let file = SerializedFileReader::new(file)?;
-    let group = file.get_row_group(0)?;
-    let rows = group.metadata().num_rows() as usize;
-    let column = |(index, field): (usize, &Field)| read_column(group.get_column_reader(index)?, field.ty, rows);
-    Ok(Chunk::new(
-        fields.iter().take(group.num_columns()).enumerate().map(column).collect::<Result<_>>()?,
-        vec![1; rows],
-    ))
+    let fields = &fields[..fields.len().min(file.metadata().file_metadata().schema_descr().num_columns())];
+    let decode_group = |group| {
+        let group = file.get_row_group(group)?;
+        let rows = group.metadata().num_rows() as usize;
+        let column = |(index, field): (usize, &Field)| read_column(group.get_column_reader(index)?, field.ty, rows);
+        Ok(Chunk::new(fields.iter().enumerate().map(column).collect::<Result<_>>()?, vec![1; rows]))
+    };
+    let mut groups: Vec<Chunk> = (0..file.num_row_groups()).map(decode_group).collect::<Result<_>>()?;
+    Ok(match groups.len() {
+        0 => Chunk::empty(&Vec::from_iter(fields.iter().map(|field| field.ty.layout()))),
+        1 => groups.remove(0),
+        _ => Chunk::concat(&groups),
+    })
 }
 
 fn is_optional(field: &Field, column: &Column) -> bool {

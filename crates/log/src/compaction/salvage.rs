@@ -108,7 +108,7 @@ impl Log {
         let mut ledger = self.ledger(&snapshot).await?;
         let mut tables = Tables::new(self.clone(), &snapshot, epoch, snapshot.position.clone());
         let mut limit = "that is the last tick there".to_owned();
-        let mut ticks = stream::iter(ticks).map(|entry| remains.fetch_tick(entry)).buffered(BLOBS_AT_ONCE);
+        let mut ticks = stream::iter(ticks).map(|entry| remains.fetch_tick(entry, self)).buffered(BLOBS_AT_ONCE);
         let mut waiting = Vec::new();
         while let Some(tick) = ticks.next().await {
             let tick = match tick {
@@ -198,7 +198,12 @@ impl LogRemains {
         tables
     }
 
-    async fn fetch_tick(&self, entry: TickEntry) -> Result<Fetched> {
+    /// Fetches a tick's segments, and copies its imported files to the `new` log, which reads or adopts them from there.
+    async fn fetch_tick(&self, entry: TickEntry, new: &Log) -> Result<Fetched> {
+        for file in entry.imported_files() {
+            let bytes = self.fetch_segment(file).await?;
+            patiently(|| new.blobs.put(file, bytes.clone())).await?;
+        }
         let segments = try_join_all(entry.segments().map(|segment| self.fetch_segment(segment))).await?;
         offload(move || Fetched::decode(entry, segments)).await
     }

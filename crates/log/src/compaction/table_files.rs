@@ -67,7 +67,7 @@ struct KeyRangeFiles {
 impl TableFiles {
     /// The table's blobs, in the order in which they must be applied.
     pub(super) fn blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.row_files().chain(self.parts().flat_map(Self::own_deferred))
+        self.grouped_blobs().map(|(blob, _)| blob)
     }
 
     /// Those of the [blobs](Self::blobs) of a table with a key that may have some of these `keys`.
@@ -105,6 +105,17 @@ impl TableFiles {
     pub(super) fn extend(&mut self, appended: Self) {
         assert!(appended.deferred.is_empty() && self.ranges.is_empty(), "changes that hit no file are never deferred");
         self.files.extend(appended.files);
+    }
+
+    /// Adds files that an import has staged for a table that only grows.
+    pub(super) fn adopt(&mut self, files: impl Iterator<Item = RowFile>) {
+        self.files.extend(files);
+    }
+
+    /// The [blobs](Self::blobs), each with the columns by whose slots its rows are grouped.
+    pub(super) fn grouped_blobs(&self) -> impl Iterator<Item = (&BlobName, &[usize])> {
+        let rows = self.parts().flat_map(|part| &part.files).map(|file| (&file.blob, &file.grouped_by[..]));
+        rows.chain(self.parts().flat_map(Self::own_deferred).map(|blob| (blob, &[][..])))
     }
 
     /// Drops the expired files, applies or defers `changes`, and merges small files.

@@ -18,8 +18,10 @@ use super::packing::FilePacking;
 use super::parquet;
 use super::periods::Periods;
 use super::size::{FILE_BYTES, estimate};
+use super::slot_groups;
 use super::versioned::VersionedChanges;
 use crate::BlobName;
+use crate::import::StagedFile;
 use crate::tasks::offload;
 
 /// Reads and writes one table's files.
@@ -33,6 +35,8 @@ pub(super) struct TableWriter {
     pub step_bytes: usize,
     /// Whether files may be rewritten many at a time. Both versions of each must fit on the disk for a while.
     pub may_rewrite: bool,
+    /// How many shards read the files.
+    pub shards: usize,
 }
 
 /// A file of rows, which is in Parquet unless that cannot hold them. It lacks the columns that its table has gained since.
@@ -47,12 +51,21 @@ pub(super) struct RowFile {
     pub keys: KeySpan,
     /// The latest event time in the file, or the largest possible time if the table has no retention.
     pub newest: EventTime,
+    /// The columns by whose routing slots the rows are [grouped](slot_groups), or none if they are not.
+    pub grouped_by: Vec<usize>,
     /// The filter of the file's keys, if this compactor has read the file for changes that did not hit it.
     #[serde(skip)]
     filter: Option<Arc<KeyFilter>>,
 }
 
 impl RowFile {
+    /// A staged `file`, as one of the files of a `table` that only grows.
+    pub(super) fn adopt(table: &Table, file: &StagedFile) -> Self {
+        let &StagedFile { ref blob, rows, bytes, stored_bytes, newest, is_grouped, .. } = file;
+        let grouped_by = if is_grouped { table.placement() } else { Vec::new() };
+        Self { blob: blob.clone(), rows, bytes, stored_bytes, keys: KeySpan::EMPTY, newest, grouped_by, filter: None }
+    }
+
     /// The room that the file takes in a store. If that was not recorded, this may be several times too much.
     pub(super) fn room(&self) -> u64 {
         (if self.stored_bytes == 0 { self.bytes } else { self.stored_bytes }) as u64
@@ -149,10 +162,12 @@ impl TableWriter {
     /// Writes one Parquet file. Any rows that Parquet cannot hold go to a second file, in the format of changes.
     async fn write_one(&self, rows: Arc<Chunk>, positions: Vec<u32>) -> Result<Vec<RowFile>> {
         let table = self.table.clone();
-        let packing = offload(move || FilePacking::choose(&table, &rows, positions)).await;
+        let groups = slot_groups::count(&table, positions.len(), self.shards);
+        let packing = offload(move || FilePacking::choose(&table, &rows, positions, groups, true)).await;
         let rows = packing.rows.clone();
+        let grouped_by = if packing.is_grouped() { self.table.placement() } else { Vec::new() };
         if let Some(blob) = self.file_store.write_rows(&self.table, packing).await? {
-            return Ok(vec![self.describe(blob, rows).await]);
+            return Ok(vec![RowFile { grouped_by, ..self.describe(blob, rows).await }]);
         }
         let table = self.table.clone();
         let [fit, mut unfit] = offload(move || {
@@ -184,6 +199,7 @@ impl TableWriter {
             bytes: estimate(&table.fields, &rows),
             keys: KeySpan::of(&table, &rows),
             newest: periods.newest(&rows),
+            grouped_by: Vec::new(),
             filter: None,
         })
         .await

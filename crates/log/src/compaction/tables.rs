@@ -11,15 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::Purge;
-use deltaflow_model::{Chunk, Code, Result, Table, TableId};
+use deltaflow_model::{Chunk, Code, Op, Result, Table, TableId};
 
 use super::file_store::FileStore;
 use super::known_keys::KnownKeys;
 use super::periods::Periods;
 use super::table_files::TableFiles;
-use super::table_writer::TableWriter;
+use super::table_writer::{RowFile, TableWriter};
 use super::{Manifest, SequencerStatus};
 use crate::entry::TickEntry;
+use crate::import::Import;
 use crate::ledger::Ledger;
 use crate::segment::{Header, Write};
 use crate::tasks::{Task, joined, spawn};
@@ -66,6 +67,7 @@ pub(super) struct Tables {
     concurrency: usize,
     /// The most memory that the rows of one task's step take.
     step_bytes: usize,
+    shards: usize,
     /// The first generation for which files may be rewritten.
     rewrites_from: u64,
 }
@@ -95,6 +97,7 @@ impl Tables {
             held: BTreeMap::new(),
             concurrency: 1,
             step_bytes: MIN_STEP_BYTES,
+            shards: 1,
             rewrites_from: 0,
         }
     }
@@ -104,6 +107,7 @@ impl Tables {
         let room_bytes = (status.budget_bytes / STEPS_PER_BUDGET).max(MIN_STEP_BYTES);
         let lag = status.head.running.saturating_sub(position.running);
         self.concurrency = concurrency(status.shards, lag, room_bytes);
+        self.shards = status.shards;
         self.step_bytes = room_bytes / self.concurrency;
     }
 
@@ -121,12 +125,34 @@ impl Tables {
         headers: &[Arc<Header>],
         ledger: &mut Ledger,
     ) -> Result<()> {
+        for import in entry.imports() {
+            self.import(import, &ledger.position).await?;
+        }
         self.add(batches, &ledger.position).await?;
         let change = entry.change_in(headers).map(|change| (change, ledger.position.clone()));
         ledger.apply(entry, headers);
         if let Some((change, before)) = change {
             for purge in change.purges().chain(&ledger.position.catalog.clearings_since(&before.catalog)) {
                 self.purge(purge, &before).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in an import of the tick that follows `position`. A table that only grows adopts its files unread.
+    async fn import(&mut self, import: &Import, position: &Position) -> Result<()> {
+        let table = position.catalog.table(import.table).expect("only a table that exists is written to");
+        if is_dropped_by(&self.horizon, table.id) {
+            return Ok(());
+        } else if table.only_grows() {
+            self.settle(table.id).await?;
+            self.files.entry(table.id).or_default().adopt(import.files.iter().map(|file| RowFile::adopt(table, file)));
+            return Ok(());
+        }
+        for files in import.files.chunks(self.concurrency) {
+            let reads = files.iter().map(|file| self.file_store.read(table, &file.blob));
+            for rows in futures::future::try_join_all(Vec::from_iter(reads)).await? {
+                self.add(vec![(table.id, Op::Upsert, rows)], position).await?;
             }
         }
         Ok(())
@@ -266,6 +292,7 @@ impl Tables {
             file_store: self.file_store.clone(),
             concurrency: self.concurrency,
             step_bytes: self.step_bytes,
+            shards: self.shards,
             may_rewrite: self.file_store.generation() >= self.rewrites_from && !files.is_purging(),
         }
     }

@@ -54,7 +54,13 @@ struct AdmittedSpan {
 impl CompactionLag {
     /// Records a tick at this `running` time and with this state of `compaction`. It admits rows of this `weight`, which
     /// includes the `backlog_weight`.
-    pub(crate) fn record(&mut self, running: Duration, weight: usize, backlog_weight: usize, compaction: &CompactionState) {
+    pub(crate) fn record(
+        &mut self,
+        running: Duration,
+        weight: usize,
+        backlog_weight: usize,
+        compaction: &CompactionState,
+    ) {
         match self.spans.back_mut().filter(|span| running - span.began < MARK_EVERY) {
             Some(span) => {
                 span.weight += weight;
@@ -153,7 +159,10 @@ mod tests {
         for backlog in [1_000_000, 3_000_000, 10_000_000] {
             let (admitted, max_waiting, stops) = run_beside_backlogs(400_000, backlog, 1_000_000);
             assert_eq!(stops, [0; 2], "{backlog}");
-            assert!(admitted >= 3400 * 1_000_000 && max_waiting <= 250 * (backlog + 400_000), "{admitted}, {max_waiting}");
+            assert!(
+                admitted >= 3400 * 1_000_000 && max_waiting <= 250 * (backlog + 400_000),
+                "{admitted}, {max_waiting}"
+            );
         }
     }
 

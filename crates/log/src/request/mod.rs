@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::answer::{BatchAnswer, ReceiptDetail};
 use crate::entry::{ADMISSION_BYTES, MAX_TICK_BYTES, max_batch_bytes};
+use crate::import::Import;
 use crate::lateness::{ADMISSION_WINDOW, Cutoffs};
 use crate::segment::{BatchHeader, Header, Origin, Segment, SegmentPayload, Write};
 use crate::segment::{Claim, Guard};
@@ -49,6 +50,17 @@ pub(crate) enum Request {
         divert: Divert,
         /// As for [`Self::Rows`].
         defaults_as_of: Option<(CommitTime, Instant)>,
+    },
+    /// Rows in staged files, which were checked by this definition of their `table`, and are in time until the `deadline`.
+    Import {
+        import: Arc<Import>,
+        table: Arc<Table>,
+        origin: Origin,
+        fingerprint: BatchFingerprint,
+        deadline: CommitTime,
+        /// The counts for the receipt.
+        accepted: usize,
+        expired: usize,
     },
     Change(Arc<CatalogChange>),
     Claim(Claim),
@@ -86,7 +98,14 @@ pub(crate) struct SegmentDraft {
 impl Request {
     /// Whether the request needs a segment of its own.
     pub(crate) fn goes_solo(&self) -> bool {
-        matches!(self, Self::Change(_) | Self::Claim(_) | Self::Mixed { .. } | Self::Rows { guard: Some(_), .. })
+        matches!(
+            self,
+            Self::Import { .. }
+                | Self::Change(_)
+                | Self::Claim(_)
+                | Self::Mixed { .. }
+                | Self::Rows { guard: Some(_), .. }
+        )
     }
 
     pub(crate) fn change(&self) -> Option<&Arc<CatalogChange>> {
@@ -97,14 +116,19 @@ impl Request {
     pub(crate) fn is_outdated(&self, catalog: &Catalog) -> bool {
         match self {
             Self::Rows { bound_to, .. } => bound_to.iter().any(|item| catalog.get(item.name()) != Some(item)),
+            Self::Import { table, .. } => catalog.table(table.id) != Some(table),
             _ => self.change().is_some_and(|change| !catalog.admits(change)),
         }
     }
 
     /// Whether the commit time has leapt since the request's defaults were computed, as it does when an outage ends or
     /// a gateway catches up. A row whose event time is `DEFAULT now()` would then seem late. With a short lateness it
-    /// takes no leap, so the defaults are also stale if a row that may have such a time has become late meanwhile.
+    /// takes no leap, so the defaults are also stale if a row that may have such a time has become late meanwhile. An import
+    /// is stale after its deadline.
     pub(crate) fn has_stale_defaults(&self, Position { time, catalog, .. }: &Position, now: Instant) -> bool {
+        if let Self::Import { deadline, .. } = self {
+            return time > deadline;
+        }
         let (Self::Rows { defaults_as_of, .. } | Self::WithRecord { defaults_as_of, .. }) = self else { return false };
         let Some((then, read_at)) = *defaults_as_of else { return false };
         let has_turned_late = |(id, _, rows): &Write| {
@@ -130,7 +154,7 @@ impl Request {
     pub(crate) fn writes(&self) -> &[Write] {
         match self {
             Self::Rows { writes, .. } | Self::WithRecord { writes, .. } | Self::Mixed { writes, .. } => writes,
-            Self::Change(_) | Self::Claim(_) => &[],
+            Self::Import { .. } | Self::Change(_) | Self::Claim(_) => &[],
         }
     }
 
@@ -167,6 +191,9 @@ impl Request {
         let mut catalog = Cow::Borrowed(catalog);
         if let Some(change) = self.change() {
             catalog.to_mut().apply(change)?;
+        }
+        if let Self::Import { table, .. } = self {
+            catalog.check_not_replicated(&table.name)?;
         }
         self.writes().iter().try_for_each(|(id, _, rows)| {
             let Table { name, fields, .. } = &**table(&catalog, *id)?;
@@ -206,6 +233,19 @@ impl SegmentDraft {
                         &[],
                         sharding,
                     );
+                }
+                &Request::Import { ref import, ref origin, fingerprint, accepted, expired, .. } => {
+                    let answer = BatchAnswer::new(accepted, expired, std::iter::empty());
+                    let detail = Some(ReceiptDetail { fingerprint, answer });
+                    // Even an import of nothing uses up its sequence.
+                    let batch = BatchHeader {
+                        weight: import.weight().max(1),
+                        origin: Some(origin.clone()),
+                        record: None,
+                        detail,
+                    };
+                    let payload = SegmentPayload::Import { import: import.clone(), batch };
+                    return Segment::new(Header { judged_at, payload }, &[], sharding);
                 }
                 Request::Mixed { change, writes, arrivals, guard } => {
                     return self.pack_mixed(change, writes, arrivals.as_ref().unwrap_or(writes), guard, sharding);

@@ -203,12 +203,15 @@ impl Proposer {
         let time = self.awaited_ticks().filter(|&time| time >= earliest).fold(latest, Ord::min);
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
+        let may_run_ahead = budget.backlog_weight > 0 && time == latest && latest > position.time.next();
+        let time = time.max(self.time_for_import(time).filter(|_| may_run_ahead).unwrap_or(time));
         let throttled = budget.live_weight == 0;
         // A change whose guard has a conflict goes with the rows, where it is passed over, so that its writer is told.
         let mut conflicts = self.ledger.conflicts.clone();
         let goes_with_rows =
             |header: &Header| header.change().is_none() || conflicts.is_outdated(header, &position.catalog, time);
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| goes_with_rows(&notice.header)).collect();
+        rows.retain(|notice| notice.header.import().is_none_or(|import| import.span() <= time.since(position.time)));
         rows.sort_by_key(|notice| precedence(&notice.header));
         // Workers purge a table before the rows of that tick, and the compactor after them. Where that matters, rows wait.
         let change = self.choose_change(time, &conflicts).and_then(|segment| self.header(&segment)?.change());
@@ -233,6 +236,14 @@ impl Proposer {
         })
     }
 
+    /// The time that leaves a millisecond for each step of the next import that a tick at `time` could admit. It may be ahead of
+    /// the clock.
+    fn time_for_import(&self, time: CommitTime) -> Option<CommitTime> {
+        let mut waiting =
+            self.admissible(time).filter(|notice| !self.ledger.conflicts.holds_back(&notice.header, time));
+        waiting.find_map(|notice| Some(self.ledger.position.time.saturating_add(notice.header.import()?.span())))
+    }
+
     /// The tick that admits the rows of a transaction whose definitions the last tick made. Its time is the next
     /// millisecond whatever the clock says, so that the rows are still in time after an outage of any length.
     fn finish(&self, unfinished: &Notice, now: Instant) -> TickEntry {
@@ -241,7 +252,12 @@ impl Proposer {
             index: position.next,
             time: position.time.next(),
             author: self.id,
-            admitted: vec![Admission { segment: unfinished.segment.clone(), first_order: 0, passed_over: Vec::new() }],
+            admitted: vec![Admission {
+                segment: unfinished.segment.clone(),
+                first_order: 0,
+                passed_over: Vec::new(),
+                import: None,
+            }],
             connector_records: Vec::new(),
             change: None,
             throttled: false,
@@ -391,7 +407,8 @@ impl Proposer {
             let has_no_record = |batch: &&BatchHeader| batch.record.is_none();
             let unlisted = header.batches().iter().filter(has_no_record).count().saturating_sub(passed_over.len());
             room_bytes += unlisted * PASSED_OVER_BYTES;
-            let admission = Admission { segment: segment.clone(), first_order, passed_over };
+            let import = header.import().filter(|_| passed_over.is_empty()).cloned();
+            let admission = Admission { segment: segment.clone(), first_order, passed_over, import };
             let weight = header.applied_weight(&admission);
             *left = left.saturating_sub(weight);
             *admitted_weight += weight;
@@ -428,12 +445,15 @@ impl Proposer {
     }
 }
 
-/// The order of segments within a tick. Guarded rows go before the rows that would conflict with them. A claim goes
+/// The order of segments within a tick. Imports go first, since they begin before it. Guarded rows go before the rows that would conflict with them. A claim goes
 /// last, so that the rows that the previous lease held back are admitted between the two leases.
 fn precedence(header: &Header) -> u8 {
     match &header.payload {
-        SegmentPayload::Guarded { guard, .. } | SegmentPayload::Mixed { guard, .. } => guard.ends.is_none().into(),
-        SegmentPayload::Batches { backlog, .. } => 2 + u8::from(*backlog),
-        SegmentPayload::Claim(_) | SegmentPayload::Change(_) => 4,
+        SegmentPayload::Import { .. } => 0,
+        SegmentPayload::Guarded { guard, .. } | SegmentPayload::Mixed { guard, .. } => {
+            1 + u8::from(guard.ends.is_none())
+        }
+        SegmentPayload::Batches { backlog, .. } => 3 + u8::from(*backlog),
+        SegmentPayload::Claim(_) | SegmentPayload::Change(_) => 5,
     }
 }

@@ -261,7 +261,9 @@ impl FlowSimulation {
         if now < self.proposer.due(now) {
             return;
         }
-        let entry = self.proposer.propose(Some(START.saturating_add(self.elapsed)), now).unwrap();
+        let mut entry = self.proposer.propose(Some(START.saturating_add(self.elapsed)), now).unwrap();
+        // Compaction keeps up.
+        entry.compaction.running = Some(self.elapsed);
         let headers: Vec<_> = entry.segments().map(|segment| self.proposer.header(segment).unwrap().clone()).collect();
         self.proposer.apply(&entry, &headers, now);
         // The first tick is late, since the sequencer starts as a standby.

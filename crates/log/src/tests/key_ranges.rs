@@ -43,8 +43,10 @@ fn start_small(stores: &Memory, from: CommitTime) -> Server {
 async fn load(table: Table, parcels: u64) -> (Memory, Server) {
     let stores = Memory::default();
     let server = start_small(&stores, START);
+    // New keys may just be appended, so it takes updates to divide a table that has a key.
+    let passes = if table.key.is_empty() { 1 } else { 2 };
     server.create(table).await;
-    for first in (0..parcels).step_by(2000) {
+    for first in (0..passes).flat_map(|_| (0..parcels).step_by(2000)) {
         server.writer.submit(batch(parcel_rows(first..first + 2000, 0))).await.unwrap();
     }
     sleep(Duration::from_secs(20)).await;
@@ -165,8 +167,9 @@ async fn a_range_that_is_divided_again_keeps_its_keys_below_those_that_divided_i
     let (stores, server) = load(parcels(vec![0]), PARCELS).await;
     let starts = async || stores.log().last_manifest().await.unwrap().range_starts();
     let before = starts().await.len();
-    let mut highest = (PARCELS..).filter(|&number| parcel_id(number) > i64::MAX - i64::MAX / 32);
-    for _ in 0..PARCELS / 2000 {
+    let highest = (PARCELS..).filter(|&number| parcel_id(number) > i64::MAX - i64::MAX / 32);
+    let mut highest = highest.take(PARCELS as usize).cycle();
+    for _ in 0..2 * PARCELS / 2000 {
         server.writer.submit(batch(parcel_rows(highest.by_ref().take(2000), 0))).await.unwrap();
     }
     sleep(Duration::from_secs(20)).await;

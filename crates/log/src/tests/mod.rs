@@ -9,6 +9,7 @@ mod connector_records;
 mod flow_control;
 mod foreign_and_swept_blobs;
 mod former_catalogs;
+mod imports;
 mod key_ranges;
 mod local;
 mod memory;

@@ -59,7 +59,8 @@ async fn appended_rows_are_replaced_and_deleted_in_order_across_restarts() {
             (SCANS, op, parcels(numbers, 100 + round))
         };
         let new = (SCANS, Op::Upsert, parcels(end..end + 10_000, round));
-        let writes = vec![scattered(Op::Delete), scattered(Op::Upsert), new, scattered(Op::Delete), scattered(Op::Upsert)];
+        let writes =
+            vec![scattered(Op::Delete), scattered(Op::Upsert), new, scattered(Op::Delete), scattered(Op::Upsert)];
         server.writer.transact(writes).await.unwrap();
         end += 10_000;
         if round == 5 {

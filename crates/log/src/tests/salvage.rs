@@ -35,7 +35,7 @@ async fn lost_log(seconds: i64) -> Memory {
 }
 
 /// A store that has the blobs of `stores` for which `survives` holds.
-async fn store_of(stores: &Memory, survives: impl Fn(&BlobName) -> bool) -> Box<dyn BlobStore> {
+pub(super) async fn store_of(stores: &Memory, survives: impl Fn(&BlobName) -> bool) -> Box<dyn BlobStore> {
     let store = Memory::default();
     for blob in stores.names("").iter().filter(|blob| survives(blob)) {
         store.put(blob, stores.get(blob).await.unwrap().unwrap()).await.unwrap();
@@ -43,7 +43,7 @@ async fn store_of(stores: &Memory, survives: impl Fn(&BlobName) -> bool) -> Box<
     Box::new(store)
 }
 
-async fn ticks_of(stores: &Memory) -> Vec<bytes::Bytes> {
+pub(super) async fn ticks_of(stores: &Memory) -> Vec<bytes::Bytes> {
     let log = stores.log();
     let first = log.compaction().await.unwrap().oldest;
     let mut ticks = Vec::new();
@@ -54,7 +54,7 @@ async fn ticks_of(stores: &Memory) -> Vec<bytes::Bytes> {
 }
 
 /// Salvages the `remains`, and checks the new log against the history of the lost `stores`.
-async fn salvage(stores: &Memory, remains: LogRemains) -> Result<(Server, Salvaged)> {
+pub(super) async fn salvage(stores: &Memory, remains: LogRemains) -> Result<(Server, Salvaged)> {
     let log = Memory::default().log();
     let clock = RuntimeClock::from(START.saturating_add(Duration::from_hours(1)));
     let salvaged = log.salvage(&remains, &*clock, false).await?.unwrap();
@@ -69,8 +69,10 @@ async fn salvage(stores: &Memory, remains: LogRemains) -> Result<(Server, Salvag
     let has_purged = position.catalog.may_have_purged();
     let mut expected = PlainTables::default();
     let mut ticks = stores.history().read_after(Position::default());
-    for _ in 0..position.next {
+    let mut next = 0;
+    while next < position.next {
         let tick = ticks.next().await.unwrap();
+        next = tick.position.next;
         for (table, op, rows) in tick.batches {
             let rows = rows.filter(|row| !has_purged || !(101..1_000).contains(&rows.column(0).words()[row]));
             expected.apply(&(table, op, rows), &position.catalog);

@@ -57,6 +57,7 @@ struct Shared {
     throttled_ticks: Arc<AtomicU64>,
     shards_at_work: Arc<AtomicU64>,
     snapshot_lag_ms: Arc<AtomicU64>,
+    sharding: watch::Receiver<Sharding>,
     head: Head,
     log: Log,
     link: SequencerLink,
@@ -124,7 +125,7 @@ impl Writer {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
         let head = Head::start(log.ticks.clone(), latest.clone());
-        let shell = WriterShell::new(log.clone(), link.clone(), sharding, arriving, publish);
+        let shell = WriterShell::new(log.clone(), link.clone(), sharding.clone(), arriving, publish);
         let former_catalogs = shell.former_catalogs.clone();
         let throttled_ticks = shell.throttled_ticks.clone();
         Self(Arc::new(Shared {
@@ -135,6 +136,7 @@ impl Writer {
             throttled_ticks,
             shards_at_work: shell.shards_at_work.clone(),
             snapshot_lag_ms: shell.snapshot_lag_ms.clone(),
+            sharding,
             head,
             log,
             link,
@@ -317,6 +319,10 @@ impl Writer {
         self.commit_with_record(record, Vec::new(), Arc::new(|_| unreachable!("with no rows, none is untimely"))).await
     }
 
+    pub(crate) fn sharding(&self) -> Sharding {
+        *self.0.sharding.borrow()
+    }
+
     /// The log that this writer writes to.
     pub fn log(&self) -> &Log {
         &self.0.log
@@ -389,7 +395,7 @@ impl Writer {
 
     /// Mixes a batch's table and operation into its digest. The table counts by its origin, which a new constraint
     /// leaves alone.
-    fn with_target(&self, origin: Origin, table: Option<TableId>, op: Op) -> Origin {
+    pub(crate) fn with_target(&self, origin: Origin, table: Option<TableId>, op: Op) -> Origin {
         let table = table.map_or(u64::MAX, |table| self.0.latest.borrow().catalog.table_origin(table).0);
         let target = [table, op as u64].map(u64::to_le_bytes);
         Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin }
@@ -442,7 +448,7 @@ impl Writer {
         })
     }
 
-    async fn ask(&self, request: Request) -> Result<Outcome> {
+    pub(crate) async fn ask(&self, request: Request) -> Result<Outcome> {
         if let Some(change) = request.change() {
             // A table holds its defaults and constraints as bytes, in which their tags would be overlooked.
             let rules = change.tables().flat_map(|table| table.defaults.values().chain(table.checks.values()));

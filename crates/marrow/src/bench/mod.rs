@@ -7,6 +7,7 @@ mod dashboards;
 mod disk;
 mod engine;
 mod history;
+mod importer;
 mod lanes;
 mod lookups;
 mod minutes;

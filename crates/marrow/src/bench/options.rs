@@ -102,6 +102,9 @@ pub(super) struct TrafficOptions {
     /// First loads this many scans, as fast as they are accepted.
     #[arg(long, value_name = "SCANS", default_value_t = 0)]
     pub hold: u64,
+    /// Sends those in ordinary batches, and not through bulk imports.
+    #[arg(long, requires = "hold")]
+    pub hold_in_batches: bool,
     /// Makes those scans the whole retention, so that they expire as fast as new ones come, and backlogs are for the
     /// oldest tenth of the parcels. The load goes on until it has caught up with the clock.
     #[arg(long, requires = "hold", conflicts_with_all = ["lateness", "retention"])]
@@ -211,7 +214,8 @@ impl TrafficOptions {
         let optional =
             [("producers", self.producers), ("requests", self.requests), ("live-parcels", self.live_parcels)];
         let given = optional.into_iter().chain(limits).filter_map(|(name, value)| Some((name, value?)));
-        let switches = [("--barcodes", self.barcodes), ("--steady", self.steady)];
+        let switches =
+            [("--barcodes", self.barcodes), ("--steady", self.steady), ("--hold-in-batches", self.hold_in_batches)];
         let switches = switches.into_iter().filter(|(_, is_on)| *is_on).map(|(name, _)| name.into());
         always.into_iter().chain(given).map(|(name, value)| format!("--{name}={value}")).chain(switches)
     }

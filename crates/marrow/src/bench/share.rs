@@ -7,6 +7,7 @@ use deltaflow_client::{ApiClient, BatchProducer};
 use serde::{Deserialize, Serialize};
 
 use super::dashboards::{self, Watched};
+use super::importer::{HistoryImporter, ImportOutcome};
 use super::options::TrafficOptions;
 use super::trackers::{self, TrackerRecord};
 use crate::sender::{self, LOADING, STREAMING, SentBatch};
@@ -71,9 +72,22 @@ pub(super) async fn perform(
             return Ok(ProcessShare { sent, watched, tracked });
         }
     };
-    // A producer with a connection of its own waits longer before it resends, which suits an engine that is kept full.
-    let producers = (0..LOADING).map(|_| Ok(sender::producer(&client.apart()?))).collect::<Result<_>>()?;
-    let sent = send(producers, load, dispatches.into_iter(), observe).await?;
+    let in_batches = async |dispatches: Vec<Dispatch>| {
+        // A producer with a connection of its own waits longer before it resends, which suits an engine that is kept full.
+        let producers = (0..LOADING).map(|_| Ok(sender::producer(&client.apart()?))).collect::<Result<_>>()?;
+        send(producers, load, dispatches.into_iter(), observe).await
+    };
+    if load.hold == 0 || load.hold_in_batches {
+        return Ok(ProcessShare { sent: in_batches(dispatches).await?, ..ProcessShare::default() });
+    }
+    // Cancellations wait for the reroutes, which would bring their parcels back.
+    let (last, rest): (Vec<_>, Vec<_>) =
+        dispatches.into_iter().partition(|it| it.content == BatchContent::Cancellations);
+    let importer = HistoryImporter::new(client, traffic);
+    let (bulk, urgent) = rest.into_iter().partition(|dispatch| importer.table_of(dispatch).is_some());
+    let (mut sent, ImportOutcome { imported, left }) = tokio::try_join!(in_batches(urgent), importer.import_all(bulk))?;
+    sent.extend(imported);
+    sent.extend(in_batches([left, last].concat()).await?);
     Ok(ProcessShare { sent, ..ProcessShare::default() })
 }
 

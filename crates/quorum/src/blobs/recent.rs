@@ -61,6 +61,9 @@ impl Blob {
     }
 
     pub(super) fn shares(&self, name: &BlobName, place: Place) -> Result<Vec<Bytes>> {
+        if !name.holds_rows() {
+            return Shares::cut(name, &self.bytes, place);
+        }
         let shares = self.shares.get_or_init(|| Shares::of(name, &self.bytes));
         shares.as_ref().map(|shares| shares.needed_at(place)).map_err(Clone::clone)
     }
