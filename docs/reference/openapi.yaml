@@ -86,8 +86,12 @@ paths:
         - $ref: "#/components/parameters/name"
         - name: op
           in: query
-          description: To delete, rows hold the key, or for a table without one, the whole row. A mark has no body, and only uses up its sequence.
-          schema: { enum: [upsert, delete, mark], default: upsert }
+          description: To delete, rows hold the key, or for a table without one, the whole row. A mark has no body, and only uses up its sequence. An import stages each of its parts, and then commits them.
+          schema: { enum: [upsert, delete, mark, stage, commit], default: upsert }
+        - name: within
+          in: query
+          description: For how many seconds a staged part may wait for its commit. Rows that would be too late by then are refused.
+          schema: { type: integer, minimum: 1, maximum: 86400 }
         - name: on_error
           in: query
           description: Whether a malformed row fails the batch, or is refused alone.
@@ -124,24 +128,31 @@ paths:
         - { name: Deltaflow-Sequence, in: header, schema: { type: integer, format: int64 } }
       requestBody:
         required: true
-        description: Up to 100,000 rows and 64 MiB. Columns are matched by name, and one that is left out is null.
+        description: Up to 100,000 rows, or a million in a part of an import, and 64 MiB. Columns are matched by name, and one that is left out is null.
         content:
           application/x-ndjson:
             schema: { type: string, description: Each line is a JSON object. }
           text/csv:
             schema: { type: string, description: The first line is a header. }
           application/vnd.apache.arrow.stream: {}
+          application/json:
+            schema:
+              type: object
+              description: The body of a commit.
+              required: [parts]
+              properties:
+                parts: { type: array, items: { type: string } }
       responses:
         "200":
-          description: The batch is durable.
+          description: The batch is durable, or the part is staged.
           content:
             application/json:
-              schema: { $ref: "#/components/schemas/Acknowledgement" }
+              schema: { oneOf: [{ $ref: "#/components/schemas/Acknowledgement" }, { $ref: "#/components/schemas/StagedPart" }] }
         "207":
-          description: The batch is durable, except for the rows that were refused.
+          description: The same, except for the rows that were refused.
           content:
             application/json:
-              schema: { $ref: "#/components/schemas/Acknowledgement" }
+              schema: { oneOf: [{ $ref: "#/components/schemas/Acknowledgement" }, { $ref: "#/components/schemas/StagedPart" }] }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -639,6 +650,15 @@ components:
         refused: { type: array, items: { $ref: "#/components/schemas/Refusal" } }
         duplicate: { type: boolean, description: Whether the batch had been applied already. }
         error: { $ref: "#/components/schemas/Error", description: Sums up the refusals. }
+    StagedPart:
+      type: object
+      required: [part, commit_by, accepted, refused_rows, refused]
+      properties:
+        part: { type: string, description: What the commit names the part by. }
+        commit_by: { $ref: "#/components/schemas/Time", description: The latest time at which it can be committed. }
+        accepted: { type: integer }
+        refused_rows: { type: integer }
+        refused: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Refusal" } }
     Refusal:
       type: object
       required: [row, code, message]

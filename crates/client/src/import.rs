@@ -24,7 +24,7 @@ pub struct BulkImport {
 
 /// A part that has been stored, and that has no effect until it is committed.
 #[derive(Debug, Deserialize)]
-pub struct StagedPart {
+pub struct PartReceipt {
     /// What the commit names the part by.
     pub part: String,
     /// How many rows it has.
@@ -53,7 +53,7 @@ impl BulkImport {
     }
 
     /// Stages a `part`, which may wait for its commit `within` so many seconds.
-    pub async fn stage(&self, part: &BatchUpload, within: Option<u64>) -> Result<Result<StagedPart, ImportRefusal>> {
+    pub async fn stage(&self, part: &BatchUpload, within: Option<u64>) -> Result<Result<PartReceipt, ImportRefusal>> {
         let (path, query) = part.path.split_once('?').unwrap_or((&part.path, ""));
         let within = within.map(|seconds| format!("&within={seconds}")).unwrap_or_default();
         self.post(&format!("{path}?op=stage{within}&{query}"), part.content_type, part.body.clone()).await

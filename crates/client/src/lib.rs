@@ -24,7 +24,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use self::gateways::Gateways;
-pub use self::import::{BulkImport, ImportRefusal, StagedPart};
+pub use self::import::{BulkImport, ImportRefusal, PartReceipt};
 pub use self::producer::{BatchProducer, BatchReceipt, BatchUpload, Refused, arrow_stream};
 pub use self::subscription::{CompletedTime, ViewChanges, ViewSubscription};
 use self::trust::Trust;

@@ -131,7 +131,8 @@ impl Log {
 
     /// An endless stream of the steps that follow `position`. Most ticks are one step.
     fn steps_after(&self, position: &Position) -> impl Stream<Item = Result<TickStep>> + use<> {
-        let (mut previous, reached) = (position.last_tick_time(), position.time);
+        let mut previous = position.last_tick_time();
+        let reached = position.time;
         let divide = move |entry: TickEntry| {
             let previous = std::mem::replace(&mut previous, entry.time);
             let steps = TickStep::divide(entry, previous).into_iter();

@@ -20,7 +20,7 @@ use super::queries::BatchQuery;
 use super::rows::{FileReading, FileRows};
 use super::sender::{owned_name, progress_bar};
 use super::{FileOptions, LoadListing, new_label};
-use crate::{BatchUpload, BulkImport, ConnectOptions, Refused, StagedPart, percent_encoded};
+use crate::{BatchUpload, BulkImport, ConnectOptions, PartReceipt, Refused, percent_encoded};
 
 /// A part ends with the batch that takes it to either limit. A batch has at most 20,000 rows.
 const PART_ROWS: usize = 900_000;
@@ -89,7 +89,7 @@ pub async fn run(options: ImportOptions) -> Result<()> {
     let bar = progress_bar()?;
     let mut staging =
         stream::poll_fn(|context| parts.poll_recv(context)).map(|part| sender.stage(part)).buffered(jobs.into());
-    let mut staged: Vec<StagedPart> = Vec::new();
+    let mut staged: Vec<PartReceipt> = Vec::new();
     while let Some((parts, progress)) = staging.try_next().await.context("nothing was imported")? {
         staged.extend(parts);
         bar.set_message(format!("{} rows", HumanCount(staged.iter().map(|part| part.accepted).sum())));
@@ -145,7 +145,8 @@ fn read_parts(
         let mut first_row = 0;
         while unread.peek().is_some() {
             let mut part = FilePart { input: input.to_string(), path: query.path(), first_row, batches: Vec::new() };
-            let (mut bytes, mut progress) = (0, 0.0);
+            let mut bytes = 0;
+            let mut progress = 0.0;
             while bytes < PART_BYTES
                 && first_row - part.first_row < PART_ROWS
                 && let Some(rows) = unread.next()
@@ -166,7 +167,7 @@ fn read_parts(
 
 impl PartSender {
     /// Stages a `part`, in smaller ones if the gateway has no room for it. Returns those, and the `progress` that it was given.
-    async fn stage(&self, (part, progress): (FilePart, f64)) -> Result<(Vec<StagedPart>, f64)> {
+    async fn stage(&self, (part, progress): (FilePart, f64)) -> Result<(Vec<PartReceipt>, f64)> {
         let mut staged = Vec::new();
         let all: Range<usize> = 0..part.batches.iter().map(|batch| batch.rows).sum();
         let mut unsent = Vec::from_iter(Some(all).filter(|all| !all.is_empty()));

@@ -130,7 +130,8 @@ impl Base {
     /// content, and perhaps some expired rows. Cancel safe.
     pub async fn next(&mut self) -> Result<Option<Write>> {
         let begin = || {
-            let (log, needed_by) = (self.log.clone(), self.position.next);
+            let log = self.log.clone();
+            let needed_by = self.position.next;
             let reads =
                 stream::iter(std::mem::take(&mut self.unread)).map(move |file| file.read(log.clone(), needed_by));
             reads.buffered(FILES_AT_ONCE).try_flatten().boxed()

@@ -97,7 +97,8 @@ async fn a_large_import_is_one_tick_that_is_read_in_steps_and_from_any_of_them()
     let steps = server.steps(Position::default(), Place::default()).await;
     assert!(steps.iter().all(|(_, ids)| ids.len() <= STEP_ROWS as usize), "a tick is shorter than these steps");
     assert!(steps.iter().flat_map(|(_, ids)| ids).copied().eq(0..STEPS * STEP_ROWS));
-    let (last, middle) = (&steps.last().unwrap().0, &steps[70].0);
+    let last = &steps.last().unwrap().0;
+    let middle = &steps[70].0;
     assert_eq!((last.time, last.next), (receipt.time, middle.next + 1));
 
     assert!(server.log.contains(middle).await.unwrap());

@@ -119,7 +119,8 @@ impl<'a> HistoryImporter<'a> {
         table: &'static str,
         dispatches: &[Dispatch],
     ) -> Result<Result<StagedBatches, Vec<Dispatch>>> {
-        let (traffic, batches) = (self.traffic, dispatches.to_vec());
+        let traffic = self.traffic;
+        let batches = dispatches.to_vec();
         let encode = move || {
             let rows = batches.iter().map(|it| traffic.rows(it).to_arrow(traffic.schema.barcodes).1).collect_vec();
             let counts = rows.iter().map(|rows| rows.num_rows() as u64);
