@@ -64,7 +64,7 @@ async fn parts_apply_in_their_order_at_one_stamp_and_by_the_tables_rules() {
     assert_eq!((&again["time"], &again["accepted"], &again["duplicate"]), (&json!(stamp), &json!(5), &json!(true)));
 
     let versions = stage(&engine, "prices", "id,cents,v\n1,11,4\n2,23,7\n2,22,6\n3,30,1", 2).await.expect(200);
-    commit(&engine, "parcels", &[&versions], 2).await.fails(409, "conflict");
+    commit(&engine, "parcels", &[&versions], 2).await.fails(409, "serialization_failure");
     commit(&engine, "prices", &[&versions], 2).await.expect(200);
     assert_eq!(engine.rows("SELECT id, cents FROM prices ORDER BY id").await, json!([[1, 10], [2, 23], [3, 30]]));
 }
@@ -82,9 +82,9 @@ async fn no_row_gets_past_a_watermark_or_a_constraint_that_came_after_its_stagin
     let later = NOON.saturating_add(Duration::from_mins(11));
     engine.clock.set(later);
     while engine.sql("SELECT 1").await.time() < later.0 {}
-    commit(&engine, "scans", &[&part], 1).await.fails(409, "conflict");
+    commit(&engine, "scans", &[&part], 1).await.fails(409, "serialization_failure");
     engine.sql("ALTER TABLE scans ADD CHECK (id > 0)").await.expect(200);
-    commit(&engine, "scans", &[&lasting], 2).await.fails(409, "conflict");
+    commit(&engine, "scans", &[&lasting], 2).await.fails(409, "serialization_failure");
     assert_eq!(engine.rows("SELECT count(*) FROM scans").await, json!([[0]]));
 }
 

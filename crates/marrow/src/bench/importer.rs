@@ -19,12 +19,11 @@ const PARTS_PER_IMPORT: usize = 16;
 /// The next import is staged while one is applied.
 const IMPORTS_AT_ONCE: usize = 2;
 const PARTS_AT_ONCE: usize = 3;
-/// An import may take this fraction of the scans' lateness, within these bounds.
-const WAITS_PER_LATENESS: u64 = 30;
+/// A part may wait for its commit until its scans would be too late, within these bounds.
 const MIN_WAIT_S: u64 = 20;
-const MAX_WAIT_S: u64 = 600;
-/// A scan may be dated this long before its batch.
-const DATED_BEFORE_MS: u64 = 2000;
+const MAX_WAIT_S: u64 = 900;
+/// This allows for scans that are dated before their batch, and for the time that a part takes to reach a gateway.
+const MARGIN_MS: u64 = 5000;
 
 /// What has become of some batches.
 #[derive(Default)]
@@ -38,7 +37,6 @@ pub(super) struct HistoryImporter<'a> {
     client: &'a ApiClient,
     traffic: ParcelTraffic,
     producer: String,
-    wait_s: u64,
 }
 
 /// A part that has been staged whole, and each of its batches with its number of rows.
@@ -46,8 +44,7 @@ type StagedBatches = (String, Vec<(Dispatch, u64)>);
 
 impl<'a> HistoryImporter<'a> {
     pub(super) fn new(client: &'a ApiClient, traffic: ParcelTraffic) -> Self {
-        let wait_s = (u64::from(traffic.schema.lateness_s) / WAITS_PER_LATENESS).clamp(MIN_WAIT_S, MAX_WAIT_S);
-        Self { client, traffic, producer: sender::producer_name(), wait_s }
+        Self { client, traffic, producer: sender::producer_name() }
     }
 
     /// Imports as many of the `dispatches` as it can. Call it only once.
@@ -74,12 +71,18 @@ impl<'a> HistoryImporter<'a> {
 
     /// The table that a batch can be imported into, if it can be.
     pub(super) fn table_of(&self, dispatch: &Dispatch) -> Option<&'static str> {
-        let late_at_ms = dispatch.due_ms() + 1000 * u64::from(self.traffic.schema.lateness_s);
         match dispatch.content {
             BatchContent::FirstManifests(_) | BatchContent::Bookings | BatchContent::Reroutes => Some("manifests"),
-            BatchContent::Scans if now_ms() + 1000 * self.wait_s + DATED_BEFORE_MS < late_at_ms => Some("scans"),
+            BatchContent::Scans if self.seconds_left(dispatch) >= MIN_WAIT_S => Some("scans"),
             _ => None,
         }
+    }
+
+    /// For how long the rows of a batch will be in time. Manifests always are.
+    fn seconds_left(&self, dispatch: &Dispatch) -> u64 {
+        let late_at_ms = dispatch.due_ms() + 1000 * u64::from(self.traffic.schema.lateness_s);
+        let left_s = late_at_ms.saturating_sub(now_ms() + MARGIN_MS) / 1000;
+        if dispatch.content == BatchContent::Scans { left_s } else { u64::MAX }
     }
 
     async fn import(&self, sequence: u64, table: &'static str, dispatches: &[Dispatch]) -> Result<ImportOutcome> {
@@ -103,7 +106,7 @@ impl<'a> HistoryImporter<'a> {
                     SentBatch { applied, own_delay_ms: 0, receipt_ms: 0 }
                 }));
             }
-            Err(refusal) if refusal.code == "conflict" => {
+            Err(refusal) if refusal.code == "serialization_failure" => {
                 eprintln!("an import is sent in batches instead: {}", refusal.error);
                 outcome.left.extend(batches.into_iter().map(|(dispatch, _)| dispatch));
             }
@@ -127,7 +130,8 @@ impl<'a> HistoryImporter<'a> {
             (batches.into_iter().zip(counts).filter(|(_, rows)| *rows > 0).collect(), BatchUpload::part(table, &rows))
         };
         let (batches, upload) = tokio::task::spawn_blocking(encode).await?;
-        match import.stage(&upload, Some(self.wait_s)).await? {
+        let wait_s = self.seconds_left(&dispatches[0]).clamp(1, MAX_WAIT_S);
+        match import.stage(&upload, Some(wait_s)).await? {
             Ok(staged) if staged.refused_rows == 0 => Ok(Ok((staged.part, batches))),
             Err(refusal) if refusal.code != "too_large" => Err(refusal.error),
             _ => Ok(Err(dispatches.to_vec())),
