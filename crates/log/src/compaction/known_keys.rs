@@ -7,8 +7,10 @@
 //! rows or of changes, and whether or not its row has expired.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Result, Table};
+use futures::future::join_all;
 
 use super::table_writer::TableWriter;
 use crate::BlobName;
@@ -18,6 +20,9 @@ use crate::tasks::offload;
 const KEYS_PER_BLOCK: usize = 16;
 /// The smallest filter takes 128 KiB.
 const MIN_BLOCKS: usize = 1 << 12;
+/// A further filter is this many times as large as all before it, so that a key is sought in few.
+const GROWTH: usize = 2;
+const PROBES_AT_ONCE: usize = 32;
 /// The filters are made again once they have this many keys for each row, since they never forget one.
 const MAX_KEYS_PER_ROW: usize = 4;
 /// How many rows of the files may be read into the filters for each change that the table takes in meanwhile.
@@ -30,19 +35,32 @@ type Block = [u32; 8];
 
 /// The keys that one table holds or has held.
 pub(super) struct KnownKeys {
-    /// The columns of the key.
-    key: Vec<usize>,
-    /// Only the last takes further keys. Each is about as large as all those before it.
-    filters: Vec<BloomFilter>,
+    /// The filters that are full, which several threads may search at once.
+    full: FullFilters,
+    /// The filter that takes further keys.
+    open: BloomFilter,
     /// The most memory that the filters may take.
     room_bytes: usize,
     /// The files whose keys have been read, until all have.
     read: Option<BTreeSet<BlobName>>,
 }
 
+#[derive(Clone)]
+struct FullFilters {
+    /// The columns of the key.
+    key: Vec<usize>,
+    filters: Vec<Arc<BloomFilter>>,
+}
+
 struct BloomFilter {
     blocks: Vec<Block>,
     keys: usize,
+}
+
+/// Some rows, with the hash of each key that has not been found so far.
+struct SoughtKeys {
+    rows: Chunk,
+    unfound: Vec<(u32, u64)>,
 }
 
 /// Some changes, divided by whether an earlier row may have their key. Each part keeps its order.
@@ -57,15 +75,15 @@ impl KnownKeys {
     pub(super) fn new(table: &Table, rows: usize, room_bytes: usize) -> Option<Self> {
         let blocks = (2 * rows / KEYS_PER_BLOCK).max(MIN_BLOCKS).min(room_bytes / size_of::<Block>());
         (blocks * KEYS_PER_BLOCK > rows).then(|| Self {
-            key: table.key.clone(),
-            filters: vec![BloomFilter::new(blocks)],
+            full: FullFilters { key: table.key.clone(), filters: Vec::new() },
+            open: BloomFilter::new(blocks),
             room_bytes,
             read: Some(BTreeSet::new()),
         })
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.filters.iter().map(|filter| size_of_val(&*filter.blocks)).sum()
+        self.filters().map(|filter| size_of_val(&*filter.blocks)).sum()
     }
 
     /// Sets the most memory that the filters may grow to.
@@ -75,9 +93,9 @@ impl KnownKeys {
 
     /// Whether these filters still suit a `table` that has this many `rows`.
     pub(super) fn suits(&self, table: &Table, rows: usize) -> bool {
-        let keys: usize = self.filters.iter().map(|filter| filter.keys).sum();
-        let is_crowded = self.filters.iter().any(|filter| filter.keys > 2 * filter.capacity());
-        self.key == table.key && !is_crowded && keys <= MAX_KEYS_PER_ROW * rows + MIN_BLOCKS * KEYS_PER_BLOCK
+        let keys: usize = self.filters().map(|filter| filter.keys).sum();
+        let is_crowded = self.filters().any(|filter| filter.keys > 2 * filter.capacity());
+        self.full.key == table.key && !is_crowded && keys <= MAX_KEYS_PER_ROW * rows + MIN_BLOCKS * KEYS_PER_BLOCK
     }
 
     pub(super) fn is_ready(&self) -> bool {
@@ -98,54 +116,81 @@ impl KnownKeys {
             if rows_read > ROWS_READ_PER_CHANGE * changes {
                 return Ok(Self { read: Some(read), ..self });
             }
-            for rows in writer.together(blobs.iter().map(|blob| writer.read(blob)).collect()).await? {
-                rows_read += rows.len();
-                let insert = move || {
-                    let hashes = self.hashes(&rows);
-                    self.insert(&hashes, &mut vec![true; hashes.len()]);
-                    self
-                };
-                self = offload(insert).await;
-            }
+            let pieces = writer.together(blobs.iter().map(|blob| writer.read(blob)).collect()).await?;
+            rows_read += pieces.iter().map(Chunk::len).sum::<usize>();
+            self = self.insert(pieces).await.0;
             read.extend(blobs.iter().cloned());
         }
         Ok(self)
     }
 
-    /// Records the keys of the table's next `changes`, and tells the new ones from the others.
-    pub(super) fn sort(&mut self, changes: &Chunk) -> SortedChanges {
+    /// Records the keys of the table's next changes, and tells the new ones from the others. Each of the `pieces` takes a core.
+    pub(super) async fn sort(self, pieces: Vec<Chunk>) -> (Self, Vec<SortedChanges>) {
         assert!(self.is_ready(), "a key counts as new only once every file has been read");
-        let hashes = self.hashes(changes);
-        let mut is_new = vec![true; hashes.len()];
-        self.insert(&hashes, &mut is_new);
-        let is_appended = |row: usize| is_new[row] && changes.diffs()[row] > 0;
-        SortedChanges { new: changes.filter(is_appended), others: changes.filter(|row| !is_appended(row)) }
+        let (known, sought) = self.insert(pieces).await;
+        (known, join_all(sought.into_iter().map(|piece| offload(move || piece.into_sorted()))).await)
     }
 
-    /// Adds the keys that have these `hashes`, and clears `is_new` for each that was there already.
-    fn insert(&mut self, hashes: &[u64], is_new: &mut [bool]) {
-        self.grow();
-        let (last, earlier) = self.filters.split_last_mut().expect("there is always a filter");
-        // Each filter takes all the keys in turn, so that the processor waits for many blocks at once.
-        for filter in earlier {
-            hashes.iter().zip(&mut *is_new).for_each(|(&hash, is_new)| *is_new &= !filter.passes(hash));
-        }
-        for (&hash, is_new) in hashes.iter().zip(is_new).filter(|(_, is_new)| **is_new) {
-            *is_new = last.insert(hash);
+    /// Adds the keys of some `pieces`, in order. Those that are left unfound were not there before.
+    async fn insert(mut self, pieces: Vec<Chunk>) -> (Self, Vec<SoughtKeys>) {
+        self.make_room_for(pieces.iter().map(Chunk::len).sum());
+        let search = |rows| {
+            let full = self.full.clone();
+            offload(move || full.search(rows))
+        };
+        let mut sought = join_all(Vec::from_iter(pieces.into_iter().map(search))).await;
+        offload(move || {
+            for piece in &mut sought {
+                piece.unfound.retain(|&(_, hash)| self.open.insert(hash));
+            }
+            (self, sought)
+        })
+        .await
+    }
+
+    /// Opens another filter, if the present one has no room for so many more `keys`, and the memory has.
+    fn make_room_for(&mut self, keys: usize) {
+        let wanted_bytes = (GROWTH * self.bytes()).max(keys / KEYS_PER_BLOCK * size_of::<Block>());
+        let blocks = wanted_bytes.min(self.room_bytes.saturating_sub(self.bytes())) / size_of::<Block>();
+        if self.open.keys + keys > self.open.capacity() && blocks >= self.open.blocks.len() / 2 {
+            self.full.filters.push(std::mem::replace(&mut self.open, BloomFilter::new(blocks)).into());
         }
     }
 
-    fn grow(&mut self) {
-        let blocks = self.bytes().min(self.room_bytes.saturating_sub(self.bytes())) / size_of::<Block>();
-        if blocks >= MIN_BLOCKS && self.filters.last().is_some_and(|last| last.keys >= last.capacity()) {
-            self.filters.push(BloomFilter::new(blocks));
-        }
+    fn filters(&self) -> impl Iterator<Item = &BloomFilter> {
+        self.full.filters.iter().map(Arc::as_ref).chain([&self.open])
     }
+}
 
-    fn hashes(&self, rows: &Chunk) -> Vec<u64> {
+impl FullFilters {
+    fn search(&self, rows: Chunk) -> SoughtKeys {
         // The hash is mixed again, since rows come grouped by some of its bits.
         let mix = |hash: u64| (hash ^ (hash >> 29)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-        rows.hashes(self.key.iter().copied()).into_iter().map(mix).collect()
+        let mut unfound =
+            Vec::from_iter(rows.positions().zip(rows.hashes(self.key.iter().copied()).into_iter().map(mix)));
+        for filter in &self.filters {
+            // The blocks are first only copied, so that the processor waits for many of them at once.
+            let passes = unfound.chunks(PROBES_AT_ONCE).flat_map(|keys| {
+                let mut blocks = [Block::default(); PROBES_AT_ONCE];
+                blocks
+                    .iter_mut()
+                    .zip(keys)
+                    .for_each(|(block, &(_, hash))| *block = filter.blocks[filter.block_of(hash)]);
+                blocks.into_iter().zip(keys).map(|(block, &(_, hash))| has_bits(&block, hash))
+            });
+            let mut passes = Vec::from_iter(passes).into_iter();
+            unfound.retain(|_| passes.next() == Some(false));
+        }
+        SoughtKeys { rows, unfound }
+    }
+}
+
+impl SoughtKeys {
+    fn into_sorted(self) -> SortedChanges {
+        let Self { rows, unfound } = self;
+        let mut is_new = vec![false; rows.len()];
+        unfound.into_iter().for_each(|(row, _)| is_new[row as usize] = rows.diffs()[row as usize] > 0);
+        SortedChanges { new: rows.filter(|row| is_new[row]), others: rows.filter(|row| !is_new[row]) }
     }
 }
 
@@ -158,24 +203,26 @@ impl BloomFilter {
         self.blocks.len() * KEYS_PER_BLOCK
     }
 
-    fn passes(&self, hash: u64) -> bool {
-        let (block, bits) = self.locate(hash);
-        self.blocks[block].iter().zip(bits).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
-    }
-
     /// Returns whether the key did not pass before.
     fn insert(&mut self, hash: u64) -> bool {
-        let is_new = !self.passes(hash);
-        let (block, bits) = self.locate(hash);
-        self.blocks[block].iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
+        let at = self.block_of(hash);
+        let is_new = !has_bits(&self.blocks[at], hash);
+        self.blocks[at].iter_mut().zip(bits_of(hash)).for_each(|(word, bit)| *word |= bit);
         self.keys += usize::from(is_new);
         is_new
     }
 
-    fn locate(&self, hash: u64) -> (usize, Block) {
-        let block = ((hash >> 32) * self.blocks.len() as u64) >> 32;
-        (block as usize, SALTS.map(|salt| 1 << ((hash as u32).wrapping_mul(salt) >> 27)))
+    fn block_of(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.blocks.len() as u64) >> 32) as usize
     }
+}
+
+fn bits_of(hash: u64) -> Block {
+    SALTS.map(|salt| 1 << ((hash as u32).wrapping_mul(salt) >> 27))
+}
+
+fn has_bits(block: &Block, hash: u64) -> bool {
+    block.iter().zip(bits_of(hash)).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
 }
 
 #[cfg(test)]
@@ -184,17 +231,21 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn nearly_all_new_keys_are_told_apart_while_the_filters_grow_and_no_known_one_ever_is() {
+    #[tokio::test]
+    async fn nearly_all_new_keys_are_told_apart_while_the_filters_grow_and_no_known_one_ever_is() {
         let field = Field { name: "id".into(), ty: Type::Int8, nullable: false };
         let table = Table { key: vec![0], ..Table::new(TableId(0), "t", vec![field]) };
         let mut known = KnownKeys { read: None, ..KnownKeys::new(&table, 0, usize::MAX).unwrap() };
         let rows =
             |step: i64| Chunk::new(vec![Vec::from_iter(step * 10_000..(step + 1) * 10_000).into()], vec![1; 10_000]);
-        let twice = |step| Chunk::concat(&[rows(step), rows(step)]);
-        let new: usize = (0..100).map(|step| known.sort(&twice(step)).new.len()).sum();
-        assert!((985_000..=1_000_000).contains(&new) && known.bytes() <= 4 * new, "{new}, {}", known.bytes());
-        assert!((0..100).all(|step| known.sort(&rows(step)).new.is_empty()));
+        let mut new = [0; 2];
+        for (pass, step) in (0..2).flat_map(|pass| (0..100).map(move |step| (pass, step))) {
+            let sorted;
+            (known, sorted) = known.sort(vec![rows(step), rows(step)]).await;
+            assert!(sorted[1].new.is_empty());
+            new[pass] += sorted[0].new.len();
+        }
+        assert!(new[0] >= 990_000 && new[1] == 0 && known.bytes() <= 6 * new[0], "{new:?}, {}", known.bytes());
         assert!(known.suits(&table, 1_000_000) && !known.suits(&table, 100_000));
     }
 }

@@ -3,6 +3,8 @@
 //! Whatever an import cannot take is sent in ordinary batches: deletes, scans that are about to be too late, and rows that the
 //! engine has no room to stage. So the tables get the same rows either way.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use anyhow::Result;
 use deltaflow_client::{ApiClient, BatchReceipt, BatchUpload, BulkImport};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -37,6 +39,7 @@ pub(super) struct HistoryImporter<'a> {
     client: &'a ApiClient,
     traffic: ParcelTraffic,
     producer: String,
+    next_sequence: AtomicU64,
 }
 
 /// A part that has been staged whole, and each of its batches with its number of rows.
@@ -44,10 +47,10 @@ type StagedBatches = (String, Vec<(Dispatch, u64)>);
 
 impl<'a> HistoryImporter<'a> {
     pub(super) fn new(client: &'a ApiClient, traffic: ParcelTraffic) -> Self {
-        Self { client, traffic, producer: sender::producer_name() }
+        Self { client, traffic, producer: sender::producer_name(), next_sequence: 1.into() }
     }
 
-    /// Imports as many of the `dispatches` as it can. Call it only once.
+    /// Imports as many of the `dispatches` as it can.
     pub(super) async fn import_all(&self, dispatches: Vec<Dispatch>) -> Result<ImportOutcome> {
         let mut outcome = ImportOutcome::default();
         let mut imports = Vec::new();
@@ -55,12 +58,15 @@ impl<'a> HistoryImporter<'a> {
             let run = run.collect_vec();
             match table {
                 Some(table) => {
-                    imports.extend(run.chunks(BATCHES_PER_PART * PARTS_PER_IMPORT).map(|it| (table, it.to_vec())))
+                    // The first import is small, since the engine is idle until that has been staged.
+                    let (first, rest) = run.split_at(run.len().min(BATCHES_PER_PART * PARTS_AT_ONCE));
+                    let runs = [first].into_iter().chain(rest.chunks(BATCHES_PER_PART * PARTS_PER_IMPORT));
+                    imports.extend(runs.map(|it| (table, it.to_vec())));
                 }
                 None => outcome.left.extend(run),
             }
         }
-        let imports = (1..).zip(&imports).map(|(sequence, (table, some))| self.import(sequence, table, some));
+        let imports = imports.iter().map(|(table, some)| self.import(table, some));
         let mut imports = stream::iter(imports.collect_vec()).buffer_unordered(IMPORTS_AT_ONCE);
         while let Some(ImportOutcome { imported, left }) = imports.try_next().await? {
             outcome.imported.extend(imported);
@@ -85,7 +91,8 @@ impl<'a> HistoryImporter<'a> {
         if dispatch.content == BatchContent::Scans { left_s } else { u64::MAX }
     }
 
-    async fn import(&self, sequence: u64, table: &'static str, dispatches: &[Dispatch]) -> Result<ImportOutcome> {
+    async fn import(&self, table: &'static str, dispatches: &[Dispatch]) -> Result<ImportOutcome> {
+        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
         let import = BulkImport::new(self.client.apart()?, table.into(), self.producer.clone(), sequence);
         let parts = dispatches.chunks(BATCHES_PER_PART).map(|part| self.stage(&import, table, part)).collect_vec();
         let parts: Vec<_> = stream::iter(parts).buffered(PARTS_AT_ONCE).try_collect().await?;

@@ -80,14 +80,24 @@ pub(super) async fn perform(
     if load.hold == 0 || load.hold_in_batches {
         return Ok(ProcessShare { sent: in_batches(dispatches).await?, ..ProcessShare::default() });
     }
-    // Cancellations wait for the reroutes, which would bring their parcels back.
-    let (last, rest): (Vec<_>, Vec<_>) =
-        dispatches.into_iter().partition(|it| it.content == BatchContent::Cancellations);
     let importer = HistoryImporter::new(client, traffic);
-    let (bulk, urgent) = rest.into_iter().partition(|dispatch| importer.table_of(dispatch).is_some());
-    let (mut sent, ImportOutcome { imported, left }) = tokio::try_join!(in_batches(urgent), importer.import_all(bulk))?;
-    sent.extend(imported);
-    sent.extend(in_batches([left, last].concat()).await?);
+    let mut rest = dispatches;
+    let mut take = |is_wanted: &dyn Fn(&Dispatch) -> bool| Vec::from_iter(rest.extract_if(.., |it| is_wanted(it)));
+    let reroutes = take(&|dispatch| dispatch.content == BatchContent::Reroutes);
+    let cancellations = take(&|dispatch| dispatch.content == BatchContent::Cancellations);
+    let urgent = take(&|dispatch| importer.table_of(dispatch).is_none());
+    let import = async |dispatches| {
+        let ImportOutcome { imported, left } = importer.import_all(dispatches).await?;
+        anyhow::Ok([imported, in_batches(left).await?].concat())
+    };
+    // Cancellations follow the reroutes, which would bring their parcels back. They are small, and go all at once, since
+    // batches are admitted only between two imports.
+    let changes = async {
+        let rerouted = import(reroutes).await?;
+        let cancelled = send(sender::pool(client, STREAMING), load, cancellations.into_iter(), observe).await?;
+        Ok([rerouted, cancelled].concat())
+    };
+    let sent = <[_; 3]>::from(tokio::try_join!(in_batches(urgent), changes, import(rest))?).concat();
     Ok(ProcessShare { sent, ..ProcessShare::default() })
 }
 

@@ -3,6 +3,7 @@
 //! The first change that a key ever has may be applied before all earlier changes, since none of those is to that key.
 
 use deltaflow_model::{Chunk, Result};
+use futures::future::join_all;
 
 use super::TableFiles;
 use crate::compaction::known_keys::KnownKeys;
@@ -12,6 +13,8 @@ use crate::tasks::offload;
 
 /// Fewer changes than this for one snapshot cost little however they are applied, and are not worth a table's filters.
 const MANY_CHANGES: usize = 10_000;
+/// This is about 250,000 narrow rows.
+const MIN_PIECE_BYTES: usize = 20 << 20;
 
 impl TableFiles {
     /// Appends those of the `changes` that are to new keys, and returns the others. The table's `known` keys are first read
@@ -43,14 +46,26 @@ impl TableFiles {
             return Ok(changes);
         }
 
-        // All the cores share this one step, so it may be as large as theirs together.
-        let mut steps = CompactionSteps::new(table, writer.step_bytes / 2 * writer.concurrency, Vec::new(), changes);
+        // Each core gets an equal piece, unless that would make small files or cut a batch, or take more than a step.
+        let bytes: usize = changes.iter().map(Chunk::value_bytes).sum();
+        let least_bytes = changes.iter().map(Chunk::value_bytes).fold(MIN_PIECE_BYTES, usize::max);
+        let piece_bytes = (bytes / writer.concurrency * 9 / 8).max(least_bytes).min(writer.step_bytes);
+        let mut steps = CompactionSteps::new(table, piece_bytes, Vec::new(), changes);
         let mut others = Vec::new();
-        while let Some(changes) = steps.next(&writer.file_store).await? {
+        loop {
+            let mut pieces = Vec::new();
+            while pieces.len() < writer.concurrency
+                && let Some(piece) = steps.next(&writer.file_store).await?
+            {
+                pieces.push(piece);
+            }
+            if pieces.is_empty() {
+                break;
+            }
             let sorted;
-            (sorted, keys) = offload(move || (keys.sort(&changes), keys)).await;
-            self.append(sorted.new, writer).await?;
-            others.push(sorted.others);
+            (keys, sorted) = keys.sort(pieces).await;
+            others.extend(sorted.iter().map(|piece| piece.others.clone()));
+            self.append(sorted.into_iter().map(|piece| piece.new).collect(), writer).await?;
         }
         *known = Some(keys);
         Ok(others)
@@ -62,14 +77,22 @@ impl TableFiles {
         rows.chain(self.parts().flat_map(|part| &part.deferred).map(|file| file.rows)).sum()
     }
 
-    /// Writes `rows` whose keys no file has.
-    async fn append(&mut self, rows: Chunk, writer: &TableWriter) -> Result<()> {
-        let pieces = if self.ranges.is_empty() { vec![rows] } else { self.bounds().split(&writer.table, rows).await };
-        let write = async |(leaf, rows): (&mut Self, Chunk)| {
-            leaf.files.extend(writer.write(rows).await?);
+    /// Writes some `pieces` of rows whose keys no file has.
+    async fn append(&mut self, pieces: Vec<Chunk>, writer: &TableWriter) -> Result<()> {
+        if self.ranges.is_empty() {
+            let writes = pieces.into_iter().map(|rows| writer.write(rows)).collect();
+            self.files.extend(writer.together(writes).await?.into_iter().flatten());
+            return Ok(());
+        }
+        let bounds = self.bounds();
+        let mut by_range = vec![Vec::new(); self.ranges.len()];
+        for split in join_all(Vec::from_iter(pieces.into_iter().map(|rows| bounds.split(&writer.table, rows)))).await {
+            by_range.iter_mut().zip(split).for_each(|(pieces, rows)| pieces.push(rows));
+        }
+        let write = async |(leaf, pieces): (&mut Self, Vec<Chunk>)| {
+            leaf.files.extend(writer.write(offload(move || Chunk::concat(&pieces)).await).await?);
             Ok(())
         };
-        let jobs = self.leaves().zip(pieces).filter(|(_, rows)| !rows.is_empty()).map(write).collect();
-        writer.together(jobs).await.map(drop)
+        writer.together(self.leaves().zip(by_range).map(write).collect()).await.map(drop)
     }
 }
