@@ -58,7 +58,7 @@ pub(crate) fn compile<'a>(graph: &'a Graph, nodes: &[NodeId]) -> Vec<Pipeline<'a
 
 fn pipeline(graph: &Graph, id: NodeId) -> Pipeline<'_> {
     let node = graph.node(id);
-    if let Node::BandJoin { .. } | Node::Derive { .. } = node {
+    if let Node::BandJoin { .. } = node {
         let is_sorted = |input| sortedness(graph, input) == Sortedness::AsArranged;
         assert!(node.inputs().into_iter().all(is_sorted), "{id} reads rows that are not sorted");
     }
@@ -88,7 +88,6 @@ fn pipeline(graph: &Graph, id: NodeId) -> Pipeline<'_> {
 fn sortedness(graph: &Graph, id: NodeId) -> Sortedness {
     match graph.node(id) {
         Node::Arrange { .. } => Sortedness::AsArranged,
-        Node::Table(table) if table.key.is_empty() && table.stream_key().is_some() => Sortedness::AsArranged,
         _ => Sortedness::Unsorted,
     }
 }

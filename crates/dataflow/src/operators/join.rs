@@ -174,7 +174,10 @@ impl SideChanges {
     fn pair_up(self, side: JoinInput, other: Snapshot, read: ColumnsRead) -> Pieces {
         match self.matches(&other, &read.0[1 - side as usize]) {
             Some(matches) => one(self.beside(side, &matches, &other.format().layouts, &read)),
-            None => pair_up(self.groups(), side, other, read),
+            None => {
+                let rows = other.possible_matches(self.rows, &self.format.key);
+                pair_up(self.format.group_by_key(rows), side, other, read)
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Applies a step's changes to state that has one row for a key, with no sort and one probe for each key.
 
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, Column, CommitTime};
 use deltaflow_state::{Arrangement, HeldRows, KeyRevision};
 
 use super::{Pieces, in_bounded_pieces};
@@ -17,6 +17,13 @@ pub(super) struct KeyedChanges {
 impl KeyedChanges {
     pub(super) fn new(rows: Chunk, key: &[usize]) -> Self {
         let (firsts, keys) = rows.group(key.iter().copied());
+        Self { rows, firsts, keys }
+    }
+
+    /// Changes to `state`, which are told apart by their keys' ids if those are known.
+    fn of(state: &Arrangement, rows: Chunk) -> Self {
+        let Some(ids) = state.known_ids(&rows) else { return Self::new(rows, &state.format().key) };
+        let (firsts, keys) = rows.with_columns(vec![Column::from_words(ids.iter().map(|&id| id.into()))]).group(0..1);
         Self { rows, firsts, keys }
     }
 }
@@ -40,7 +47,7 @@ pub(super) fn revise_in_batches(
         if !waiting.is_empty() && std::mem::replace(&mut has_begun, true) && state.help_to_merge() {
             return Some(Chunk::empty(&[]));
         }
-        let batch = KeyedChanges::new(waiting.pop()?, &state.format().key);
+        let batch = KeyedChanges::of(&state, waiting.pop()?);
         let KeyedChanges { rows, firsts, keys } = &batch;
         Some(state.revise(time, rows, firsts, max_weight, |held| choose(&batch, held)).unwrap_or_else(|| {
             let is_upper = |row: usize| keys[row] as usize >= firsts.len() / 2;

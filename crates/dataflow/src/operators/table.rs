@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use deltaflow_ir::Expiry;
 use deltaflow_model::{self as model, Chunk, CommitTime, Diff, NARROW_ROW_BYTES, bounds, ranges_within};
-use deltaflow_state::{Arrangement, ExpiryQueue, Groups, Picks, Snapshot, StateFormat};
+use deltaflow_state::{Arrangement, Groups, Picks, Snapshot, StateFormat, StreamWriter};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -49,7 +49,7 @@ enum KeylessRows {
     /// As a schedule of their retractions.
     Scheduled(Expiries),
     /// By a key, in slabs of time that tell which rows expire.
-    Expiring(Arrangement, Rc<RefCell<ExpiryQueue>>),
+    Expiring(Arrangement, Rc<RefCell<StreamWriter>>),
     /// By a key, for ever.
     Lasting(Arrangement),
 }
@@ -58,7 +58,8 @@ pub(super) fn formats(table: &model::Table) -> ByRole<StateFormat> {
     let layouts = table.layouts();
     if !table.key.is_empty() {
         let expiries = table.retention.map(|_| (StateRole::Schedule, StateFormat::schedule(&layouts)));
-        let rows = (StateRole::Output, StateFormat::unique(&layouts, &table.key, &[]));
+        let aged_by = Expiry::of_table(table).map(|expiry| expiry.column);
+        let rows = (StateRole::Output, StateFormat::unique(&layouts, &table.key, &[]).aged_by(aged_by));
         return expiries.into_iter().chain([rows]).collect();
     }
     let key = table.stream_key().map_or_else(|| (0..layouts.len()).collect(), <[usize]>::to_vec);
@@ -137,7 +138,7 @@ impl TableOperator {
         let output = &arrangements[&StateRole::Output];
         let rows = match output.format() {
             format if format.is_stream => {
-                KeylessRows::Expiring(output.clone(), Rc::new(ExpiryQueue::new(output, now).into()))
+                KeylessRows::Expiring(output.clone(), Rc::new(StreamWriter::new(output, now).into()))
             }
             format if format.is_schedule() => {
                 KeylessRows::Scheduled(Expiries::of(table, arrangements, now).expect("the table has a retention"))

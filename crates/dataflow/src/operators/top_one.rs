@@ -10,7 +10,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use deltaflow_ir::{self as ir, Losers, Ranking, Route};
-use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, diffs};
+use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, diffs, positions_where};
 use deltaflow_state::{Arrangement, HeldRows, KeyRevision, StateFormat};
 
 use super::keyed_revision::{KeyedChanges, revise_in_batches};
@@ -81,7 +81,8 @@ fn without_expired(winners: &Arrangement, time: CommitTime, changes: &[Chunk]) -
     if adds_expired || latest == i64::MIN {
         return None;
     }
-    let others = Vec::from_iter(parts.map(|(rows, times)| rows.filter(|row| times[row] > last_expired)));
+    let unexpired = |times: &[i64]| positions_where(times.iter().map(|&micros| micros > last_expired));
+    let others = Vec::from_iter(parts.map(|(rows, times)| winners.select(rows, &unexpired(times))));
     Some((expiry.of(latest), Chunk::concat(&others)))
 }
 

@@ -415,7 +415,7 @@ impl Harness {
         let mut first = None;
         let mut others = Vec::new();
         let mut weight = 0;
-        // A band join or a derivation takes each chunk for sorted, which two pieces together need not be.
+        // A band join takes each chunk for sorted, which two pieces together need not be.
         let may_join_pieces = !self.sorted_as.as_ref().is_some_and(Arrangement::is_read);
         for drawn in 1.. {
             let Some(piece) = pieces.next() else {

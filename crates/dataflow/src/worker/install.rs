@@ -4,6 +4,7 @@
 //! reader, and, if it keeps state, the input's content at that time, which a [`Backfill`](crate::wiring::Backfill) reads
 //! out of the arrangements upstream.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use deltaflow_ir::{Graph, Node, NodeId, Route};
@@ -14,6 +15,7 @@ use deltaflow_state::Arrangement;
 
 use super::clock::WorkerClock;
 use super::imports::WorkerImports;
+use super::key_groups;
 use super::node::InstalledNode;
 use super::restored::RestoredState;
 use super::running::RunningGraph;
@@ -52,13 +54,18 @@ impl Installer<'_> {
     /// Starts those of the `nodes` of `graph` that are not running yet. Each must come after its inputs.
     pub(super) fn start(mut self, graph: &Graph, mut nodes: Vec<NodeId>) {
         nodes.retain(|&id| !self.running.graph.contains(id));
-        compile(graph, &nodes).into_iter().for_each(|pipeline| {
-            self.running.graph.share(graph, pipeline.id);
-            self.start_pipeline(pipeline);
-        });
+        let pipelines = compile(graph, &nodes);
+        pipelines.iter().for_each(|pipeline| self.running.graph.share(graph, pipeline.id));
+        let mut members = key_groups::arrange(self.running, self.context, &nodes, &self.restored.images);
+        pipelines.into_iter().for_each(|pipeline| self.start_pipeline(pipeline, &mut members));
     }
 
-    fn start_pipeline(&mut self, Pipeline { id, node, tier, input, mut state, key_table, output }: Pipeline<'_>) {
+    /// Starts one pipeline. Its output is among the `members` if it belongs to a key group.
+    fn start_pipeline(
+        &mut self,
+        Pipeline { id, node, tier, input, mut state, key_table, output }: Pipeline<'_>,
+        members: &mut BTreeMap<TraceId, Arrangement>,
+    ) {
         let now = self.running.now;
         let runs_here = self.running.place.is_in(tier);
         if !runs_here && matches!(input, PipelineInput::Local { .. }) {
@@ -74,12 +81,15 @@ impl Installer<'_> {
         let restore = |(role, format)| {
             let image = self.restored.images.remove(&TraceId { node: id, role }).unwrap_or_default();
             let memory = &self.context.memory;
-            let arrangement = match key_table == Some(role) {
-                true => Arrangement::key_table(format, memory, now, image, self.context.key_tables),
-                false if matches!(node, Node::Arrange { .. }) => {
+            let arrangement = match members.remove(&TraceId { node: id, role }) {
+                Some(member) => member,
+                None if key_table == Some(role) => {
+                    Arrangement::key_table(format, memory, now, image, self.context.key_tables)
+                }
+                None if matches!(node, Node::Arrange { .. }) => {
                     Arrangement::restore(format, memory, now, image).postponing()
                 }
-                false => Arrangement::restore(format, memory, now, image),
+                None => Arrangement::restore(format, memory, now, image),
             };
             (role, arrangement.minding(&self.clock.gaps))
         };

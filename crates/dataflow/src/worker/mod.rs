@@ -10,6 +10,7 @@ mod failures;
 mod imports;
 mod indexes;
 mod install;
+mod key_groups;
 mod mailbox;
 mod node;
 mod purges;

@@ -31,7 +31,7 @@ impl Arrangement {
         self.table()?.expiry_after(times, rows)
     }
 
-    fn table(&self) -> Option<KeyTable> {
+    pub(super) fn table(&self) -> Option<KeyTable> {
         if let LayoutWriter::Table(writer) = self.writer() { Some(writer.table()) } else { None }
     }
 }

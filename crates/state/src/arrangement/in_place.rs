@@ -24,7 +24,7 @@ use crate::format::rank::KeyRank;
 use crate::memory::MemoryBudget;
 use crate::run::Run;
 use crate::snapshot::Snapshot;
-use crate::table::{KeyTable, TableReader, TableSizes};
+use crate::table::{KeyGroup, KeyTable, TableReader};
 use crate::tick_gaps::TickGaps;
 use crate::trace::RunReader;
 
@@ -56,12 +56,12 @@ impl InPlaceWriter {
     /// The writer of the rows that `runs` held at `time`, which keeps them in a key table if they fit.
     pub(super) fn restore(
         format: &Arc<StateFormat>,
-        memory: &Arc<MemoryBudget>,
+        group: &KeyGroup,
         time: CommitTime,
         runs: Vec<Arc<Run>>,
-        sizes: TableSizes,
     ) -> LayoutWriter {
-        let Some(table) = KeyTable::restore(format, memory, sizes, time, &runs) else {
+        let (memory, _) = &group.context();
+        let Some(table) = KeyTable::restore(format, group, time, &runs) else {
             return LayoutWriter::Runs(RunWriter::restore(
                 format,
                 memory,

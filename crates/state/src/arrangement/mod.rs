@@ -3,11 +3,12 @@
 //!
 //! An arrangement is kept in sorted runs, or, if a key has only one row, perhaps in a [key table](crate::table).
 //! Readers cannot tell which, and each can be restored from the other's image. A key table that outgrows its share of
-//! the memory turns into runs.
+//! the memory turns into runs. A [stream](crate::stream) may have a second part, whose rows have ids in place of their keys.
 
 mod ageing;
 pub(crate) mod cache;
 mod deferred;
+mod grouping;
 mod in_place;
 mod postponed;
 pub(crate) mod reader;
@@ -29,7 +30,8 @@ use crate::memory::MemoryBudget;
 use crate::saved::image::StateImage;
 use crate::size::StateSize;
 use crate::snapshot::Snapshot;
-use crate::table::TableSizes;
+use crate::stream::NumberedPart;
+use crate::table::{KeyGroup, TableSizes};
 use crate::tick_gaps::TickGaps;
 
 /// The writer's handle to an arrangement. Clones refer to the same arrangement.
@@ -39,6 +41,8 @@ pub struct Arrangement {
     writer: LayoutWriter,
     /// The changes that the writer has yet to be given, if the arrangement is [postponing](Self::postponing).
     postponed: Option<Rc<PostponedChanges>>,
+    /// The rows of a stream that are not in the writer's runs, if it is a member of a group.
+    numbered: Option<Rc<NumberedPart>>,
 }
 
 #[derive(Clone)]
@@ -57,10 +61,10 @@ impl Arrangement {
     pub fn restore(format: StateFormat, memory: &Arc<MemoryBudget>, time: CommitTime, image: StateImage) -> Self {
         let format = Arc::new(format);
         let writer = LayoutWriter::Runs(RunWriter::restore(&format, memory, time, image.into_runs()));
-        Self { format, writer, postponed: None }
+        Self { format, writer, postponed: None, numbered: None }
     }
 
-    /// Creates a key table that holds an `image`, which was taken at `time`, or runs if that is too large. The format must
+    /// Creates a key table with a group of its own, that holds an `image`, which was taken at `time`, or runs if that is too large. The format must
     /// be unique.
     pub fn key_table(
         format: StateFormat,
@@ -70,9 +74,8 @@ impl Arrangement {
         sizes: TableSizes,
     ) -> Self {
         assert!(format.is_unique(), "a key table has one row for a key");
-        let format = Arc::new(format);
-        let writer = InPlaceWriter::restore(&format, memory, time, image.into_runs(), sizes);
-        Self { format, writer, postponed: None }
+        let group = KeyGroup::new(&format, memory, sizes);
+        Self::member(format, &group, time, image)
     }
 
     /// Declares that the writer may step within these `gaps` between ticks.
@@ -132,6 +135,7 @@ impl Arrangement {
     /// that expired at those times. A key table has deleted them, on their retractions.
     pub fn complete_before(&self, time: CommitTime) {
         self.runs().inspect(|runs| runs.complete_before(time));
+        self.numbered.iter().for_each(|part| part.rows.complete_before(time));
     }
 
     /// Whether any reader exists, such as a join.
@@ -146,14 +150,14 @@ impl Arrangement {
     pub fn latest(&self) -> Snapshot {
         self.write_postponed();
         match self.writer() {
-            LayoutWriter::Runs(runs) => runs.latest(),
+            LayoutWriter::Runs(runs) => self.numbered.iter().fold(runs.latest(), |plain, part| part.latest(plain)),
             LayoutWriter::Table(writer) => Snapshot::of_table(writer.table().latest()),
         }
     }
 
     /// A snapshot without the changes that are still cached or deferred.
     pub fn written(&self) -> Snapshot {
-        self.runs().map_or_else(|| self.latest(), RunWriter::written)
+        self.runs().filter(|_| self.numbered.is_none()).map_or_else(|| self.latest(), RunWriter::written)
     }
 
     /// Creates a reader of the times after `time`. No later change may have been inserted yet.
@@ -162,7 +166,10 @@ impl Arrangement {
             return ArrangementReader::of_postponed(postponed.reader(time));
         }
         match self.writer() {
-            LayoutWriter::Runs(runs) => ArrangementReader::of_runs(runs.reader(time)),
+            LayoutWriter::Runs(runs) => match &self.numbered {
+                Some(part) => ArrangementReader::of_stream(runs.reader(time), part.reader(time)),
+                None => ArrangementReader::of_runs(runs.reader(time)),
+            },
             LayoutWriter::Table(writer) => ArrangementReader::of_table(writer.reader(time)),
         }
     }
@@ -173,7 +180,7 @@ impl Arrangement {
         if let Some(postponed) = &self.postponed {
             return Box::new(postponed.image_at(time));
         }
-        if let Some(runs) = self.runs() {
+        if let Some(runs) = self.runs().filter(|_| self.numbered.is_none()) {
             return Box::new(runs.image_at(time));
         }
         let reader = self.reader(time);
@@ -183,7 +190,10 @@ impl Arrangement {
     /// The size of all the changes that are held, written or not.
     pub fn size(&self) -> StateSize {
         match self.writer() {
-            LayoutWriter::Runs(runs) => runs.size() + self.postponed.iter().map(|it| it.size()).sum(),
+            LayoutWriter::Runs(runs) => {
+                runs.size()
+                    + self.postponed.iter().map(|it| it.size()).chain(self.numbered.iter().map(|it| it.size())).sum()
+            }
             LayoutWriter::Table(writer) => StateSize::of_key_table(writer.table().len(), writer.table().bytes()),
         }
     }
@@ -192,19 +202,21 @@ impl Arrangement {
     /// and says so.
     pub fn help_to_merge(&self) -> bool {
         match self.writer() {
-            LayoutWriter::Runs(runs) => runs.help_to_merge(),
+            LayoutWriter::Runs(runs) => {
+                runs.help_to_merge() || self.numbered.iter().any(|part| part.rows.help_to_merge())
+            }
             LayoutWriter::Table(writer) => writer.give_way(),
         }
     }
 
     /// Why a merge failed, if one has. The arrangement can still be read, but would grow without bound.
     pub fn merge_failure(&self) -> Option<String> {
-        self.runs()?.merge_failure()
+        self.runs()?.merge_failure().or_else(|| self.numbered.as_ref()?.rows.merge_failure())
     }
 
     /// Estimates how many of the arrangement's bytes are only on disk.
     pub fn spilled_bytes(&self) -> usize {
-        self.runs().map_or(0, RunWriter::spilled_bytes)
+        self.runs().map_or(0, RunWriter::spilled_bytes) + self.numbered.as_ref().map_or(0, |it| it.rows.spilled_bytes())
     }
 
     /// Allows merges to drop a schedule's changes that were due before `time`.
@@ -215,6 +227,7 @@ impl Arrangement {
     /// Frees what no reader needs any longer, where no new changes would. Call it about once a second.
     pub fn tidy(&self) {
         self.postponed.iter().for_each(|postponed| postponed.tidy());
+        self.numbered.iter().for_each(|part| part.tidy());
         match self.writer() {
             LayoutWriter::Runs(runs) => runs.tidy(),
             LayoutWriter::Table(writer) => writer.table().tidy(),
@@ -226,7 +239,9 @@ impl Arrangement {
     pub fn erase_undone_rows(&self, now: CommitTime) -> bool {
         self.write_postponed();
         match self.writer() {
-            LayoutWriter::Runs(runs) => return runs.erase_undone_rows(),
+            LayoutWriter::Runs(runs) => {
+                return runs.erase_undone_rows() & self.numbered.iter().all(|part| part.erase_undone_rows(now));
+            }
             LayoutWriter::Table(writer) => writer.table().forget_images_through(now),
         }
         true

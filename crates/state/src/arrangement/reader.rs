@@ -8,6 +8,7 @@ use super::in_place::InPlaceReader;
 use super::postponed::PostponedReader;
 use crate::format::StateFormat;
 use crate::snapshot::Snapshot;
+use crate::stream::NumberedReader;
 use crate::trace::RunReader;
 
 /// The right to read an arrangement from some time on. What that takes is kept until the reader advances or is dropped.
@@ -15,6 +16,7 @@ pub struct ArrangementReader(LayoutReader);
 
 enum LayoutReader {
     Runs(Box<RunReader>),
+    Stream(Box<(RunReader, NumberedReader)>),
     Table(InPlaceReader),
     Postponed(PostponedReader),
 }
@@ -22,6 +24,10 @@ enum LayoutReader {
 impl ArrangementReader {
     pub(super) fn of_runs(reader: RunReader) -> Self {
         Self(LayoutReader::Runs(Box::new(reader)))
+    }
+
+    pub(super) fn of_stream(plain: RunReader, numbered: NumberedReader) -> Self {
+        Self(LayoutReader::Stream(Box::new((plain, numbered))))
     }
 
     pub(super) fn of_table(reader: InPlaceReader) -> Self {
@@ -43,6 +49,7 @@ impl ArrangementReader {
     pub fn format(&self) -> &Arc<StateFormat> {
         match &self.0 {
             LayoutReader::Runs(runs) => runs.format(),
+            LayoutReader::Stream(parts) => parts.0.format(),
             LayoutReader::Table(table) => &table.format,
             LayoutReader::Postponed(reader) => reader.format(),
         }
@@ -52,6 +59,7 @@ impl ArrangementReader {
     pub fn before(&self, time: CommitTime) -> Snapshot {
         match &self.0 {
             LayoutReader::Runs(runs) => runs.before(time),
+            LayoutReader::Stream(parts) => parts.1.before(time, parts.0.before(time)),
             LayoutReader::Table(table) => table.before(time),
             LayoutReader::Postponed(reader) => reader.before(time),
         }
@@ -61,6 +69,10 @@ impl ArrangementReader {
     pub fn detach(&mut self) {
         match &mut self.0 {
             LayoutReader::Runs(runs) => runs.detach(),
+            LayoutReader::Stream(parts) => {
+                parts.0.detach();
+                parts.1.detach();
+            }
             LayoutReader::Table(table) => table.detach(),
             LayoutReader::Postponed(reader) => reader.detach(),
         }
@@ -70,6 +82,10 @@ impl ArrangementReader {
     pub fn advance_to(&mut self, time: CommitTime) {
         match &mut self.0 {
             LayoutReader::Runs(runs) => runs.advance_to(time),
+            LayoutReader::Stream(parts) => {
+                parts.0.advance_to(time);
+                parts.1.advance_to(time);
+            }
             LayoutReader::Table(table) => table.advance_to(time),
             LayoutReader::Postponed(reader) => reader.advance_to(time),
         }

@@ -44,14 +44,20 @@ impl Arrangement {
     ) -> Option<Chunk> {
         let keys = rows.project(self.format.key.iter().copied());
         let keys = if firsts.len() == keys.len() { keys } else { keys.gather(firsts) };
+        let known_ids = self.known_ids(rows).map(|ids| firsts.iter().map(|&row| ids[row as usize]).collect());
         let _room = self.make_room_for(rows);
         match self.ready_writer() {
             LayoutWriter::Table(writer) => {
                 let table = writer.table();
-                let entries = table.entries(keys, max_weight)?;
+                let entries = table.entries(keys, known_ids, max_weight)?;
                 let held = HeldRows::new(&entries.old, firsts.len());
                 let (writes, changes) = held.revised(rows, firsts, &choose(&held));
-                table.write(time, &entries, &writes, rows);
+                let ids = table.write(time, &entries, &writes, rows);
+                let change_count = |write: &KeyWrite| {
+                    usize::from(held.places[write.key as usize].is_some()) + usize::from(write.is_put)
+                };
+                let ids = writes.iter().zip(ids).flat_map(|(write, id)| std::iter::repeat_n(id, change_count(write)));
+                table.remember(&changes, ids);
                 Some(changes)
             }
             LayoutWriter::Runs(runs) => {

@@ -13,6 +13,11 @@ impl StateFormat {
             && self.expiry.is_some_and(|expiry| !self.key.contains(&expiry.column))
     }
 
+    /// Whether this is a stream whose rows may have the ids of a [group](crate::KeyGroup) in place of their keys.
+    pub fn may_be_numbered(&self) -> bool {
+        self.is_stream && self.may_code_keys()
+    }
+
     /// The format of a run of this format's keys.
     pub(crate) fn of_keys(&self) -> &Arc<Self> {
         self.key_format.get_or_init(|| {

@@ -38,6 +38,8 @@ pub struct StateFormat {
     pub kind: StateKind,
     /// When rows leave without a retraction being stored, if the arrangement is self-expiring.
     pub expiry: Option<Expiry>,
+    /// The column by which a key table's rows expire, if they are retracted all the same.
+    pub(crate) aged_by: Option<usize>,
     /// Whether the writer finds the rows that expire in the arrangement itself, and is not sent their retractions.
     pub is_stream: bool,
     /// The k of a top-k, if this arrangement keeps only the rows that can still enter it.
@@ -97,7 +99,7 @@ impl StateFormat {
         Self::of_kind(StateKind::Multiset, layouts, key, &[])
     }
 
-    /// A multiset that is written through an [`ExpiryQueue`](crate::ExpiryQueue), which retracts each row at its `expiry`.
+    /// A multiset that is written through a [`StreamWriter`](crate::StreamWriter), which retracts each row at its `expiry`.
     pub fn stream(layouts: &[Layout], key: &[usize], expiry: Expiry) -> Self {
         Self { is_stream: true, ..Self::multiset(layouts, key).expiring(Some(expiry)) }
     }
@@ -116,6 +118,7 @@ impl StateFormat {
             order,
             kind,
             expiry: None,
+            aged_by: None,
             is_stream: false,
             candidates_for: None,
             fan_in: 4,
@@ -158,6 +161,16 @@ impl StateFormat {
     /// Declares that every row is retracted by its `expiry`, if there is one.
     pub fn expiring(self, expiry: Option<Expiry>) -> Self {
         Self { expiry, ..self }
+    }
+
+    /// Declares the `column` by which a key table is to [follow its rows' expiry](crate::Arrangement::follow_expiry), if any.
+    pub fn aged_by(self, column: Option<usize>) -> Self {
+        Self { aged_by: column, ..self }
+    }
+
+    /// The column by which rows expire, if they do.
+    pub(crate) fn event_time(&self) -> Option<usize> {
+        self.aged_by.or(self.expiry.map(|expiry| expiry.column))
     }
 
     /// Declares that rows leave only at their `expiry`, and that merges keep only those that can yet take one of the

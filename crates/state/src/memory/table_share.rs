@@ -18,6 +18,8 @@ const ROOM_FRACTION: usize = 2;
 const LEAST_SHARE_FRACTION: usize = 32;
 /// A table that has less than this fraction of an even share never has to give way, since that would free little.
 const SMALL_FRACTION: usize = 8;
+/// A stream adds keys to its group only while no more than so many quarters of the share are taken.
+const AMPLE_QUARTERS: usize = 3;
 
 /// What all the key tables of a process take.
 #[derive(Debug, Default)]
@@ -90,15 +92,25 @@ impl TableCharge {
         let TableShare { memory, bytes } = &self.1;
         is_excessive(memory, *bytes, memory.key_tables.bytes())
     }
+
+    /// Whether state that can do without more of the share should leave the rest to the tables.
+    pub(crate) fn is_scarce(&self) -> bool {
+        let memory = &self.1.memory;
+        memory.key_tables.bytes() > share_bytes(memory) / 4 * AMPLE_QUARTERS
+    }
 }
 
 /// Whether a table of `bytes` should give way, while all take `total_bytes`. A larger one needs more room, so the largest go first.
 fn is_excessive(memory: &MemoryBudget, bytes: usize, total_bytes: usize) -> bool {
-    let budget = memory.budget_bytes();
-    let shares = SHARES.map(|(twentieths, withheld_bytes)| (budget / 20 * twentieths).saturating_sub(withheld_bytes));
-    let share = shares.into_iter().fold(budget / LEAST_SHARE_FRACTION, usize::max);
+    let share = share_bytes(memory);
     total_bytes + bytes / ROOM_FRACTION > share
         && bytes > share / SMALL_FRACTION / memory.key_tables.tables.load(Relaxed)
+}
+
+fn share_bytes(memory: &MemoryBudget) -> usize {
+    let budget = memory.budget_bytes();
+    let shares = SHARES.map(|(twentieths, withheld_bytes)| (budget / 20 * twentieths).saturating_sub(withheld_bytes));
+    shares.into_iter().fold(budget / LEAST_SHARE_FRACTION, usize::max)
 }
 
 #[test]

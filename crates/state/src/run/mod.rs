@@ -59,6 +59,8 @@ pub(crate) enum RunRole {
     Coded,
     /// The keys that have consecutive ids, which they got when a `slab` was coded.
     Keys { first_id: KeyRank, slab: CommitTime },
+    /// The keys of one block of a group's ids, in the [image](crate::stream) of a stream.
+    GroupKeys,
 }
 
 /// The least and the greatest rank of a page, and the position after its last row.
@@ -142,6 +144,11 @@ impl Run {
         let mut run = Self { finder: RankFinder::Absent, ..Self::new(memory) };
         pages.into_iter().for_each(|page| run.push_unindexed(page));
         run
+    }
+
+    /// Creates an empty run for the keys of a group. Most such runs are saved once, and last as long as slabs do.
+    pub(crate) fn of_group_keys(memory: &Arc<MemoryBudget>) -> Self {
+        Self { role: RunRole::GroupKeys, is_sealed: true, ..Self::unindexed(memory, Vec::new()) }
     }
 
     /// Whether the run keeps its pages' indexes in memory.

@@ -9,6 +9,7 @@ use super::finder::{PageIndexes, SavedStripe};
 use super::page_block::PageHeaders;
 use crate::run::Run;
 use crate::run::pending::PendingRun;
+use crate::stream::NumberedImage;
 use crate::table::TableImage;
 
 /// The content of one arrangement as of one time, which any thread can save. The default is empty.
@@ -19,6 +20,8 @@ pub struct StateImage {
     pub(crate) pending: Option<PendingRun>,
     /// In place of `runs`, the key table that makes them when they are first wanted, so that its worker does not.
     pub(super) table: Option<TableImage>,
+    /// The numbered part of a stream, whose runs follow all the others.
+    numbered: Option<NumberedImage>,
 }
 
 /// Says where the images of some workers are stored. Each image has an id of the type `Id`, which its owner chooses.
@@ -57,9 +60,14 @@ impl StateImage {
         Self { table: Some(table), ..Self::default() }
     }
 
+    pub(crate) fn with_numbered(self, numbered: NumberedImage) -> Self {
+        Self { numbered: Some(numbered), ..self }
+    }
+
     /// The runs, oldest first. Only this crate and tests of the file format have a use for them.
     pub fn into_runs(mut self) -> Vec<Arc<Run>> {
         self.runs.extend(self.pending.and_then(|pending| pending.make()));
+        self.runs.extend(self.numbered.into_iter().flat_map(NumberedImage::into_runs));
         self.table.map_or(self.runs, |table| table.runs())
     }
 }

@@ -40,6 +40,8 @@ pub struct PieceSaver<'a, Files> {
     page_blocks: Vec<(BlockContents, Arc<Lease>)>,
     /// The images of key tables. Once their pages are in the files, those would only be a second copy in memory.
     tables: Vec<TableImage>,
+    /// The keys of groups, of which the same holds.
+    group_keys: Vec<Arc<Run>>,
 }
 
 /// The new files that one save writes to.
@@ -71,7 +73,15 @@ pub enum FileClass {
 impl<'a, Files: DataFiles> PieceSaver<'a, Files> {
     /// Begins a save that may refer to whatever the `old` ledger has in the `reusable` files.
     pub fn new(files: Files, old: &'a PieceLedger, reusable: HashSet<FileId>) -> Self {
-        Self { files, old, new: PieceLedger::default(), reusable, page_blocks: Vec::new(), tables: Vec::new() }
+        Self {
+            files,
+            old,
+            new: PieceLedger::default(),
+            reusable,
+            page_blocks: Vec::new(),
+            tables: Vec::new(),
+            group_keys: Vec::new(),
+        }
     }
 
     /// Saves the images of some `workers`.
@@ -120,6 +130,7 @@ impl<'a, Files: DataFiles> PieceSaver<'a, Files> {
         commit(self.files)?;
         self.page_blocks.into_iter().for_each(|(contents, lease)| contents.refer_to(&lease));
         self.tables.iter().for_each(TableImage::evict_saved);
+        self.group_keys.iter().flat_map(|run| run.pages()).for_each(|page| page.evict_if_saved());
         Ok(self.new)
     }
 
@@ -154,6 +165,7 @@ impl<'a, Files: DataFiles> PieceSaver<'a, Files> {
             (position.expect("every run's directory has been saved"), member.id)
         });
         let pages = self.pages_of(run)?;
+        self.group_keys.extend((run.role() == RunRole::GroupKeys).then(|| Arc::clone(run)));
         let class = match FileClass::of_run(run) {
             // A coded run is never listed, so it needs its indexes to the end.
             FileClass::Slabs if run.role() == RunRole::Coded => FileClass::Slabs,

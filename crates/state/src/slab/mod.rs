@@ -201,7 +201,7 @@ impl Slabs {
             _ if run.membership().is_some() => true,
             RunRole::Keys { .. } => true,
             RunRole::Plain => run.memory().is_filling(),
-            RunRole::Coded => false,
+            RunRole::Coded | RunRole::GroupKeys => false,
         };
         runs.iter().filter(belongs).filter(|&run| run.membership().is_some() || !is_merging(run)).cloned().collect()
     }

@@ -28,8 +28,8 @@ use crate::tick_gaps::TickGaps;
 use crate::trace::merge_thread::{self, BackgroundJob};
 use crate::trace::stepwise::Stepwise;
 
-/// The writer of a [stream](StateFormat::stream), which makes the retraction of each row when it expires.
-pub struct ExpiryQueue {
+/// The writer of one part of a [stream](crate::stream), which makes the retraction of each row when it expires.
+pub(crate) struct ExpiryQueue {
     rows: Arrangement,
     by_time: Arc<StateFormat>,
     memory: Arc<MemoryBudget>,
@@ -51,7 +51,7 @@ pub struct ExpiryQueue {
 
 impl ExpiryQueue {
     /// Takes over the writing of `rows`, which have no reader yet, and whose retractions have been made up to `now`.
-    pub fn new(rows: &Arrangement, now: CommitTime) -> Self {
+    pub(crate) fn new(rows: &Arrangement, now: CommitTime) -> Self {
         // No other worker retracts these rows, so every step of this one counts as a tick.
         Self::writing(rows.clone().minding(&TickGaps::default()), now)
     }
@@ -75,7 +75,7 @@ impl ExpiryQueue {
 
     /// Returns some of the retractions that are due by `now`, or `None` once there are no more. A piece is empty if the
     /// call had to sort rows instead, as after an outage. Call this to the end before applying new rows at that time.
-    pub fn next_due(&mut self, now: CommitTime) -> Option<Chunk> {
+    pub(crate) fn next_due(&mut self, now: CommitTime) -> Option<Chunk> {
         loop {
             if let Some(due) = self.releasing.as_mut().and_then(Iterator::next) {
                 return Some(due.project(0..due.width() - 1));
@@ -94,8 +94,9 @@ impl ExpiryQueue {
         }
     }
 
-    /// Does what [`Arrangement::apply`] does. The `changes` must include each retraction that has been given out.
-    pub fn apply(&mut self, now: CommitTime, changes: &Chunk) -> Chunk {
+    /// Does what [`Arrangement::apply`] does. It must be called at each time at which retractions have been given out,
+    /// although the `changes` need not include them.
+    pub(crate) fn apply(&mut self, now: CommitTime, changes: &Chunk) -> Chunk {
         let expiry = self.rows.format().expiry.expect("a stream's rows expire");
         let mut has_late_rows = false;
         for due in expiry.of_each(changes) {

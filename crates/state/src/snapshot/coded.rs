@@ -162,12 +162,13 @@ impl Snapshot {
     /// Declares that the same few columns are looked up at every tick, so that they are worth keeping in memory by themselves.
     /// A lookup may then give any time in the expiry column that has the same quotient by `grain_micros` as the true one.
     pub fn read_often(mut self, grain_micros: i64) -> Self {
-        if self.may_read_disk()
+        if self.coded.is_some()
+            && self.may_read_disk()
             && let Some(coded) = &mut self.coded
         {
             Arc::make_mut(coded).extract_grain_micros = Some(grain_micros);
         }
-        self
+        self.with_each_part(|part| part.read_often(grain_micros))
     }
 
     /// In a snapshot of runs of keys, pairs each id of the keys of the `wanted` groups with its group.

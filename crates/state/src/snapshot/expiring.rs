@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
+use itertools::Either;
 
 use super::coded::CodedRows;
 use super::{Snapshot, SnapshotRows};
@@ -22,10 +23,10 @@ impl Snapshot {
             runs.retain(|run| run.first_expiry() <= *times.end() && run.last_expiry() >= *times.start());
         }
         self.coded = self.coded.and_then(|coded| {
-            let rows = coded.rows.clone().expiring_within(times);
+            let rows = coded.rows.clone().expiring_within(times.clone());
             (!rows.runs().is_empty()).then(|| Arc::new(CodedRows { keys: coded.keys.clone(), rows, ..*coded }))
         });
-        self
+        self.with_each_part(|part| part.expiring_within(times.clone()))
     }
 
     /// About how many changes a schedule or a stream has that are due at one of these `times`. It reads no row.
@@ -33,12 +34,17 @@ impl Snapshot {
         if self.format.is_schedule() {
             // A schedule's ranks are the times at which its changes are due.
             return self.updates_among(times.start().0 as i64..=times.end().0 as i64);
+        } else if let Some(stream) = self.stream() {
+            return stream.sum(|part| part.updates_due(times.clone()));
         }
         self.runs_of_rows().map(|run| run.rows_expiring(&times)).sum()
     }
 
     /// About how many rows there are. It reads the runs that have partly expired.
     pub fn estimated_rows(&self) -> usize {
+        if let Some(stream) = self.stream() {
+            return stream.sum(Self::estimated_rows);
+        }
         let rows_of = |run: &Arc<Run>| match run.first_expiry() >= self.expired_before {
             true => run.len() as i64 - run.size().undone_rows() as i64,
             false => self.read_run(run, 0..run.len()).map(|rows| rows.diffs().iter().sum::<i64>()).sum(),
@@ -49,6 +55,9 @@ impl Snapshot {
     /// Some of the rows, from evenly spaced `places` in the runs, of about this `weight` at each. A row that has been
     /// retracted may be among them.
     pub fn sample(&self, places: usize, weight: usize) -> impl Iterator<Item = Chunk> + use<> {
+        if let Some(stream) = self.stream() {
+            return Either::Left(stream.sample(places, weight));
+        }
         let step = self.stored_updates().div_ceil(places).max(1);
         let mut passed = 0_usize;
         let mut reads = Vec::new();
@@ -57,7 +66,7 @@ impl Snapshot {
             reads.extend(starts.map(|start| self.read_run(run, start..run.reach(start, weight).min(run.len()))));
             passed += run.len();
         }
-        reads.into_iter().flatten().map(|rows| rows.filter(|row| rows.diffs()[row] > 0))
+        Either::Right(reads.into_iter().flatten().map(|rows| rows.filter(|row| rows.diffs()[row] > 0)))
     }
 
     /// Reads the unexpired changes at some `positions` of one of the runs of rows, with their keys.

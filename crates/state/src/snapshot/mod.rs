@@ -8,6 +8,7 @@ pub(crate) mod neighbours;
 pub(crate) mod probe;
 pub(crate) mod ranges;
 pub(crate) mod slicing;
+mod stream;
 mod table;
 pub(crate) mod walk;
 
@@ -21,8 +22,10 @@ use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker, diffs, prefet
 use itertools::{Either, Itertools};
 
 use self::coded::CodedRows;
+use self::stream::StreamRows;
 use self::table::TableRows;
 use crate::PIECE_WEIGHT;
+use crate::arrangement::Arrangement;
 use crate::format::rank::KeyRank;
 use crate::format::{Groups, StateFormat, StateKind, with_words};
 use crate::memory::OpenRead;
@@ -32,7 +35,7 @@ use crate::run::page::Page;
 use crate::run::search::RunSearch;
 use crate::run::{Run, RunRole};
 use crate::saved::image::StateImage;
-use crate::table::TableSnapshot;
+use crate::table::{KeyGroup, TableSizes, TableSnapshot};
 
 /// How many pages a lookup pins in memory at once.
 const PAGES_AT_ONCE: usize = 32;
@@ -57,6 +60,7 @@ enum SnapshotRows {
     /// The runs whose sum is the content, oldest first. They are kept alive, but no merge is delayed.
     Runs(Vec<Arc<Run>>),
     Table(TableRows),
+    Stream(Box<StreamRows>),
 }
 
 /// The rows that a lookup found under the keys of some [`Groups`].
@@ -81,7 +85,12 @@ struct Hit<'a> {
 impl Snapshot {
     /// Creates a snapshot of an `image` that was taken at the tick at `time`.
     pub fn new(format: StateFormat, image: StateImage, time: CommitTime) -> Self {
-        Self::of_runs(&Arc::new(format), image.into_runs(), time.next())
+        let runs = image.into_runs();
+        let Some(keys) = runs.iter().find(|run| run.role() == RunRole::GroupKeys) else {
+            return Self::of_runs(&Arc::new(format), runs, time.next());
+        };
+        let group = KeyGroup::new(&format, keys.memory(), TableSizes::USUAL);
+        Arrangement::member(format, &group, time, runs.into()).latest()
     }
 
     pub(crate) fn of_runs(format: &Arc<StateFormat>, mut runs: Vec<Arc<Run>>, expired_before: CommitTime) -> Self {
@@ -120,8 +129,14 @@ impl Snapshot {
 
     #[inline]
     fn plain_runs(&self) -> &[Arc<Run>] {
-        let SnapshotRows::Runs(runs) = &self.rows else { panic!("a key table has no runs") };
+        let SnapshotRows::Runs(runs) = &self.rows else { panic!("a member of a group is not read as runs") };
         runs
+    }
+
+    /// Adds a `run` after all the others.
+    fn push_run(&mut self, run: Arc<Run>) {
+        let SnapshotRows::Runs(runs) = &mut self.rows else { panic!("a member of a group is not read as runs") };
+        runs.push(run);
     }
 
     #[inline]
@@ -134,18 +149,20 @@ impl Snapshot {
         match self.rows {
             SnapshotRows::Runs(_) => Vec::from_iter(self.all_runs().cloned()).into(),
             SnapshotRows::Table(table) => StateImage::of_table(table.whole().image()),
+            SnapshotRows::Stream(stream) => stream.into_image(),
         }
     }
 
     /// This snapshot without the rows that have expired by `time`, even if their retractions have yet to come.
     pub fn unexpired_at(self, time: CommitTime) -> Self {
         Self { expired_before: self.expired_before.max(time.next()), ..self }
+            .with_each_part(|part| part.unexpired_at(time))
     }
 
     /// The format in which to keep retractions of this snapshot's rows, for [`followed_by`](Self::followed_by).
     pub fn format_of_retractions(&self) -> StateFormat {
         match self.rows {
-            SnapshotRows::Runs(_) => self.format.alike(),
+            SnapshotRows::Runs(_) | SnapshotRows::Stream(_) => self.format.alike(),
             SnapshotRows::Table(_) => StateFormat { kind: StateKind::Multiset, expiry: None, ..self.format.alike() },
         }
     }
@@ -156,6 +173,7 @@ impl Snapshot {
         match &mut self.rows {
             SnapshotRows::Runs(runs) => runs.extend_from_slice(retractions.runs()),
             SnapshotRows::Table(table) => table.retractions = Some(Box::new(retractions)),
+            SnapshotRows::Stream(stream) => stream.plain = stream.plain.clone().followed_by(retractions),
         }
         self
     }
@@ -180,9 +198,10 @@ impl Snapshot {
 
     /// The number of updates in the runs, including those that cancel.
     pub fn stored_updates(&self) -> usize {
-        match self.table() {
-            Some(table) => table.whole().count_ranks(KeyRank::MIN..=KeyRank::MAX),
-            None => self.runs_of_rows().map(|run| run.len()).sum(),
+        match &self.rows {
+            SnapshotRows::Runs(_) => self.runs_of_rows().map(|run| run.len()).sum(),
+            SnapshotRows::Table(table) => table.whole().count_ranks(KeyRank::MIN..=KeyRank::MAX),
+            SnapshotRows::Stream(stream) => stream.sum(Self::stored_updates),
         }
     }
 
@@ -231,6 +250,8 @@ impl Snapshot {
     pub fn lookup_within(&self, groups: &Groups, max_weight: usize) -> Option<Found> {
         if let Some(table) = self.table() {
             return table.lookup_within(groups, max_weight);
+        } else if let Some(stream) = self.stream() {
+            return stream.lookup_within(groups, max_weight);
         }
         let hits = self.locate(groups, (0..groups.len() as u32).collect(), self.format.is_unique());
         if weight_of(&hits) > max_weight {
@@ -251,6 +272,8 @@ impl Snapshot {
     pub fn count(&self, groups: &Groups) -> Vec<Diff> {
         if let Some(table) = self.table() {
             return table.count(groups);
+        } else if let Some(stream) = self.stream() {
+            return stream.count(groups, Self::count);
         }
         let found = self.find(groups, &self.format.key);
         let mut counts = vec![0; groups.len()];
@@ -264,6 +287,9 @@ impl Snapshot {
     /// would otherwise be pinned at once. The format must not be unique, so that the counts of the pages add up.
     pub fn count_by_page(&self, groups: &Groups) -> Vec<Diff> {
         assert!(!self.format.is_unique(), "a unique key is counted in its newest run alone");
+        if let Some(stream) = self.stream() {
+            return stream.count(groups, Self::count_by_page);
+        }
         let hits = self.locate(groups, (0..groups.len() as u32).collect(), false);
         let mut counts = vec![0; groups.len()];
         for hits in hits.chunk_by(|left, right| Arc::ptr_eq(left.page, right.page)) {
@@ -292,7 +318,8 @@ impl Snapshot {
     pub fn lookup_in_pieces(self, groups: Rc<Groups>, columns: Rc<[usize]>) -> impl Iterator<Item = Found> {
         match self.rows {
             SnapshotRows::Runs(_) => Either::Left(self.lookup_runs_in_pieces(groups, columns)),
-            SnapshotRows::Table(table) => Either::Right(table.lookup_in_pieces(groups, columns)),
+            SnapshotRows::Table(table) => Either::Right(Either::Left(table.lookup_in_pieces(groups, columns))),
+            SnapshotRows::Stream(stream) => Either::Right(Either::Right(stream.lookup_in_pieces(groups, columns))),
         }
     }
 

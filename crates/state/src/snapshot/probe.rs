@@ -29,6 +29,8 @@ impl Snapshot {
         }
         if let Some(table) = self.table() {
             return table.probe_range(probe, max_weight);
+        } else if let Some(stream) = self.stream() {
+            return stream.probe(probe, max_weight);
         }
 
         let key_ranks =
@@ -50,7 +52,8 @@ impl Snapshot {
 
     /// Whether a probe might have to wait for the disk.
     pub fn may_read_disk(&self) -> bool {
-        self.table().is_none() && self.runs_of_rows().next().is_some_and(|run| run.memory().may_have_spilled())
+        let rows = self.stream().map_or(self, |stream| &stream.numbered);
+        rows.table().is_none() && rows.runs_of_rows().next().is_some_and(|run| run.memory().may_have_spilled())
     }
 
     /// Reads these `positions` of each run, and takes their weight out of `room`.

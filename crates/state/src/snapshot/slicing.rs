@@ -13,15 +13,16 @@ use itertools::Either;
 use crate::format::rank::KeyRank;
 use crate::run::Run;
 use crate::run::mark::RowMark;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, SnapshotRows};
 
 impl Snapshot {
     /// Reads the rows that have these `ranks`, in no particular order. Unless the state is ordered, the copies of a row
     /// may come in several pieces.
     pub fn scan_ranks(&self, ranks: RangeInclusive<KeyRank>) -> impl Iterator<Item = Chunk> + use<> {
-        match self.table() {
-            Some(table) => Either::Left(table.whole().scan_ranks(ranks)),
-            None => Either::Right(match &self.coded {
+        match &self.rows {
+            SnapshotRows::Table(table) => Either::Left(Either::Left(table.whole().scan_ranks(ranks))),
+            SnapshotRows::Stream(stream) => Either::Left(Either::Right(stream.scan_ranks(ranks))),
+            SnapshotRows::Runs(_) => Either::Right(match &self.coded {
                 Some(coded) => Either::Left(Box::new(self.scan_with(coded, ranks))),
                 None => Either::Right(self.cursor(|run| self.positions_in(run, &ranks)).with_few_reads()),
             }),
@@ -32,6 +33,8 @@ impl Snapshot {
     pub fn updates_among(&self, ranks: RangeInclusive<KeyRank>) -> usize {
         if let Some(table) = self.table() {
             return table.whole().count_ranks(ranks);
+        } else if let Some(stream) = self.stream() {
+            return stream.updates_among(ranks);
         }
         let coded = self.coded.iter().map(|coded| coded.rows_among(&ranks));
         self.plain_runs().iter().map(|run| self.positions_in(run, &ranks).len()).chain(coded).sum()
@@ -41,6 +44,8 @@ impl Snapshot {
     pub fn rank_after(&self, first: KeyRank, updates: usize) -> Option<KeyRank> {
         if let Some(table) = self.table() {
             return table.whole().rank_after(first, updates);
+        } else if let Some(stream) = self.stream() {
+            return stream.rank_after(first, updates);
         }
         let rank_in = |run: &Arc<Run>| {
             let position = self.positions_in(run, &(first..=KeyRank::MAX)).nth(updates.saturating_sub(1))?;

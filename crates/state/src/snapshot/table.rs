@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::{Probe, ProbeBound};
-use deltaflow_model::work::{self, Work};
 use deltaflow_model::{Chunk, Diff, Value};
 use itertools::Either;
 
@@ -48,7 +47,6 @@ impl Snapshot {
         }
         let keys = rows.project(key.iter().copied());
         let found = table.rows.find_shared(&keys, columns, rows.len().max(PIECE_WEIGHT / 32))?;
-        work::count(Work::KeysProbed, rows.len());
         let Some(retractions) = retractions else { return Some(found) };
 
         // The retracted keys come first, so they are the first rows of their groups.
@@ -71,13 +69,11 @@ impl TableRows {
     /// See [`Snapshot::lookup_within`].
     pub(super) fn lookup_within(&self, groups: &Groups, max_weight: usize) -> Option<Found> {
         let columns = Vec::from_iter(0..self.rows.format().layouts.len());
-        work::count(Work::KeysProbed, groups.len());
         self.whole().lookup(groups, 0..groups.len(), &columns, max_weight)
     }
 
     /// See [`Snapshot::count`].
     pub(super) fn count(&self, groups: &Groups) -> Vec<Diff> {
-        work::count(Work::KeysProbed, groups.len());
         let found = self.whole().lookup(groups, 0..groups.len(), &[], usize::MAX).expect("there is no limit");
         let mut counts = vec![0; groups.len()];
         found.groups.iter().for_each(|&group| counts[group as usize] = 1);
@@ -86,7 +82,6 @@ impl TableRows {
 
     /// See [`Snapshot::lookup_in_pieces`].
     pub(super) fn lookup_in_pieces(self, groups: Rc<Groups>, columns: Rc<[usize]>) -> impl Iterator<Item = Found> {
-        work::count(Work::KeysProbed, groups.len());
         let retracted = self.retractions.map(|retractions| retractions.count(&groups));
         // A range of groups whose rows are too heavy for one piece is halved. A single group is never refused.
         let mut waiting = vec![(0, groups.len())];

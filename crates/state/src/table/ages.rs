@@ -13,13 +13,12 @@
 //! reaches it, so a row whose time rises costs nothing. See `journal/key-table-expiry.md`.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use deltaflow_ir::Expiry;
 use deltaflow_model::{Chunk, CommitTime};
 
 use super::ids::KeyId;
-use super::index::KeyAddresses;
-use super::read::LocatedKeys;
 use super::store::TableStore;
 use super::{KeyTable, KeyWrite, TableEntries};
 use crate::PIECE_WEIGHT;
@@ -53,7 +52,8 @@ impl KeyTable {
     pub(crate) fn follow_expiry(&self, expiry: Expiry) {
         assert!(self.0.expiry.set(expiry).is_ok(), "a table's rows expire in one way");
         let store = &mut *self.0.store.write();
-        store.ages = Some(AgeBounds::new(store.codec.words[expiry.column], store.ids.end()));
+        let column = store.value_columns.binary_search(&expiry.column).expect("a slot has the event time");
+        store.ages = Some(AgeBounds::new(store.codec.words[column], store.held.end()));
     }
 
     /// Deletes at `time` a piece of the rows that expire `by` a time, and returns their retractions, or `None` if none is left.
@@ -63,16 +63,20 @@ impl KeyTable {
         let mut store = self.0.store.write();
         let mut ids = store.find_aged(latest, self.0.sizes.expired_rows)?;
         let mut rows = store.slots.get_all(&ids);
-        rows.truncate(store.codec.rows_within(&rows, &self.0.columns, PIECE_WEIGHT).max(1));
+        let keys = store.group.read();
+        rows.truncate(store.rows_within(&keys, (&ids, &rows), &self.0.columns, PIECE_WEIGHT).max(1));
         ids.truncate(rows.len());
-        let rows = Chunk::new(store.codec.decode(&rows, &self.0.columns), vec![-1; ids.len()]);
+        let rows = store.decode_ids(&keys, &ids, &rows, &self.0.columns).with_diffs(vec![-1; ids.len()]);
         let entries = TableEntries {
             keys: rows.project(self.0.format.key.iter().copied()),
-            // Only a key that is added needs an address.
-            located: LocatedKeys { addresses: KeyAddresses::default(), ids },
+            ids: ids.into(),
             old: Found { groups: rows.positions().collect(), rows },
-            version: store.version,
+            versions: [store.version, keys.version],
         };
+        if store.group.is_shared() {
+            keys.remember(entries.keys.clone(), Arc::clone(&entries.ids));
+        }
+        drop(keys);
         drop(store);
         let deletes = Vec::from_iter(entries.old.groups.iter().map(|&row| KeyWrite { key: row, row, is_put: false }));
         self.write(time, &entries, &deletes, &entries.old.rows);
@@ -108,7 +112,7 @@ impl AgeBounds {
             match level.get_mut(at) {
                 Some(bound) if *bound <= micros => return,
                 Some(bound) => *bound = micros,
-                None => level.push(micros),
+                None => level.extend(std::iter::repeat_n(i64::MAX, at - level.len()).chain([micros])),
             }
         }
     }
@@ -158,7 +162,7 @@ impl TableStore {
         let ages = self.ages.as_ref().filter(|ages| ages.may_have(*times.end()))?;
         let stride = (rows / SAMPLED_ROWS).max(1);
         let mut random = fastrand::Rng::with_seed(0);
-        let ids = (0..self.ids.end()).step_by(stride).map(|first| (first + random.usize(..stride)) as KeyId);
+        let ids = (0..self.held.end()).step_by(stride).map(|first| (first + random.usize(..stride)) as KeyId);
         let sample = ids.filter_map(|id| self.present_word(id, ages.word)).filter(|micros| times.contains(micros));
         let mut sample = Vec::from_iter(sample);
         let nth = (rows / stride).saturating_sub(1);
@@ -168,7 +172,7 @@ impl TableStore {
     /// One word of the row that `id` has now, if it has one. The id need not be in use.
     #[inline]
     fn present_word(&self, id: KeyId, word: usize) -> Option<i64> {
-        let row = ((id as usize) < self.ids.end() && !self.ids.is_free(id)).then(|| self.slots.get(id).0)?;
+        let row = self.held.has(id).then(|| self.slots.get(id).0)?;
         (!self.codec.shape.is_vacant(row)).then(|| row.word(word))
     }
 }

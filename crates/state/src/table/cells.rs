@@ -1,14 +1,13 @@
 //! The form of a row between a chunk and a slot: a word for each number, two for each string, and then words of flags.
 //!
 //! [`TextStore`] says what a string's words are. The words of a null are arbitrary. A *vacant* row is that of a key that has
-//! none, and in a slot only its key is valid.
+//! none, and all its words but its flags are arbitrary.
 
 use deltaflow_model::{Chunk, Column, Layout, NARROW_ROW_BYTES, Strings};
 
 use super::AT_ONCE;
 use super::row::StoredRow;
 use super::text::{TextStore, TextWords};
-use crate::format::StateFormat;
 
 /// Says where the words and the flags of a row are. Flag 0 marks a vacant row, and each later one a word of a null.
 #[derive(Clone, Copy)]
@@ -23,14 +22,13 @@ pub(super) struct RowShape {
 pub(super) struct RowCodec {
     pub(super) shape: RowShape,
     pub(super) text: TextStore,
-    pub(super) key: Vec<usize>,
     layouts: Vec<Layout>,
     /// The position of each column's first word.
     pub(super) words: Vec<usize>,
-    /// The key's columns that hold strings. A key's strings belong to its id, and all versions of its row share them.
-    key_texts: Vec<usize>,
-    /// The other columns that hold strings. Each version of a row owns these.
-    value_texts: Vec<usize>,
+    /// The columns that hold strings. Each version of a row owns these.
+    texts: Vec<usize>,
+    /// Whether the rows are keys, which seldom repeat and so have no dictionary.
+    is_of_keys: bool,
 }
 
 /// Compares the keys of a chunk with those of stored rows.
@@ -62,10 +60,16 @@ impl RowShape {
         row.word(self.first_flags) & 1 == 1
     }
 
-    /// Whether any word of `row` is that of a null.
+    /// Whether the word at this position of `row` means nothing, since it is a null's or the row is vacant.
     #[inline]
-    pub(super) fn has_nulls(self, row: &[i64]) -> bool {
-        row[self.first_flags] >> 1 != 0 || row[self.first_flags + 1..].iter().any(|&flags| flags != 0)
+    pub(super) fn is_arbitrary(self, row: &[i64], word: usize) -> bool {
+        word < self.first_flags && row[self.first_flags] & 1 == 1 || self.is_null(row, word)
+    }
+
+    /// Whether any word of `row` is [arbitrary](Self::is_arbitrary).
+    #[inline]
+    pub(super) fn has_flags(self, row: &[i64]) -> bool {
+        row[self.first_flags..].iter().any(|&flags| flags != 0)
     }
 
     /// Whether the word at this position of `row` is that of a null.
@@ -88,36 +92,40 @@ impl RowShape {
 }
 
 impl RowCodec {
-    pub(super) fn new(format: &StateFormat, dictionary_strings: usize) -> Self {
-        let columns = format.layouts.len();
-        let texts = (0..columns).filter(|&column| format.layouts[column] == Layout::Bytes);
-        let (key_texts, value_texts) = texts.partition(|column| format.key.contains(column));
+    pub(super) fn of_keys(layouts: &[Layout]) -> Self {
+        Self { is_of_keys: true, ..Self::new(layouts, 0) }
+    }
+
+    pub(super) fn new(layouts: &[Layout], dictionary_strings: usize) -> Self {
+        let columns = layouts.len();
         let mut first_flags = 0;
         let place = |&layout: &Layout| {
             first_flags += words_of(layout);
             first_flags - words_of(layout)
         };
         Self {
-            words: format.layouts.iter().map(place).collect(),
+            words: layouts.iter().map(place).collect(),
             shape: RowShape { first_flags, width: first_flags + (first_flags + 1).div_ceil(64) },
             text: TextStore::new(columns, dictionary_strings),
-            layouts: format.layouts.clone(),
-            key: format.key.clone(),
-            key_texts,
-            value_texts,
+            layouts: layouts.to_vec(),
+            texts: (0..columns).filter(|&column| layouts[column] == Layout::Bytes).collect(),
+            is_of_keys: false,
         }
     }
 
-    /// Converts the `picked` of some `rows` into `cells`, and stores their strings, but for those of their keys.
+    /// Converts the `picked` of some `rows` into `cells`, and stores their strings.
     #[inline]
     pub(super) fn encode(&mut self, rows: &Chunk, picked: &[u32], cells: &mut [i64]) {
         let width = self.shape.width;
         cells[..picked.len() * width].fill(0);
         let picked = picked.iter().map(|&at| at as usize);
-        for &column in &self.value_texts {
+        for &column in &self.texts {
             let strings = rows.column(column).strings();
             for (row, at) in cells.chunks_exact_mut(width).zip(picked.clone()) {
-                *text_mut(row, self.words[column]) = self.text.insert(column, strings, at);
+                *text_mut(row, self.words[column]) = match self.is_of_keys {
+                    true => self.text.insert_key(strings, at),
+                    false => self.text.insert(column, strings, at),
+                };
             }
         }
         for (column, &word) in rows.columns().iter().zip(&self.words) {
@@ -134,52 +142,27 @@ impl RowCodec {
         }
     }
 
-    /// Stores the strings of a new key, which is that of the row `at` in `rows`.
-    #[inline]
-    pub(super) fn store_key(&mut self, rows: &Chunk, at: usize, row: &mut [i64]) {
-        for &column in &self.key_texts {
-            *text_mut(row, self.words[column]) = self.text.insert_key(rows.column(column).strings(), at);
-        }
-    }
-
-    /// Gives `row` the strings of the key of its `old` version.
-    #[inline]
-    pub(super) fn share_key(&self, old: StoredRow<'_>, row: &mut [i64]) {
-        for word in self.key_texts.iter().map(|&column| self.words[column]) {
-            *text_mut(row, word) = stored_text(old, word);
-        }
-    }
-
     /// Whether a version of a row may own strings.
     pub(super) fn may_own_text(&self) -> bool {
-        !self.value_texts.is_empty() && self.text.has_owned_strings()
+        !self.texts.is_empty() && self.text.has_owned_strings()
     }
 
     /// About the size of the strings that one version of a `row` owns.
     #[inline]
     pub(super) fn owned_bytes(&self, row: &[i64]) -> usize {
-        let columns = if self.may_own_text() { &self.value_texts[..] } else { &[] };
+        let columns = if self.may_own_text() { &self.texts[..] } else { &[] };
         texts_of(self.shape, &self.words, columns, row).map(|text| self.text.owned_bytes(text)).sum()
     }
 
     /// Frees the strings that one version of a `row` owns.
     #[inline]
     pub(super) fn free_values(&mut self, row: &[i64]) {
-        texts_of(self.shape, &self.words, &self.value_texts, row).for_each(|text| self.text.free(text));
-    }
-
-    /// Frees the strings of the key of `row`.
-    pub(super) fn free_key(&mut self, row: StoredRow<'_>) {
-        for word in self.key_texts.iter().map(|&column| self.words[column]) {
-            if self.text.has_owned_strings() && !self.shape.is_stored_null(row, word) {
-                self.text.free(stored_text(row, word));
-            }
-        }
+        texts_of(self.shape, &self.words, &self.texts, row).for_each(|text| self.text.free(text));
     }
 
     /// Gives a copy of a `row` its own strings.
     pub(super) fn copy_values(&mut self, row: &mut [i64]) {
-        for word in self.value_texts.iter().map(|&column| self.words[column]) {
+        for word in self.texts.iter().map(|&column| self.words[column]) {
             if !self.shape.is_null(row, word) {
                 let text = text_mut(row, word);
                 *text = self.text.copy(*text);
@@ -189,7 +172,7 @@ impl RowCodec {
 
     /// Prepares to compare `keys`, which have just the key's columns.
     pub(super) fn matcher<'a>(&'a self, keys: &'a Chunk) -> KeyMatcher<'a> {
-        let term = |(&own, column): (&usize, &'a Column)| KeyTerm {
+        let term = |(own, column): (usize, &'a Column)| KeyTerm {
             word: self.words[own],
             nulls: column.nulls().unwrap_or_default(),
             values: match self.layouts[own] {
@@ -197,7 +180,7 @@ impl RowCodec {
                 Layout::Bytes => SoughtValues::Strings(column.strings()),
             },
         };
-        KeyMatcher { codec: self, terms: self.key.iter().zip(keys.columns()).map(term).collect() }
+        KeyMatcher { codec: self, terms: keys.columns().iter().enumerate().map(term).collect() }
     }
 
     /// How many of `rows`, from the first on, have `columns` of at most this `weight` together.
@@ -260,9 +243,9 @@ impl RowCodec {
         columns.iter().zip(decoded).map(finish).collect()
     }
 
-    /// The keys of `rows`.
+    /// Converts all the columns of `rows`, which are keys.
     pub(super) fn decode_keys(&self, rows: &[StoredRow<'_>]) -> Chunk {
-        Chunk::new(self.decode(rows, &self.key), vec![1; rows.len()])
+        Chunk::new(self.decode(rows, &Vec::from_iter(0..self.layouts.len())), vec![1; rows.len()])
     }
 }
 

@@ -1,15 +1,15 @@
 //! Gives each key a dense id.
 //!
 //! Ids are handed out a block at a time, so keys that arrive together lie together, and their values pack into few bits.
-//! Invariant: an id never leaves the table, and decides neither an answer nor the order of one.
+//! Invariant: an id never leaves its worker, and decides neither an answer nor the order of one.
 
 use std::collections::VecDeque;
 
-/// The position of a key's slot.
-pub(super) type KeyId = u32;
+/// The number of a key in its [group](crate::KeyGroup), and the position of its slots.
+pub type KeyId = u32;
 
 /// Stands for a key that has no id.
-pub(super) const NO_ID: KeyId = KeyId::MAX;
+pub(crate) const NO_ID: KeyId = KeyId::MAX;
 
 /// A block is filled again once this fraction of it is free, which bounds the slots that lie unused.
 const REUSE_FRACTION: usize = 8;
@@ -70,6 +70,18 @@ impl IdAllocator {
             self.blocks[block].is_reusable = false;
             self.offer(block);
         }
+        self.take_new()
+    }
+
+    /// Takes an `id` that has never been in use, and leaves free the unused ones before it.
+    pub(super) fn skip_to(&mut self, id: KeyId) {
+        assert!(id as usize >= self.end, "ids are restored in ascending order");
+        while let Some(skipped) = Some(self.take_new()).filter(|&new| new < id) {
+            self.give_back(skipped);
+        }
+    }
+
+    fn take_new(&mut self) -> KeyId {
         let id = self.end;
         assert!(id < NO_ID as usize, "one worker cannot hold more than 4 billion keys of one table or view");
         self.end += 1;

@@ -23,7 +23,7 @@ const LANES: usize = 12;
 /// A segment is full when this many fifths of its lanes are. Beyond that, most searches for an absent key read two buckets.
 const FULL_FIFTHS: usize = 4;
 
-/// The id of each key that has a row, or that had one at a time that can still be read.
+/// The id of each key of a group.
 pub(super) struct KeyIndex {
     fences: RankFences,
     segments: Vec<IndexSegment>,
@@ -51,7 +51,6 @@ struct IndexBucket {
 }
 
 /// Where in an index each of some keys belongs.
-#[derive(Default)]
 pub(super) struct KeyAddresses {
     pub(super) ranks: Vec<KeyRank>,
     pub(super) hashes: Vec<u64>,
@@ -103,7 +102,7 @@ impl KeyAddresses {
 }
 
 /// The ranks of `keys`, which have just the key's columns.
-pub(super) fn ranks_of(keys: &Chunk) -> Vec<KeyRank> {
+pub(crate) fn ranks_of(keys: &Chunk) -> Vec<KeyRank> {
     ranks(keys, &Vec::from_iter(0..keys.width()))
 }
 
@@ -118,6 +117,10 @@ impl KeyIndex {
             segment_keys,
             len: 0,
         }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.len
     }
 
     pub(super) fn bytes(&self) -> usize {

@@ -1,7 +1,7 @@
 //! The key table: state with at most one row for a key, changed in place and readable at earlier times.
 //!
 //! ```text
-//!  key ──▶ hash ──▶ KeyIndex ──▶ id ──▶ slot: link, row ──▶ long strings
+//!  key ──▶ the table's group ──▶ id ──▶ slot: link, row ──▶ long strings
 //!                                              │
 //!                                              ▼
 //!                        undo log:  ◀── old row ◀── old row ──▶ when trimmed, an old snapshot's rescued rows
@@ -17,6 +17,8 @@
 mod ages;
 mod cells;
 mod fences;
+mod group;
+mod id_set;
 mod ids;
 mod image;
 mod image_reader;
@@ -25,6 +27,7 @@ mod pins;
 mod read;
 mod rescue;
 mod row;
+mod search;
 mod sizes;
 mod slots;
 mod snapshot;
@@ -45,14 +48,17 @@ use deltaflow_model::work::{self, Work};
 use deltaflow_model::{Chunk, CommitTime, RowOrder};
 use parking_lot::{Mutex, RwLock};
 
-use self::ids::NO_ID;
+pub use self::group::KeyGroup;
+pub(crate) use self::group::{GroupKeys, too_long};
+pub(crate) use self::id_set::IdSet;
+pub use self::ids::KeyId;
+pub(crate) use self::ids::NO_ID;
 pub(crate) use self::image::TableImage;
 use self::image::{ChangedKeys, LastImage};
 use self::image_reader::ImageReader;
-use self::index::KeyAddresses;
+pub(crate) use self::index::ranks_of;
 use self::pins::PinnedTimes;
-pub(crate) use self::pins::TableReader;
-use self::read::LocatedKeys;
+pub(crate) use self::pins::{TableReader, TimeCounts};
 pub use self::sizes::TableSizes;
 pub(crate) use self::snapshot::TableSnapshot;
 use self::store::TableStore;
@@ -66,10 +72,10 @@ use crate::snapshot::Found;
 const AHEAD: usize = 24;
 /// How many rows are worked on together, so that their cache misses overlap and they all stay in cache.
 const AT_ONCE: usize = 128;
-/// A scan reads all the keys of a segment for each piece, so a table with a longer string than this in a key is better in runs.
+/// A scan reads all the keys of a segment for each piece, so state with a longer key than this is better in runs.
 const MAX_KEY_BYTES: usize = 1024;
 /// A call that only tidies does this many times the upkeep of a write.
-const TIDY_FACTOR: usize = 16;
+pub(crate) const TIDY_FACTOR: usize = 16;
 
 /// The writer's handle to a key table. Clones refer to the same table, and only one thread at a time may use them.
 #[derive(Clone)]
@@ -97,8 +103,9 @@ pub(crate) struct TableEntries {
     /// The rows that the keys have, in their order.
     pub(crate) old: Found,
     keys: Chunk,
-    located: LocatedKeys,
-    version: u64,
+    ids: Arc<[KeyId]>,
+    /// The versions of the table and of its group.
+    versions: [u64; 2],
 }
 
 /// A change to one of some [`TableEntries`].
@@ -114,11 +121,12 @@ pub(crate) struct KeyWrite {
 
 impl KeyTable {
     /// Creates an empty table of a unique `format`. It ignores the format's expiry, and keeps a row until it is deleted.
-    pub(crate) fn new(format: &Arc<StateFormat>, memory: &Arc<MemoryBudget>, sizes: TableSizes) -> Self {
+    pub(crate) fn new(format: &Arc<StateFormat>, group: &KeyGroup) -> Self {
         assert!(format.is_unique(), "a key table has one row for a key");
+        let (memory, sizes) = &group.context();
         Self(Arc::new(SharedTable {
             last_image: Mutex::default(),
-            store: RwLock::new(TableStore::new(format, sizes)),
+            store: RwLock::new(TableStore::new(format, group)),
             pins: Mutex::default(),
             changed: Mutex::default(),
             charge: Mutex::new(TableCharge::new(memory)),
@@ -127,7 +135,7 @@ impl KeyTable {
             format: Arc::clone(format),
             columns: (0..format.layouts.len()).collect(),
             memory: Arc::clone(memory),
-            sizes,
+            sizes: *sizes,
         }))
     }
 
@@ -135,15 +143,15 @@ impl KeyTable {
     /// a table's image or an arrangement's.
     pub(crate) fn restore(
         format: &Arc<StateFormat>,
-        memory: &Arc<MemoryBudget>,
-        sizes: TableSizes,
+        group: &KeyGroup,
         time: CommitTime,
         runs: &[Arc<Run>],
     ) -> Option<Self> {
+        let (ref memory, sizes) = group.context();
         if sizes.max_rows == 0 {
             return None;
         }
-        let table = Self::new(format, memory, sizes);
+        let table = Self::new(format, group);
         // Reserving the table's size keeps several from filling the share only to give up.
         let expected_bytes = ImageReader::expected_bytes(format, runs, time);
         let mut reserved = TableShare::reserve(memory, expected_bytes)?;
@@ -159,6 +167,24 @@ impl KeyTable {
         image::evict_saved(runs.iter(), sizes);
         *table.0.last_image.lock() = Some(LastImage::new(time, runs));
         Some(table)
+    }
+
+    /// The group that has the table's keys.
+    pub(crate) fn group(&self) -> KeyGroup {
+        self.0.store.read().group.clone()
+    }
+
+    pub(crate) fn holds_keys(&self) -> bool {
+        self.0.store.read().held.len() > 0
+    }
+
+    /// Moves the table to another `group`, unless it holds any id.
+    pub(crate) fn join(&self, group: &KeyGroup) {
+        let store = &mut *self.0.store.write();
+        // What is left of the log and the rescues would be taken for rows of the new group's ids.
+        if store.held.len() == 0 && store.log.tail == store.log.head && store.rescues.is_empty() {
+            store.group = group.clone();
+        }
     }
 
     /// The number of rows.
@@ -208,32 +234,58 @@ impl KeyTable {
     }
 
     /// Looks up some distinct `keys`, which have just the key's columns. Returns `None` if there are several and their rows
-    /// weigh more than `max_weight`.
-    pub(crate) fn entries(&self, keys: Chunk, max_weight: usize) -> Option<TableEntries> {
-        self.entries_with(keys, &self.0.columns, max_weight)
+    /// weigh more than `max_weight`. The group is not asked for their `ids` if the caller knows them.
+    pub(crate) fn entries(&self, keys: Chunk, ids: Option<Arc<[KeyId]>>, max_weight: usize) -> Option<TableEntries> {
+        self.entries_with(keys, ids, &self.0.columns, max_weight)
+    }
+
+    /// Tells the group's other members the `ids` of some `changes` that have just been written.
+    pub(crate) fn remember(&self, changes: &Chunk, ids: impl Iterator<Item = KeyId>) {
+        let store = self.0.store.read();
+        let ids: Arc<[KeyId]> = if store.group.is_shared() { ids.collect() } else { return };
+        let group = store.group.read();
+        // The write's upkeep may already have freed the id of a key that it deleted.
+        if !ids.iter().any(|&id| group.ids.is_free(id)) {
+            group.remember(changes.project(self.0.format.key.iter().copied()), ids);
+        }
     }
 
     /// Makes some `writes` of `rows` at `time`, to ascending keys of `entries`. The table must not have been written or tidied
-    /// since the lookup, and no change may have had a later time.
-    pub(crate) fn write(&self, time: CommitTime, entries: &TableEntries, writes: &[KeyWrite], rows: &Chunk) {
+    /// since the lookup, and no change may have had a later time. Returns the id of each write's key.
+    pub(crate) fn write(
+        &self,
+        time: CommitTime,
+        entries: &TableEntries,
+        writes: &[KeyWrite],
+        rows: &Chunk,
+    ) -> Vec<KeyId> {
         assert!(writes.is_sorted_by(|this, next| this.key < next.key), "each key has one change");
         if writes.is_empty() {
-            return;
+            return Vec::new();
         }
         work::count(Work::RowsWritten, writes.len());
         let sizes = &self.0.sizes;
         let store = &mut *self.0.store.write();
-        assert_eq!(entries.version, store.version, "the table has changed since its keys were looked up");
+        assert_eq!(
+            entries.versions,
+            [store.version, store.group.read().version],
+            "the table has changed since its keys were looked up"
+        );
         assert!(store.changed_at <= Some(time), "a change at {time:?} follows one at {:?}", store.changed_at);
         store.changed_at = Some(time);
         let is_logged = self.0.pins.lock().precede(time);
         let logged_from = is_logged.then(|| store.log.begin(time));
-        let gains = store.write(&entries.located, writes, rows, logged_from);
+        let ids = store.hold(&entries.keys, &entries.ids, writes);
+        let gains = store.write(&ids, writes, rows, logged_from);
 
-        let keys = entries.keys.gather_columns(&Vec::from_iter(writes.iter().map(|write| write.key)));
+        let keys = entries.keys.gather(&Vec::from_iter(writes.iter().map(|write| write.key)));
+        let is_long =
+            too_long(&keys).is_some_and(|marks| marks.iter().zip(writes).any(|(&is, write)| is && write.is_put));
+        let keys = keys.columns().to_vec();
         self.0.changed.lock().note(time, keys, gains, sizes.journal_weight.max(store.len / 2));
         self.upkeep(store, sizes.upkeep_steps + 2 * writes.len());
-        self.review_size(store);
+        self.review_size(store, is_long);
+        ids.into_iter().map(|(id, _)| id).collect()
     }
 
     /// Applies `changes` at `time`. A key gets the row that is added under it, or loses its row if there are only
@@ -250,7 +302,7 @@ impl KeyTable {
         let keys = groups.rows.project(groups.key.iter().copied());
         let keys = keys.gather(&Vec::from_iter(writes.iter().map(|write| write.row)));
         let columns = if diffs.iter().any(|&diff| diff < 0) { &self.0.columns[..] } else { &[] };
-        let entries = self.entries_with(keys, columns, usize::MAX).expect("there is no limit");
+        let entries = self.entries_with(keys, None, columns, usize::MAX).expect("there is no limit");
         let same = RowOrder::by_columns(&groups.rows, &entries.old.rows, columns.iter().copied());
         let is_retracted = |&(held, &key): &(usize, &u32)| {
             groups.rows_of(key as usize).any(|row| diffs[row] < 0 && same.equal(row, held))
@@ -265,39 +317,46 @@ impl KeyTable {
 
     /// Frees some of what readers have passed. Writes do so too, so this matters once they have stopped.
     pub(crate) fn tidy(&self) {
-        self.upkeep(&mut self.0.store.write(), TIDY_FACTOR * self.0.sizes.upkeep_steps);
+        let store = &mut *self.0.store.write();
+        let steps = TIDY_FACTOR * self.0.sizes.upkeep_steps;
+        store.group.write().tidy(steps);
+        self.upkeep(store, steps);
     }
 
     /// Adds rows whose keys the table lacks, as if they had been there since before any reader or image.
-    fn load(&self, time: CommitTime, Sorted { ranks, rows }: Sorted) {
+    fn load(&self, time: CommitTime, Sorted { rows, .. }: Sorted) {
         if rows.is_empty() {
             return;
         }
         work::count(Work::RowsWritten, rows.len());
-        let addresses = KeyAddresses { ranks, hashes: rows.seeded_hashes(self.0.format.key.iter().copied()) };
+        let keys = rows.project(self.0.format.key.iter().copied());
         let writes = Vec::from_iter(rows.positions().map(|row| KeyWrite { key: row, row, is_put: true }));
         let store = &mut *self.0.store.write();
         store.changed_at = Some(time);
-        store.write(&LocatedKeys { addresses, ids: vec![NO_ID; rows.len()] }, &writes, &rows, None);
+        let known_ids = store.group.read().ids_of(&keys);
+        let ids = store.hold(&keys, &known_ids, &writes);
+        store.write(&ids, &writes, &rows, None);
         self.upkeep(store, 0);
-        self.review_size(store);
+        self.review_size(store, too_long(&keys).is_some());
     }
 
-    fn review_size(&self, store: &TableStore) {
-        let is_unsuited = store.len > self.0.sizes.max_rows || store.codec.text.longest_key_bytes > MAX_KEY_BYTES;
+    fn review_size(&self, store: &TableStore, has_long_key: bool) {
+        let is_unsuited = store.len > self.0.sizes.max_rows || has_long_key;
         self.0.is_outgrown.fetch_or(is_unsuited || self.0.charge.lock().is_excessive(), Relaxed);
     }
 
-    fn entries_with(&self, keys: Chunk, columns: &[usize], max_weight: usize) -> Option<TableEntries> {
-        work::count(Work::KeysProbed, keys.len());
+    fn entries_with(
+        &self,
+        keys: Chunk,
+        ids: Option<Arc<[KeyId]>>,
+        columns: &[usize],
+        max_weight: usize,
+    ) -> Option<TableEntries> {
         let store = self.0.store.read();
-        let (located, found) = store.find(&keys, CommitTime::END);
-        Some(TableEntries {
-            old: store.decode(&keys, found, columns, max_weight)?,
-            keys,
-            located,
-            version: store.version,
-        })
+        let group = store.group.read();
+        let ids = ids.unwrap_or_else(|| group.ids_of(&keys));
+        let old = store.decode(&keys, store.read(&ids, CommitTime::END), columns, max_weight)?;
+        Some(TableEntries { old, keys, ids, versions: [store.version, group.version] })
     }
 
     fn upkeep(&self, store: &mut TableStore, steps: usize) {

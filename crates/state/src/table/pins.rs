@@ -33,7 +33,7 @@ pub(super) struct PinnedTimes {
 
 /// A multiset of times.
 #[derive(Default)]
-pub(super) struct TimeCounts(BTreeMap<CommitTime, usize>);
+pub(crate) struct TimeCounts(BTreeMap<CommitTime, usize>);
 
 impl TableReader {
     pub(super) fn new(table: &Arc<SharedTable>, since: CommitTime) -> Self {
@@ -86,7 +86,7 @@ impl PinnedTimes {
 
 impl TimeCounts {
     /// The distinct times, in ascending order.
-    pub(super) fn times(&self) -> impl Iterator<Item = CommitTime> {
+    pub(crate) fn times(&self) -> impl Iterator<Item = CommitTime> {
         self.0.keys().copied()
     }
 
@@ -94,11 +94,11 @@ impl TimeCounts {
         self.0.contains_key(&time)
     }
 
-    fn add(&mut self, time: CommitTime) {
+    pub(crate) fn add(&mut self, time: CommitTime) {
         *self.0.entry(time).or_default() += 1;
     }
 
-    fn remove(&mut self, time: CommitTime) {
+    pub(crate) fn remove(&mut self, time: CommitTime) {
         match self.0.get_mut(&time).expect("a time is released as often as it was held") {
             1 => _ = self.0.remove(&time),
             count => *count -= 1,

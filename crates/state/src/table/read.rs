@@ -1,39 +1,17 @@
-//! Finds the rows of keys and of ids, as they are or as they were at an earlier time.
-//!
-//! A probe is a chain of cache misses: the bucket, the slot, and perhaps a long string. Each is asked for some keys before it
-//! is needed, so the processor works on those keys meanwhile.
-//!
-//! ```text
-//! key i + 32    asks for its bucket
-//! key i + 20    takes an id from its bucket, and asks for the slot
-//! key i +  8    asks for the long strings of the slot's key
-//! key i         compares the key
-//! ```
+//! Finds the rows of ids, as they are or as they were at an earlier time, and puts their keys beside them.
 
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, Column, CommitTime};
 
-use super::ids::{KeyId, NO_ID};
-use super::index::{KeyAddresses, KeySearch, SearchStep};
+use super::group::GroupKeys;
+use super::ids::KeyId;
 use super::rescue::RescuedRows;
 use super::row::StoredRow;
-use super::store::TableStore;
+use super::store::{ColumnPlace, TableStore};
 use super::undo::LogPosition;
 use super::{AHEAD, AT_ONCE};
 use crate::snapshot::Found;
 
-/// How many keys ahead of the one that is compared each link of a probe is asked for.
-const BUCKET_AHEAD: usize = 32;
-const SLOT_AHEAD: usize = 20;
-const TEXT_AHEAD: usize = 8;
-
-/// Some keys that have been searched for.
-pub(super) struct LocatedKeys {
-    pub(super) addresses: KeyAddresses,
-    /// The id of each key, or [`NO_ID`].
-    pub(super) ids: Vec<KeyId>,
-}
-
-/// The rows that some keys or ids had at one time.
+/// The rows that some ids had at one time.
 pub(super) struct KeyRows<'a> {
     /// The ascending positions of those that had a row.
     positions: Vec<u32>,
@@ -52,63 +30,16 @@ struct RowCollector<'a> {
 }
 
 impl TableStore {
-    /// Finds the rows that some `keys`, which have just the key's columns, had `before` a time.
-    pub(super) fn find(&self, keys: &Chunk, before: CommitTime) -> (LocatedKeys, KeyRows<'_>) {
-        let len = keys.len();
-        let addresses = KeyAddresses::of(keys);
-        let matcher = self.codec.matcher(keys);
-        let has_long_keys = self.codec.text.longest_key_bytes > 0;
-        let mut ids = Vec::with_capacity(len);
-        let mut collector = RowCollector::new(self, before, len);
-        let segments = self.index.segments_of(&addresses.ranks);
-        let mut searches = [KeySearch::default(); BUCKET_AHEAD];
-        let mut steps = [SearchStep::Absent; BUCKET_AHEAD];
-        for newest in 0..len + BUCKET_AHEAD {
-            let key_at = |ahead: usize| Some(newest.wrapping_sub(BUCKET_AHEAD - ahead)).filter(|&key| key < len);
-            if let Some(key) = key_at(0) {
-                let mut step = steps[key % BUCKET_AHEAD];
-                ids.push(loop {
-                    match step {
-                        SearchStep::Candidate(id) => {
-                            let (row, link) = self.slots.get(id);
-                            if matcher.matches(key, row) {
-                                collector.push(key, id, row, link);
-                                break id;
-                            }
-                        }
-                        SearchStep::Pending => {}
-                        SearchStep::Absent => break NO_ID,
-                    }
-                    step = searches[key % BUCKET_AHEAD].step();
-                });
-            }
-            if let Some(key) = key_at(TEXT_AHEAD) {
-                match steps[key % BUCKET_AHEAD] {
-                    SearchStep::Candidate(id) if has_long_keys => matcher.prefetch(self.slots.get(id).0),
-                    SearchStep::Pending => steps[key % BUCKET_AHEAD] = self.fetch(searches[key % BUCKET_AHEAD].step()),
-                    _ => {}
-                }
-            }
-            if let Some(key) = key_at(SLOT_AHEAD) {
-                steps[key % BUCKET_AHEAD] = self.fetch(searches[key % BUCKET_AHEAD].step());
-            }
-            if let Some(key) = key_at(BUCKET_AHEAD) {
-                searches[key % BUCKET_AHEAD] = segments[key].search(addresses.hashes[key]);
-                searches[key % BUCKET_AHEAD].prefetch();
-            }
-        }
-        (LocatedKeys { addresses, ids }, collector.finish())
-    }
-
-    /// Finds the rows that some `ids` had `before` a time. Any of them may be [`NO_ID`].
+    /// Finds the rows that some `ids` had `before` a time. The table need not hold them.
     pub(super) fn read(&self, ids: &[KeyId], before: CommitTime) -> KeyRows<'_> {
         let mut collector = RowCollector::new(self, before, ids.len());
+        ids.iter().take(AHEAD).filter(|&&id| self.held.has(id)).for_each(|&id| self.slots.prefetch(id));
         for (at, &id) in ids.iter().enumerate() {
-            if let Some(&later) = ids.get(at + AHEAD).filter(|&&id| id != NO_ID) {
+            if let Some(&later) = ids.get(at + AHEAD).filter(|&&id| self.held.has(id)) {
                 self.slots.prefetch(later);
                 collector.rescued.inspect(|rescued| rescued.prefetch(later));
             }
-            if id != NO_ID {
+            if self.held.has(id) {
                 let (row, link) = self.slots.get(id);
                 collector.push(at, id, row, link);
             }
@@ -126,27 +57,74 @@ impl TableStore {
         max_weight: usize,
     ) -> Option<Found> {
         let KeyRows { positions, rows } = found;
-        if keys.len() > 1 && self.codec.rows_within(&rows, columns, max_weight) < rows.len() {
+        if keys.len() > 1 && self.codec.rows_within(&rows, &self.places_of(columns).1, max_weight) < rows.len() {
             return None;
         }
-        let key = &self.codec.key;
-        let others = Vec::from_iter(columns.iter().copied().filter(|column| !key.contains(column)));
-        let mut others = self.codec.decode(&rows, &others).into_iter();
-        let column = |column: &usize| match key.iter().position(|own| own == column) {
-            Some(at) if rows.len() == keys.len() => keys.column(at).clone(),
-            Some(at) => keys.column(at).gather(&positions),
-            None => others.next().expect("each other column was decoded"),
+        let key = |&at: &usize| match rows.len() == keys.len() {
+            true => keys.column(at).clone(),
+            false => keys.column(at).gather(&positions),
         };
-        Some(Found { rows: Chunk::new(columns.iter().map(column).collect(), vec![1; rows.len()]), groups: positions })
+        let columns = self.assemble(&rows, columns, |wanted| wanted.iter().map(key).collect());
+        Some(Found { rows: Chunk::new(columns, vec![1; rows.len()]), groups: positions })
     }
 
-    /// Prefetches the slot that a `step` has come to, if any.
-    #[inline(always)]
-    fn fetch(&self, step: SearchStep) -> SearchStep {
-        if let SearchStep::Candidate(id) = step {
-            self.slots.prefetch(id);
+    /// Some `columns` of the `rows` of these `ids`.
+    pub(super) fn decode_ids(
+        &self,
+        keys: &GroupKeys,
+        ids: &[KeyId],
+        rows: &[StoredRow<'_>],
+        columns: &[usize],
+    ) -> Chunk {
+        Chunk::new(self.assemble(rows, columns, |wanted| keys.decode_columns(ids, wanted)), vec![1; rows.len()])
+    }
+
+    /// How many of the `rows` of these `ids`, from the first on, have `columns` of about this `weight` together.
+    pub(super) fn rows_within(
+        &self,
+        keys: &GroupKeys,
+        (ids, rows): (&[KeyId], &[StoredRow<'_>]),
+        columns: &[usize],
+        weight: usize,
+    ) -> usize {
+        let (of_key, of_values) = self.places_of(columns);
+        let light_rows = self.codec.rows_within(rows, &of_values, weight);
+        match keys.codec.may_own_text() && !of_key.is_empty() {
+            true => keys.codec.rows_within(&keys.slots.get_all(&ids[..light_rows]), &of_key, weight),
+            false => light_rows,
         }
-        step
+    }
+
+    /// Converts some `columns` of `rows`, given a way to get those of the key.
+    pub(super) fn assemble(
+        &self,
+        rows: &[StoredRow<'_>],
+        columns: &[usize],
+        key: impl FnOnce(&[usize]) -> Vec<Column>,
+    ) -> Vec<Column> {
+        let (of_key, of_values) = self.places_of(columns);
+        let mut parts = [key(&of_key), self.codec.decode(rows, &of_values)].map(Vec::into_iter);
+        let next = |&column: &usize| parts[usize::from(matches!(self.places[column], ColumnPlace::Value(_)))].next();
+        columns.iter().filter_map(next).collect()
+    }
+
+    /// The positions of some `columns` in the key, and those of the others among the values.
+    fn places_of(&self, columns: &[usize]) -> (Vec<usize>, Vec<usize>) {
+        let (mut of_key, mut of_values) = (Vec::new(), Vec::new());
+        for &column in columns {
+            match self.places[column] {
+                ColumnPlace::Key(at) => of_key.push(at),
+                ColumnPlace::Value(at) => of_values.push(at),
+            }
+        }
+        (of_key, of_values)
+    }
+}
+
+impl KeyRows<'_> {
+    /// The id of each row, given the `ids` that were read.
+    pub(super) fn ids(&self, ids: &[KeyId]) -> Vec<KeyId> {
+        self.positions.iter().map(|&at| ids[at as usize]).collect()
     }
 }
 

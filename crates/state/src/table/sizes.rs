@@ -5,12 +5,12 @@ use std::time::Duration;
 /// How large the parts of a key table are.
 #[derive(Clone, Copy, Debug)]
 pub struct TableSizes {
-    /// A table of more rows than this turns into runs, even if it has the memory.
-    pub(super) max_rows: usize,
+    /// A table of more rows than this turns into runs, and a stream of more keys adds none, even if it has the memory.
+    pub(crate) max_rows: usize,
     /// The most keys in a segment of the index, until the table is large.
     pub(super) segment_keys: usize,
     /// A block has two to the power of this many slots. It is at most 15.
-    pub(super) block_bits: u32,
+    pub(crate) block_bits: u32,
     /// A chunk of the undo log has two to the power of this many entries.
     pub(super) log_chunk_bits: u32,
     /// The most strings of one column that are stored once for all rows.
@@ -24,7 +24,7 @@ pub struct TableSizes {
     /// An image's runs are merged until they have this weight, and stay in memory until then.
     pub(super) small_run_weight: usize,
     /// How many entries and ids one call frees, besides two for each row that it writes.
-    pub(super) upkeep_steps: usize,
+    pub(crate) upkeep_steps: usize,
     /// About how many expired rows are deleted at once.
     pub(super) expired_rows: usize,
 }

@@ -2,7 +2,8 @@
 //!
 //! Each block of slots learns a base and a range of bits for each word. A row that does not fit them is kept *loose*, unpacked
 //! beside the block, and the block is packed again only when a few of its rows are loose. So a value that is new to every
-//! block, such as a later time, does not make one tick pack the whole table. A new block is unpacked until it is full.
+//! block, such as a later time, does not make one tick pack the whole table. All the rows of a new block are loose, so a
+//! member that has few of its group's keys takes six bytes for each of the others, however wide its rows are.
 //!
 //! ```text
 //! a packed slot:   | link, 32 bits | 0 | word 0 - its base | word 1 - its base | ... |
@@ -16,7 +17,8 @@ use super::ids::KeyId;
 use super::row::{RowField, StoredRow, WORD_BYTES, append_unpacked, load, store};
 
 const LINK_BYTES: usize = size_of::<u32>();
-const LOOSE_SLOT_BYTES: usize = LINK_BYTES + size_of::<u16>();
+/// A block is first packed when this fraction of it is loose. If its ids come in order, that waits until it is full.
+const FIRST_FRACTION: usize = 4;
 /// A block is packed again when this fraction of it is loose, so no update pays for packing more rows than this.
 const LOOSE_FRACTION: usize = 16;
 /// Once packing again has added this much in one write, further rows stay loose. Updates in no order bring all blocks to
@@ -25,37 +27,44 @@ const MAX_WIDENING_BYTES: usize = 1 << 20;
 /// With more blocks than this, the fields of a block are seldom in cache.
 const MANY_BLOCKS: usize = 512;
 
-/// Rows by id. Each has a *link* beside it, which is its owner's to interpret.
+/// Rows by id. Each may have a *link* beside it, which is its owner's to interpret. Only a slot that has been written may be read.
 pub(super) struct SlotArray {
-    shape: RowShape,
+    form: SlotForm,
     block_bits: u32,
     blocks: Vec<SlotBlock>,
-    loose_fields: Box<[RowField]>,
     bytes: usize,
     /// What packing again has added since the write began.
     widened_bytes: usize,
 }
 
+/// What all the slots of an array have in common.
+struct SlotForm {
+    shape: RowShape,
+    link_bytes: usize,
+    loose_fields: Box<[RowField]>,
+}
+
 #[derive(Default)]
 struct SlotBlock {
-    /// The slots that have been written, which are the first ones, and padding.
+    /// The slots up to the last that has been written, and padding.
     data: Vec<u8>,
+    /// This is empty until the block is packed.
     fields: Box<[RowField]>,
     loose: Vec<u8>,
     slot_bytes: u32,
-    is_packed: bool,
 }
 
 impl SlotArray {
     pub(super) fn new(shape: RowShape, block_bits: u32) -> Self {
-        Self {
-            shape,
-            block_bits,
-            blocks: Vec::new(),
-            loose_fields: RowField::unpacked(shape.width, 0),
-            bytes: 0,
-            widened_bytes: 0,
-        }
+        let form = SlotForm { shape, link_bytes: LINK_BYTES, loose_fields: RowField::unpacked(shape.width, 0) };
+        Self { form, block_bits, blocks: Vec::new(), bytes: 0, widened_bytes: 0 }
+    }
+
+    /// An array whose links take no room. They must all be zero.
+    pub(super) fn without_links(shape: RowShape, block_bits: u32) -> Self {
+        let mut slots = Self::new(shape, block_bits);
+        slots.form.link_bytes = 0;
+        slots
     }
 
     pub(super) fn begin_write(&mut self) {
@@ -79,7 +88,7 @@ impl SlotArray {
     #[inline(always)]
     pub(super) fn get(&self, id: KeyId) -> (StoredRow<'_>, u32) {
         let (block, start) = self.place(id);
-        block.get(start, &self.loose_fields)
+        block.get(start, &self.form)
     }
 
     /// The rows of `ids`.
@@ -91,42 +100,40 @@ impl SlotArray {
         ids.iter().enumerate().map(row).collect()
     }
 
-    /// Marks the row of `id` as vacant, and writes its link. The slot keeps its key.
+    /// Marks the row of `id` as vacant, and writes its link.
     #[inline]
     pub(super) fn vacate(&mut self, id: KeyId, link: u32) {
         let (_, start) = self.place(id);
         let SlotBlock { data, fields, loose, .. } = &mut self.blocks[id as usize >> self.block_bits];
-        data[start..][..LINK_BYTES].copy_from_slice(&link.to_le_bytes());
-        let flags = self.shape.first_flags;
-        match loose_position(load(data, start)) {
-            Some(at) => loose[(at * self.shape.width + flags) * WORD_BYTES] |= 1,
+        self.form.set_link(&mut data[start..], link);
+        let RowShape { first_flags: flags, width } = self.form.shape;
+        match self.form.loose_position(load(data, start)) {
+            Some(at) => loose[(at * width + flags) * WORD_BYTES] |= 1,
             None => data[start + fields[flags].byte as usize] |= 1 << fields[flags].rotation,
         }
     }
 
-    /// Writes the row and the link of `id`. The slots of a block must first be written in ascending order.
+    /// Writes the row and the link of `id`.
     #[inline]
     pub(super) fn set(&mut self, id: KeyId, row: &[i64], link: u32) {
         let slots = 1 << self.block_bits;
-        if id as usize >> self.block_bits == self.blocks.len() {
-            self.blocks.push(SlotBlock::default());
+        if id as usize >> self.block_bits >= self.blocks.len() {
+            self.blocks.resize_with((id as usize >> self.block_bits) + 1, SlotBlock::default);
         }
         let block = &mut self.blocks[id as usize >> self.block_bits];
         let slot = id as usize & (slots - 1);
-        if block.is_packed && block.set_in_place(self.shape, slot, row, link) {
+        if block.set_in_place(&self.form, slot, row, link) {
             return;
         }
         self.bytes -= block.bytes();
-        let is_due = if block.is_packed {
-            block.set_loose(slot, row, link) >= slots.div_ceil(LOOSE_FRACTION).max(2)
-                && self.widened_bytes < MAX_WIDENING_BYTES
-        } else {
-            block.set_unpacked(slot, row, link);
-            slot + 1 == slots
+        let loose_rows = block.set_loose(&self.form, slot, row, link);
+        let is_due = match block.is_packed() {
+            true => loose_rows >= slots.div_ceil(LOOSE_FRACTION).max(2) && self.widened_bytes < MAX_WIDENING_BYTES,
+            false => loose_rows >= slots / FIRST_FRACTION && (block.len() == slots || loose_rows < block.len()),
         };
         if is_due {
             let former_bytes = block.bytes();
-            *block = block.repack(self.shape, slots, &self.loose_fields);
+            *block = block.repack(&self.form, slots);
             self.widened_bytes += block.bytes().saturating_sub(former_bytes);
         }
         self.bytes += block.bytes();
@@ -145,31 +152,66 @@ impl SlotArray {
     }
 }
 
+impl SlotForm {
+    fn loose_slot_bytes(&self) -> usize {
+        self.link_bytes + size_of::<u16>()
+    }
+
+    /// The position among the loose rows that the first word of a slot gives, if the slot is loose.
+    #[inline(always)]
+    fn loose_position(&self, head: u64) -> Option<usize> {
+        let mark = (head >> (8 * self.link_bytes)) as u16;
+        (mark & 1 == 1).then_some(usize::from(mark >> 1))
+    }
+
+    #[inline(always)]
+    fn set_link(&self, slot: &mut [u8], link: u32) {
+        if self.link_bytes > 0 {
+            slot[..LINK_BYTES].copy_from_slice(&link.to_le_bytes());
+        }
+    }
+}
+
 impl SlotBlock {
     fn bytes(&self) -> usize {
         self.data.capacity() + size_of_val(&*self.fields) + self.loose.capacity()
     }
 
+    fn is_packed(&self) -> bool {
+        !self.fields.is_empty()
+    }
+
+    /// The number of slots up to the last that has been written.
+    fn len(&self) -> usize {
+        self.data.len().saturating_sub(WORD_BYTES).checked_div(self.slot_bytes as usize).unwrap_or(0)
+    }
+
     #[inline(always)]
-    fn get<'a>(&'a self, start: usize, loose_fields: &'a [RowField]) -> (StoredRow<'a>, u32) {
+    fn get<'a>(&'a self, start: usize, form: &'a SlotForm) -> (StoredRow<'a>, u32) {
         let data = &self.data[start..];
         let head = load(data, 0);
-        let row = match loose_position(head) {
-            Some(at) => StoredRow { data: &self.loose[at * loose_fields.len() * WORD_BYTES..], fields: loose_fields },
+        let fields = &*form.loose_fields;
+        let row = match form.loose_position(head) {
+            Some(at) => StoredRow { data: &self.loose[at * fields.len() * WORD_BYTES..], fields },
             None => StoredRow { data, fields: &self.fields },
         };
         (row, head as u32)
     }
 
-    /// Overwrites a slot of a packed block. Returns false if the row must become loose, and leaves the slot in pieces.
+    /// Overwrites a slot. Returns false if the row must become loose, and leaves the slot in pieces.
     #[inline]
-    fn set_in_place(&mut self, shape: RowShape, slot: usize, row: &[i64], link: u32) -> bool {
+    fn set_in_place(&mut self, form: &SlotForm, slot: usize, row: &[i64], link: u32) -> bool {
         let slot_bytes = self.slot_bytes as usize;
-        let slot = &mut self.data[slot * slot_bytes..];
-        if let Some(at) = loose_position(load(slot, 0)) {
-            slot[..LINK_BYTES].copy_from_slice(&link.to_le_bytes());
+        let is_packed = self.is_packed();
+        let Some(slot) = self.data.get_mut(slot * slot_bytes..).filter(|slot| slot.len() > WORD_BYTES) else {
+            return false;
+        };
+        if let Some(at) = form.loose_position(load(slot, 0)) {
+            form.set_link(slot, link);
             store_unpacked(&mut self.loose[at * size_of_val(row)..], row);
             return true;
+        } else if !is_packed {
+            return false;
         }
         // Whole words are stored, each with the bits so far, so the bytes of the next slot are put back afterwards.
         let following = load(slot, slot_bytes);
@@ -179,7 +221,7 @@ impl SlotBlock {
         let mut byte = 0;
         for (at, (&word, field)) in row.iter().zip(&self.fields).enumerate() {
             if !field.fits(word) {
-                fits &= shape.is_null(row, at);
+                fits &= form.shape.is_arbitrary(row, at);
             }
             let bits = (word.wrapping_sub(field.base) as u64 & field.mask).rotate_left(field.rotation);
             pending = pending.unbounded_shr(8 * (field.byte - byte)) | bits;
@@ -190,58 +232,53 @@ impl SlotBlock {
         fits
     }
 
-    /// Makes a packed slot loose, and returns how many are.
-    fn set_loose(&mut self, slot: usize, row: &[i64], link: u32) -> usize {
+    /// Makes a slot loose, and returns how many are.
+    fn set_loose(&mut self, form: &SlotForm, slot: usize, row: &[i64], link: u32) -> usize {
+        let loose_bytes = form.loose_slot_bytes();
+        if !self.is_packed() {
+            self.slot_bytes = loose_bytes as u32;
+            self.data.resize(self.data.len().max((slot + 1) * loose_bytes + WORD_BYTES), 0);
+        }
         let at = self.loose.len() / size_of_val(row);
         append_unpacked(&mut self.loose, row);
-        let head = u64::from(link) | ((at as u64) << 1 | 1) << u32::BITS;
-        self.data[slot * self.slot_bytes as usize..][..LOOSE_SLOT_BYTES]
-            .copy_from_slice(&head.to_le_bytes()[..LOOSE_SLOT_BYTES]);
+        let head = u64::from(link) | ((at as u64) << 1 | 1) << (8 * form.link_bytes);
+        self.data[slot * self.slot_bytes as usize..][..loose_bytes].copy_from_slice(&head.to_le_bytes()[..loose_bytes]);
         at + 1
     }
 
-    #[inline]
-    fn set_unpacked(&mut self, slot: usize, row: &[i64], link: u32) {
-        let slot_bytes = WORD_BYTES + size_of_val(row);
-        if self.data.is_empty() {
-            self.fields = RowField::unpacked(row.len(), WORD_BYTES);
-            self.slot_bytes = slot_bytes as u32;
-        }
-        let start = slot * slot_bytes;
-        assert!(start <= self.data.len(), "a block's slots are first written in order");
-        self.data.resize(self.data.len().max(start + slot_bytes), 0);
-        store(&mut self.data, start, link.into());
-        store_unpacked(&mut self.data[start + WORD_BYTES..], row);
-    }
-
-    /// The same rows, all packed.
+    /// The same rows, all packed. The slots that have never been written are vacant.
     #[cold]
-    fn repack(&self, shape: RowShape, slots: usize, loose_fields: &[RowField]) -> Self {
+    fn repack(&self, form: &SlotForm, slots: usize) -> Self {
+        let shape = form.shape;
         let row = &mut vec![0; shape.width][..];
+        let written_slots = self.len();
         let unpack = |slot: usize, words: &mut [i64]| {
-            let (stored, link) = self.get(slot * self.slot_bytes as usize, loose_fields);
-            match self.is_packed {
-                true => stored.unpack(words),
-                false => load_unpacked(&stored.data[WORD_BYTES..], words),
-            }
-            link
+            let stored = (slot < written_slots).then(|| self.get(slot * self.slot_bytes as usize, form));
+            let Some((stored, link)) = stored.filter(|(stored, _)| !stored.fields.is_empty()) else {
+                words.fill(0);
+                words[shape.first_flags] = 1;
+                return 0;
+            };
+            stored.unpack(words);
+            if form.link_bytes > 0 { link } else { 0 }
         };
         let mut spans = vec![WordSpan::EMPTY; shape.width];
         for slot in 0..slots {
             unpack(slot, row);
-            if shape.has_nulls(row) {
-                (0..shape.width).filter(|&word| !shape.is_null(row, word)).for_each(|word| spans[word].add(row[word]));
+            if shape.has_flags(row) {
+                let words = (0..shape.width).filter(|&word| !shape.is_arbitrary(row, word));
+                words.for_each(|word| spans[word].add(row[word]));
             } else {
                 spans.iter_mut().zip(&*row).for_each(|(span, &word)| span.add(word));
             }
         }
 
-        let mut bit = 8 * LINK_BYTES as u32 + 1;
+        let mut bit = 8 * form.link_bytes as u32 + 1;
         let field = |word: usize| {
             let (base, mask) = match word == shape.first_flags {
                 // With no base, the flag of a vacant row is one bit of the slot.
                 true => (0, u64::MAX >> (spans[word].any_bits | 1).leading_zeros()),
-                false => spans[word].fit(self.is_packed.then(|| &self.fields[word])),
+                false => spans[word].fit(self.fields.get(word)),
             };
             // A field must lie within one word that begins at a byte.
             if bit % 8 + mask.count_ones() > u64::BITS {
@@ -253,13 +290,13 @@ impl SlotBlock {
             field
         };
         let fields = (0..shape.width).map(field).collect();
-        let slot_bytes = bit.div_ceil(8).max(LOOSE_SLOT_BYTES as u32);
+        let slot_bytes = bit.div_ceil(8).max(form.loose_slot_bytes() as u32);
 
         let data = vec![0; slots * slot_bytes as usize + WORD_BYTES];
-        let mut packed = Self { data, fields, loose: Vec::new(), slot_bytes, is_packed: true };
+        let mut packed = Self { data, fields, loose: Vec::new(), slot_bytes };
         for slot in 0..slots {
             let link = unpack(slot, row);
-            let fits = packed.set_in_place(shape, slot, row, link);
+            let fits = packed.set_in_place(form, slot, row, link);
             assert!(fits, "a block's fields fit its rows");
         }
         packed
@@ -267,19 +304,8 @@ impl SlotBlock {
 }
 
 #[inline]
-fn load_unpacked(bytes: &[u8], row: &mut [i64]) {
-    row.iter_mut().zip(bytes.as_chunks().0).for_each(|(word, bytes)| *word = i64::from_le_bytes(*bytes));
-}
-
-#[inline]
 fn store_unpacked(bytes: &mut [u8], row: &[i64]) {
     bytes.as_chunks_mut().0.iter_mut().zip(row).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
-}
-
-/// The position among the loose rows that the first word of a slot gives, if the slot is loose.
-#[inline(always)]
-fn loose_position(head: u64) -> Option<usize> {
-    (head >> u32::BITS & 1 == 1).then_some(usize::from((head >> u32::BITS) as u16 >> 1))
 }
 
 /// What a field must hold.

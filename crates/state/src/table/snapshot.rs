@@ -3,20 +3,16 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
+use deltaflow_model::{Chunk, CommitTime, RowOrder};
 
 use super::SharedTable;
-use super::index::{IndexSegment, ranks_of};
+use super::index::ranks_of;
 use super::pins::SnapshotPin;
-use super::store::TableStore;
 use crate::PIECE_WEIGHT;
 use crate::format::rank::KeyRank;
 use crate::format::{Groups, Sorted, StateFormat};
 use crate::memory::OpenRead;
 use crate::snapshot::Found;
-
-/// How many batches of keys a table remembers the ids of.
-const RECENT_PROBES: usize = 4;
 
 /// A [`KeyTable`](super::KeyTable) just before one time, or as it is at the moment of each call.
 ///
@@ -38,23 +34,15 @@ impl TableSnapshot {
     /// `None` if there are several keys and their rows weigh more than `max_weight`.
     pub(crate) fn find(&self, keys: &Chunk, columns: &[usize], max_weight: usize) -> Option<Found> {
         let store = self.table.store.read();
-        store.decode(keys, store.find(keys, self.before()).1, columns, max_weight)
+        let ids = store.group.read().ids_of(keys);
+        store.decode(keys, store.read(&ids, self.before()), columns, max_weight)
     }
 
     /// Does what [`find`](Self::find) does. Several joins often probe with the very same columns, and only the first searches.
     pub(crate) fn find_shared(&self, keys: &Chunk, columns: &[usize], max_weight: usize) -> Option<Found> {
         let store = self.table.store.read();
-        let recent = &mut *store.recent_probes.lock();
-        let is_same = |other: &Chunk| other.len() == keys.len() && addresses(other).eq(addresses(keys));
-        if let Some((_, ids)) = recent.iter().find(|(other, _)| is_same(other)) {
-            return store.decode(keys, store.read(ids, self.before()), columns, max_weight);
-        }
-        let (located, found) = store.find(keys, self.before());
-        if keys.heap_bytes() <= self.table.memory.cache_bytes() / RECENT_PROBES {
-            recent.drain(..recent.len().saturating_sub(RECENT_PROBES - 1));
-            recent.push((keys.clone(), located.ids));
-        }
-        store.decode(keys, found, columns, max_weight)
+        let ids = store.group.read().shared_ids_of(keys);
+        store.decode(keys, store.read(&ids, self.before()), columns, max_weight)
     }
 
     /// Does what [`find`](Self::find) does for the keys of the `wanted` groups.
@@ -82,19 +70,11 @@ impl TableSnapshot {
         backwards: bool,
     ) -> (Sorted, Option<RangeInclusive<KeyRank>>) {
         let store = self.table.store.read();
-        // Whole segments are read, for as long as they are sure to fit.
-        let mut segments = store.index.segments_among(&ranks);
-        let mut ids = Vec::new();
-        let mut last = None;
-        while let Some((covered, segment)) = if backwards { segments.next_back() } else { segments.next() }
-            && (ids.is_empty() || ids.len() + segment.len <= weight.min(4 * PIECE_WEIGHT))
-        {
-            segment.list(&mut ids);
-            last = Some(if backwards { *covered.start() } else { *covered.end() });
-        }
-
-        let rows = store.read(&ids, self.before()).rows;
-        let keys = store.codec.decode_keys(&rows);
+        let group = store.group.read();
+        let (ids, mut last) = group.list(&store.held, &ranks, weight.min(4 * PIECE_WEIGHT), backwards);
+        let found = store.read(&ids, self.before());
+        let (ids, rows) = (found.ids(&ids), found.rows);
+        let keys = group.decode(&ids);
         let mut order = Vec::from_iter(ranks_of(&keys).into_iter().zip(0..).filter(|(rank, _)| ranks.contains(rank)));
         // Where only a few rows are wanted, the others are not sorted.
         if (1..order.len()).contains(&weight) {
@@ -111,8 +91,8 @@ impl TableSnapshot {
             order.reverse();
         }
 
-        let mut rows = Vec::from_iter(order.iter().map(|&(_, at)| rows[at]));
-        let light_rows = store.codec.rows_within(&rows, &self.table.columns, weight);
+        let (ids, mut rows): (Vec<_>, Vec<_>) = order.iter().map(|&(_, at)| (ids[at], rows[at])).unzip();
+        let light_rows = store.rows_within(&group, (&ids, &rows), &self.table.columns, weight);
         if let Some(&(rank, _)) = order.get(light_rows.min(weight.saturating_sub(1))) {
             order.truncate(light_rows + order[light_rows..].iter().take_while(|it| it.0 == rank).count());
             rows.truncate(order.len());
@@ -122,7 +102,9 @@ impl TableSnapshot {
             order.reverse();
             rows.reverse();
         }
-        let rows = Chunk::new(store.codec.decode(&rows, &self.table.columns), vec![1; rows.len()]);
+        let positions = Vec::from_iter(order.iter().map(|&(_, at)| at as u32));
+        let key = |wanted: &[usize]| wanted.iter().map(|&at| keys.column(at).gather(&positions)).collect();
+        let rows = Chunk::new(store.assemble(&rows, &self.table.columns, key), vec![1; rows.len()]);
         let rest = last.and_then(|last| match backwards {
             true => Some(*ranks.start()..=last.checked_sub(1)?),
             false => Some(last.checked_add(1)?..=*ranks.end()),
@@ -144,57 +126,19 @@ impl TableSnapshot {
         wholes.flat_map(|rows| if rows.len() > PIECE_WEIGHT { rows.pieces(PIECE_WEIGHT).collect() } else { vec![rows] })
     }
 
-    /// At least the number of rows that have these `ranks`. Keys that have a row only at other times count too.
+    /// About the number of rows that have these `ranks`. Keys that have a row only at other times count too.
     pub(crate) fn count_ranks(&self, ranks: RangeInclusive<KeyRank>) -> usize {
         let store = self.table.store.read();
-        store.index.segments_among(&ranks).map(|(covered, segment)| store.count_among(segment, &covered, &ranks)).sum()
+        store.group.read().count_ranks(&store.held, &ranks)
     }
 
     /// The least rank by which there are about this many `rows`, counting from the rank `first`, if there are so many.
     pub(crate) fn rank_after(&self, first: KeyRank, rows: usize) -> Option<KeyRank> {
         let store = self.table.store.read();
-        let ranks = first..=KeyRank::MAX;
-        let mut passed_over = rows.saturating_sub(1);
-        for (covered, segment) in store.index.segments_among(&ranks) {
-            match passed_over.checked_sub(store.count_among(segment, &covered, &ranks)) {
-                Some(rest) => passed_over = rest,
-                None => return Some(*store.ranks_among(segment, &ranks).select_nth_unstable(passed_over).1),
-            }
-        }
-        None
+        store.group.read().rank_after(&store.held, first, rows)
     }
 
     pub(super) fn before(&self) -> CommitTime {
         self.pin.as_ref().map_or(CommitTime::END, |pin| pin.before)
-    }
-}
-
-/// Where in memory the values of each column are. Columns that are alive at once have the same address only if they are clones.
-fn addresses(rows: &Chunk) -> impl Iterator<Item = usize> {
-    rows.columns().iter().map(|column| match column.layout() {
-        Layout::Word => column.words().as_ptr().addr(),
-        Layout::Bytes => std::ptr::from_ref(column.strings()).addr(),
-    })
-}
-
-impl TableStore {
-    /// How many keys of a `segment`, which has `covered` some ranks, are among `ranks`.
-    fn count_among(
-        &self,
-        segment: &IndexSegment,
-        covered: &RangeInclusive<KeyRank>,
-        ranks: &RangeInclusive<KeyRank>,
-    ) -> usize {
-        let is_inside = ranks.contains(covered.start()) && ranks.contains(covered.end());
-        if is_inside { segment.len } else { self.ranks_among(segment, ranks).len() }
-    }
-
-    /// The ranks of those keys of a `segment` that are among `ranks`, in no order.
-    fn ranks_among(&self, segment: &IndexSegment, ranks: &RangeInclusive<KeyRank>) -> Vec<KeyRank> {
-        let mut ids = Vec::new();
-        segment.list(&mut ids);
-        let mut all = ranks_of(&self.codec.decode_keys(&self.slots.get_all(&ids)));
-        all.retain(|rank| ranks.contains(rank));
-        all
     }
 }

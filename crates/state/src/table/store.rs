@@ -3,24 +3,28 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use deltaflow_model::{Chunk, CommitTime, Diff};
-use parking_lot::Mutex;
 
 use super::ages::AgeBounds;
 use super::cells::RowCodec;
-use super::ids::{IdAllocator, KeyId, NO_ID};
-use super::index::{KeyAddresses, KeyIndex};
-use super::read::LocatedKeys;
+use super::group::KeyGroup;
+use super::id_set::IdSet;
+use super::ids::{KeyId, NO_ID};
 use super::rescue::RescuedRows;
 use super::slots::SlotArray;
 use super::undo::{LogPosition, UndoLog};
 use super::{AT_ONCE, KeyWrite, TableSizes};
 use crate::format::StateFormat;
 
-/// The keys and the rows of one table, at every time that can be read.
+/// The rows of one table, at every time that can be read.
 pub(super) struct TableStore {
     pub(super) sizes: TableSizes,
-    pub(super) index: KeyIndex,
-    pub(super) ids: IdAllocator,
+    pub(super) group: KeyGroup,
+    /// The ids that have a row, or that had one at a time that can still be read.
+    pub(super) held: IdSet,
+    /// Where each column is.
+    pub(super) places: Vec<ColumnPlace>,
+    /// The columns that the slots and the log have. Those are the ones that are not of the key, and the event time.
+    pub(super) value_columns: Vec<usize>,
     pub(super) codec: RowCodec,
     pub(super) slots: SlotArray,
     pub(super) log: UndoLog,
@@ -38,8 +42,13 @@ pub(super) struct TableStore {
     pub(super) changed_at: Option<CommitTime>,
     /// Counts the writes and the upkeep, after which what was read of the slots is out of date.
     pub(super) version: u64,
-    /// The keys that joins have asked for in this version, oldest first, with the id of each.
-    pub(super) recent_probes: Mutex<Vec<(Chunk, Vec<KeyId>)>>,
+}
+
+/// The position of a column in the key, or among the values.
+#[derive(Clone, Copy)]
+pub(super) enum ColumnPlace {
+    Key(usize),
+    Value(usize),
 }
 
 /// A key that lost its row. It may have gained another since, and its id may even be another key's by now.
@@ -51,12 +60,22 @@ pub(super) struct KeyDeletion {
 }
 
 impl TableStore {
-    pub(super) fn new(format: &StateFormat, sizes: TableSizes) -> Self {
-        let codec = RowCodec::new(format, sizes.dictionary_strings);
+    pub(super) fn new(format: &StateFormat, group: &KeyGroup) -> Self {
+        let sizes = group.read().sizes;
+        let mut value_columns = Vec::from_iter(0..format.layouts.len());
+        value_columns.retain(|column| !format.key.contains(column) || format.event_time() == Some(*column));
+        let layouts = Vec::from_iter(value_columns.iter().map(|&column| format.layouts[column]));
+        let codec = RowCodec::new(&layouts, sizes.dictionary_strings);
+        let place = |column: usize| match format.key.iter().position(|&key| key == column) {
+            Some(at) => ColumnPlace::Key(at),
+            None => ColumnPlace::Value(value_columns.partition_point(|&other| other < column)),
+        };
         Self {
             sizes,
-            index: KeyIndex::new(sizes.segment_keys),
-            ids: IdAllocator::new(sizes.block_bits),
+            group: group.clone(),
+            held: IdSet::new(sizes.block_bits),
+            places: (0..format.layouts.len()).map(place).collect(),
+            value_columns,
             slots: SlotArray::new(codec.shape, sizes.block_bits),
             log: UndoLog::new(codec.shape.width, sizes.log_chunk_bits),
             codec,
@@ -67,7 +86,6 @@ impl TableStore {
             len: 0,
             changed_at: None,
             version: 0,
-            recent_probes: Mutex::default(),
         }
     }
 
@@ -75,53 +93,71 @@ impl TableStore {
         let rescued: usize = self.rescues.values().chain(&self.retired).map(RescuedRows::bytes).sum();
         let earlier = self.log.bytes() + rescued + self.deletions.capacity() * size_of::<KeyDeletion>();
         let ages = self.ages.as_ref().map_or(0, AgeBounds::bytes);
-        self.index.bytes() + self.ids.bytes() + self.slots.bytes() + self.codec.text.bytes() + ages + earlier
+        self.group.read().share_bytes(&self.held)
+            + self.held.bytes()
+            + self.slots.bytes()
+            + self.codec.text.bytes()
+            + ages
+            + earlier
     }
 
-    /// Makes some `writes` of `rows` to distinct `keys`. The old rows go to the log if `logged_from` says where the entries of
-    /// this time begin. Returns how many rows each write has gained.
+    /// Gives an id to each of the `keys` that is to get a row by these `writes`. Returns the id of each write, which is
+    /// [`NO_ID`] if the key has none, and whether the table has only now come to hold it.
+    pub(super) fn hold(&mut self, keys: &Chunk, known_ids: &[KeyId], writes: &[KeyWrite]) -> Vec<(KeyId, bool)> {
+        let group = &mut *self.group.write();
+        let is_unknown = |write: &&KeyWrite| write.is_put && known_ids[write.key as usize] == NO_ID;
+        let unknown = Vec::from_iter(writes.iter().filter(is_unknown).map(|write| write.key));
+        let mut new_ids = if unknown.is_empty() { Vec::new() } else { group.add(&keys.gather(&unknown)) }.into_iter();
+        let hold = |write: &KeyWrite| {
+            let id = if is_unknown(&write) { new_ids.next().unwrap_or(NO_ID) } else { known_ids[write.key as usize] };
+            let is_new = write.is_put && !self.held.has(id);
+            if is_new {
+                group.hold(&mut self.held, id);
+            }
+            (id, is_new)
+        };
+        writes.iter().map(hold).collect()
+    }
+
+    /// Makes some `writes` of `rows` to the distinct `ids` that [`hold`](Self::hold) gave. The old rows go to the log if
+    /// `logged_from` says where the entries of this time begin. Returns how many rows each write has gained.
     pub(super) fn write(
         &mut self,
-        keys: &LocatedKeys,
+        ids: &[(KeyId, bool)],
         writes: &[KeyWrite],
         rows: &Chunk,
         logged_from: Option<LogPosition>,
     ) -> Vec<Diff> {
         let shape = self.codec.shape;
+        let values = rows.project(self.value_columns.iter().copied());
         let mut cells = vec![0; writes.len().min(AT_ONCE) * shape.width];
         let mut gains = Vec::with_capacity(writes.len());
         self.slots.begin_write();
         let old_row = &mut vec![0; shape.width][..];
-        let mut added = Vec::new();
-        for writes in writes.chunks(AT_ONCE) {
-            let known = writes.iter().map(|write| keys.ids[write.key as usize]).filter(|&id| id != NO_ID);
+        for (writes, ids) in writes.chunks(AT_ONCE).zip(ids.chunks(AT_ONCE)) {
+            let known = ids.iter().filter(|&&(id, is_new)| !is_new && self.held.has(id)).map(|&(id, _)| id);
             known.clone().for_each(|id| self.slots.prefetch(id));
             let puts = Vec::from_iter(writes.iter().filter(|write| write.is_put).map(|write| write.row));
-            self.codec.encode(rows, &puts, &mut cells);
+            self.codec.encode(&values, &puts, &mut cells);
             if logged_from.is_some_and(|from| from > self.log.tail) {
                 let lasts = known.filter_map(|id| self.log.candidate(self.slots.get(id).1, self.log.tail));
                 lasts.for_each(|position| self.log.prefetch(position));
             }
-            let mut new_rows = cells.chunks_exact_mut(shape.width);
-            for &KeyWrite { key, row, is_put } in writes {
-                let new_row = if is_put { new_rows.next() } else { None };
-                gains.push(match (keys.ids[key as usize], new_row) {
-                    (NO_ID, None) => 0,
-                    (NO_ID, Some(new_row)) => {
-                        let id = self.ids.take();
-                        self.codec.store_key(rows, row as usize, new_row);
+            let mut new_rows = cells.chunks_exact(shape.width);
+            for (write, &(id, is_new)) in writes.iter().zip(ids) {
+                gains.push(match if write.is_put { new_rows.next() } else { None } {
+                    None if !self.held.has(id) => 0,
+                    Some(new_row) if is_new => {
                         self.slots.set(id, new_row, logged_from.map_or(0, |_| self.log.append(id, 0, None, 0)));
                         if let Some(ages) = &mut self.ages {
                             ages.lower(id, new_row[ages.word]);
                         }
-                        added.push(keys.addresses.entry(key as usize, id));
                         1
                     }
-                    (id, new_row) => self.replace(id, new_row, old_row, logged_from),
+                    new_row => self.replace(id, new_row, old_row, logged_from),
                 });
             }
         }
-        self.index.insert(&added, &|ids| locate(&self.slots, &self.codec, ids));
         self.len = self.len.wrapping_add_signed(gains.iter().sum::<Diff>() as isize);
         gains
     }
@@ -131,7 +167,7 @@ impl TableStore {
     fn replace(
         &mut self,
         id: KeyId,
-        new_row: Option<&mut [i64]>,
+        new_row: Option<&[i64]>,
         old_row: &mut [i64],
         logged_from: Option<LogPosition>,
     ) -> Diff {
@@ -157,13 +193,13 @@ impl TableStore {
         if let Some(ages) = self.ages.as_mut().filter(|ages| !had_row || new_row[ages.word] < old.word(ages.word)) {
             ages.lower(id, new_row[ages.word]);
         }
-        self.codec.share_key(old, new_row);
         self.slots.set(id, new_row, link);
         Diff::from(!had_row)
     }
 }
 
-/// The addresses of the keys that are in the slots of `ids`.
-pub(super) fn locate(slots: &SlotArray, codec: &RowCodec, ids: &[KeyId]) -> KeyAddresses {
-    KeyAddresses::of(&codec.decode_keys(&slots.get_all(ids)))
+impl Drop for TableStore {
+    fn drop(&mut self) {
+        self.group.abandon(&mut self.held);
+    }
 }

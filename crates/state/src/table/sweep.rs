@@ -15,19 +15,21 @@ impl TableSnapshot {
     /// Reads some `columns` of every row, in pieces that may be empty.
     pub(crate) fn sweep(&self, columns: Vec<usize>) -> impl Iterator<Item = Chunk> + use<> {
         let snapshot = self.clone();
-        let mut unread = 0..self.table.store.read().ids.end();
+        let mut unread = 0..self.table.store.read().held.end();
         let mut slots = SLOTS_AT_ONCE;
         std::iter::from_fn(move || {
             let store = snapshot.table.store.read();
+            let keys = store.group.read();
             // Fewer slots are read for as long as their rows are too heavy for one piece.
             while !unread.is_empty() {
-                let ids = unread.clone().take(slots).map(|id| id as KeyId).filter(|&id| !store.ids.is_free(id));
-                let rows = store.read(&Vec::from_iter(ids), snapshot.before()).rows;
-                let light_rows = store.codec.rows_within(&rows, &columns, PIECE_WEIGHT).max(1);
+                let ids = Vec::from_iter(unread.clone().take(slots).map(|id| id as KeyId));
+                let found = store.read(&ids, snapshot.before());
+                let (ids, rows) = (found.ids(&ids), found.rows);
+                let light_rows = store.rows_within(&keys, (&ids, &rows), &columns, PIECE_WEIGHT).max(1);
                 if rows.len() <= light_rows {
                     unread.start += slots;
                     slots = SLOTS_AT_ONCE.min(2 * slots);
-                    return Some(Chunk::new(store.codec.decode(&rows, &columns), vec![1; rows.len()]));
+                    return Some(store.decode_ids(&keys, &ids, &rows, &columns));
                 }
                 slots = light_rows;
             }

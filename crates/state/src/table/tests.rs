@@ -28,6 +28,42 @@ fn every_held_time_reads_as_a_full_copy_does() {
 }
 
 #[test]
+fn tables_that_share_their_keys_come_and_go_and_read_as_if_alone() {
+    for seed in 3000..3040 {
+        let mut rng = Rng::with_seed(seed);
+        let mut members = vec![Scenario::new(seed, TableSizes::TINY)];
+        let group = members[0].table.group();
+        for _ in 0..600 {
+            let at = rng.usize(..members.len());
+            match rng.u8(..60) {
+                0 if members.len() > 1 => drop(members.swap_remove(at)),
+                1 | 2 if members.len() < 4 => members.push(members[at].neighbour(rng.u64(..))),
+                _ => members[at].step(),
+            }
+        }
+        members.truncate(1);
+        members.remove(0).empty();
+        (0..2000).for_each(|_| group.write().tidy(16));
+        assert_eq!(group.key_count(), 0, "seed {seed}");
+        assert!(!group.read().codec.may_own_text(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_member_with_few_of_its_groups_keys_takes_a_few_bytes_for_each_other() {
+    let dense = words(TableSizes::USUAL);
+    put(&dense, 1, 0..100_000, 0);
+    let format = Arc::new(StateFormat::unique(&[Layout::Word; 40], &[0], &[]));
+    let sparse = KeyTable::new(&format, &dense.group());
+    let mut rng = Rng::with_seed(1);
+    let row =
+        |key| (std::array::from_fn::<_, 40, _>(|at| Value::Word(if at == 0 { 200 * key } else { rng.i64(..) })), 1);
+    sparse.insert(CommitTime(1), &format.sort(&Chunk::from_rows(&format.layouts, (0..500).map(row))));
+    assert_eq!((dense.group().key_count(), values(&sparse.latest()).len()), (100_000, 500));
+    assert!(sparse.bytes() < 16 * 100_000, "it takes {} bytes", sparse.bytes());
+}
+
+#[test]
 fn the_usual_sizes_give_the_same_answers() {
     for seed in 1000..1004 {
         let mut scenario = Scenario::new(seed, TableSizes::USUAL).with_keys(20_000, 4000);
@@ -185,7 +221,7 @@ fn an_image_is_searched_on_disk_without_indexes() {
     let saved = Snapshot::new(table.0.format.alike(), image.runs().into(), CommitTime(4));
     image.evict_saved();
     assert!(image.runs().len() > 2 && image.runs().iter().all(|run| run.spilled_bytes() > 0 && run.index_bytes() == 0));
-    assert_eq!(saved.lookup(&keys).rows, table.entries(keys.rows.project([0]), usize::MAX).unwrap().old.rows);
+    assert_eq!(saved.lookup(&keys).rows, table.entries(keys.rows.project([0]), None, usize::MAX).unwrap().old.rows);
 }
 
 #[test]
@@ -193,14 +229,19 @@ fn rows_that_have_expired_are_not_restored() {
     let expiry = Expiry { column: 1, retention: std::time::Duration::ZERO };
     let format = Arc::new(StateFormat::unique(&[Layout::Word; 2], &[0], &[]).expiring(Some(expiry)));
     let memory = MemoryBudget::unbounded();
-    let table = KeyTable::new(&format, &memory, TableSizes::TINY);
+    let table = KeyTable::new(&format, &KeyGroup::new(&format, &memory, TableSizes::TINY));
     put(&table, 1, 0..10, 10_000);
     put(&table, 1, 10..40, 30_000);
     image(&table, 2).runs();
     // A row that is deleted before it expires must stay deleted.
     write(&table, 2, 39..40, 30_000, -1);
-    let restored =
-        KeyTable::restore(&format, &memory, TableSizes::TINY, CommitTime(20), &image(&table, 3).runs()).unwrap();
+    let restored = KeyTable::restore(
+        &format,
+        &KeyGroup::new(&format, &memory, TableSizes::TINY),
+        CommitTime(20),
+        &image(&table, 3).runs(),
+    )
+    .unwrap();
     assert_eq!(values(&restored.latest()), [30_000; 29]);
 }
 
@@ -239,7 +280,7 @@ fn a_table_tells_keys_of_one_rank_apart() {
     let [firsts, seconds] = [1, 0].map(|back| all.gather(&Vec::from_iter(ties.iter().map(|at| at - back))));
     let both = format.sort(&Chunk::concat(&[firsts.rows.clone(), seconds.rows.clone()]));
 
-    let table = KeyTable::new(&format, &MemoryBudget::unbounded(), TableSizes::TINY);
+    let table = KeyTable::new(&format, &KeyGroup::new(&format, &MemoryBudget::unbounded(), TableSizes::TINY));
     let reader = table.reader(CommitTime(1));
     table.insert(CommitTime(1), &firsts);
     table.insert(CommitTime(2), &seconds);
@@ -248,8 +289,12 @@ fn a_table_tells_keys_of_one_rank_apart() {
         let snapshot = reader.before(CommitTime(before));
         assert_eq!(snapshot.find(&both.rows.project([0]), &[0, 1], usize::MAX).unwrap().rows, expected.rows);
         assert_eq!(values(&snapshot), expected.rows.column(1).words());
-        let restored =
-            KeyTable::restore(&format, &table.0.memory, TableSizes::TINY, CommitTime(3), &snapshot.image().runs());
+        let restored = KeyTable::restore(
+            &format,
+            &KeyGroup::new(&format, &table.0.memory, TableSizes::TINY),
+            CommitTime(3),
+            &snapshot.image().runs(),
+        );
         assert_eq!(values(&restored.unwrap().latest()), expected.rows.column(1).words());
     }
 }
@@ -281,13 +326,13 @@ fn keys_that_several_joins_ask_for_are_searched_once_for_each_version() {
     assert_eq!([found(2), found(2), found(1)], [(0..10).collect(), (0..10).collect(), Vec::new()]);
     put(&table, 2, 10..30, 0);
     assert_eq!([found(2), found(3)], [(0..10).collect_vec(), (0..30).collect()]);
-    assert_eq!(table.0.store.read().recent_probes.lock().len(), 1);
+    assert_eq!(table.group().read().recent.lock().len(), 1);
 }
 
 #[test]
 fn wide_rows_are_read_a_few_at_a_time() {
     let format = Arc::new(StateFormat::unique(&[Layout::Word, Layout::Bytes], &[0], &[]));
-    let table = KeyTable::new(&format, &MemoryBudget::unbounded(), TableSizes::USUAL);
+    let table = KeyTable::new(&format, &KeyGroup::new(&format, &MemoryBudget::unbounded(), TableSizes::USUAL));
     let rows = (0..100).map(|key| ([Value::Word(key), Value::Bytes(vec![key as u8; 25_600])], 1));
     let groups = format.groups(format.sort(&Chunk::from_rows(&format.layouts, rows)));
     upsert(&table, CommitTime(1), &groups.rows, 0).expect("no row is replaced");
@@ -301,12 +346,13 @@ fn wide_rows_are_read_a_few_at_a_time() {
 
 /// A table of a key and a value.
 fn words(sizes: TableSizes) -> KeyTable {
-    KeyTable::new(&Arc::new(StateFormat::unique(&[Layout::Word; 2], &[0], &[])), &MemoryBudget::unbounded(), sizes)
+    let format = Arc::new(StateFormat::unique(&[Layout::Word; 2], &[0], &[]));
+    KeyTable::new(&format, &KeyGroup::new(&format, &MemoryBudget::unbounded(), sizes))
 }
 
 /// Gives each key of `rows` its one row there, or deletes it, and returns the old rows.
 fn upsert(table: &KeyTable, time: CommitTime, rows: &Chunk, max_weight: usize) -> Option<Chunk> {
-    let entries = table.entries(rows.project(table.0.format.key.clone()), max_weight)?;
+    let entries = table.entries(rows.project(table.0.format.key.clone()), None, max_weight)?;
     let writes = rows.positions().zip(rows.diffs()).map(|(row, &diff)| KeyWrite { key: row, row, is_put: diff > 0 });
     table.write(time, &entries, &writes.collect_vec(), rows);
     Some(entries.old.rows)

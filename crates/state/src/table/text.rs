@@ -31,8 +31,6 @@ pub(super) struct TextStore {
     short: Vec<CellPool<u8>>,
     long: CellPool<Box<[u8]>>,
     owned_strings: usize,
-    /// The length of the longest string that a key has owned.
-    pub(super) longest_key_bytes: usize,
     bytes: usize,
 }
 
@@ -65,7 +63,6 @@ impl TextStore {
             short: Vec::new(),
             long: CellPool::new(1),
             owned_strings: 0,
-            longest_key_bytes: 0,
             bytes: 0,
         }
     }
@@ -110,10 +107,7 @@ impl TextStore {
     /// Stores the string `at` in `strings`, for a key. Keys seldom repeat, so they have no dictionary.
     #[inline]
     pub(super) fn insert_key(&mut self, strings: &Strings, at: usize) -> TextWords {
-        strings.inline(at).map(halves).unwrap_or_else(|| {
-            self.longest_key_bytes = self.longest_key_bytes.max(strings.get(at).len());
-            self.insert_owned(strings.get(at))
-        })
+        strings.inline(at).map(halves).unwrap_or_else(|| self.insert_owned(strings.get(at)))
     }
 
     /// Whether a key's `text` is the string `at` in `strings`.

@@ -1,6 +1,6 @@
 //! Frees the entries and the ids that no reader needs, a bounded number at a time.
 //!
-//! Invariant: a deleted key keeps its id and its place in the index while the undo log has an entry of that id, or a
+//! Invariant: a table holds the id of a deleted key while the undo log has an entry of that id, or a
 //! snapshot has rescued a row of it. So a key is found in the same way at every time that can be read.
 
 use deltaflow_model::CommitTime;
@@ -9,7 +9,7 @@ use super::AT_ONCE;
 use super::ids::KeyId;
 use super::pins::PinnedTimes;
 use super::rescue::RescuedRows;
-use super::store::{TableStore, locate};
+use super::store::TableStore;
 
 /// A snapshot may hold as much of the log as this fraction of the table. Rescuing is then the smaller cost.
 const HELD_FRACTION: usize = 4;
@@ -22,7 +22,8 @@ impl TableStore {
 
         let oldest_reader = pins.readers.times().next().unwrap_or(CommitTime::END);
         let age = |time: CommitTime| self.changed_at.unwrap_or_default().since(time);
-        let allowed_bytes = self.sizes.rescue_bytes.max((self.index.bytes() + self.slots.bytes()) / HELD_FRACTION);
+        let table_bytes = self.group.read().share_bytes(&self.held) + self.slots.bytes();
+        let allowed_bytes = self.sizes.rescue_bytes.max(table_bytes / HELD_FRACTION);
         for time in pins.snapshots.times().take_while(|&time| time < oldest_reader) {
             if self.rescues.contains_key(&time) {
                 continue;
@@ -41,7 +42,6 @@ impl TableStore {
     /// Frees up to `steps` each of the entries before `needed_from`, of ids, and of rescued rows.
     pub(super) fn collect(&mut self, needed_from: CommitTime, steps: usize) {
         self.version += 1;
-        self.recent_probes.get_mut().clear();
         let mut scratch = vec![0; self.codec.shape.width];
         self.trim_log(needed_from, steps, &mut scratch);
 
@@ -59,6 +59,7 @@ impl TableStore {
         if !deleted.is_empty() {
             self.release(deleted);
         }
+        self.group.write().collect(2 * steps);
     }
 
     fn trim_log(&mut self, needed_from: CommitTime, steps: usize, scratch: &mut [i64]) {
@@ -83,19 +84,17 @@ impl TableStore {
         self.log.trim(end);
     }
 
-    /// Frees the `ids` of deleted keys, but for those that are needed. A later deletion, or the end of a rescue, tries again.
+    /// Lets go of the `ids` of deleted keys, but for those that are needed. A later deletion, or the end of a rescue, tries again.
     fn release(&mut self, mut ids: Vec<KeyId>) {
         ids.sort_unstable();
         ids.dedup();
+        ids.retain(|&id| self.held.has(id));
         ids.iter().for_each(|&id| self.slots.prefetch(id));
-        ids.retain(|&id| !self.ids.is_free(id) && self.may_release(id));
+        ids.retain(|&id| self.may_release(id));
 
-        let locate = |ids: &[KeyId]| locate(&self.slots, &self.codec, ids);
-        let keys = locate(&ids);
-        self.index.remove(&Vec::from_iter(ids.iter().enumerate().map(|(key, &id)| keys.entry(key, id))), &locate);
+        let group = &mut *self.group.write();
         for id in ids {
-            self.codec.free_key(self.slots.get(id).0);
-            if self.ids.give_back(id) {
+            if group.let_go(&mut self.held, id) {
                 self.slots.clear_block(id);
             }
         }

@@ -11,8 +11,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::memory::MemoryBudget;
-use crate::run::Run;
 use crate::run::directory::{LooseEntry, Membership, RunDirectory};
+use crate::run::{Run, RunRole};
 use crate::trace::merge_thread::BackgroundJob;
 
 /// A batch is this fraction of the directory. That leaves one or two aged runs to be searched singly, and the
@@ -146,6 +146,9 @@ impl Run {
     /// Keeps the indexes of `runs`, which are those of one arrangement that have been loaded so far, from filling the
     /// memory. That needs nothing unless the checkpoint was taken with a larger budget.
     pub fn make_room_for_loading(runs: &mut [Arc<Self>]) {
+        // The plain and the numbered runs of a stream are two traces, which must not share a directory.
+        let numbered_from = runs.iter().rposition(|run| run.role() == RunRole::GroupKeys).map_or(0, |last| last + 1);
+        let runs = &mut runs[numbered_from..];
         let is_short = |run: &Arc<Self>| run.memory().used_bytes() > run.memory().budget_bytes() / 2;
         while runs.first().is_some_and(is_short)
             && let Some(listing) = RunListing::if_due(runs)

@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_ir::{Derivation, Expiry};
+use deltaflow_ir::{Derivation, Expiry, KeyFunction};
 use deltaflow_model::{Chunk, Column, Diff, Type};
 use deltaflow_scalar::{Expr, Map, PreparedMap};
-use deltaflow_state::{Found, Groups, Snapshot, StateFormat};
+use deltaflow_state::{Found, Groups, MemoryBudget, Snapshot, StateFormat};
 use itertools::Itertools;
 
 use super::buckets::{TimeBuckets, grain_micros};
@@ -34,6 +34,8 @@ pub(super) struct LightKeys {
     group_within_key: Option<Vec<usize>>,
     /// The positions of the key's columns in the output.
     output_key: Vec<usize>,
+    /// Whether the function is a `DISTINCT` that can be [counted by id](super::counted).
+    pub(super) is_countable: bool,
     buckets: Option<TimeBuckets>,
     /// The function's input is the same for all the source's times that have one quotient by this.
     grain_micros: i64,
@@ -67,7 +69,10 @@ impl LightKeys {
         output_key.iter().for_each(|&at| numbering_map.project[at] = Expr::Column(read.len(), Type::Int8));
         let numbered = Vec::from_iter(numbering_map.project.iter().map(|expr| expr.ty().layout()));
         let function = NumberedFunction::new(&derivation.function, &numbered, &output_key);
+        let reads_key = |expr: &Expr| expr.columns().iter().any(|column| format.key.contains(column));
+        let only_copies_key = !numbering_map.filter.iter().chain(&numbering_map.project).any(reads_key);
         Self {
+            is_countable: derivation.function == KeyFunction::Distinct && source.may_be_numbered() && only_copies_key,
             format: Arc::new(format),
             map: map.prepare(),
             numbering_map: numbering_map.prepare(),
@@ -95,6 +100,23 @@ impl LightKeys {
         Chunk::empty(&self.format.layouts)
     }
 
+    pub(super) fn read(&self) -> &[usize] {
+        &self.read
+    }
+
+    /// The positions of the key's columns in a narrow row.
+    pub(super) fn key(&self) -> &[usize] {
+        &self.format.key
+    }
+
+    pub(super) fn max_weight(&self) -> usize {
+        self.max_weight
+    }
+
+    pub(super) fn memory(&self) -> &Arc<MemoryBudget> {
+        self.workspace.budget()
+    }
+
     pub(super) fn keys_of(&self, narrow: &Chunk) -> Chunk {
         narrow.project(self.format.key.iter().copied())
     }
@@ -102,6 +124,26 @@ impl LightKeys {
     /// The function's input for some `narrow` rows.
     pub(super) fn mapped(&self, narrow: &Chunk) -> Chunk {
         self.map.apply(narrow).rows
+    }
+
+    /// The function's input for some `narrow` rows, with each row's position in place of its key.
+    pub(super) fn by_position(&self, narrow: &Chunk) -> Chunk {
+        self.numbered(&Found { rows: narrow.clone(), groups: narrow.positions().collect() })
+    }
+
+    /// The numbers that stand for the keys of some `numbered` rows.
+    pub(super) fn numbers_in<'a>(&self, numbered: &'a Chunk) -> &'a [i64] {
+        numbered.column(self.output_key[0]).words()
+    }
+
+    /// The columns of some `numbered` rows that are not of the key.
+    pub(super) fn other_columns(&self, numbered: &Chunk) -> Chunk {
+        numbered.project((0..numbered.width()).filter(|column| !self.output_key.contains(column)))
+    }
+
+    /// Puts the keys of some `narrow` rows back in place of their [positions](Self::by_position).
+    pub(super) fn with_keys_of(&self, numbered: &Chunk, narrow: &Chunk) -> Chunk {
+        self.with_keys(numbered, narrow, |row| row)
     }
 
     /// Begins a tally of the groups in `source`, unless each key is one group, and so seldom without rows.
@@ -217,7 +259,7 @@ impl LightKeys {
 
         let output = self.function.difference(&self.numbered(&old), &self.numbered(&changed));
         Some(BatchOutcome {
-            output: self.with_keys(&output, changes),
+            output: self.with_keys(&output, &changes.rows, |key| changes.rows_of(key).start),
             promoted: (!promoted.is_empty()).then(|| Rc::new(changes.select(&promoted))),
         })
     }
@@ -265,13 +307,12 @@ impl LightKeys {
         self.numbering_map.apply(&rows.with_columns([rows.columns(), &[numbers]].concat())).rows
     }
 
-    /// Puts the `keys` back in place of their numbers.
-    fn with_keys(&self, numbered: &Chunk, keys: &Groups) -> Chunk {
-        let numbers = numbered.column(self.output_key[0]).words();
-        let rows = Vec::from_iter(numbers.iter().map(|&key| keys.rows_of(key as usize).start as u32));
+    /// Puts keys back in place of their numbers, given the one of some `narrow` rows that has each.
+    fn with_keys(&self, numbered: &Chunk, narrow: &Chunk, row_of: impl Fn(usize) -> usize) -> Chunk {
+        let rows = Vec::from_iter(self.numbers_in(numbered).iter().map(|&key| row_of(key as usize) as u32));
         let mut columns = numbered.columns().to_vec();
-        for (&to, &from) in self.output_key.iter().zip(&keys.key) {
-            columns[to] = keys.rows.column(from).gather(&rows);
+        for (&to, &from) in self.output_key.iter().zip(&self.format.key) {
+            columns[to] = narrow.column(from).gather(&rows);
         }
         numbered.with_columns(columns)
     }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use deltaflow_ir::{Derivation, Graph, NodeId};
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, Column, CommitTime};
 use deltaflow_state::{Arrangement, Groups, Snapshot, StateFormat};
 
 use super::light::LightKeys;
@@ -90,17 +90,22 @@ impl HeavyKeys {
         Self { operator, prepare, light: Rc::clone(&plan.light), counts, counts_before: None, has_begun: false }
     }
 
-    /// Says for each of the `changes`, which are sorted in this `format`, whether its key was heavy when the current time
+    /// Says for each of the `changes`, which are in this `format`, whether its key was heavy when the current time
     /// began. Returns `None` if none was.
     pub(super) fn mark(&mut self, format: &StateFormat, changes: &Chunk) -> Option<Vec<bool>> {
         let counts = self.counts_before.get_or_insert_with(|| self.counts.latest());
         if counts.stored_updates() == 0 {
             return None;
         }
-        let keys = format.groups(format.as_sorted(changes.clone()));
+        // Each key is followed by the position of its change.
+        let positions = Column::from_words(changes.positions().map(i64::from));
+        let keys = changes.project(format.key.iter().copied());
+        let keys = self.counts.format().group_by_key(keys.with_columns([keys.columns(), &[positions]].concat()));
+        let positions = keys.rows.column(format.key.len()).words();
         let mut marks = None;
         for (key, _) in counts.count(&keys).into_iter().enumerate().filter(|&(_, rows)| rows > 0) {
-            marks.get_or_insert_with(|| vec![false; changes.len()])[keys.rows_of(key)].fill(true);
+            let marks = marks.get_or_insert_with(|| vec![false; changes.len()]);
+            positions[keys.rows_of(key)].iter().for_each(|&row| marks[row as usize] = true);
         }
         marks
     }

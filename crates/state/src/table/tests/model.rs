@@ -55,8 +55,19 @@ impl Scenario {
         key.truncate([0, 1, 1, 1, 1, 2, 2, 3][rng.usize(..8)]);
         let order = [SortKey { column: rng.usize(..width), descending: rng.bool(), nulls_first: rng.bool() }];
         let format = Arc::new(StateFormat::unique(&layouts, &key, &order));
-        let memory = MemoryBudget::unbounded();
-        let table = KeyTable::new(&format, &memory, sizes);
+        let group = KeyGroup::new(&format, &MemoryBudget::unbounded(), sizes);
+        Self::in_group(seed, rng, format, &group)
+    }
+
+    /// Another table in this one's group, whose keys are drawn from the same ones.
+    pub(super) fn neighbour(&self, seed: u64) -> Self {
+        let format = Arc::clone(&self.traffic.format);
+        Self::in_group(self.traffic.seed, Rng::with_seed(seed), format, &self.table.group())
+    }
+
+    fn in_group(seed: u64, mut rng: Rng, format: Arc<StateFormat>, group: &KeyGroup) -> Self {
+        let (memory, sizes) = group.context();
+        let table = KeyTable::new(&format, group);
         // The log soon passes the position at which slots' links wrap around.
         let start = (1 << u32::BITS) - (8 << sizes.log_chunk_bits) + 1;
         table.0.store.write().log.head = start;
@@ -157,8 +168,16 @@ impl Scenario {
         }
     }
 
+    /// Checks that the table, which is alone in its group, leaves nothing behind once it is [empty](Self::empty).
+    pub(super) fn check_that_all_is_freed(self) {
+        let (memory, group, seed) = (Arc::clone(&self.memory), self.table.group(), self.traffic.seed);
+        self.empty();
+        assert!(group.key_count() == 0 && !group.read().codec.may_own_text(), "seed {seed}");
+        assert_eq!(memory.used_bytes(), 0, "seed {seed}");
+    }
+
     /// Deletes every row and drops every reader, after which the table must hold no key, entry or string.
-    pub(super) fn check_that_all_is_freed(mut self) {
+    pub(super) fn empty(mut self) {
         let format = Arc::clone(&self.table.0.format);
         let rows = Chunk::from_rows(&format.layouts, self.content.values().map(|row| (row, -1)));
         self.table.insert(self.time, &format.sort(&rows));
@@ -175,9 +194,6 @@ impl Scenario {
             "seed {}",
             self.traffic.seed
         );
-        drop(store);
-        drop(self.table);
-        assert_eq!(self.memory.used_bytes(), 0, "seed {}", self.traffic.seed);
     }
 
     fn tick(&mut self) {
@@ -192,7 +208,7 @@ impl Scenario {
         let content = &self.history[before as usize];
         assert_eq!(&content_of_runs(&format, runs.clone()), content, "seed {}", self.traffic.seed);
         if self.rng.u8(..8) == 0 {
-            self.table = KeyTable::restore(&format, &self.memory, self.sizes, CommitTime(before - 1), &runs).unwrap();
+            self.table = KeyTable::restore(&format, &self.table.group(), CommitTime(before - 1), &runs).unwrap();
             self.content = content.clone();
             self.time = CommitTime(before);
             self.history.truncate(before as usize + 1);
