@@ -122,7 +122,8 @@ impl Scenario {
 
         let prefixes = sought.project([1]).with_diffs(vec![1; sought.len()]).consolidate();
         let start = Some(ProbeBound { values: vec![Value::Word(1)], is_inclusive: true });
-        let probed = snapshot.probe(&Probe { prefixes, start, end: None, limit: None }, usize::MAX);
+        let probed = snapshot
+            .probe(&Probe { prefixes, start, end: None, limit: None, placed_by: Default::default() }, usize::MAX);
         assert!(content_of(probed.into_iter()).iter().eq(expected.iter().filter(|(row, _)| row[0] == Value::Word(1))));
 
         // A row that has left is not found at all, and not once with each sign.

@@ -56,8 +56,9 @@ fn a_member_with_few_of_its_groups_keys_takes_a_few_bytes_for_each_other() {
     let format = Arc::new(StateFormat::unique(&[Layout::Word; 40], &[0], &[]));
     let sparse = KeyTable::new(&format, &dense.group());
     let mut rng = Rng::with_seed(1);
-    let row =
-        |key| (std::array::from_fn::<_, 40, _>(|at| Value::Word(if at == 0 { 200 * key } else { rng.i64(..) })), 1);
+    let row = |key: i64| {
+        (std::array::from_fn::<_, 40, _>(|at| Value::Word(if at == 0 { 200 * key } else { rng.i64(..) })), 1)
+    };
     sparse.insert(CommitTime(1), &format.sort(&Chunk::from_rows(&format.layouts, (0..500).map(row))));
     assert_eq!((dense.group().key_count(), values(&sparse.latest()).len()), (100_000, 500));
     assert!(sparse.bytes() < 16 * 100_000, "it takes {} bytes", sparse.bytes());

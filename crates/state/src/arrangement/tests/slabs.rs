@@ -7,8 +7,9 @@ use deltaflow_ir::Expiry;
 use deltaflow_model::work::{Work, WorkAccount};
 
 use super::*;
+use crate::MERGES_AT_ONCE;
 use crate::run::RunRole;
-use crate::{ExpiryQueue, MERGES_AT_ONCE};
+use crate::slab::queue::ExpiryQueue;
 
 const RETENTION_MS: u64 = 960;
 const TICK_MS: u64 = 10;

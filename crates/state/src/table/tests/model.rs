@@ -7,6 +7,7 @@ use deltaflow_model::{Chunk, CommitTime, Layout, SortKey, Value};
 use fastrand::Rng;
 use itertools::Itertools;
 
+use crate::KeyGroup;
 use crate::format::rank::KeyRank;
 use crate::format::{Groups, StateFormat};
 use crate::memory::MemoryBudget;
@@ -33,7 +34,6 @@ pub(super) struct Scenario {
     /// How likely a change is to be a deletion. It varies, so that the table fills and empties.
     deletions: f32,
     memory: Arc<MemoryBudget>,
-    sizes: TableSizes,
 }
 
 /// Makes keys and rows, and checks reads of them.
@@ -84,7 +84,6 @@ impl Scenario {
             images: Vec::new(),
             deletions: 0.1,
             memory,
-            sizes,
         }
     }
 
