@@ -16,7 +16,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
-use deltaflow_state::{Arrangement, MemoryBudget, Snapshot, Sorted};
+use deltaflow_state::{Arrangement, KeyGroup, KeyId, MemoryBudget, Snapshot, Sorted};
 
 use super::Pieces;
 
@@ -31,8 +31,17 @@ pub(super) struct Departures {
 pub(super) enum ChangingKeys {
     /// The changes are in a later part of the time.
     Any,
-    /// The keys of the changes, and their filter once it has been needed.
-    Among(Vec<Chunk>, OnceCell<ChangedKeyFilter>),
+    /// The keys of the changes, and their filters.
+    Among(Vec<Chunk>, KeyFilters),
+}
+
+/// Each filter is made when it is first needed.
+#[derive(Default)]
+pub(super) struct KeyFilters {
+    by_hash: OnceCell<ChangedKeyFilter>,
+    /// The group that has the keys of both inputs, if one does.
+    group: Option<KeyGroup>,
+    by_id: OnceCell<ChangedKeyFilter>,
 }
 
 /// The hashes of some keys.
@@ -46,7 +55,15 @@ impl ChangingKeys {
     /// The values of the `key` in these `changes`, which are all that there are.
     pub(super) fn of<'a>(changes: impl IntoIterator<Item = &'a Chunk>, key: &[usize]) -> Self {
         let changes = changes.into_iter().filter(|rows| !rows.is_empty());
-        Self::Among(changes.map(|rows| rows.project(key.iter().copied())).collect(), OnceCell::new())
+        Self::Among(changes.map(|rows| rows.project(key.iter().copied())).collect(), KeyFilters::default())
+    }
+
+    /// Has the keys be told by their ids in a `group` that both inputs share, wherever those are known.
+    pub(super) fn in_group(mut self, group: Option<KeyGroup>) -> Self {
+        if let Self::Among(_, filters) = &mut self {
+            filters.group = group;
+        }
+        self
     }
 
     /// The positions of the retractions among `rows` whose `key` may be one of these.
@@ -55,9 +72,23 @@ impl ChangingKeys {
         match self {
             Self::Any => rows.positions().filter(|&row| diffs[row as usize] < 0).collect(),
             Self::Among(keys, _) if keys.is_empty() || diffs.iter().all(|&diff| diff > 0) => Vec::new(),
-            Self::Among(keys, filter) => {
-                let filter = filter.get_or_init(|| ChangedKeyFilter::new(keys));
-                let hashes = rows.hashes(key.iter().copied());
+            Self::Among(keys, KeyFilters { by_hash, group, by_id }) => {
+                let ids = group
+                    .as_ref()
+                    .and_then(|group| Some((group, group.known_ids(&rows.project(key.iter().copied()))?)));
+                let (filter, hashes) = match ids {
+                    Some((group, ids)) => {
+                        let changed = keys.iter().flat_map(|keys| group.ids_among(keys)).map(spread);
+                        (
+                            by_id.get_or_init(|| ChangedKeyFilter::new(changed)),
+                            ids.iter().copied().map(spread).collect(),
+                        )
+                    }
+                    None => {
+                        let changed = keys.iter().flat_map(|keys| keys.hashes(0..keys.width()));
+                        (by_hash.get_or_init(|| ChangedKeyFilter::new(changed)), rows.hashes(key.iter().copied()))
+                    }
+                };
                 rows.positions().filter(|&row| filter.has(hashes[row as usize]) && diffs[row as usize] < 0).collect()
             }
         }
@@ -65,8 +96,8 @@ impl ChangingKeys {
 }
 
 impl ChangedKeyFilter {
-    fn new(keys: &[Chunk]) -> Self {
-        let mut sorted = Vec::from_iter(keys.iter().flat_map(|keys| keys.hashes(0..keys.width())));
+    fn new(hashes: impl Iterator<Item = u64>) -> Self {
+        let mut sorted = Vec::from_iter(hashes);
         sorted.sort_unstable();
         let mut bits = vec![0; sorted.len().next_power_of_two()];
         for &hash in &sorted {
@@ -87,6 +118,11 @@ impl ChangedKeyFilter {
     fn place(hash: u64, bits: &[u64]) -> (usize, u64) {
         ((hash >> 22) as usize & (bits.len() - 1), 1 << ((hash >> 16) % 64))
     }
+}
+
+/// A hash of an `id` that no other has.
+fn spread(id: KeyId) -> u64 {
+    u64::from(id).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 impl Departures {

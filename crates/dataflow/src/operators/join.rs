@@ -88,11 +88,20 @@ impl JoinOperator {
     /// Joins one part of the `changes` at `time`.
     fn take_part(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>, is_last: bool) -> Pieces {
         let [left, right]: [Vec<Chunk>; 2] = changes.try_into().expect("a join has two inputs");
+        // The ids that the inputs' group has for the changes are kept through each selection of them.
+        let group = self.left.group().filter(|left| self.right.group().is_some_and(|right| left.is(&right)));
+        let gather = |rows: &Chunk, key: &[usize], positions: &[u32]| match &group {
+            Some(group) => group.select(rows, key, positions),
+            None => rows.gather(positions),
+        };
         let seen = |side: JoinInput, chunks: Vec<Chunk>| {
             let read = &self.read.0[side as usize];
-            let seen = chunks
-                .into_iter()
-                .map(|rows| if read.len() < rows.width() { without_unseen(rows, read) } else { rows });
+            let key = &[&self.left, &self.right][side as usize].format().key;
+            let seen = chunks.into_iter().map(|rows| {
+                // A departure is recorded with all its columns, so none may be blanked here.
+                let seen = (read.len() < rows.width()).then(|| seen_among(&rows, read)).flatten();
+                seen.map(|seen| gather(&rows, key, &seen)).unwrap_or(rows)
+            });
             Vec::from_iter(seen.filter(|rows| !rows.is_empty()))
         };
         let left = seen(JoinInput::Left, left);
@@ -106,6 +115,7 @@ impl JoinOperator {
             let later = self.foreseen.take().or(is_last.then(Vec::new));
             let keys = later.map_or(ChangingKeys::Any, |later| {
                 ChangingKeys::of(right.iter().chain(&seen(JoinInput::Right, later)), &self.right.format().key)
+                    .in_group(group.clone())
             });
             self.mirror.follow(&keys, || &right_after);
             keys
@@ -125,7 +135,10 @@ impl JoinOperator {
             };
             let sides = [RightRows::Stored(right_before.clone()), after()];
             for (rows, right) in divided.iter().zip(sides).filter(|(rows, _)| !rows.is_empty()) {
-                left_work.push((side(select(&changes, rows, &self.read.0[0])), right));
+                let read = &self.read.0[0];
+                let key = Vec::from_iter(self.left.format().key.iter().filter_map(|key| read.binary_search(key).ok()));
+                let selected = gather(&changes.project(read.iter().copied()), &key, rows);
+                left_work.push((side(selected.spread(&changes.layouts(), read)), right));
             }
         }
         let kind = self.kind;
@@ -251,6 +264,11 @@ pub(super) fn by_key(format: &StateFormat, rows: &Chunk) -> Groups {
 
 /// Drops each adjacent retraction and insertion that agree in all the columns that are `read`, since they would cancel.
 fn without_unseen(rows: Chunk, read: &[usize]) -> Chunk {
+    seen_among(&rows, read).map(|seen| rows.gather(&seen)).unwrap_or(rows)
+}
+
+/// The positions of the rows that [`without_unseen`] keeps, unless it keeps all.
+fn seen_among(rows: &Chunk, read: &[usize]) -> Option<Vec<u32>> {
     let diffs = rows.diffs();
     // Each row that may cancel with the next is a candidate, and each column in turn rules some out.
     let mut cancels = Vec::from_iter(diffs.windows(2).map(|pair| pair[0] == pair[1].wrapping_neg()));
@@ -258,7 +276,7 @@ fn without_unseen(rows: Chunk, read: &[usize]) -> Chunk {
     for layout in [Layout::Word, Layout::Bytes] {
         for column in read.iter().map(|&column| rows.column(column)).filter(|column| column.layout() == layout) {
             if !cancels.contains(&true) {
-                return rows;
+                return None;
             }
             column.keep_if_next_is_equal(&mut cancels);
         }
@@ -268,8 +286,7 @@ fn without_unseen(rows: Chunk, read: &[usize]) -> Chunk {
         let is_first = !is_second & (cancels.get(row) == Some(&true));
         !(is_first | std::mem::replace(&mut is_second, is_first))
     }));
-    // A departure is recorded with all its columns, so none may be blanked here.
-    if seen.len() == rows.len() { rows } else { rows.gather(&seen) }
+    (seen.len() < rows.len()).then_some(seen)
 }
 
 /// The rows at some ascending `positions`, with blanks for the columns that are not `read`.

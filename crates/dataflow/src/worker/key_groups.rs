@@ -84,7 +84,17 @@ impl MemberSets {
             this.unite(id, source);
         }
         for (_, node) in nodes {
-            if let &Node::Join { left, right, .. } = node {
+            // A top of some of a table's rows may have very few of its keys.
+            let is_dense = |id: NodeId| match graph.node(id) {
+                Node::Top { input, .. } => {
+                    matches!(graph.node(unfiltered(graph, input.node, Vec::new()).0), Node::Table(_))
+                }
+                _ => true,
+            };
+            if let &Node::Join { left, right, .. } = node
+                && is_dense(left)
+                && is_dense(right)
+            {
                 this.unite(left, right);
             }
         }
@@ -112,12 +122,17 @@ impl MemberSets {
 /// The arranged node of whose every row `id` is a top by that node's key, if there is one.
 fn source_of_top(graph: &Graph, id: NodeId) -> Option<NodeId> {
     let Node::Top { input, top } = graph.node(id) else { return None };
-    let mut source = Some(input.node).filter(|_| input.route == Route::Stay)?;
-    let mut key = top.group.clone();
-    while let Node::Map { input, map } = graph.node(source) {
-        let copied = |&column: &usize| if let Expr::Column(at, _) = map.project[column] { Some(at) } else { None };
-        key = key.iter().map(copied).collect::<Option<_>>().filter(|_| map.filter.is_empty())?;
-        source = *input;
+    let (source, key) = unfiltered(graph, input.node, top.group.clone());
+    (input.route == Route::Stay && graph.arranged_by(source) == Some(key)).then_some(source)
+}
+
+/// Follows `id` back through the maps that keep every row and copy these `columns`. Returns the node that it comes to, and where
+/// that has them.
+fn unfiltered(graph: &Graph, id: NodeId, columns: Vec<usize>) -> (NodeId, Vec<usize>) {
+    let Node::Map { input, map } = graph.node(id) else { return (id, columns) };
+    let copied = |&column: &usize| if let Expr::Column(at, _) = map.project[column] { Some(at) } else { None };
+    match columns.iter().map(copied).collect::<Option<_>>().filter(|_| map.filter.is_empty()) {
+        Some(copied) => unfiltered(graph, *input, copied),
+        None => (id, columns),
     }
-    (graph.arranged_by(source) == Some(key)).then_some(source)
 }

@@ -45,9 +45,16 @@ impl Lowering<'_> {
         let searches_few_slabs = |retention| time_bucket.is_some_and(|length| 3 * length <= retention);
         let derives_groups = expiry.is_none_or(|it| it.retention > BRIEF_RETENTION || searches_few_slabs(it.retention));
 
+        // A stream whose key is not one number gives its keys ids, under which distinct rows are counted with no lookup.
+        let is_counted = |key: &[usize]| {
+            let Node::Table(table) = self.graph.node(rows.node) else { return false };
+            let is_one_word = matches!(key, &[only] if table.layouts()[only] == Layout::Word);
+            table.stream_key() == Some(key) && !is_one_word && expiry.is_some_and(|it| !key.contains(&it.column))
+        };
+
         // An operator that keeps a row or a few for each key is no copy, and is faster than a lookup.
         let is_suited = |key: &[usize]| match &function {
-            KeyFunction::Distinct => key.len() < group.len() && derives_groups,
+            KeyFunction::Distinct => key.len() < group.len() && (derives_groups || is_counted(key)),
             KeyFunction::Top(top) => key.len() < group.len() && derives_groups || keeps_every_row(top),
             KeyFunction::Window(Framing { calls, .. }) => {
                 let called = Framing { group: Vec::new(), order: Vec::new(), calls: calls.clone() }.columns();
@@ -55,8 +62,8 @@ impl Lowering<'_> {
             }
         };
         let columns = Vec::from_iter(group.iter().copied().filter_map(as_column).sorted());
-        let mut keys = self.possible_keys(rows, &columns).into_iter().filter(|key| is_suited(key));
-        let source = keys.find_map(|key| self.source(rows, key))?;
+        let keys = Vec::from_iter(self.possible_keys(rows, &columns).into_iter().filter(|key| is_suited(key)));
+        let source = keys.into_iter().find_map(|key| self.source(rows, key))?;
 
         let derivation = Derivation { map: rows.map.clone(), function, time_bucket };
         Some(self.add(Node::Derive { source, derivation }))

@@ -10,7 +10,7 @@ use super::in_place::InPlaceWriter;
 use crate::format::StateFormat;
 use crate::saved::image::StateImage;
 use crate::stream::NumberedPart;
-use crate::table::{KeyGroup, KeyId, NO_ID};
+use crate::table::{KeyGroup, KeyId};
 
 impl Arrangement {
     /// Creates a member of `group` that holds an `image`, which was taken at `time`. The format must be unique, which makes a
@@ -56,21 +56,12 @@ impl Arrangement {
     /// The ids of the keys of `rows`, which are in the arrangement's format, if its group knows them without a probe. Rows have
     /// the same id exactly if they have the same key.
     pub fn known_ids(&self, rows: &Chunk) -> Option<Arc<[KeyId]>> {
-        let ids = self.group()?.read().recall(&rows.project(self.format.key.iter().copied()))?;
-        Some(ids).filter(|ids| !ids.contains(&NO_ID))
+        self.group()?.known_ids(&rows.project(self.format.key.iter().copied()))
     }
 
     /// Gathers some ascending `positions` of `rows`, so that their ids stay [known](Self::known_ids).
     pub fn select(&self, rows: &Chunk, positions: &[u32]) -> Chunk {
-        if positions.len() == rows.len() {
-            return rows.clone();
-        }
-        let selected = rows.gather(positions);
-        if let Some((ids, group)) = self.known_ids(rows).zip(self.group()) {
-            let keys = selected.project(self.format.key.iter().copied());
-            group.read().remember(keys, positions.iter().map(|&row| ids[row as usize]).collect());
-        }
-        selected
+        self.group().map_or_else(|| rows.gather(positions), |group| group.select(rows, &self.format.key, positions))
     }
 
     /// A stream's plain part, and its numbered part if it may have one.

@@ -158,6 +158,10 @@ impl InPlaceReader {
         }
     }
 
+    pub(super) fn group(&self) -> Option<KeyGroup> {
+        self.table.as_ref().map(TableReader::group)
+    }
+
     pub(super) fn detach(&mut self) {
         if let Some((_, runs)) = &mut *self.successor.borrow_mut() {
             runs.detach();

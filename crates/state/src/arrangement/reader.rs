@@ -9,6 +9,7 @@ use super::postponed::PostponedReader;
 use crate::format::StateFormat;
 use crate::snapshot::Snapshot;
 use crate::stream::NumberedReader;
+use crate::table::KeyGroup;
 use crate::trace::RunReader;
 
 /// The right to read an arrangement from some time on. What that takes is kept until the reader advances or is dropped.
@@ -52,6 +53,15 @@ impl ArrangementReader {
             LayoutReader::Stream(parts) => parts.0.format(),
             LayoutReader::Table(table) => &table.format,
             LayoutReader::Postponed(reader) => reader.format(),
+        }
+    }
+
+    /// The group that has the arrangement's keys, if any has.
+    pub fn group(&self) -> Option<KeyGroup> {
+        match &self.0 {
+            LayoutReader::Stream(parts) => Some(parts.1.group()),
+            LayoutReader::Table(table) => table.group(),
+            LayoutReader::Runs(_) | LayoutReader::Postponed(_) => None,
         }
     }
 

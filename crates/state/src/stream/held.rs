@@ -15,11 +15,13 @@ pub(crate) struct HeldKeys(pub(super) Arc<SharedKeys>);
 
 /// Locks are taken in the order of these fields, and that of the group last.
 pub(super) struct SharedKeys {
-    /// For each block of ids, the run that was last made of its keys, with the block's version then.
-    pub(super) saved: Mutex<Vec<Option<(u64, Arc<Run>)>>>,
+    pub(super) saved: Mutex<Vec<Option<SavedBlock>>>,
     pub(super) state: RwLock<HeldState>,
     pins: Mutex<TimeCounts>,
 }
+
+/// The run that was last made of the keys of a block of ids, with the block's version then.
+pub(super) type SavedBlock = (u64, Arc<Run>);
 
 pub(super) struct HeldState {
     pub(super) group: KeyGroup,

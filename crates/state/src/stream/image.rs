@@ -15,7 +15,7 @@ use deltaflow_model::work::WorkAccount;
 use deltaflow_model::{Chunk, Column, CommitTime, Layout};
 
 use super::counts::RowCounts;
-use super::held::KeysPin;
+use super::held::{KeysPin, SavedBlock};
 use super::{NumberedPart, ids_in, numbered_format, with_keys};
 use crate::arrangement::Arrangement;
 use crate::format::StateFormat;
@@ -49,7 +49,7 @@ impl NumberedImage {
         let format = format_of_keys(&self.format);
         let saved = &mut *shared.saved.lock();
         saved.resize(shared.state.read().blocks.len(), None);
-        let run_of = |(block, saved): (usize, &mut Option<(u64, Arc<Run>)>)| {
+        let run_of = |(block, saved): (usize, &mut Option<SavedBlock>)| {
             let state = shared.state.read();
             let version = state.blocks[block].version;
             // A snapshot from before a purge may have rows of the keys that later images lack.

@@ -115,6 +115,10 @@ impl NumberedReader {
         plain.with_numbered(self.rows.before(time), || self.pin.keys.pin(time))
     }
 
+    pub(crate) fn group(&self) -> KeyGroup {
+        self.pin.keys.group()
+    }
+
     pub(crate) fn detach(&mut self) {
         self.rows.detach();
     }

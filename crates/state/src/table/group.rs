@@ -33,7 +33,7 @@ use crate::format::rank::KeyRank;
 use crate::memory::MemoryBudget;
 
 /// How many batches of keys a group remembers the ids of.
-const RECENT_BATCHES: usize = 12;
+const RECENT_BATCHES: usize = 24;
 /// A read by ranks looks at no more of a group's keys than this at once, however few of them are its member's.
 const MAX_LISTED_KEYS: usize = 32 * PIECE_WEIGHT;
 /// The keys of a range are counted one by one if it has no more segments than this.
@@ -101,6 +101,30 @@ impl KeyGroup {
         self.read().index.len()
     }
 
+    /// The ids of `keys`, which have just the key's columns, if all have one and the group knows them without a probe.
+    pub fn known_ids(&self, keys: &Chunk) -> Option<Arc<[KeyId]>> {
+        self.read().recall_if(keys, |known| known.lacking_at.is_none())
+    }
+
+    /// The ids of those `keys` that have one.
+    pub fn ids_among(&self, keys: &Chunk) -> Vec<KeyId> {
+        self.read().shared_ids_of(keys).iter().copied().filter(|&id| id != NO_ID).collect()
+    }
+
+    /// Gathers some ascending `positions` of `rows`, so that the ids of their `key` stay [known](Self::known_ids).
+    pub fn select(&self, rows: &Chunk, key: &[usize], positions: &[u32]) -> Chunk {
+        if positions.len() == rows.len() {
+            return rows.clone();
+        }
+        let selected = rows.gather(positions);
+        let keys = self.read();
+        if let Some(ids) = keys.recall(&rows.project(key.iter().copied())) {
+            let ids = positions.iter().map(|&row| ids[row as usize]).collect();
+            keys.remember(selected.project(key.iter().copied()), ids);
+        }
+        selected
+    }
+
     /// The budget that the group's members are charged to, and the sizes of their parts.
     pub(crate) fn context(&self) -> (Arc<MemoryBudget>, TableSizes) {
         let keys = self.read();
@@ -160,12 +184,17 @@ impl GroupKeys {
 
     /// The ids of `keys`, if those very columns have been [remembered](Self::remember).
     pub(crate) fn recall(&self, keys: &Chunk) -> Option<Arc<[KeyId]>> {
-        let is_same = |known: &&KnownIds| {
-            known.keys.len() == keys.len()
-                && addresses(&known.keys).eq(addresses(keys))
-                && known.lacking_at.is_none_or(|version| version == self.version)
-        };
-        self.recent.lock().iter().find(is_same).map(|known| Arc::clone(&known.ids))
+        self.recall_if(keys, |known| known.lacking_at.is_none_or(|version| version == self.version))
+    }
+
+    /// A batch that is used again stays for longer than one that its operator made for itself.
+    fn recall_if(&self, keys: &Chunk, is_usable: impl Fn(&KnownIds) -> bool) -> Option<Arc<[KeyId]>> {
+        let is_same = |known: &KnownIds| known.keys.len() == keys.len() && addresses(&known.keys).eq(addresses(keys));
+        let recent = &mut *self.recent.lock();
+        let known = recent.remove(recent.iter().position(|known| is_same(known) && is_usable(known))?)?;
+        let ids = Arc::clone(&known.ids);
+        recent.push_front(known);
+        Some(ids)
     }
 
     /// Notes the `ids` that some `keys` have.

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use deltaflow_model::CommitTime;
 
-use super::SharedTable;
 use super::snapshot::TableSnapshot;
+use super::{KeyGroup, SharedTable};
 use crate::run::Run;
 
 /// Keeps a [`KeyTable`](super::KeyTable) readable just before each time from some time on. It holds every change since, so
@@ -47,6 +47,10 @@ impl TableReader {
         self.table.pins.lock().snapshots.add(time);
         let pin = SnapshotPin { table: Arc::clone(&self.table), before: time, image: OnceLock::new() };
         TableSnapshot { table: Arc::clone(&self.table), pin: Some(Arc::new(pin)) }
+    }
+
+    pub(crate) fn group(&self) -> KeyGroup {
+        self.table.store.read().group.clone()
     }
 
     /// Gives up the times before `time`. Snapshots that have been taken stay readable.
