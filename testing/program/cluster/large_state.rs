@@ -13,7 +13,7 @@ const BARCODES: u64 = 30_011;
 const WORKERS: [&str; 2] = ["worker-0", "worker-1"];
 const SCHEMA: &str = "
     CREATE TABLE scans (barcode text NOT NULL, hub int NOT NULL, at timestamptz NOT NULL)
-        WITH (append_only = true, partition_by = 'barcode', event_time = 'at', retention = '1 hour');
+        WITH (append_only = true, partition_by = '{key}', event_time = 'at', retention = '1 hour');
     CREATE TABLE parcels (n bigint PRIMARY KEY, hub int NOT NULL, due timestamptz NOT NULL, at timestamptz NOT NULL)
         WITH (event_time = 'at', retention = '1 hour');
     CREATE TABLE flagged (barcode text PRIMARY KEY);
@@ -64,9 +64,20 @@ impl Depot {
 
 #[tokio::test]
 async fn coded_slabs_sweeps_derived_state_keyed_expiry_and_a_shadow_purge_outlast_their_workers() {
+    // The views read a copy of the scans by barcode, which is in no key group.
+    outlast_workers("at", "coding the keys of a slab").await;
+}
+
+#[tokio::test]
+async fn a_key_group_with_its_counts_and_a_shadow_purge_outlasts_its_workers() {
+    outlast_workers("barcode", "counting the groups of a DISTINCT by the ids").await;
+}
+
+/// The scans have this partition `key`, and the workers log this `sign` of the form that they take.
+async fn outlast_workers(key: &str, sign: &str) {
     let depot = Depot::open("1GiB").await;
     let sql = &depot.sql;
-    let began = sql.run(SCHEMA).await;
+    let began = sql.run(&SCHEMA.replace("{key}", key)).await;
     let after = |ms: &str| format!("timestamptz 'epoch' + ({began} + {ms}) * interval '1 ms'");
     let at = after("6 * n - 2400000");
     for first in (0..ROWS).step_by(BATCH_ROWS as usize) {
@@ -74,7 +85,7 @@ async fn coded_slabs_sweeps_derived_state_keyed_expiry_and_a_shadow_purge_outlas
         depot.load("scans", &format!("'P' || n % {BARCODES}, n % 7, {at}"), rows.clone()).await;
         depot.load("parcels", &format!("n, n % 7, {}, {at}", after("n")), rows).await;
     }
-    depot.logs(&WORKERS, "coding the keys of a slab").await;
+    depot.logs(&WORKERS, sign).await;
     depot.logs(&WORKERS, "cutting the schedule").await;
     assert!(sql.rows("EXPLAIN MATERIALIZED VIEW stops").await.to_string().contains("derived from the rows of each"));
 

@@ -50,6 +50,8 @@ pub struct Page {
     pub(crate) retractions: usize,
     /// How many rows have a diff of zero, which in a unique format means that they replace an older row.
     pub(crate) replacements: usize,
+    /// Whether every diff is one, so that the index alone tells how many copies each rank has.
+    pub(crate) has_single_copies: bool,
     pub(crate) expiries: PageExpiries,
     pub(crate) role: RunRole,
     /// The weight of the rows once they are unpacked.
@@ -130,6 +132,7 @@ impl Page {
             len: range.len(),
             keys: body.index.distinct(),
             retractions: diffs.clone().filter(|&&diff| diff < 0).count(),
+            has_single_copies: diffs.clone().all(|&diff| diff == 1),
             replacements: diffs.filter(|&&diff| diff == 0).count(),
             expiries,
             role,
@@ -170,7 +173,11 @@ impl Page {
 
     /// The index, which is read from disk if need be.
     pub(crate) fn index(self: &Arc<Self>) -> Arc<Index> {
-        self.index.get().and_then(Weak::upgrade).unwrap_or_else(|| Arc::clone(&self.body().index))
+        self.index_if_in_memory().unwrap_or_else(|| Arc::clone(&self.body().index))
+    }
+
+    pub(crate) fn index_if_in_memory(&self) -> Option<Arc<Index>> {
+        self.index.get().and_then(Weak::upgrade)
     }
 
     /// Gives a page that was deserialized the `index` that was saved for it.

@@ -17,6 +17,7 @@ use crate::PIECE_WEIGHT;
 use crate::format::rank::KeyRank;
 use crate::format::{Groups, Sorted, StateFormat};
 use crate::run::Run;
+use crate::run::page::Page;
 use crate::saved::image::StateImage;
 use crate::stream::held::KeysPin;
 use crate::stream::{NumberedImage, ids_in, numbered_column, with_keys};
@@ -99,21 +100,31 @@ impl Snapshot {
         pieces.into_iter().flatten().map(spread)
     }
 
-    /// Reads the ascending `columns` of the unexpired changes in each page of numbered rows. They must begin with the id.
+    /// Reads the ascending `columns` of the unexpired changes in each page of numbered rows. They must begin with the id. If
+    /// that is all, most pages need not be in memory.
     pub(crate) fn sweep_pages(&self, columns: Vec<usize>) -> impl Iterator<Item = Chunk> + Send + use<> {
         const PAGES_AHEAD: usize = 16;
         let (format, expired_before) = (Arc::clone(&self.format), self.expired_before);
         let expiry = format.expiry.expect("a stream's rows expire");
         let pages = self.runs().iter().flat_map(|run| run.pages()).filter(|page| page.expiries.last >= expired_before);
         let pages = Vec::from_iter(pages.cloned());
+        let wants_only_ids = columns.len() == 1;
+        let index_of = move |page: &Page| {
+            let is_enough = wants_only_ids && page.has_single_copies && page.expiries.first >= expired_before;
+            page.index_if_in_memory().filter(|_| is_enough)
+        };
         (0..pages.len()).map(move |at| {
-            pages.get(at + PAGES_AHEAD).inspect(|page| page.start_reading());
+            pages.get(at + PAGES_AHEAD).filter(|page| index_of(page).is_none()).inspect(|page| page.start_reading());
             let page = &pages[at];
+            let mut ids = Vec::with_capacity(page.len);
+            if let Some(index) = index_of(page) {
+                index.unpack(0..page.len, &mut ids);
+                return Chunk::new(vec![ids.into()], vec![1; page.len]);
+            }
             let has_expired_rows = page.expiries.first < expired_before;
             let read = columns[1..].iter().copied().chain(has_expired_rows.then_some(expiry.column));
             let mut unpacker = Unpacker::new(read.map(|column| (column, format.layouts[column])), page.len);
             let body = page.body();
-            let mut ids = Vec::with_capacity(page.len);
             body.index.unpack(0..page.len, &mut ids);
             unpacker.push(&body.rows, 0..page.len);
             let values = unpacker.finish();
@@ -269,7 +280,9 @@ impl StreamRows {
 
     fn is_mostly_cold(&self) -> bool {
         let sum = |measure: fn(&Run) -> usize| self.numbered.runs().iter().map(|run| measure(run)).sum::<usize>();
-        self.numbered.may_read_disk() && COLD_FRACTION * sum(Run::spilled_bytes) > sum(Run::bytes)
+        // After a restart, pages are on disk even if there is room for them all.
+        self.numbered.runs().iter().any(|run| run.memory().is_filling())
+            && COLD_FRACTION * sum(Run::spilled_bytes) > sum(Run::bytes)
     }
 
     /// Reads the numbered rows that have these `ranks`, by the ids of a few segments of the index at a time.

@@ -182,7 +182,7 @@ impl GroupKeys {
         })
     }
 
-    /// The ids of `keys`, if those very columns have been [remembered](Self::remember).
+    /// The ids of `keys`, if those very columns, or the parts of them, have been [remembered](Self::remember).
     pub(crate) fn recall(&self, keys: &Chunk) -> Option<Arc<[KeyId]>> {
         self.recall_if(keys, |known| known.lacking_at.is_none_or(|version| version == self.version))
     }
@@ -191,7 +191,12 @@ impl GroupKeys {
     fn recall_if(&self, keys: &Chunk, is_usable: impl Fn(&KnownIds) -> bool) -> Option<Arc<[KeyId]>> {
         let is_same = |known: &KnownIds| known.keys.len() == keys.len() && addresses(&known.keys).eq(addresses(keys));
         let recent = &mut *self.recent.lock();
-        let known = recent.remove(recent.iter().position(|known| is_same(known) && is_usable(known))?)?;
+        let Some(at) = recent.iter().position(|known| is_same(known) && is_usable(known)) else {
+            let ids = joined_ids(recent, keys)?;
+            self.push_recent(recent, KnownIds { keys: keys.clone(), ids: Arc::clone(&ids), lacking_at: None });
+            return Some(ids);
+        };
+        let known = recent.remove(at)?;
         let ids = Arc::clone(&known.ids);
         recent.push_front(known);
         Some(ids)
@@ -199,11 +204,14 @@ impl GroupKeys {
 
     /// Notes the `ids` that some `keys` have.
     pub(crate) fn remember(&self, keys: Chunk, ids: Arc<[KeyId]>) {
-        if !keys.is_empty() && keys.heap_bytes() <= self.memory.cache_bytes() / 4 {
-            let lacking_at = ids.contains(&NO_ID).then_some(self.version);
-            let recent = &mut *self.recent.lock();
+        let lacking_at = ids.contains(&NO_ID).then_some(self.version);
+        self.push_recent(&mut self.recent.lock(), KnownIds { keys, ids, lacking_at });
+    }
+
+    fn push_recent(&self, recent: &mut VecDeque<KnownIds>, known: KnownIds) {
+        if !known.keys.is_empty() && known.keys.heap_bytes() <= self.memory.cache_bytes() / 4 {
             recent.retain(|known| known.lacking_at.is_none_or(|version| version == self.version));
-            recent.push_front(KnownIds { keys, ids, lacking_at });
+            recent.push_front(known);
             let mut bytes = 0;
             let fits = |known: &&KnownIds| {
                 bytes += known.keys.heap_bytes();
@@ -407,6 +415,24 @@ impl GroupKeys {
 pub(crate) fn too_long(keys: &Chunk) -> Option<Vec<bool>> {
     let lengths = (keys.long_string_bytes() > MAX_KEY_BYTES).then(|| keys.long_string_bytes_by_row())?;
     Some(Vec::from_iter(lengths.into_iter().map(|bytes| bytes > MAX_KEY_BYTES))).filter(|marks| marks.contains(&true))
+}
+
+/// The ids of `keys`, if those are some of the `recent` batches end to end. Small pieces of output are joined on their way.
+fn joined_ids(recent: &VecDeque<KnownIds>, keys: &Chunk) -> Option<Arc<[KeyId]>> {
+    let mut ids = Vec::new();
+    while ids.len() < keys.len() {
+        let start = ids.len();
+        let follows = |known: &&KnownIds| {
+            let positions = || Vec::from_iter(start as u32..(start + known.ids.len()) as u32);
+            let mut columns = known.keys.columns().iter().zip(keys.columns());
+            known.lacking_at.is_none()
+                && start + known.ids.len() <= keys.len()
+                && known.keys.row(0).eq(keys.row(start))
+                && columns.all(|(known, sought)| known.equals_gathered(sought, &positions()))
+        };
+        ids.extend_from_slice(&recent.iter().find(follows)?.ids);
+    }
+    Some(ids.into())
 }
 
 fn held_in(segment: &IndexSegment, held: &IdSet) -> Vec<KeyId> {
