@@ -13,13 +13,13 @@ const BARCODES: u64 = 30_011;
 const WORKERS: [&str; 2] = ["worker-0", "worker-1"];
 const SCHEMA: &str = "
     CREATE TABLE scans (barcode text NOT NULL, hub int NOT NULL, at timestamptz NOT NULL)
-        WITH (append_only = true, partition_by = '{key}', event_time = 'at', retention = '1 hour');
+        WITH (append_only = true, partition_by = 'barcode', event_time = 'at', retention = '1 hour');
     CREATE TABLE parcels (n bigint PRIMARY KEY, hub int NOT NULL, due timestamptz NOT NULL, at timestamptz NOT NULL)
         WITH (event_time = 'at', retention = '1 hour');
-    CREATE TABLE flagged (barcode text PRIMARY KEY);
+    CREATE TABLE flagged (barcode text {flagged});
     CREATE INDEX ON scans (barcode);
     CREATE MATERIALIZED VIEW sightings AS SELECT count(*) FROM scans JOIN flagged USING (barcode);
-    CREATE MATERIALIZED VIEW stops AS SELECT count(*) FROM (SELECT DISTINCT barcode, hub FROM scans) s;
+    CREATE MATERIALIZED VIEW stops AS SELECT count(*) FROM ({stops}) s;
     CREATE MATERIALIZED VIEW held AS SELECT count(*) FROM parcels;
     CREATE MATERIALIZED VIEW overdue AS SELECT count(*) FROM parcels WHERE due <= now()";
 
@@ -64,20 +64,27 @@ impl Depot {
 
 #[tokio::test]
 async fn coded_slabs_sweeps_derived_state_keyed_expiry_and_a_shadow_purge_outlast_their_workers() {
-    // The views read a copy of the scans by barcode, which is in no key group.
-    outlast_workers("at", "coding the keys of a slab").await;
+    // Nothing here has a use for ids, so the scans are in no key group.
+    let stops = "SELECT DISTINCT ON (barcode, hub) at FROM scans ORDER BY barcode, hub, at";
+    outlast_workers("NOT NULL", stops, "coding the keys of a slab").await;
 }
 
 #[tokio::test]
 async fn a_key_group_with_its_counts_and_a_shadow_purge_outlasts_its_workers() {
-    outlast_workers("barcode", "counting the groups of a DISTINCT by the ids").await;
+    outlast_workers(
+        "PRIMARY KEY",
+        "SELECT DISTINCT barcode, hub FROM scans",
+        "counting the groups of a DISTINCT by the ids",
+    )
+    .await;
 }
 
-/// The scans have this partition `key`, and the workers log this `sign` of the form that they take.
-async fn outlast_workers(key: &str, sign: &str) {
+/// A `flagged` barcode has this constraint, and `stops` gives a row for each barcode and hub. The workers log this `sign` of
+/// the form that the scans then take.
+async fn outlast_workers(flagged: &str, stops: &str, sign: &str) {
     let depot = Depot::open("1GiB").await;
     let sql = &depot.sql;
-    let began = sql.run(&SCHEMA.replace("{key}", key)).await;
+    let began = sql.run(&SCHEMA.replace("{flagged}", flagged).replace("{stops}", stops)).await;
     let after = |ms: &str| format!("timestamptz 'epoch' + ({began} + {ms}) * interval '1 ms'");
     let at = after("6 * n - 2400000");
     for first in (0..ROWS).step_by(BATCH_ROWS as usize) {

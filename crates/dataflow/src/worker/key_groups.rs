@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltaflow_ir::{Graph, Node, NodeId, Route};
+use deltaflow_ir::{Graph, KeyFunction, Node, NodeId, Route};
 use deltaflow_scalar::Expr;
 use deltaflow_state::{Arrangement, KeyGroup, StateFormat, StateImage};
 
@@ -45,8 +45,8 @@ pub(super) fn arrange(
     }
     let nodes = Vec::from_iter(graph.iter().filter(|&(id, _)| running.place.is_in(graph.tier(id))));
     let MemberSets { mut formats, sets } = MemberSets::new(graph, nodes.iter().copied());
-    let derived = BTreeSet::from_iter(nodes.iter().filter_map(|(_, node)| match node {
-        Node::Derive { source, .. } => Some(*source),
+    let counted = BTreeSet::from_iter(nodes.iter().filter_map(|(_, node)| match node {
+        Node::Derive { source, derivation } if derivation.function == KeyFunction::Distinct => Some(*source),
         _ => None,
     }));
     let output = |id: &NodeId| running.nodes.get(id).map(|node| &node.arrangements[&StateRole::Output]);
@@ -63,7 +63,7 @@ pub(super) fn arrange(
                 outputs.entry(trace).or_insert(Arrangement::member(format, &group, running.now, image))
             });
             member.join(&group);
-            member.number_rows(set.len() > 1 || derived.contains(&id));
+            member.number_rows(set.len() > 1 || counted.contains(&id));
         }
     }
     outputs
