@@ -84,11 +84,19 @@ impl Catalog {
     }
 
     /// Gives a table its next revision. Plans rely on when rows expire, so the views that read the table start again.
+    ///
+    /// A revision may instead give a stream its key, if no row has ever been written to it and no view of it has a plan.
     pub(crate) fn revise(&mut self, table: &Arc<Table>) {
         let old = self.table(table.id).expect("it was bound against this catalog");
-        assert!(table.revision == old.revision + 1 && table.placement() == old.placement(), "rows keep their place");
+        let gains_key = old.stream_key().is_none() && table.stream_key().is_some();
+        let keeps_place = gains_key || table.placement() == old.placement();
+        assert!(table.revision == old.revision + 1 && keeps_place, "rows keep their place");
         Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table.clone()));
-        self.redirect_readers(table.id, table);
+        if gains_key {
+            self.point_readers_at(table.id, table)
+        } else {
+            self.redirect_readers(table.id, table)
+        }
         Arc::make_mut(&mut self.prepared_purges).retain(|purge| purge.table.id != table.id);
     }
 

@@ -115,7 +115,8 @@ pub enum Edit {
     /// Drops the live query whose view has this id, if it still exists.
     DropLiveQuery(ViewId),
     /// Gives the table that has this table's id its next revision, with another retention or event time column. The views
-    /// that depend on it get new ids, as if each had been replaced by itself.
+    /// that depend on it get new ids, as if each had been replaced by itself. Or it gives a key to a stream that has never
+    /// had a row or a running view.
     Revise(Arc<Table>),
     /// States the times at which the old and the new plans were found equal. It goes with [`Self::FinishReplan`], and
     /// the catalog keeps no record of it.

@@ -175,6 +175,12 @@ impl Catalog {
     /// Points the views that read the table `old` at the table `new`, which has taken its name, and renews them. Each
     /// goes on seeing only the columns that it was written for.
     pub(crate) fn redirect_readers(&mut self, old: TableId, new: &Arc<Table>) {
+        self.point_readers_at(old, new);
+        self.renew_views_keeping_suspensions(&new.name);
+    }
+
+    /// Does what [`Self::redirect_readers`] does, but the views keep their ids. None of them may have a plan.
+    pub(crate) fn point_readers_at(&mut self, old: TableId, new: &Arc<Table>) {
         let readers = self.items().filter_map(Item::as_view).map(|view| {
             let relation = view.relation.rewrite(|_, operator| match &operator {
                 Operator::Table(read) if read.id == old => {
@@ -188,6 +194,5 @@ impl Catalog {
         });
         let readers = Vec::from_iter(readers.map(|view| (view.id.0, Item::View(view.into()))));
         Arc::make_mut(&mut self.items).extend(readers);
-        self.renew_views_keeping_suspensions(&new.name);
     }
 }

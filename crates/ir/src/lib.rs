@@ -39,6 +39,7 @@ pub use index::{IndexShape, Probe, ProbeBound, ProbeLimit, TableIndex};
 pub use node::{JoinKind, Node, NodeId, Recursion, RoutedInput, Selection, ViewPlan};
 pub use ordered::{Band, BandEdge, Percentile, PercentileRounding};
 pub use partition::Partition;
+pub use readers::columns_read;
 pub use relation::{JoinType, Operator, Relation, Window};
 pub use route::{Among, AssignedWorker, Route};
 pub use sharding::{Place, Sharding};

@@ -34,7 +34,7 @@ impl Graph {
 }
 
 /// The input columns that `map` reads, given which of the columns that it merely copies are wanted.
-fn columns_read(map: &Map, is_wanted: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+pub fn columns_read(map: &Map, is_wanted: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
     let needed =
         map.project.iter().enumerate().filter(move |&(at, expr)| !matches!(expr, Expr::Column(..)) || is_wanted(at));
     map.filter.iter().chain(needed.map(|(_, expr)| expr)).flat_map(Expr::columns)

@@ -1,40 +1,103 @@
-//! Says which temporal filters keep only their next changes, and find the later ones by *sweeping* a table.
+//! Says which operators store only the part of their input that matters soonest, and find the rest by *sweeping* for it.
 //!
-//! A table with a primary key is in memory, and a restart reads all of it anyway. A deadline in one of its rows may be days
-//! away, so a schedule of all the deadlines would be a second copy of the table. See `journal/sweeps.md`.
+//! Key tables are in memory, and a restart reads all of them anyway. A schedule of all their deadlines, or a top-k's list
+//! of all their rows, would be a second copy of them. See `journal/sweeps.md` and `journal/reserves.md`.
 
 use std::collections::BTreeSet;
 
 use deltaflow_scalar::Expr;
 
-use crate::{Graph, Node, NodeId};
+use crate::{Graph, Losers, Node, NodeId, Ranking, Route};
 
 impl Graph {
-    /// The table that the node `id` sweeps, if it is a temporal filter that does. Only maps and other temporal filters lie
-    /// between the two.
+    /// Whether the node `id` is a temporal filter or a top-k that sweeps for its input.
     ///
-    /// A window on the table's event time is not swept. It holds only recent rows, and windows of all lengths share those.
-    pub fn swept_table(&self, id: NodeId) -> Option<NodeId> {
-        let mut node = match *self.node(id) {
-            Node::Temporal { input } => input,
-            Node::SharedTemporal { longer, .. } => return self.swept_table(longer),
-            _ => return None,
-        };
-        // Follow the columns from which the lifetime is computed down to the table.
-        let width = self.layouts(node).len();
-        let mut dates = BTreeSet::from([width - 2, width - 1]);
+    /// A window on a table's event time does not. It holds only recent rows, and windows of all lengths share those.
+    pub fn sweeps(&self, id: NodeId) -> bool {
+        match self.node(id) {
+            &Node::Temporal { input } => self.can_be_swept(input) && self.is_dated_by_deadline(input),
+            &Node::SharedTemporal { longer, .. } => self.sweeps(longer),
+            Node::Top { input, top } => {
+                let keeps_all = top.losers == Losers::Kept && top.ranking == Ranking::RowNumber;
+                keeps_all && input.route == Route::Stay && self.can_be_swept(input.node)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether a worker can cheaply compute its share of the node's rows again. They must come from a key table, through
+    /// maps, temporal filters and joins that look rows up in other key tables or in small tables. A sweep begins at the
+    /// last of the nodes on that path which stores its rows.
+    pub fn can_be_swept(&self, mut id: NodeId) -> bool {
+        let mut is_stored = false;
         loop {
-            node = match self.node(node) {
-                Node::Map { input, map } if !map.filter.iter().chain(&map.project).any(Expr::is_costly) => {
-                    dates = dates.iter().flat_map(|&date| map.project[date].columns()).collect();
-                    *input
-                }
+            id = match self.node(id) {
+                Node::Map { input, map } if !map.filter.iter().chain(&map.project).any(Expr::is_costly) => *input,
                 Node::Temporal { input } | Node::SharedTemporal { input, .. } => *input,
-                Node::Table(table) if !table.key.is_empty() && !table.is_streamed => {
-                    return dates.iter().any(|&date| Some(date) != table.event_time).then_some(node);
+                &Node::Join { left, right, .. } if self.is_cheap_to_probe(right) && self.keeps_in_step(right) => left,
+                Node::Arrange { input, .. } if is_stored || self.keeps_in_step(id) => {
+                    is_stored = true;
+                    input.node
                 }
-                _ => return None,
+                _ => return self.is_key_table(id) && (is_stored || self.keeps_in_step(id)),
             };
         }
+    }
+
+    fn is_key_table(&self, id: NodeId) -> bool {
+        match self.node(id) {
+            Node::Table(table) => !table.key.is_empty() && !table.is_streamed,
+            Node::Top { top, .. } => {
+                top.limit == 1 && top.ranking == Ranking::RowNumber && top.losers == Losers::Forgotten
+            }
+            _ => false,
+        }
+    }
+
+    fn is_cheap_to_probe(&self, id: NodeId) -> bool {
+        let Node::Arrange { input, .. } = self.node(id) else { return self.is_key_table(id) };
+        let route = if let Route::Across { route, .. } = &input.route { route } else { &input.route };
+        matches!(route, Route::All | Route::Cover(_))
+    }
+
+    /// Whether the node's stored rows are the sum of its changes at every step. State hides a row as soon as it has expired,
+    /// but during a leap of the clock another shard retracts it only at the end.
+    fn keeps_in_step(&self, id: NodeId) -> bool {
+        let expiry = match self.node(id) {
+            Node::Arrange { expiry, .. } => *expiry,
+            Node::Top { top, .. } => top.expiry,
+            _ => None,
+        };
+        expiry.is_none() || self.round(id) == 0
+    }
+
+    /// Whether the lifetime in the last two columns of the node `id` depends on anything but the event times of tables.
+    fn is_dated_by_deadline(&self, id: NodeId) -> bool {
+        let width = self.layouts(id).len();
+        let mut unvisited = BTreeSet::from([(id, width - 2), (id, width - 1)]);
+        let mut visited = BTreeSet::new();
+        while let Some((id, column)) = unvisited.pop_first() {
+            if !visited.insert((id, column)) {
+                continue;
+            }
+            match self.node(id) {
+                Node::Table(table) if table.event_time == Some(column) => {}
+                Node::Map { input, map } => {
+                    unvisited.extend(map.project[column].columns().into_iter().map(|at| (*input, at)))
+                }
+                &Node::Join { left, right, .. } => {
+                    let in_right = column.checked_sub(self.layouts(left).len());
+                    unvisited.insert(in_right.map_or((left, column), |at| (right, at)));
+                }
+                node @ (Node::Temporal { .. }
+                | Node::SharedTemporal { .. }
+                | Node::Arrange { .. }
+                | Node::Top { .. }) => {
+                    unvisited.insert((node.inputs()[0], column));
+                }
+                _ => return true,
+            }
+        }
+        false
     }
 }

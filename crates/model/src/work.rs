@@ -44,6 +44,8 @@ pub enum Work {
     RowsCopied,
     DiskReadBytes,
     DiskWrittenBytes,
+    RowsSwept,
+    LateSweeps,
 }
 
 /// The work that has been done for one operator, on any thread. Clones share their counts.
@@ -69,7 +71,7 @@ pub fn count(work: Work, amount: usize) {
 
 impl Work {
     /// Every kind, in the order of their declaration.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::KeysProbed,
         Self::RunsSearched,
         Self::RowsWritten,
@@ -78,6 +80,8 @@ impl Work {
         Self::RowsCopied,
         Self::DiskReadBytes,
         Self::DiskWrittenBytes,
+        Self::RowsSwept,
+        Self::LateSweeps,
     ];
 
     /// The name of the count, as in its metric.
@@ -91,6 +95,8 @@ impl Work {
             Self::RowsCopied => "rows_copied",
             Self::DiskReadBytes => "disk_read_bytes",
             Self::DiskWrittenBytes => "disk_written_bytes",
+            Self::RowsSwept => "rows_swept",
+            Self::LateSweeps => "late_sweeps",
         }
     }
 
@@ -105,6 +111,10 @@ impl Work {
             Self::RowsCopied => "Rows that it has copied from one chunk to another.",
             Self::DiskReadBytes => "What it has read from disk, of state and of queued changes.",
             Self::DiskWrittenBytes => "What has been written to disk for it, by spilling and by checkpoints.",
+            Self::RowsSwept => {
+                "Rows that it has read again from tables, because it stores only those that it needs soonest."
+            }
+            Self::LateSweeps => "Sweeps that a top-k had to wait for, because a group had used up its reserve.",
         }
     }
 }

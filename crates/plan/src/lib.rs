@@ -34,6 +34,7 @@ mod rewrite;
 mod sharding;
 mod shortcuts;
 mod statistics;
+mod stream_keys;
 mod ties;
 mod windows;
 
@@ -50,3 +51,4 @@ pub use replan::propose_replan;
 pub use rescale::rescaling_routes;
 pub use sharding::shard_graph;
 pub use statistics::{recorded_statistics, tables_to_measure};
+pub use stream_keys::choose_stream_keys;

@@ -8,8 +8,9 @@ use crate::facts::{Facts, Placement};
 
 /// For each node whose state can be repartitioned, the route that takes its input's rows to their new workers.
 ///
-/// Two kinds of node are left out, and must be recomputed. One no longer has the columns by which its rows were placed.
-/// The other is either phase of a two-phase top-k, since different workers would have chosen different candidates.
+/// Three kinds of node are left out, and must be recomputed. One no longer has the columns by which its rows were placed.
+/// Another is either phase of a two-phase top-k, since different workers would have chosen different candidates. The
+/// third is a top-k that sweeps, which stores only some of its input.
 pub fn rescaling_routes(graph: &Graph) -> BTreeMap<NodeId, Route> {
     let mut facts = BTreeMap::new();
     for id in graph.reachable(graph.iter().map(|(id, _)| id)) {
@@ -26,7 +27,7 @@ pub fn rescaling_routes(graph: &Graph) -> BTreeMap<NodeId, Route> {
         let route = node.route()?;
         let input = node.inputs()[0];
         match (route, &facts[&input].placement) {
-            _ if is_partial(id) || is_partial(input) => None,
+            _ if is_partial(id) || is_partial(input) || graph.sweeps(id) => None,
             (Route::Stay, Placement::Hashed(by)) => Some((id, Route::by(by.clone(), facts[&input].worker))),
             (Route::Stay, _) => None,
             (route, _) => Some((id, route.clone())),

@@ -183,6 +183,15 @@ impl ColumnsRead {
     pub(super) fn all(sides: [&StateFormat; 2]) -> Self {
         Self(sides.map(|side| (0..side.layouts.len()).collect()))
     }
+
+    /// What it takes to fill in these `columns` of the output.
+    pub(super) fn of([left, right]: [&StateFormat; 2], columns: &BTreeSet<usize>) -> Self {
+        let of = |side: &StateFormat, first: usize| {
+            let is_read = |column: &usize| side.key.contains(column) || columns.contains(&(first + column));
+            (0..side.layouts.len()).filter(is_read).collect()
+        };
+        Self([of(left, 0), of(right, left.layouts.len())])
+    }
 }
 
 impl PhysicalOperator for JoinOperator {
@@ -205,11 +214,7 @@ impl PhysicalOperator for JoinOperator {
     }
 
     fn note_columns_read(&mut self, columns: &BTreeSet<usize>) {
-        let of = |side: &StateFormat, first: usize| {
-            let is_read = |column: &usize| side.key.contains(column) || columns.contains(&(first + column));
-            (0..side.layouts.len()).filter(is_read).collect()
-        };
-        let read = ColumnsRead([of(self.left.format(), 0), of(self.right.format(), self.left.format().layouts.len())]);
+        let read = ColumnsRead::of([self.left.format(), self.right.format()], columns);
         if read.0[1] != self.read.0[1] {
             self.mirror.forget();
         }
@@ -234,7 +239,17 @@ impl PhysicalOperator for JoinOperator {
 
 /// The whole result of joining the `left` rows, which are in this `format`, with a snapshot.
 pub(super) fn content(format: Arc<StateFormat>, left: Pieces, right: Snapshot, kind: JoinKind) -> Pieces {
-    let read = ColumnsRead::all([&format, right.format()]);
+    content_of(ColumnsRead::all([&format, right.format()]), format, left, right, kind)
+}
+
+/// Does what [`content`] does, with blanks for the columns that are not `read`.
+pub(super) fn content_of(
+    read: ColumnsRead,
+    format: Arc<StateFormat>,
+    left: Pieces,
+    right: Snapshot,
+    kind: JoinKind,
+) -> Pieces {
     let left = left.map(move |rows| SideChanges { rows, format: Arc::clone(&format) });
     in_bounded_pieces(
         left.flat_map(move |rows| left_changed(rows, RightRows::Stored(right.clone()), kind, read.clone())),

@@ -34,6 +34,7 @@ mod schedule;
 mod series;
 mod sort_buffer;
 mod sum;
+mod sweep;
 mod table;
 mod temporal;
 mod top;
@@ -149,7 +150,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> ByRole<StateFormat> {
     let layouts = graph.layouts(id);
     match graph.node(id) {
         Node::Table(table) => table::formats(table),
-        Node::SharedTemporal { .. } if graph.swept_table(id).is_none() => ByRole::new(),
+        Node::SharedTemporal { .. } if !graph.sweeps(id) => ByRole::new(),
         Node::Temporal { .. } | Node::SharedTemporal { .. } => {
             [(StateRole::Schedule, StateFormat::schedule(layouts))].into()
         }
@@ -165,6 +166,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> ByRole<StateFormat> {
         Node::Sum { keys, .. } => output(sum::format(layouts, *keys)),
         Node::List { .. } => list::formats(layouts),
         Node::Percentiles { input, .. } => percentiles::formats(layouts, graph.layouts(input.node)),
+        Node::Top { top, .. } if graph.sweeps(id) => top::swept::formats(layouts, top),
         Node::Top { top, .. } => top::formats(layouts, top),
         Node::Number { group, order, .. } => output(StateFormat::ordered(layouts, group, order)),
         Node::Window { framing, expiry, .. } => output(window::format(layouts, framing, *expiry)),
@@ -195,13 +197,28 @@ pub(crate) fn build<'a>(
     workspace: Workspace,
     arrangements: impl Fn(NodeId) -> &'a ByRole<Arrangement>,
 ) -> Box<dyn PhysicalOperator> {
+    if !graph.sweeps(id) {
+        return build_storing(graph, id, now, workspace, arrangements);
+    }
+    let (node, own) = (graph.node(id), arrangements(id));
+    let input = sweep::SweptInput::new(graph, node.inputs()[0], now, |id| &arrangements(id)[&StateRole::Output]);
+    match node {
+        Node::Top { top, .. } => Box::new(top::swept::SweptTopOperator::new(top, input, own, now, workspace)),
+        _ => Box::new(temporal::SweptTemporalOperator::new(input, &own[&StateRole::Schedule], now, workspace)),
+    }
+}
+
+/// Does what [`build`] does, for an operator that never sweeps.
+fn build_storing<'a>(
+    graph: &Graph,
+    id: NodeId,
+    now: CommitTime,
+    workspace: Workspace,
+    arrangements: impl Fn(NodeId) -> &'a ByRole<Arrangement>,
+) -> Box<dyn PhysicalOperator> {
     let own = arrangements(id);
     let output = || &own[&StateRole::Output];
     let net = |operator| Box::new(NetOutput::new(operator, own, &workspace));
-    if let Some(table) = graph.swept_table(id).map(|table| &arrangements(table)[&StateRole::Output]) {
-        let account = &own[&StateRole::Schedule];
-        return Box::new(temporal::SweptTemporalOperator::new(graph, id, table, account, now, workspace));
-    }
     match graph.node(id) {
         Node::Table(table) if !table.key.is_empty() => Box::new(keyed_table::KeyedTableOperator::new(table, own, now)),
         Node::Table(table) => Box::new(table::TableOperator::new(table, own, now)),

@@ -37,7 +37,7 @@ pub(super) struct NetOutput {
 
 /// An operator whose groups are independent, and the output that it has made so far for groups that are not finished.
 #[derive(Clone)]
-struct NettedSteps {
+pub(super) struct NettedSteps {
     operator: Rc<RefCell<Box<dyn PhysicalOperator>>>,
     /// The format of the arrangement that holds the operator's output. Its key is the group, in the input too.
     format: Arc<StateFormat>,
@@ -55,11 +55,8 @@ struct GatheredInput {
 
 impl NetOutput {
     pub(super) fn new(operator: Box<dyn PhysicalOperator>, state: &ByRole<Arrangement>, workspace: &Workspace) -> Self {
-        let format = Arc::clone(state[&StateRole::Output].format());
-        let held = Rc::new(SortBuffer::new(&format, workspace).into());
-        let state = state.values().cloned().collect();
         Self {
-            steps: NettedSteps { operator: Rc::new(operator.into()), format, held, state },
+            steps: NettedSteps::new(operator, state, workspace),
             workspace: workspace.clone(),
             gathered: Some(GatheredInput::new(workspace)),
         }
@@ -114,7 +111,7 @@ impl PhysicalOperator for NetOutput {
     }
 
     fn preparation(&self) -> Preparation {
-        self.steps.operator.borrow().preparation()
+        self.steps.preparation()
     }
 
     fn combination(&self) -> Option<Preparation> {
@@ -122,10 +119,22 @@ impl PhysicalOperator for NetOutput {
     }
 }
 
+impl NettedSteps {
+    pub(super) fn new(operator: Box<dyn PhysicalOperator>, state: &ByRole<Arrangement>, workspace: &Workspace) -> Self {
+        let format = Arc::clone(state[&StateRole::Output].format());
+        let held = Rc::new(SortBuffer::new(&format, workspace).into());
+        Self { operator: Rc::new(operator.into()), format, held, state: state.values().cloned().collect() }
+    }
+
+    pub(super) fn preparation(&self) -> Preparation {
+        self.operator.borrow().preparation()
+    }
+}
+
 /// None of these methods does anything before its output is drawn.
 impl NettedSteps {
     /// The operator's output for some `changes`.
-    fn step(&self, time: CommitTime, changes: Vec<Chunk>) -> Pieces {
+    pub(super) fn step(&self, time: CommitTime, changes: Vec<Chunk>) -> Pieces {
         let Self { operator, state, .. } = self.clone();
         let merging =
             std::iter::from_fn(move || state.iter().any(Arrangement::help_to_merge).then(|| Chunk::empty(&[])));
@@ -135,7 +144,7 @@ impl NettedSteps {
     }
 
     /// Holds back the operator's output for some `changes`.
-    fn stage(&self, time: CommitTime, changes: Vec<Chunk>) -> Pieces {
+    pub(super) fn stage(&self, time: CommitTime, changes: Vec<Chunk>) -> Pieces {
         let held = Rc::clone(&self.held);
         Box::new(self.step(time, changes).flat_map(move |piece| {
             let held = &mut *held.borrow_mut();
@@ -155,7 +164,7 @@ impl NettedSteps {
     }
 
     /// The sum of the output that has been held back.
-    fn sum(&self) -> Pieces {
+    pub(super) fn sum(&self) -> Pieces {
         let Self { held, format, .. } = self.clone();
         let pieces = std::iter::once_with(move || held.borrow_mut().drain()).flatten();
         Box::new(pieces.map(move |piece| format.sort(&piece).rows))

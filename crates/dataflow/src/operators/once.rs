@@ -8,7 +8,7 @@ use deltaflow_model::{Chunk, CommitTime, Result, Value};
 use deltaflow_scalar::{Expr, Map};
 use deltaflow_state::Arrangement;
 
-use super::{ByRole, ContentScan, Pieces, StateRole, WorkingMemory, Workspace, build, content, formats};
+use super::{ByRole, ContentScan, Pieces, StateRole, WorkingMemory, Workspace, build_storing, content, formats};
 
 /// The operators start empty at time zero, and get all their input at this time.
 const STEP: CommitTime = CommitTime(1);
@@ -84,7 +84,7 @@ fn run_operator(
     let start = CommitTime::default();
     let empty = |(role, format)| (role, Arrangement::new(format, workspace.budget(), start));
     let state = states.entry(id).or_insert(formats(graph, id).into_iter().map(empty).collect());
-    let mut operator = build(graph, id, start, workspace.clone(), |_| state);
+    let mut operator = build_storing(graph, id, start, workspace.clone(), |_| state);
     let prepare = operator.preparation();
     let changes = Vec::from_iter(node.inputs().iter().map(|input| vec![prepare(outputs[input].clone())]));
     // Workers never step an operator that has no changes.

@@ -25,6 +25,8 @@ pub(crate) enum StateRole {
     Gate,
     /// The output of another node, which a backfill in slices has pinned. These are numbered in the order of reading.
     Pinned(usize),
+    /// The keys of the groups of which a top-k that sweeps stores only the best rows.
+    CutKeys,
 }
 
 /// A format, an arrangement or a snapshot for each of a node's roles.

@@ -7,9 +7,14 @@
 //!
 //! Where rows do not tie, the best rows of recent groups are also kept in memory, and most steps need no more (`cached`).
 //! Where ties share a place, a group may have any number of winners. A large one is revised in pieces (`ties`).
+//! Where the input can be computed again from key tables, only the best of the losers are stored (`swept`).
 
 mod cached;
+mod cut;
+mod cutoffs;
+mod refill;
 mod shortlists;
+pub(super) mod swept;
 #[cfg(test)]
 mod tests;
 mod ties;

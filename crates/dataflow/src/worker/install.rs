@@ -68,7 +68,7 @@ impl Installer<'_> {
         let rescaling_route = self.restored.routes.remove(&id);
         let is_empty = rescaling_route.is_none()
             && !matches!(node, Node::Derive { .. })
-            && self.running.graph.swept_table(id).is_none()
+            && !(matches!(node, Node::Temporal { .. } | Node::SharedTemporal { .. }) && self.running.graph.sweeps(id))
             && state.keys().any(|&role| !self.restored.images.contains_key(&TraceId { node: id, role }));
         state.extend(self.backfills.deferred_format(self.running, id).map(|format| (StateRole::Gate, format)));
         let restore = |(role, format)| {

@@ -76,11 +76,10 @@ pub(super) struct GateHandle {
 }
 
 /// Whether a node can be backfilled in slices. A recursion cannot, since it may never end if retractions are deferred.
-/// A temporal filter that sweeps a table needs no backfill.
+/// Nor can a node that sweeps, whose input must at every time be what its sources hold.
 pub(super) fn is_sliceable(graph: &Graph, id: NodeId) -> bool {
     let node = graph.node(id);
-    only_adds_up(node) && graph.swept_table(id).is_none()
-        || node.route().is_some() && !matches!(node, Node::Recursion { .. })
+    (only_adds_up(node) || node.route().is_some() && !matches!(node, Node::Recursion { .. })) && !graph.sweeps(id)
 }
 
 /// Whether `node` only gathers the rows that a view begins with.

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege, PurgeMethod, split_name};
 use deltaflow_ir::Statistics;
-use deltaflow_log::{NotApplied, Position, Premises, TableLease, Write};
+use deltaflow_log::{NotApplied, Position, Premises, Reading, TableLease, Write};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{ADMISSION_WINDOW, Chunk, Code, CommitTime, EnumType, Error, Result, Table, TableId, ViewId};
-use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
+use deltaflow_plan::{choose_backfills, choose_plans, choose_stream_keys, tables_to_backfill_from, tables_to_measure};
 use deltaflow_sql::{CatalogUse, Invocation, Settings, Statement};
 use tokio::time::Instant;
 
@@ -406,6 +406,7 @@ impl Transaction {
         let gateway = self.gateway.clone();
         let mut wants_turn = false;
         let mut turn = None;
+        let mut may_key_streams = self.caller.limited().is_none() && table_lease.is_none();
         for _ in 0..MAX_RACES {
             if !self.definitions.is_empty() && turn.is_none() {
                 // A transaction with a lease does not wait, since the one that has the turn may be waiting for it.
@@ -453,7 +454,11 @@ impl Transaction {
 
             // Definitions and rows go to the log in one request, which is applied only if the catalog's version is
             // unchanged.
-            let change = self.planned_change().await?;
+            let (change, keyed) = self.planned_change(may_key_streams && reading.is_none()).await?;
+            // A stream gets its key only if the log finds that it has never been written to.
+            let gives_keys = !keyed.is_empty();
+            let unwritten = Reading { tables: keyed, time: CommitTime::default(), expires: None };
+            let reading = if gives_keys { Some(unwritten) } else { reading };
             let is_guarded = reading.as_ref().is_some_and(|reading| !reading.tables.is_empty());
             let writer = &self.gateway.writer;
             let after = if writes.is_empty() && !is_guarded {
@@ -468,6 +473,7 @@ impl Transaction {
                     self.head = after;
                     return Ok(true);
                 }
+                Err(NotApplied::Conflict) if gives_keys => may_key_streams = false,
                 Err(NotApplied::Conflict) if is_guarded => return Ok(false),
                 // Another change to the catalog came first, so the definitions are bound again.
                 Err(_) => {}
@@ -620,8 +626,9 @@ impl Transaction {
         !self.read_set.is_of(&self.catalog) && self.read_set.reading().is_some() && !is_unconcerned()
     }
 
-    /// The definitions' edits, with the plans of the views that they create.
-    async fn planned_change(&mut self) -> Result<CatalogChange> {
+    /// The definitions' edits, with the plans of the views that they create. Also returns the committed streams that those
+    /// give keys to, of which there are none unless it `may_key_streams`.
+    async fn planned_change(&mut self, may_key_streams: bool) -> Result<(CatalogChange, Vec<TableId>)> {
         if self.has_unheld_sinks() {
             return Err(conflict().with_detail("A sink may have written more of the rows that are being purged."));
         }
@@ -632,6 +639,10 @@ impl Transaction {
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
         drop_edits.extend(self.purged_facts.edit(&mut draft)?);
         self.gateway.check_room_for_views(&self.head.catalog, &draft)?;
+        let keys = self.choose_stream_keys(&draft, may_key_streams).await?;
+        keys.iter().try_for_each(|edit| draft.edit(edit))?;
+        let revised = keys.iter().filter_map(|edit| if let Edit::Revise(table) = edit { Some(table.id) } else { None });
+        let keyed = revised.filter(|&id| self.head.catalog.table(id).is_some()).collect();
         // A view that replaces a running one must begin at the very tick at which the other ends.
         let head = &self.head.catalog;
         let running = head
@@ -641,34 +652,58 @@ impl Transaction {
         let sliceable =
             draft.unplanned_views().map(|view| view.id).filter(|&id| !origins.contains(&draft.origin(id))).collect();
         let plans = self.choose_plans(draft, sliceable).await?;
-        let mut edits = [self.edits.to_vec(), drop_edits, plans].concat();
+        let mut edits = [self.edits.to_vec(), drop_edits, keys, plans].concat();
         edits.extend(self.gateway.base_of_rebuild(&edits).await);
         self.gateway.check_memory_for(&self.head.catalog, &edits).await?;
-        Ok(CatalogChange { version: self.catalog.version(), edits })
+        Ok((CatalogChange { version: self.catalog.version(), edits }, keyed))
+    }
+
+    /// The figures from which the new views in `draft` are planned.
+    async fn measure(&mut self, draft: &Catalog) -> Statistics {
+        if self.statistics.is_none() {
+            let views = || draft.unplanned_views();
+            let tables: BTreeSet<_> = views().flat_map(|view| tables_to_backfill_from(draft, view)).collect();
+            let committed = tables.into_iter().filter(|&table| self.head.catalog.table(table).is_some()).collect();
+            // Only the plan of a join is worth waiting for the very latest figures.
+            let has_join = views().any(|view| !tables_to_measure(draft, &view.relation).is_empty());
+            let at_least = if has_join { self.head.time } else { CommitTime::default() };
+            self.statistics = Some(self.gateway.replicas.statistics(committed, at_least).await);
+        }
+        self.statistics.clone().unwrap_or_default()
+    }
+
+    /// Returns the edits that give keys to the streams that the new views in `draft` read. Those are only streams that the
+    /// transaction creates, unless it `may_key_committed` ones.
+    async fn choose_stream_keys(&mut self, draft: &Catalog, may_key_committed: bool) -> Result<Vec<Edit>> {
+        // A shadow view has been planned already.
+        if self.shadow_views.is_some() || draft.unplanned_views().next().is_none() {
+            return Ok(Vec::new());
+        }
+        let (draft, committed, measured) = (draft.clone(), self.head.catalog.clone(), self.measure(draft).await);
+        plan_aside(move || {
+            let may_be_empty = |table| may_key_committed && measured.get(&table).is_none_or(|it| it.rows == 0);
+            choose_stream_keys(&draft, &committed, &measured, may_be_empty)
+        })
+        .await
     }
 
     /// Returns the edits that record the plans of the new views in `draft`. Those of them that are `sliceable` and read
     /// large tables are backfilled in slices.
     pub(super) async fn choose_plans(&mut self, mut draft: Catalog, sliceable: Vec<ViewId>) -> Result<Vec<Edit>> {
-        if self.statistics.is_none() {
-            let views = || draft.unplanned_views();
-            let tables: BTreeSet<_> = views().flat_map(|view| tables_to_backfill_from(&draft, view)).collect();
-            let committed = tables.into_iter().filter(|&table| self.head.catalog.table(table).is_some()).collect();
-            // Only the plan of a join is worth waiting for the very latest figures.
-            let has_join = views().any(|view| !tables_to_measure(&draft, &view.relation).is_empty());
-            let at_least = if has_join { self.head.time } else { CommitTime::default() };
-            self.statistics = Some(self.gateway.replicas.statistics(committed, at_least).await);
-        }
-        let measured = self.statistics.clone().unwrap_or_default();
-        let choose = move || {
+        let measured = self.measure(&draft).await;
+        plan_aside(move || {
             let mut edits = choose_plans(&mut draft, &measured);
             edits.extend(choose_backfills(&draft, &sliceable, &measured));
             edits
-        };
-        // A bug in the planner fails only the statement.
-        let plans = offload(move || contain(choose)).await;
-        plans.map_err(|reason| Error::new(Code::TooComplex, format!("the view could not be planned: {reason}")))
+        })
+        .await
     }
+}
+
+/// Has another thread `plan`. A bug in the planner fails only the statement.
+async fn plan_aside(plan: impl FnOnce() -> Vec<Edit> + Send + 'static) -> Result<Vec<Edit>> {
+    let edits = offload(move || contain(plan)).await;
+    edits.map_err(|reason| Error::new(Code::TooComplex, format!("the view could not be planned: {reason}")))
 }
 
 /// The name that `item` has in the `committed` catalog, which differs if the transaction has renamed it.

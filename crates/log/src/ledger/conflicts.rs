@@ -79,6 +79,10 @@ impl ConflictTracker {
         let changed = after.tables().filter(|&table| before.table(table.id).is_some_and(|old| old != table));
         self.redefined.extend(changed.map(|table| (table.id.0, time)));
         if before.version() != after.version() {
+            // A table is known to have had no write before it was created, whatever has been forgotten of that time.
+            for table in after.tables().filter(|table| before.table(table.id).is_none()) {
+                self.written.entry(table.id).or_default();
+            }
             for item in before.items().filter(|&item| after.get(item.name()) != Some(item)) {
                 self.redefined.insert(item.id(), time);
                 self.last_redefinition = time;

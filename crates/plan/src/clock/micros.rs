@@ -29,7 +29,7 @@ pub(crate) fn offset_from_column(instant: &Expr) -> Option<(usize, i64)> {
 
 /// Converts an instant to a timestamp, and a constant interval that is added to it to a shift in microseconds. `t + '1
 /// hour' > now()` then gives the same bound as `t > now() - '1 hour'`, and the two can share nodes.
-pub(super) fn as_timestamp(value: Expr) -> Expr {
+pub(crate) fn as_timestamp(value: Expr) -> Expr {
     if let Expr::Call(function @ (Function::Add | Function::Subtract), operands, _) = &value
         && let [start, step @ Expr::Literal(Value::Bytes(_), Type::Interval)] = &operands[..]
         && let (Expr::Literal(Value::Word(0), _), micros) = months_and_micros(step.clone())

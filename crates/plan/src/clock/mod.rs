@@ -17,5 +17,5 @@ mod zones;
 pub(crate) use self::doubt::{ClockDoubt, doubts};
 pub(crate) use self::grain::{is_in_odd_zone, read_clock, read_clock_everywhere};
 pub(crate) use self::invert::is_instant;
-pub(crate) use self::micros::{as_span, instant, next_tick, offset_from_column, split_offset, whole};
+pub(crate) use self::micros::{as_span, as_timestamp, instant, next_tick, offset_from_column, split_offset, whole};
 pub(crate) use self::solve::{Bound, solve_for_now, solve_within_range, turning_points};

@@ -30,9 +30,10 @@ impl<'a> NodeLabels<'a> {
         let operator = self.operator(node, &input, self.columns.shown(id));
         let route = node.route().map(|route| input.route(route)).unwrap_or_default();
         let state = match node {
+            Node::Top { .. } if self.graph.sweeps(id) => ", storing only the rows nearest the top".to_owned(),
             Node::Top { top, .. } => input.retained(top),
             Node::Arrange { expiry, .. } | Node::Window { expiry, .. } => input.expiring(*expiry),
-            _ if self.graph.swept_table(id).is_some() => ", storing only the changes that are due soonest".to_owned(),
+            _ if self.graph.sweeps(id) => ", storing only the changes that are due soonest".to_owned(),
             Node::SharedTemporal { .. } => ", using the schedule of a longer one".to_owned(),
             _ => String::new(),
         };

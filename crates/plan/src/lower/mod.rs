@@ -18,6 +18,7 @@ mod barriers;
 mod carried;
 mod computed;
 mod context;
+mod copied;
 mod demand;
 mod derive;
 mod dimensions;
@@ -28,6 +29,7 @@ mod magnitudes;
 mod partitioned;
 mod partners;
 mod placement;
+mod recent;
 mod recursion;
 mod request;
 mod sets;
@@ -134,6 +136,7 @@ impl Lowering<'_> {
         match relation.operator() {
             Operator::Table(table) => {
                 let node = self.add(Node::Table((**table).clone()));
+                let node = self.narrowed_through_copy(node, &request.filter);
                 self.apply(Stream::of(node, relation.types()), request)
             }
             Operator::View { id, types } => {

@@ -26,8 +26,10 @@ impl Lowering<'_> {
         window: &Window,
         offset: u64,
         limit: Option<u64>,
-        request: Map,
+        mut request: Map,
     ) -> Stream {
+        let recent = is_table(input).then(|| self.only_recent(input, window, &mut request.filter)).flatten();
+        let input = recent.as_ref().unwrap_or(input);
         let last_rank = limit.map(|limit| offset.saturating_add(limit));
         let (rows, window, request) = self.lower_ranked(input, window, last_rank, request);
         let kept = match limit {
@@ -139,10 +141,15 @@ impl Lowering<'_> {
         }
         let mut input = self.gather(&stored, &top.group);
 
-        // Add the first phase, which runs where the rows are.
-        if matches!(input.route, Route::Hash(_)) && !facts.small && !top.can_prune_batches() {
-            input.node = self.add(Node::Top { input: RoutedInput { route: Route::Stay, ..input }, top: top.clone() });
-            top = top.among_winners();
+        // Add the first phase, which runs where the rows are. Only there can it sweep, which is worth a second phase even
+        // for a grouping that looks light, unless there are so many queries that each runs on one worker.
+        if input.route != Route::Stay && !facts.small && !top.can_prune_batches() {
+            let first = self.add(Node::Top { input: RoutedInput { route: Route::Stay, ..input }, top: top.clone() });
+            let may_spread = facts.worker.is_none() && !self.context.places_per_query;
+            if matches!(input.route, Route::Hash(_)) || may_spread && self.graph.sweeps(first) {
+                input.node = first;
+                top = top.among_winners();
+            }
         }
         Stream { node: self.add(Node::Top { input, top }), map }.select(0..width)
     }

@@ -1,4 +1,4 @@
-//! A temporal filter that [sweeps a table](Graph::swept_table), and so schedules only the changes that are due soonest.
+//! A temporal filter that [sweeps](deltaflow_ir::Graph::sweeps), and so schedules only the changes that are due soonest.
 //!
 //! It begins by scheduling every change, as any temporal filter does. Once those are too many, it *cuts* its schedule: it
 //! moves its *horizon* nearer, and forgets the changes that are due from then on. Shortly before the clock reaches the
@@ -15,34 +15,26 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use deltaflow_ir::{Graph, Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime};
-use deltaflow_scalar::{Expr, PreparedMap};
-use deltaflow_state::{Arrangement, ArrangementReader, MergeCursor, RowMark};
-use itertools::Itertools;
+use deltaflow_state::{Arrangement, MergeCursor, RowMark};
 
 use super::{changes_due, visible};
 use crate::operators::schedule::Schedule;
+use crate::operators::sweep::{Sweep, SweptInput};
 use crate::operators::{PhysicalOperator, Pieces, Workspace};
 
-/// The schedule is cut by half when it has a change for one in this many of the table's rows. So it holds about a sixteenth
-/// of them, and a row is swept about eight times before it is due.
-const TABLE_ROWS_PER_CHANGE: usize = 4;
+/// The schedule is cut by half when it has a change for one in this many of the table's rows. So it holds about a 64th
+/// of them, and a row is swept about 32 times before it is due.
+const TABLE_ROWS_PER_CHANGE: usize = 16;
 /// A schedule of fewer pieces than this is not cut, since it takes only about a megabyte.
 const MIN_CUT_PIECES: usize = 4;
-/// The pace of a sweep, at which it takes about a hundredth of a core.
-const SWEPT_ROWS_PER_MS: usize = 200;
 
 /// The operator's second input is the clock, which makes it step at every tick.
 pub(in crate::operators) struct SweptTemporalOperator(Rc<RefCell<NearSchedule>>);
 
 /// The changes that are due before a horizon, and the means to find the others.
 struct NearSchedule {
-    table: Arrangement,
-    reader: ArrangementReader,
-    /// The columns of the table that are read, and what makes the filter's input of those.
-    columns: Vec<usize>,
-    stages: Vec<InputStage>,
+    input: SweptInput,
     /// The node's own arrangement. It has no rows, and reports the size of the schedule.
     account: Arrangement,
     schedule: Schedule,
@@ -58,50 +50,23 @@ struct NearSchedule {
     workspace: Workspace,
 }
 
-/// A node between the table and the filter.
-enum InputStage {
-    Map(PreparedMap),
-    Temporal,
-}
-
 /// A sweep in progress.
 struct TableSweep {
-    /// The rows of the table as of `time`, and about how many of them are left.
-    unread: Pieces,
-    unread_rows: usize,
-    time: CommitTime,
+    unread: Sweep,
     /// The changes that are due sooner than this have been scheduled already.
     first: CommitTime,
 }
 
 impl SweptTemporalOperator {
-    /// Makes the operator of the node `id`, which has this `account`, as of `now`.
+    /// Makes the operator of a node that has this `account`, as of `now`.
     pub(in crate::operators) fn new(
-        graph: &Graph,
-        id: NodeId,
-        table: &Arrangement,
+        input: SweptInput,
         account: &Arrangement,
         now: CommitTime,
         workspace: Workspace,
     ) -> Self {
-        let below = std::iter::successors(Some(id), |&node| graph.node(node).inputs().first().copied()).skip(1);
-        let mut columns = Vec::from_iter(0..table.format().layouts.len());
-        let mut stages = Vec::new();
-        for node in below.collect_vec().into_iter().rev().skip(1) {
-            let Node::Map { map, .. } = graph.node(node) else {
-                stages.push(InputStage::Temporal);
-                continue;
-            };
-            if stages.is_empty() {
-                columns = map.filter.iter().chain(&map.project).flat_map(Expr::columns).sorted().dedup().collect();
-            }
-            stages.push(InputStage::Map(map.prepare()));
-        }
         Self(Rc::new(RefCell::new(NearSchedule {
-            table: table.clone(),
-            reader: table.reader(now),
-            columns,
-            stages,
+            input,
             account: account.clone(),
             schedule: empty_schedule(account, now, &workspace),
             now,
@@ -135,12 +100,12 @@ impl PhysicalOperator for SweptTemporalOperator {
     }
 
     fn release_inputs(&mut self) {
-        self.0.borrow_mut().reader.detach();
+        self.0.borrow_mut().input.detach();
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {
         let near = &mut *self.0.borrow_mut();
-        near.reader.advance_to(frontier.min(near.now.next()));
+        near.input.advance_to(frontier.min(near.now.next()));
     }
 }
 
@@ -152,11 +117,10 @@ impl NearSchedule {
         if time == now {
             return;
         }
-        self.table_rows = self.table.size().rows;
+        self.table_rows = self.input.rows();
         if self.sweep.is_none() && self.horizon <= self.after_sweeps(1) {
             let first = std::mem::replace(&mut self.horizon, CommitTime::END);
-            let unread = Box::new(self.reader.before(time.next()).sweep(self.columns.clone()));
-            self.sweep = Some(TableSweep { unread, unread_rows: self.table_rows, time, first });
+            self.sweep = Some(TableSweep { unread: self.input.sweep(time), first });
             self.kept_changes = 0;
         } else if self.horizon <= now {
             // The clock has leapt past the times that the sweep in progress was for, so all is begun again.
@@ -170,7 +134,7 @@ impl NearSchedule {
 
     /// The time at which so many sweeps would end, if the first began now.
     fn after_sweeps(&self, sweeps: usize) -> CommitTime {
-        CommitTime(self.now.0.saturating_add((sweeps * self.table_rows / SWEPT_ROWS_PER_MS) as u64))
+        SweptInput::end_of_sweep(self.now, sweeps * self.table_rows)
     }
 
     /// Does a piece of the merging, the cutting or the sweeping that is due, or says that none is.
@@ -220,17 +184,13 @@ impl NearSchedule {
 
     /// Reads more of the table, unless the sweep can wait and still end in time. Says whether it did.
     fn sweep_a_piece(&mut self) -> bool {
-        let spare_ms = |sweep: &TableSweep| sweep.first.0.saturating_sub(self.now.0);
-        let is_behind = |sweep: &mut TableSweep| spare_ms(sweep) <= (sweep.unread_rows / SWEPT_ROWS_PER_MS) as u64;
-        let Some(mut sweep) = self.sweep.take_if(is_behind) else { return false };
+        let Some(mut sweep) = self.sweep.take_if(|sweep| sweep.unread.is_due(self.now, sweep.first)) else {
+            return false;
+        };
         if let Some(rows) = sweep.unread.next() {
-            sweep.unread_rows = sweep.unread_rows.saturating_sub(rows.len());
-            let input = self.stages.iter().try_fold(rows, |rows, stage| match stage {
-                _ if rows.is_empty() => None,
-                InputStage::Map(map) => Some(map.apply(&rows).rows),
-                InputStage::Temporal => Some(visible(&rows, sweep.time)),
-            });
-            input.filter(|rows| !rows.is_empty()).inspect(|rows| self.add(rows, sweep.first));
+            if !rows.is_empty() {
+                self.add(&rows, sweep.first);
+            }
             self.sweep = Some(sweep);
         }
         true

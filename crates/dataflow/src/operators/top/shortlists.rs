@@ -457,7 +457,7 @@ impl ShortlistEntry {
 }
 
 /// A number for each of `rows`, such that two rows whose numbers differ are in that order under `term`.
-fn heads(rows: &Chunk, term: &SortKey) -> Vec<u64> {
+pub(super) fn heads(rows: &Chunk, term: &SortKey) -> Vec<u64> {
     let column = rows.column(term.column);
     let flip = if term.descending { i64::MAX } else { i64::MIN };
     let words = if column.layout() == Layout::Word { column.words().to_vec() } else { column.strings().heads() };

@@ -12,6 +12,7 @@ use super::band::ConditionalJoin;
 use super::key::Key;
 use crate::exprs::{as_equality, can_fail, columns_of, conjuncts, inline, inline_map};
 use crate::lower::context::Lowering;
+use crate::lower::recent::bounds_across_join;
 use crate::lower::request::{Needed, columns_read, guards, take_filters};
 use crate::lower::stream::Stream;
 
@@ -73,6 +74,8 @@ impl Lowering<'_> {
         let mut flat = Flattened::default();
         let mut pending = inline_map(request, &self.flatten(relation, &mut flat));
         pending.filter = with_implied(conjuncts(pending.filter.into_iter().chain(flat.filter)));
+        let recent = flat.inputs.iter().flat_map(|(input, first)| bounds_across_join(input, *first, &pending.filter));
+        pending.filter = conjuncts([Vec::from_iter(recent), pending.filter].concat());
         let mut parts = Vec::new();
         for (input, first) in flat.inputs {
             let own = first..first + input.width();

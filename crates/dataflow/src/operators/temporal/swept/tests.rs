@@ -1,7 +1,8 @@
 use std::collections::BTreeMap;
 
+use deltaflow_ir::{Graph, Node};
 use deltaflow_model::{Field, Layout, Table, TableId, Type, Value};
-use deltaflow_scalar::Map;
+use deltaflow_scalar::{Expr, Map};
 use deltaflow_state::{MemoryBudget, StateFormat, StateImage, TableSizes};
 use fastrand::Rng;
 
@@ -46,12 +47,12 @@ impl Deadlines {
             vec![column(0), column(1), Expr::bigint(i64::MAX)],
         ] {
             input = graph.add(Node::Map { input, map: Map { filter: Vec::new(), project } });
+            let swept = SweptInput::new(&graph, input, self.now, |_| &self.table);
             input = graph.add(Node::Temporal { input });
-            assert_eq!(graph.swept_table(input), Some(table));
+            assert!(graph.sweeps(input));
             let account =
                 Arrangement::new(StateFormat::schedule(graph.layouts(input)), self.workspace.budget(), self.now);
-            let filter =
-                SweptTemporalOperator::new(&graph, input, &self.table, &account, self.now, self.workspace.clone());
+            let filter = SweptTemporalOperator::new(swept, &account, self.now, self.workspace.clone());
             self.filters.push(filter);
         }
     }
