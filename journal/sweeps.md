@@ -38,4 +38,4 @@ Only a table with a primary key is swept, since a restart reads all of such a ta
 
 ## What is left
 
-A top-k still keeps its losers. Marrow's read a join, and the output of a join cannot be swept without computing it again.
+A top-k still kept its losers, and nothing above a join was swept. [Reserves](reserves.md) did both later, and cut the schedules at a sixteenth.

@@ -26,7 +26,7 @@ async fn look_up(sql: &Sql) {
 }
 
 /// How many reads the gateway has run as dataflows, which in such a cluster go through the log.
-async fn dataflows(sql: &Sql) -> String {
+pub(crate) async fn dataflows(sql: &Sql) -> String {
     let metrics = sql.0.fetch("/metrics").await.unwrap().unwrap();
     let mut lines = str::from_utf8(&metrics).unwrap().lines();
     lines.find_map(|line| line.strip_prefix("deltaflow_queries_total ")).unwrap().into()

@@ -33,6 +33,7 @@ mod salvage;
 mod secure;
 mod servers;
 mod shards;
+mod stream_keys;
 mod table_sinks;
 mod tools;
 mod tpcds;

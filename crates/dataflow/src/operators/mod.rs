@@ -200,7 +200,8 @@ pub(crate) fn build<'a>(
     if !graph.sweeps(id) {
         return build_storing(graph, id, now, workspace, arrangements);
     }
-    let (node, own) = (graph.node(id), arrangements(id));
+    let node = graph.node(id);
+    let own = arrangements(id);
     let input = sweep::SweptInput::new(graph, node.inputs()[0], now, |id| &arrangements(id)[&StateRole::Output]);
     match node {
         Node::Top { top, .. } => Box::new(top::swept::SweptTopOperator::new(top, input, own, now, workspace)),

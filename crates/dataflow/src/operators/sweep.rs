@@ -20,9 +20,12 @@ use deltaflow_state::{Arrangement, ArrangementReader, StateFormat};
 use super::join::{self, ColumnsRead};
 use super::temporal::visible;
 use super::{Pieces, has_key_table, one};
+use crate::PIECE_WEIGHT;
 
 /// The pace of a sweep that is in no hurry, at which it takes one or two hundredths of a core.
 const SWEPT_ROWS_PER_MS: usize = 200;
+/// A table of fewer rows is quick to sweep even from disk.
+const MIN_SLOW_ROWS: usize = 8 * PIECE_WEIGHT;
 
 /// The means to sweep for one operator's input.
 pub(super) struct SweptInput {
@@ -107,13 +110,14 @@ impl SweptInput {
         CommitTime(now.0.saturating_add((rows / SWEPT_ROWS_PER_MS) as u64))
     }
 
-    /// Whether a key table has turned into runs, so that a sweep may have to wait for the disk.
+    /// Whether a large key table has turned into runs, so that a sweep may have to wait for the disk.
     pub(super) fn has_left_memory(&self) -> bool {
         let probed = self.stages.iter().filter_map(|stage| match stage {
             InputStage::Join { right, .. } => Some(right),
             _ => None,
         });
-        probed.chain([&self.scanned]).any(|source| source.is_meant_as_key_table && !source.state.is_key_table())
+        let mut tables = probed.chain([&self.scanned]).filter(|source| source.is_meant_as_key_table);
+        tables.any(|table| !table.state.is_key_table() && table.state.size().rows >= MIN_SLOW_ROWS)
     }
 
     /// Begins a sweep of the input as of `time`, which the input must have completed.
@@ -158,8 +162,10 @@ impl InputStage {
             }
             Self::Temporal => Box::new(move |rows| one(visible(&rows, time))),
             Self::Join { left, right, kind, read } => {
-                let (left, right, kind, read) =
-                    (Arc::clone(left), right.reader.before(time.next()), *kind, read.clone());
+                let left = Arc::clone(left);
+                let right = right.reader.before(time.next());
+                let kind = *kind;
+                let read = read.clone();
                 Box::new(move |rows| {
                     let pairs = join::content_of(read.clone(), Arc::clone(&left), one(rows), right.clone(), kind);
                     Box::new(pairs.chain([Chunk::empty(&[])]))

@@ -679,7 +679,9 @@ impl Transaction {
         if self.shadow_views.is_some() || draft.unplanned_views().next().is_none() {
             return Ok(Vec::new());
         }
-        let (draft, committed, measured) = (draft.clone(), self.head.catalog.clone(), self.measure(draft).await);
+        let measured = self.measure(draft).await;
+        let draft = draft.clone();
+        let committed = self.head.catalog.clone();
         plan_aside(move || {
             let may_be_empty = |table| may_key_committed && measured.get(&table).is_none_or(|it| it.rows == 0);
             choose_stream_keys(&draft, &committed, &measured, may_be_empty)

@@ -108,6 +108,18 @@ async fn a_broken_guard_keeps_the_definitions_out_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_guard_since_the_beginning_of_time_holds_until_its_table_is_first_written_to() {
+    for is_written in [false, true] {
+        let server = Server::with(scans()).await;
+        if is_written {
+            server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+        }
+        let unwritten = Reading { tables: vec![SCANS], time: CommitTime::default(), expires: None };
+        assert_eq!(server.create_and_fill(START, Some(unwritten), None).await, Ok(!is_written));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_rows_follow_their_definitions_though_the_sequencer_dies_between_the_two() {
     let first = Server::with(scans()).await;
     sleep(Duration::from_secs(1)).await;

@@ -28,7 +28,8 @@ impl Lowering<'_> {
             let copy = arranged(table, column, self.facts[&table].expiry);
             if *value != Value::Null && running.contains(copy.id()) {
                 let wanted = self.constant(&[*ty], vec![vec![value.clone()]]).node;
-                let (left, right) = (self.add(arranged(wanted, 0, None)), self.add(copy));
+                let left = self.add(arranged(wanted, 0, None));
+                let right = self.add(copy);
                 let pairs = self.add(Node::Join { left, right, kind: JoinKind::Inner });
                 let mut project = opaque_columns(self.graph.layouts(pairs));
                 project.remove(0);

@@ -7,3 +7,4 @@ mod long_arrays;
 mod replanning;
 mod standing;
 mod stories;
+mod stream_keys;

@@ -29,6 +29,16 @@ pub(crate) struct Record<'a> {
 
 /// Without `faults`, it waits after each step, and never crashes.
 pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice>) -> Vec<Record<'a>> {
+    from_engine_then(script, rig, faults, |_| {})
+}
+
+/// Does what [`from_engine`] does, and lets `inspect` see the engines once they have finished.
+pub(crate) fn from_engine_then<'a>(
+    script: &'a [Step],
+    rig: Rig,
+    faults: Option<&Dice>,
+    inspect: impl FnOnce(&mut Rig),
+) -> Vec<Record<'a>> {
     let lookup_dice = Dice::new((script.len() + rig.replicas()) as u64);
     let mut player =
         Player { rig, records: BTreeMap::new(), waiting: Vec::new(), lookup_dice, subscriptions: Vec::new() };
@@ -58,6 +68,7 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice
         }
     }
     let history = player.rig.settle().clone();
+    inspect(&mut player.rig);
     let finish = |(id, mut record): (ViewId, Record<'a>)| {
         record.lasted = player.rig.catalog().view(id).is_some();
         if record.changes.is_empty() {

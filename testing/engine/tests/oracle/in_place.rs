@@ -162,7 +162,7 @@ fn random_row(dice: &Dice, ids: usize, now: CommitTime) -> Vec<Option<String>> {
     vec![Some(id), Some(g), dice.percent(85).then_some(v), String::from_utf8(at).ok()]
 }
 
-fn table(name: &str, key_width: usize, options: &str, retention_seconds: Option<u64>) -> Step {
+pub(crate) fn table(name: &str, key_width: usize, options: &str, retention_seconds: Option<u64>) -> Step {
     let key = if key_width > 0 { ", PRIMARY KEY (id)" } else { "" };
     let expiry = retention_seconds.map(|seconds| format!(", event_time = 'at', retention = '{seconds} seconds'"));
     Step::CreateTable(TableDefinition {

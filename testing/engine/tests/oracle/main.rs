@@ -20,6 +20,7 @@ mod live;
 mod pieces;
 mod script;
 mod suites;
+mod swept;
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};

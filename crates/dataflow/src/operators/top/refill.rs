@@ -101,7 +101,8 @@ impl Refill {
         }
         let mut kept = Vec::new();
         for (row, id, head) in cutoffs.of_marked(&rows) {
-            let (group, copies) = (&mut cutoffs.groups[id], rows.diffs()[row as usize]);
+            let group = &mut cutoffs.groups[id];
+            let copies = rows.diffs()[row as usize];
             if head > group.cutoff {
                 group.size = group.size.saturating_add(copies);
                 let search = &mut self.searches[id];

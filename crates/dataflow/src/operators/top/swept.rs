@@ -231,7 +231,8 @@ impl Reserves {
         if self.unscaled_changes / 2 > swept_rows {
             self.rescale(self.scale / 2);
         }
-        let (limit, reserve_for) = (self.cutoffs.limit, self.reserve_for());
+        let limit = self.cutoffs.limit;
+        let reserve_for = self.reserve_for();
         let usual_groups = (MIN_CUT_PIECES * piece_weight).max(swept_rows / SWEPT_ROWS_PER_CHANGE / 2);
         if self.cutoffs.groups.len() > usual_groups.max(2 * self.remembered_groups) {
             self.cutoffs.forget_smaller_than(reserve_for(0));

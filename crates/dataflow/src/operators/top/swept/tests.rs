@@ -40,7 +40,9 @@ impl Scores {
         let empty = |(role, format)| (role, Arrangement::new(format, &MemoryBudget::unbounded(), now));
         let state = crate::operators::formats(&graph, top).into_iter().map(empty).collect();
         let workspace = Workspace::new(&WorkingMemory::new(&memory), &Rc::default());
-        let (rows, output, account) = (BTreeMap::new(), Chunk::empty(&LAYOUTS), WorkAccount::default());
+        let rows = BTreeMap::new();
+        let output = Chunk::empty(&LAYOUTS);
+        let account = WorkAccount::default();
         let mut scores = Self { table, rows, graph, top, state, operator: None, output, now, account, workspace };
         scores.restart();
         scores
@@ -111,7 +113,8 @@ fn row(key: i64, [group, score]: [i64; 2]) -> [Value; 3] {
 
 #[test]
 fn the_output_is_right_through_cuts_refills_dry_groups_and_restarts() {
-    let (mut swept_rows, mut late_sweeps) = (0, 0);
+    let mut swept_rows = 0;
+    let mut late_sweeps = 0;
     for seed in 0..24 {
         let mut random = Rng::with_seed(seed);
         let sizes = TableSizes::TINY.up_to([usize::MAX, usize::MAX, 700][seed as usize % 3]);
@@ -194,4 +197,17 @@ fn reserves_grow_until_sweeps_are_rare() {
     scores.assert_right();
     let sweeps = scores.count(Work::RowsSwept) / ROWS as u64;
     assert!((1..=6).contains(&sweeps), "the table was swept {sweeps} times");
+}
+
+#[test]
+fn all_rows_are_stored_again_once_the_table_has_turned_into_runs() {
+    let mut scores = Scores::new(TableSizes::USUAL.up_to(70_000), 256, vec![], 1);
+    let rows = |keys: std::ops::Range<i64>| keys.map(|key| (key, Some([0, key]))).collect();
+    scores.tick(10, rows(0..60_000), 10);
+    assert!(scores.stored_rows() < 20_000);
+    scores.tick(10, rows(60_000..80_000), 10);
+    scores.tick(10, (0..20_000).map(|key| (key, None)).collect(), 10);
+    scores.tick(10, rows(0..20_000), 10);
+    assert_eq!(scores.stored_rows(), 80_000);
+    scores.assert_right();
 }
