@@ -8,3 +8,4 @@ mod replanning;
 mod standing;
 mod stories;
 mod stream_keys;
+mod sweeps;
