@@ -59,7 +59,7 @@ Lookup
 As a materialized view:
 Rows
   Top 1 per () ordered by (code desc), gathered on one worker
-    Top 1 per () ordered by (code desc)
+    Top 1 per () ordered by (code desc), storing only the rows nearest the top
       Map (parcel, code) where code < 'x'
         Table parcels
 

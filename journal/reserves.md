@@ -1,0 +1,28 @@
+# A top-k keeps a reserve, and sweeps for the rest
+
+**Problem.** A top-k whose rows can leave at any time stored every loser. A temporal filter [swept](sweeps.md) only if nothing but maps lay between it and a keyed table,
+so a plan that moved the filter above a join stored a copy of every deadline.
+
+## One sweep
+
+A sweep now follows an operator's input back through maps, temporal filters and joins, to a key table or to a join's copy of one. Both kinds of operator use that one piece of code.
+
+## The reserve
+
+| question | options | choice |
+| --- | --- | --- |
+| What bounds the stored rows? | The last stored row, or a number for the first term of the order. | The number, which shortlists already compute. A change beyond it costs one probe and one comparison. Rows that tie on it are all stored. |
+| What is saved? | Nothing, as for deadlines. Or the stored rows and the cutoffs. | The rows, and only the keys of the groups that are cut. A restart then sweeps nothing, and no checkpoint keeps a purged row's value as a cutoff. |
+| How far does a refill reach? | Count first and then read, or draw the cutoff nearer while reading. | The second, with a heap of numbers for each group. What is found goes in an arrangement, so that ties and an adverse order can spill. |
+| How is it paced? | By the clock alone, or by the lowest reserve too. | By both. An earlier attempt, which was not kept, would have stalled for 2 s on a dry group of 1.44 billion scans. |
+| Is it backfilled in slices? | A gate holds retractions back during those, so the operator's input is not what the tables hold. | No. |
+
+**A wrong guess.** We first set a group's reserve only when it was cut. A group that was cut at 57 rows and then grew to 2,000, all behind its cutoff, kept a reserve of 8, and a tick swept most of the table.
+Reserves now follow their groups' sizes, and a backfill ends with the sweep that this may call for.
+
+## Bounds on `now()`
+
+A bound is carried over a join's inequality, and below the newest row of each group. The second is a trade. With a hundred busy sensors and a bound of an hour, it would replace a hundred rows by an hour of them.
+So it applies only to bounds of up to five minutes, and not if another view ranks all the rows anyway.
+
+A final window still keeps its inner state. Dropping that needs an operator that forgets rows without retracting them, and a sum above it that expires by itself.
