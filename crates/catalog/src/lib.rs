@@ -8,6 +8,7 @@
 mod access;
 mod alter;
 mod archive;
+mod backlog;
 mod catalog;
 mod connector;
 mod edit;

@@ -31,8 +31,11 @@ impl TableSink {
 
     /// Each column of the table, as an expression over a row of the view. Columns are matched by name.
     pub fn columns(&self, catalog: &Catalog) -> Result<Vec<Expr>> {
-        let view = catalog.require_materialized_view(&self.view)?;
-        let table = self.table_in(catalog);
+        Self::columns_between(catalog.require_materialized_view(&self.view)?, self.table_in(catalog))
+    }
+
+    /// Like [`Self::columns`], for any definitions of the two.
+    pub fn columns_between(view: &View, table: &Table) -> Result<Vec<Expr>> {
         let unfit = |why: String| {
             let message = format!("view \"{}\" does not fit table \"{}\": {why}", view.name, table.name);
             Error::new(Code::InvalidDefinition, message)

@@ -109,26 +109,17 @@ pub async fn recompute_final_windows(
     compute_from_rows(replay, catalog, view, windows.rows_of(&starts), time, store).await
 }
 
-/// Takes a view through a span of time that has passed, with every row that the log has now. Its first step is its content.
+/// Takes a view through a span of time that has passed.
 pub struct ViewRerun {
     run: Recomputation,
-    /// The times of the steps to come, the last of them first.
-    times: Vec<CommitTime>,
-    /// Whether the view has reported its content.
-    has_begun: bool,
+    catalog: Arc<Catalog>,
+    /// What starts the view, until its first step.
+    install: Option<Install>,
 }
 
 impl ViewRerun {
-    /// Loads the tables of `view` as they are at the tick `until`, and starts the view at the first of these rising `times`.
-    /// This relies on the log having kept the rows that have expired since then.
-    pub async fn start(
-        mut replay: Replay,
-        catalog: Arc<Catalog>,
-        view: ViewId,
-        mut times: Vec<CommitTime>,
-        until: CommitTime,
-        store: &RowStore,
-    ) -> Result<Self> {
+    /// Starts the tables of `view`, with no rows.
+    pub async fn of(catalog: Arc<Catalog>, view: ViewId, store: &RowStore) -> Self {
         let planned = catalog.clone();
         // Without its former limits, a table takes the rows that have expired under one of those.
         let adapt = |table: &Table| Table { name: table.name.clone(), ..table.anonymous() };
@@ -136,33 +127,27 @@ impl ViewRerun {
         let mut run = Recomputation::start(store);
         run.send(Command::Tick { time: run.sent, batches: Vec::new() });
         run.send(Install { graph: graph.clone(), tables: tables.clone(), ..Install::default() }.into());
-        while let Some(batches) = replay.next(until, &catalog).await? {
-            let fit = |(id, op, rows): Write| (id, op, catalog.table(id).expect("it was asked for").fit(rows));
-            run.load(batches.into_iter().map(fit).collect()).await?;
-        }
-        times.reverse();
-        run.sent = times.pop().expect("there is a time to start at");
-        run.send(Command::Tick { time: run.sent, batches: Vec::new() });
         let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
-        run.send(Install { graph, tables, views, ..Install::default() }.into());
-        Ok(Self { run, times: [times, vec![CommitTime::default()]].concat(), has_begun: false })
+        Self { run, catalog, install: Some(Install { graph, tables, views, ..Install::default() }) }
     }
 
-    /// The view's next changes, or `None` after the last time.
-    pub async fn next(&mut self) -> Result<Option<Vec<ChangeSet>>> {
-        let Some(time) = self.times.pop() else { return Ok(None) };
-        // The time of the first step was sent with the view.
-        if time > self.run.sent {
-            self.run.sent = time;
-            self.run.send(Command::Tick { time, batches: Vec::new() });
-        }
+    /// Applies `batches` before the first step, at a time at which no row has expired.
+    pub async fn load(&mut self, batches: Vec<Write>) -> Result<()> {
+        assert!(self.install.is_some(), "tables are loaded before the view starts");
+        let fit = |(id, op, rows): Write| (id, op, self.catalog.table(id).expect("it was asked for").fit(rows));
+        self.run.load(batches.into_iter().map(fit).collect()).await
+    }
+
+    /// Applies `batches` at a later `time` than before, and returns the view's changes. The first step gives its content.
+    pub async fn step(&mut self, time: CommitTime, batches: Vec<Write>) -> Result<Vec<ChangeSet>> {
+        self.run.send(Command::Tick { time, batches });
+        let is_first = self.install.take().map(|install| self.run.send(install.into())).is_some();
         let mut changes = Vec::new();
         loop {
-            if let EngineReport::Completed { time, views, .. } = self.run.next_report().await? {
+            if let EngineReport::Completed { time: complete, views, .. } = self.run.next_report().await? {
                 changes.extend(views.into_iter().map(|(_, changes)| changes));
-                if time >= self.run.sent && (self.has_begun || !changes.is_empty()) {
-                    self.has_begun = true;
-                    return Ok(Some(changes));
+                if complete >= time && !(is_first && changes.is_empty()) {
+                    return Ok(changes);
                 }
             }
         }

@@ -142,6 +142,13 @@ impl StatusReporter {
         self.delivered_but_for(time, 0);
     }
 
+    /// The same for a sink that goes on, but passes over rows because of this `error`.
+    pub(crate) fn delivered_despite(&self, time: CommitTime, error: Option<&Error>) {
+        let error = error.map(|Error { message, .. }| message[..message.floor_char_boundary(MAX_ERROR_BYTES)].into());
+        let state = ConnectorState::Running;
+        self.progress(ConnectorReport { state, delivered: Some(time), error, ..Default::default() });
+    }
+
     /// The same for a sink that has an [unsent checksum](ConnectorReport::unsent_checksum).
     pub(crate) fn delivered_but_for(&self, time: CommitTime, unsent_checksum: u64) {
         let state = ConnectorState::Running;

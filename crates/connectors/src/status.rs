@@ -9,6 +9,7 @@ use deltaflow_model::{Chunk, Field, Value};
 use crate::lease::ConnectorLease;
 use crate::offsets::{committed_offsets, committed_refusals};
 use crate::report::{ConnectorReport, ConnectorState, SourceLag};
+use crate::table_sink;
 
 /// A connector's state and progress, as of one position in the log.
 pub struct ConnectorStatus {
@@ -21,6 +22,8 @@ pub struct ConnectorStatus {
     pub lag_ms: Option<u64>,
     /// The address of the gateway that runs the connector.
     pub gateway: Option<String>,
+    /// What a sink into a table has last had to go on without, for good. It quotes no row.
+    pub missed: Option<String>,
     report: ConnectorReport,
 }
 
@@ -38,7 +41,8 @@ impl ConnectorStatus {
         let lag_records = if let Some(SourceLag::Records(records)) = report.behind { Some(records) } else { None };
         let lag_bytes = if let Some(SourceLag::Bytes(bytes)) = report.behind { Some(bytes) } else { None };
         let lag_ms = report.delivered.map(|time| position.time.0.saturating_sub(time.0));
-        Self { state, lag_records, lag_bytes, lag_ms, gateway, report }
+        let missed = table_sink::missed_by(connector, position).map(String::from);
+        Self { state, lag_records, lag_bytes, lag_ms, gateway, missed, report }
     }
 
     /// The connector's state in a word, such as `running`.
@@ -54,6 +58,12 @@ impl ConnectorStatus {
     /// How many records a source has set aside that nobody has dealt with, or `None` until it has counted them.
     pub fn refused_rows(&self) -> Option<u64> {
         self.report.refused_rows
+    }
+
+    /// Whether a sink is going on without some of its view's rows, or has done so.
+    pub fn lacks_rows(&self) -> bool {
+        self.missed.is_some()
+            || self.state == ConnectorState::Running && self.lag_ms.is_some() && self.error().is_some()
     }
 
     /// Whether the connector should be running and is not.
@@ -130,6 +140,8 @@ pub fn list(head: &Position, catalog: &Catalog, kind: ConnectorKind, fields: &[F
         if kind == ConnectorKind::Source {
             let is_exact = if let Flow::KafkaSource(inflow) = &connector.flow { inflow.is_exact() } else { None };
             row.push(is_exact.map_or(Value::Null, |is_exact| Value::Word(is_exact.into())));
+        } else {
+            row.push(text(status.missed.as_deref()));
         }
         (row, 1)
     };

@@ -54,10 +54,11 @@ impl SinkOffset {
         self.delivered.to_string() + &String::from_iter(pairs)
     }
 
-    /// Reads the note of a sink's `record` of offsets.
+    /// Reads the first line of the note of a sink's `record` of offsets.
     pub fn of(record: &ConnectorRecord) -> Self {
         let note = String::from_utf8_lossy(&record.note);
-        let mut numbers = note.split(' ').map(|it| it.parse::<i64>().expect("a sink's offset is made of numbers"));
+        let line = note.lines().next().unwrap_or_default();
+        let mut numbers = line.split(' ').map(|it| it.parse::<i64>().expect("a sink's offset is made of numbers"));
         let delivered = CommitTime(numbers.next().unwrap_or_default() as u64);
         let next_sessions = numbers.tuples().map(|(view, start)| (ViewId(view as u64), EventTime(start))).collect();
         Self { delivered, next_sessions }
@@ -226,7 +227,9 @@ impl Position {
         let mut holds = Vec::new();
         for sink in catalog.connectors() {
             for view in catalog.views_held_for(sink) {
-                for table in catalog.tables_read_by(view).into_iter().filter(|table| table.retention.is_some()) {
+                // A sink into a table also learns from its holds when it was created.
+                let is_held = |table: &&Arc<Table>| table.retention.is_some() || sink.filled_table().is_some();
+                for table in catalog.tables_read_by(view).into_iter().filter(is_held) {
                     let is_recreated = |old: TableId| {
                         catalog.table(old).is_none()
                             && before.table(table.id).is_none()

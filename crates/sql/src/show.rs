@@ -172,8 +172,8 @@ pub(crate) fn connector_fields(kind: ConnectorKind) -> Vec<Field> {
     };
     let described =
         ["name", "system", relations, "address", "resource", "status"].map(|name| (name, Type::Text, false));
-    let exact = (kind == ConnectorKind::Source).then_some(("exact", Type::Bool));
-    let progress = progress.iter().copied().chain([("gateway", Type::Text), ("error", Type::Text)]).chain(exact);
+    let last = if kind == ConnectorKind::Source { ("exact", Type::Bool) } else { ("missed", Type::Text) };
+    let progress = progress.iter().copied().chain([("gateway", Type::Text), ("error", Type::Text), last]);
     let columns = described.into_iter().chain(progress.map(|(name, ty)| (name, ty, true)));
     columns.map(|(name, ty, nullable)| Field { name: name.into(), ty, nullable }).collect()
 }

@@ -11,6 +11,7 @@ mod files;
 mod function_reference;
 mod ingest;
 mod intruders;
+mod kept_facts;
 mod limits;
 mod live;
 mod lookups;

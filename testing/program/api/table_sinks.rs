@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::client::Engine;
 use crate::live::skip;
 
-const SCHEMA: &str = "
+pub(crate) const SCHEMA: &str = "
     CREATE TABLE scans (parcel int, kind text, at timestamptz NOT NULL)
       WITH (append_only = true, event_time = 'at', retention = '1 hour');
     CREATE MATERIALIZED VIEW latest AS SELECT DISTINCT ON (parcel) parcel, kind, at FROM scans ORDER BY parcel, at DESC;
@@ -18,7 +18,7 @@ const SCHEMA: &str = "
     CREATE SINK mirror FROM latest INTO TABLE present";
 
 /// Waits until every sink that is not paused has delivered up to the present, or one fails. Returns that one's error.
-async fn settle(engine: &Engine) -> Option<String> {
+pub(crate) async fn settle(engine: &Engine) -> Option<String> {
     let time = engine.get("/v1/head").await.time();
     let deadline = Instant::now() + Duration::from_secs(120);
     loop {
@@ -40,7 +40,7 @@ async fn settle(engine: &Engine) -> Option<String> {
 }
 
 /// The parcels and their kinds in `table`, once the sinks have recovered from any failure and have caught up.
-async fn kinds(engine: &Engine, table: &str) -> Value {
+pub(crate) async fn kinds(engine: &Engine, table: &str) -> Value {
     let deadline = Instant::now() + Duration::from_secs(120);
     while let Some(error) = settle(engine).await {
         assert!(Instant::now() < deadline, "{error}");

@@ -1,26 +1,28 @@
 //! Writes a view into a keyed table of our own, where its rows can outlive those that they were computed from.
 //!
 //! Invariant: as in an archive, rows are stored at the same stamp as the offset that moves past them, so each change is
-//! stored exactly once. If deletes are ignored, the log keeps the rows that have expired since that offset, so a sink that
-//! was away computes what it has missed. See `journal/sinks-into-tables.md`.
+//! stored exactly once. If deletes are ignored, the sink fills a backlog while it is paused, and computes what it has missed
+//! after any other absence. See `journal/sinks-into-tables.md`.
 
+mod missed;
 mod rows;
+mod stable_columns;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, ConnectorId, TableSink, View};
-use deltaflow_cluster::{ChangeSet, FeedSubscription, RowSet, ViewFeed, ViewRerun};
+use deltaflow_catalog::{Catalog, CatalogChange, Connector, ConnectorId, Edit, Flow, TableSink, View};
+use deltaflow_cluster::{ChangeSet, FeedSubscription, RowSet, ViewFeed};
 use deltaflow_ir::Relation;
 use deltaflow_log::{ConnectorRecordId, Position, SinkOffset, Write};
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, TableId, Type, ValueRef};
+use deltaflow_scalar::text;
 use parking_lot::Mutex;
 
 use self::rows::SinkRows;
 use crate::context::ConnectorContext;
-use crate::final_windows::START_AFRESH;
-use crate::offsets::{SourceCommitter, committed_offsets};
+use crate::offsets::{SourceCommitter, committed_note, committed_offsets};
 use crate::report::StatusReporter;
 use crate::thread::offload;
 
@@ -29,15 +31,12 @@ const IDLE_COMMIT_EVERY: Duration = Duration::from_secs(1);
 /// Rows are committed in parts of about this size, so that a large change delays other input little.
 const COMMIT_BYTES: usize = 4 << 20;
 /// This follows the time in an offset if the table already has some of the later changes. They are then not repeated, which
-/// could take a row back to an earlier value, and the table is loaded again.
+/// could take a row back to an earlier value, and the table is loaded again. So it is if it lacks rows that do not fit.
 const PARTLY_BEYOND: &str = " 0";
 /// How often a sink that is paused, or waits for a purge, looks whether it may go on.
 const WAIT_EVERY: Duration = Duration::from_millis(50);
 /// The longest step in a view of final windows that is taken to have skipped none.
 const MAX_FINAL_STEP: Duration = Duration::from_secs(10);
-/// A view that goes by `now()` is taken through an absence in steps of this length, or in [`MAX_STEPS`].
-const MIN_STEP: Duration = Duration::from_millis(250);
-const MAX_STEPS: u32 = 10_000;
 
 /// One instance of a sink, for one definition of its view and its table.
 struct TableSinkInstance<'a> {
@@ -49,6 +48,7 @@ struct TableSinkInstance<'a> {
     head: &'a Position,
     view: &'a Arc<View>,
     table: &'a Arc<Table>,
+    route: SinkRoute,
     feed: Arc<ViewFeed>,
     committer: SourceCommitter<'a>,
     rows: Arc<Mutex<SinkRows>>,
@@ -57,6 +57,22 @@ struct TableSinkInstance<'a> {
     /// The writes that have yet to be committed, and their size.
     pending: Vec<Write>,
     pending_bytes: usize,
+    /// What the sink has last had to go on without. It is the second line of the offset's note.
+    missed: Option<String>,
+}
+
+/// Where a sink writes.
+#[derive(Clone, Copy, PartialEq)]
+struct SinkRoute {
+    is_paused: bool,
+    backlog: Option<TableId>,
+}
+
+impl SinkRoute {
+    fn of(sink: &Connector, catalog: &Catalog) -> Self {
+        let is_paused = catalog.connector(&sink.name).is_some_and(|current| current.paused);
+        Self { is_paused, backlog: catalog.backlog(sink.id).map(|backlog| backlog.id) }
+    }
 }
 
 /// Runs a sink until it fails.
@@ -73,6 +89,7 @@ pub(crate) async fn run(
         }
         let view = head.catalog.require_materialized_view(&sink.view)?;
         let table = sink.table_in(&head.catalog);
+        let route = SinkRoute::of(connector, &head.catalog);
         let instance = async {
             let replicas = &context.replicas;
             let (delivered, is_whole) = offset_of(connector.id, &head);
@@ -84,12 +101,14 @@ pub(crate) async fn run(
                 head: &head,
                 view,
                 table,
+                route,
                 feed: replicas.while_live(replicas.view(view.id, head.time)).await?,
                 committer: SourceCommitter::at(context, connector.id, &head).reading(view.id),
-                rows: Arc::new(SinkRows::new(sink, &head.catalog)?.into()),
+                rows: Arc::new(SinkRows::new(sink, view, table)?.into()),
                 delivered,
                 pending: Vec::new(),
                 pending_bytes: 0,
+                missed: missed_by(connector, &head).map(String::from),
             };
             instance.deliver(is_whole).await
         };
@@ -97,10 +116,17 @@ pub(crate) async fn run(
 
         // A view or a table that has been altered is no failure, and its successor is taken up at once.
         let catalog = context.writer.head().await?.catalog;
-        if catalog.view(view.id).is_some() && catalog.table(table.id) == Some(table) {
+        let is_unaltered = catalog.view(view.id).is_some() && catalog.table(table.id) == Some(table);
+        if is_unaltered && SinkRoute::of(connector, &catalog) == route {
             return Err(error);
         }
     }
+}
+
+/// What `connector` has last had to go on without, if it is a sink into a table.
+pub(crate) fn missed_by<'a>(connector: &Connector, position: &'a Position) -> Option<&'a str> {
+    let Flow::TableSink(_) = connector.flow else { return None };
+    committed_note(position, connector.id)?.lines().nth(1)
 }
 
 /// The time up to which a `sink` has delivered at `position`, and whether its table has nothing from after that.
@@ -114,6 +140,9 @@ impl TableSinkInstance<'_> {
     /// Delivers the view's changes until an error occurs. If the table `is_whole` at its offset, it tries to go on from there.
     async fn deliver(mut self, is_whole: bool) -> Result<Infallible> {
         let replicas = &self.context.replicas;
+        if let Some(backlog) = self.head.catalog.backlog(self.connector.id).filter(|_| !self.route.is_paused) {
+            return Err(self.drain(backlog, is_whole).await.err().unwrap_or_else(rerouted));
+        }
         let resumed = match self.delivered.filter(|_| is_whole) {
             Some(time) => unless_gone(replicas.while_live(self.resume(time)).await)?,
             None if self.sink.ignores_deletes && self.is_new() => self.begin().await?,
@@ -152,6 +181,27 @@ impl TableSinkInstance<'_> {
                 }
             }
             committed_at = Instant::now();
+        }
+    }
+
+    /// Moves the rows of the `backlog` into the table, and drops it. The offset stays as it is.
+    async fn drain(&mut self, backlog: &Arc<Table>, is_whole: bool) -> Result<()> {
+        let ConnectorContext { writer, replicas, .. } = self.context;
+        self.reporter.recovering();
+        let waiting = replicas.while_live(replicas.query(Relation::of_table(backlog), self.head.time, None)).await?;
+        self.write(&self.rows.clone(), &waiting.rows, |_, rows| Ok((Op::Upsert, rows))).await??;
+        loop {
+            let catalog = writer.head().await?.catalog;
+            let change =
+                CatalogChange { version: catalog.version(), edits: vec![Edit::DropBacklog(self.connector.id)] };
+            if SinkRoute::of(self.connector, &catalog) != self.route {
+                return Ok(());
+            }
+            // This fails if another instance has added to the backlog meanwhile, and keeps any from doing so later.
+            self.commit(self.delivered.filter(|_| is_whole)).await?;
+            if writer.change_catalog(change).await?.is_some() {
+                return Ok(());
+            }
         }
     }
 
@@ -201,7 +251,7 @@ impl TableSinkInstance<'_> {
 
     /// Writes and commits the `content` that the view has at `time`.
     async fn write_content(&mut self, content: &RowSet, time: CommitTime) -> Result<()> {
-        self.write(content, |rows, piece| Ok((Op::Upsert, rows.convert(&piece)?))).await??;
+        self.write(&self.rows.clone(), content, SinkRows::upserts).await??;
         self.commit(Some(time)).await
     }
 
@@ -222,50 +272,7 @@ impl TableSinkInstance<'_> {
             }
             surplus => Ok((Op::Delete, surplus)),
         };
-        self.write(&held, surplus).await?
-    }
-
-    /// Writes the rows that the view has had since the offset and has lost by the time `until`, if there may be any.
-    async fn write_missed(&mut self, until: CommitTime) -> Result<()> {
-        let ConnectorContext { writer, replicas, .. } = self.context;
-        let hold = writer.latest().hold_of(self.connector.id);
-        let Some(from) = self.delivered.or(hold.map(|(since, _)| since)) else { return Ok(()) };
-        // The clock can take a row through a view in any time, unless it is a final window, which stays until it expires.
-        let slack = match self.is_clocked() {
-            true if self.view.is_final() => (self.slack() / 2).min(MAX_FINAL_STEP),
-            true => Duration::ZERO,
-            false => self.slack(),
-        };
-        if until.since(from) <= slack {
-            return Ok(());
-        }
-        tracing::info!("sink \"{}\" computes from the log the rows that have left its view", self.connector.name);
-        self.reporter.recovering();
-        let tables = self.head.catalog.stored_tables_under(&self.view.relation);
-        let replay = writer.replay(tables.iter().map(|table| table.id).collect()).await?;
-        let head = writer.head().await?;
-        if head.hold_of(self.connector.id).is_some_and(|(_, has_lapsed)| has_lapsed) {
-            let message = format!(
-                "the sink lacks any rows that came and expired while it was away, and the log has given them up for room. \
-                 To carry on without them, {START_AFRESH}"
-            );
-            return Err(Error::new(Code::HistoryGone, message));
-        } else if head.catalog.view(self.view.id).is_none() {
-            return Err(Error::new(Code::Unavailable, "the view changed while its rows were being looked for"));
-        }
-        // Unless the view goes by the clock, it has everything at the start, before any row has expired.
-        let step = (until.since(from) / MAX_STEPS).max(MIN_STEP);
-        let next = |time: &CommitTime| Some(time.saturating_add(step)).filter(|&it| it < until && self.is_clocked());
-        let times = std::iter::successors(Some(from), next).collect();
-        let start = ViewRerun::start(replay, head.catalog, self.view.id, times, head.time, replicas.row_store());
-        let mut rerun = self.reporter.reporting_stall(start).await?;
-        while let Some(step) = rerun.next().await? {
-            for changes in step {
-                self.check_unbroken(&changes.errors)?;
-                self.write(&changes.rows, SinkRows::additions).await??;
-            }
-        }
-        Ok(())
+        self.write(&self.rows.clone(), &held, surplus).await?
     }
 
     /// Writes the view's `changes` of one time. Returns false if one of them breaks the view or does not fit the table.
@@ -273,12 +280,20 @@ impl TableSinkInstance<'_> {
         if !changes.errors.is_empty() {
             return Ok(false);
         } else if self.sink.ignores_deletes {
-            return Ok(self.write(&changes.rows, SinkRows::additions).await?.is_ok());
+            self.write(&self.rows.clone(), &changes.rows, SinkRows::fitting_additions).await??;
+            let has_left = {
+                let unfit = &mut self.rows.lock().unfit;
+                std::mem::replace(&mut unfit.added, unfit.held) > unfit.held
+            };
+            if has_left {
+                self.note_unfit(self.delivered.unwrap_or_default());
+            }
+            return Ok(true);
         }
         // A key is deleted only if no row takes the place of the one that has left.
         let passes = [SinkRows::forget_retracted, SinkRows::note_additions, SinkRows::deletes];
         for pass in passes {
-            if self.write(&changes.rows, pass).await?.is_err() {
+            if self.write(&self.rows.clone(), &changes.rows, pass).await?.is_err() {
                 return Ok(false);
             }
         }
@@ -288,12 +303,13 @@ impl TableSinkInstance<'_> {
     /// Writes what `make` makes of each piece of a `set`. The inner error is that of `make`.
     async fn write(
         &mut self,
+        rows: &Arc<Mutex<SinkRows>>,
         set: &RowSet,
         make: impl Fn(&mut SinkRows, Chunk) -> Result<(Op, Chunk)> + Clone + Send + 'static,
     ) -> Result<Result<()>> {
         let mut pieces = set.stream();
         loop {
-            let rows = self.rows.clone();
+            let rows = rows.clone();
             let make = make.clone();
             let made;
             (made, pieces) = offload(move || {
@@ -309,39 +325,59 @@ impl TableSinkInstance<'_> {
                 self.commit(None).await?;
             }
             self.pending_bytes += rows.value_bytes();
-            self.pending.push((self.table.id, op, rows));
+            let backlog = self.route.backlog.filter(|_| self.route.is_paused);
+            self.pending.push((backlog.unwrap_or(self.table.id), op, rows));
         }
     }
 
     /// Commits the pending writes, which take the table `through` that time or else part of the way.
     async fn commit(&mut self, through: Option<CommitTime>) -> Result<()> {
-        // A paused instance is about to be stopped, and stores nothing that came after the pause. Nor is anything stored that
-        // came after a purge began its search. So the catalog must be at least as recent as the rows.
+        // The table gets nothing that came after a pause. Nor is anything stored that came after a purge began its search. So the
+        // catalog must be at least as recent as the rows.
         let writer = &self.context.writer;
         let mut position = writer.latest();
         if through.is_none_or(|time| position.time < time) {
             position = writer.head().await?;
         }
-        while position.catalog.is_held(self.sink)
-            || position.catalog.connector(&self.connector.name).is_some_and(|current| current.paused)
-        {
+        // A sink that is paused and has no backlog is about to be stopped.
+        let stopped = SinkRoute { is_paused: true, backlog: None };
+        let mut pin = None;
+        while position.catalog.is_held(self.sink) || SinkRoute::of(self.connector, &position.catalog) == stopped {
+            // The purge will end the view's history, and what came meanwhile must then be found in the ticks.
+            pin = pin.or_else(|| self.sink.ignores_deletes.then(|| writer.keep_ticks_from(position.next)));
             tokio::time::sleep(WAIT_EVERY).await;
             position = Some(writer.latest()).filter(|latest| latest.time > position.time).unwrap_or(position);
         }
         if position.catalog.table(self.table.id) != Some(self.table) {
             return Err(Error::new(Code::Unavailable, "the table has been altered"));
+        } else if self.sink.ignores_deletes && SinkRoute::of(self.connector, &position.catalog) != self.route {
+            return Err(rerouted());
         }
-        let note = match through {
-            Some(time) => time.to_string(),
-            None => format!("{}{PARTLY_BEYOND}", self.delivered.unwrap_or_default()),
-        };
+        let unfit = Some(self.rows.lock()).filter(|rows| rows.unfit.held > 0).and_then(|rows| rows.unfit.why.clone());
+        let time = through.or(self.delivered).unwrap_or_default();
+        let mark = if through.is_none() || unfit.is_some() { PARTLY_BEYOND } else { "" };
+        let missed = self.missed.as_ref().map_or(String::new(), |missed| format!("\n{missed}"));
         self.pending_bytes = 0;
-        self.committer.commit_rows(note, std::mem::take(&mut self.pending)).await?;
-        if let Some(time) = through {
-            self.delivered = through;
-            self.reporter.delivered(time);
+        self.committer.commit_rows(format!("{time}{mark}{missed}"), std::mem::take(&mut self.pending)).await?;
+        self.delivered = through.or(self.delivered);
+        if through.is_some() && !self.route.is_paused {
+            self.reporter.delivered_despite(time, unfit.as_ref());
         }
         Ok(())
+    }
+
+    /// Has the next commit record that the table lacks `what`, from after `time`.
+    fn note_missed(&mut self, time: CommitTime, what: &str) {
+        let time = text::to_string(ValueRef::Word(time.as_event_time().0), Type::TimestampTz);
+        let missed = format!("after {time}, {what}");
+        if self.missed.as_ref().is_none_or(|last| !last.ends_with(what)) {
+            tracing::warn!("sink \"{}\" has missed, {missed}", self.connector.name);
+        }
+        self.missed = Some(missed);
+    }
+
+    fn note_unfit(&mut self, time: CommitTime) {
+        self.note_missed(time, "a row that did not fit the table, and has left the view");
     }
 
     fn check_unbroken(&self, errors: &[(i64, Error)]) -> Result<()> {
@@ -365,6 +401,10 @@ impl TableSinkInstance<'_> {
     fn is_clocked(&self) -> bool {
         self.head.catalog.without_views(&self.view.relation).mentions_now()
     }
+}
+
+fn rerouted() -> Error {
+    Error::new(Code::Unavailable, "the sink has been paused or resumed")
 }
 
 /// Turns the error of a view that does not remember some time into `None`.

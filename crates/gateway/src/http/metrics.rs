@@ -219,6 +219,8 @@ fn connectors(page: &mut MetricsPage, position: &Position) {
     let refused = samples(ConnectorStatus::refused_rows, 1.0);
     page.family("source_refused_rows", "Rows in a source's dead-letter table, which no view has.", refused);
     page.family("sink_lag_seconds", "How far a sink trails the log.", samples(|it| it.lag_ms, 0.001));
+    let lacking = samples(|it| it.lag_ms.map(|_| it.lacks_rows().into()), 1.0);
+    page.family("sink_lacks_rows", "A sink into a table that has gone on without some of its view's rows.", lacking);
     let stalled =
         statuses.iter().map(|(it, status)| (labels([("connector", &it.name)]), f64::from(status.is_stalled())));
     page.family("connector_stalled", "A source or sink that is neither running nor paused.", stalled);

@@ -29,6 +29,7 @@ mod shadow_view;
 mod snapshot;
 mod state;
 mod tokens;
+mod traced_facts;
 mod trail;
 mod transaction;
 mod written;

@@ -2,21 +2,23 @@
 //!
 //! A sink cannot tell a purged row from one that has expired, since both just leave its view. So the purge's statement
 //! asks which of the view's rows would be gone without its rows, and purges their keys at the same tick. The sink then
-//! writes whatever the view still has for them.
+//! writes whatever the view still has for them. Rows that have left the view are [traced](super::traced_facts) instead.
 //!
 //! Invariant: both sides of that question are of one time, so no row that merely expires is taken for a purged one. The sinks
 //! write nothing from after that time until the commit. See `journal/sinks-into-tables.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Purge, PurgeMethod, TableSink};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, Purge, PurgeMethod, TableSink};
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Code, Error, Result, Table, Value, ValueRef};
 use deltaflow_scalar::{Comparison, Expr};
 
 use super::purge::purge_among;
 use super::shadow_lease::ShadowViews;
+use super::traced_facts::FactLineage;
 use super::transaction::Transaction;
 use super::{SqlNotice, SqlSession};
 use crate::offload::offload_if;
@@ -26,51 +28,81 @@ const MAX_KEYS: usize = 100_000;
 /// How long a purge that rebuilds the workers waits for those keys. Its rows may be what holds the view up.
 const REMEDY_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The keys to purge, by the name of their table.
+/// What to purge, by the name of its table.
 #[derive(Clone, Default)]
-pub(super) struct PurgedFacts(BTreeMap<String, BTreeSet<Vec<Value>>>);
+pub(super) struct PurgedFacts(BTreeMap<String, PurgedRows>);
+
+/// The rows of one table that meet any of some conditions, or have one of some keys.
+#[derive(Clone, Default, PartialEq)]
+struct PurgedRows {
+    conditions: BTreeSet<Expr>,
+    keys: BTreeSet<Vec<Value>>,
+}
+
+impl PurgedRows {
+    fn of(purge: &Purge) -> Self {
+        let conditions =
+            if let Expr::Or(terms) = &purge.condition { terms.clone() } else { vec![purge.condition.clone()] };
+        Self { conditions: conditions.into_iter().collect(), keys: BTreeSet::new() }
+    }
+
+    fn condition(&self) -> Expr {
+        if self.conditions.is_empty() { Expr::boolean(false) } else { Expr::or(self.conditions.iter().cloned()) }
+    }
+
+    /// Divides the `rows` of a `table` into those that are purged and the others. The table may lack its latest columns.
+    fn divide(&self, rows: &Relation, table: &Table) -> [Relation; 2] {
+        let within = |column, ty| if column < rows.width() { Expr::Column(column, ty) } else { Expr::null(ty) };
+        let matches = self.condition().substitute(within).or_null().test_true();
+        let [purged, kept] = [matches.clone(), !matches].map(|test| rows.clone().filter(test));
+        if self.keys.is_empty() {
+            return [purged, kept];
+        }
+        let types = Vec::from_iter(table.key.iter().map(|&column| table.fields[column].ty));
+        let same =
+            |(at, &column)| rows.column(column).compare(Comparison::Eq, Expr::Column(rows.width() + at, types[at]));
+        let on = Expr::and(table.key.iter().enumerate().map(same));
+        let keys = Relation::from(Operator::Constant { types, rows: self.keys.iter().cloned().collect() });
+        let [listed, kept] =
+            [JoinType::Semi, JoinType::Anti].map(|kind| kept.clone().join(keys.clone(), kind, on.clone()));
+        [Operator::Union { inputs: vec![purged, listed] }.into(), kept]
+    }
+}
 
 impl PurgedFacts {
-    /// Makes the purges in `draft`, and returns their edits.
-    pub(super) fn edit(&self, draft: &mut Catalog) -> Result<Vec<Edit>> {
+    /// Makes in `draft` the purges that go with the statement's own `purge`, and returns their edits.
+    pub(super) fn edit(&self, purge: Option<&Arc<Purge>>, draft: &mut Catalog) -> Result<Vec<Edit>> {
+        let Some(purge) = purge else { return Ok(Vec::new()) };
+        let own = PurgedRows::of(purge);
         let mut edits = Vec::new();
-        for (name, keys) in &self.0 {
-            let Some((_, sink)) = draft.table_sinks().find(|(_, sink)| sink.table == *name) else { continue };
-            let keys = keys.iter().cloned().collect();
-            for edit in
-                draft.purge_edits_with(sink.table_in(draft).id, Expr::boolean(false), keys, PurgeMethod::Retract)
-            {
-                draft.edit(&edit)?;
-                edits.push(edit);
+        let facts = self.0.iter().filter(|(name, _)| **name != purge.table.name);
+        for (name, rows) in facts.chain([(&purge.table.name, &own)]) {
+            let filled = draft.table_sinks().find(|(_, sink)| sink.table == *name).map(|(_, it)| it.table_in(draft));
+            let tables = filled.filter(|table| table.id != purge.table.id).into_iter().chain(draft.backlogs_of(name));
+            for table in Vec::from_iter(tables.map(|table| table.id)) {
+                let keys = rows.keys.iter().cloned().collect();
+                for edit in draft.purge_edits_with(table, rows.condition(), keys, PurgeMethod::Retract) {
+                    draft.edit(&edit)?;
+                    edits.push(edit);
+                }
             }
         }
         Ok(edits)
     }
 
-    /// The `rows` of a `table`, without those that `purge` and these keys remove.
-    fn remaining(&self, rows: Relation, table: &Table, purge: &Purge) -> Relation {
-        if table.id == purge.table.id {
-            return rows
-                .filter(!Expr::Coalesce(vec![purge.condition_within(table.fields.len()), Expr::boolean(false)]));
-        }
-        let Some(keys) = self.0.get(&table.name) else { return rows };
-        let types = Vec::from_iter(table.key.iter().map(|&column| table.fields[column].ty));
-        let same =
-            |(at, &column)| rows.column(column).compare(Comparison::Eq, Expr::Column(rows.width() + at, types[at]));
-        let on = Expr::and(table.key.iter().enumerate().map(same));
-        rows.join(Operator::Constant { types, rows: keys.iter().cloned().collect() }.into(), JoinType::Anti, on)
-    }
-
     /// The query for the keys under which the view of `sink` has a row that it is about to lose.
-    fn lost_by(&self, sink: &TableSink, purge: &Purge, catalog: &Catalog) -> Result<Relation> {
+    fn lost_by(&self, sink: &TableSink, catalog: &Catalog) -> Result<Relation> {
         let view = catalog.require_materialized_view(&sink.view)?;
         let columns = sink.columns(catalog)?;
         let present = Relation::from(Operator::View { id: view.id, types: view.relation.types().to_vec() });
-        let purged = catalog.without_views(&present).rewrite(|_, operator| match &operator {
-            Operator::Table(table) => self.remaining(operator.clone().into(), table, purge),
+        let purged = catalog.without_views(&present).rewrite(|part, operator| match &operator {
+            Operator::Table(table) if let Some(rows) = self.0.get(&table.name) => {
+                let [_, kept] = rows.divide(part, table);
+                kept
+            }
             _ => operator.into(),
         });
-        let key = sink.table_in(catalog).key.iter().map(|&column| columns[column].clone()).collect();
+        let key = sink.table_in(catalog).key.iter().map(|&column| columns[column].clone().or_null()).collect();
         Ok(Relation::from(Operator::Except { left: present, right: purged, all: true }).project(key).distinct())
     }
 }
@@ -105,19 +137,20 @@ impl SqlSession {
     /// Finds what goes with `purge`, in the tables that sinks fill from its table and in those that are filled from them.
     async fn facts_of(&mut self, purge: &Purge) -> Result<PurgedFacts> {
         let catalog = self.transaction.head().catalog.clone();
-        let mut facts = PurgedFacts::default();
+        let mut facts = PurgedFacts([(purge.table.name.clone(), PurgedRows::of(purge))].into());
         let mut unvisited = vec![purge.table.name.clone()];
         while let Some(table) = unvisited.pop() {
             for (_, sink) in catalog.table_sinks_reading(&table) {
-                let lost = self.keys_of(facts.lost_by(sink, purge, &catalog)?, sink, purge).await?;
-                if lost.is_empty() {
-                    continue;
+                let mut found = self.facts_from(&table, sink, &facts, purge).await?;
+                if let Some(known) = facts.0.get(&sink.table) {
+                    found.conditions.extend(known.conditions.iter().cloned());
+                    found.keys.extend(known.keys.iter().cloned());
                 }
-                let keys = facts.0.entry(sink.table.clone()).or_default();
-                let known = keys.len();
-                keys.extend(lost);
-                unvisited.extend((keys.len() > known).then(|| sink.table.clone()));
-                if facts.0.values().map(BTreeSet::len).sum::<usize>() > MAX_KEYS {
+                if found != *facts.0.get(&sink.table).unwrap_or(&PurgedRows::default()) {
+                    facts.0.insert(sink.table.clone(), found);
+                    unvisited.push(sink.table.clone());
+                }
+                if facts.0.values().map(|rows| rows.keys.len()).sum::<usize>() > MAX_KEYS {
                     let message = format!("the purge would take over {MAX_KEYS} rows out of table \"{}\"", sink.table);
                     return Err(Error::new(Code::TooLarge, message).with_hint(
                         "Purge fewer rows at a time. Or drop the sink, purge both tables, and create it again.",
@@ -128,32 +161,66 @@ impl SqlSession {
         Ok(facts)
     }
 
-    /// The keys that `query` gives for the table of `sink`, or one more than is allowed. A purge that must do without the
-    /// workers or the view gets none, and a notice.
-    async fn keys_of(&mut self, query: Relation, sink: &TableSink, purge: &Purge) -> Result<Vec<Vec<Value>>> {
-        let head = self.transaction.head().clone();
-        let replicas = &self.gateway.replicas;
-        let is_running = head.catalog.is_running(head.catalog.require_materialized_view(&sink.view)?.id);
-        let is_remedy = purge.method() == PurgeMethod::Rebuild;
-        let ask = self.interruptible(replicas.while_live(replicas.query(query, head.time, None)));
-        let content = match is_running && (replicas.is_ready() || !is_remedy) {
-            true if is_remedy => tokio::time::timeout(REMEDY_TIMEOUT, ask).await.ok().and_then(Result::ok),
-            true => Some(ask.await?),
-            false => None,
+    /// Finds the rows that `sink` has made of those that the table with this `name` is known to lose.
+    async fn facts_from(
+        &mut self,
+        name: &str,
+        sink: &TableSink,
+        facts: &PurgedFacts,
+        purge: &Purge,
+    ) -> Result<PurgedRows> {
+        let catalog = self.transaction.head().catalog.clone();
+        let source = catalog.get(name).and_then(Item::as_table).expect("a view reads it");
+        let purged = &facts.0[name];
+        let [purged_rows, _] = purged.divide(&Relation::of_table(source), source);
+        let mut found = PurgedRows::default();
+        let mut queries = Vec::new();
+        let mut is_restated = true;
+        for lineage in FactLineage::all(sink, name, &catalog)? {
+            let restated = Vec::from_iter(purged.conditions.iter().filter_map(|it| lineage.restate(it)));
+            if restated.len() < purged.conditions.len() || !purged.keys.is_empty() {
+                is_restated = false;
+                let tables = catalog.backlogs_of(&sink.table).chain([sink.table_in(&catalog)]);
+                queries.extend(tables.filter_map(|table| lineage.keys_from(purged_rows.clone(), table)));
+            }
+            found.conditions.extend(restated);
+        }
+        let is_running = catalog.is_running(catalog.require_materialized_view(&sink.view)?.id);
+        queries.extend(is_running.then(|| facts.lost_by(sink, &catalog)).transpose()?);
+        let mut is_searched = is_running;
+        if !queries.is_empty() {
+            let keys =
+                self.keys_of(Relation::from(Operator::Union { inputs: queries }).distinct(), sink, purge).await?;
+            is_searched &= keys.is_some();
+            found.keys.extend(keys.into_iter().flatten());
+        }
+        let (table, view) = (&sink.table, &sink.view);
+        let message = match is_searched {
+            _ if is_restated => return Ok(found),
+            true if !sink.ignores_deletes => return Ok(found),
+            true => format!("table \"{table}\" may keep rows that had left view \"{view}\" before the purge"),
+            false => format!("table \"{table}\" may keep what came of the purged rows, since its view cannot be read"),
         };
-        let table = sink.table_in(&head.catalog);
-        let hint = "Purge them from that table too.";
-        let Some(content) = content else {
-            let message =
-                format!("table \"{}\" keeps what came of the purged rows, since its view cannot be read", table.name);
-            self.notices.push(SqlNotice { message, hint });
-            return Ok(Vec::new());
-        };
-        let message =
-            format!("table \"{}\" keeps any rows that had left view \"{}\" before the purge", table.name, sink.view);
-        if sink.ignores_deletes && self.notices.iter().all(|notice| notice.message != message) {
+        if self.notices.iter().all(|notice| notice.message != message) {
+            let hint = "That table lacks a column that the condition reads. Purge its rows by the columns that it has.";
             self.notices.push(SqlNotice { message, hint });
         }
+        Ok(found)
+    }
+
+    /// The keys that `query` gives for the table of `sink`, or one more than is allowed. A purge that must do without the
+    /// workers gets `None`.
+    async fn keys_of(&mut self, query: Relation, sink: &TableSink, purge: &Purge) -> Result<Option<Vec<Vec<Value>>>> {
+        let head = self.transaction.head().clone();
+        let replicas = &self.gateway.replicas;
+        let ask = self.interruptible(replicas.while_live(replicas.query(query, head.time, None)));
+        let content = match purge.method() {
+            PurgeMethod::Rebuild if !replicas.is_ready() => None,
+            PurgeMethod::Rebuild => tokio::time::timeout(REMEDY_TIMEOUT, ask).await.ok().and_then(Result::ok),
+            _ => Some(ask.await?),
+        };
+        let Some(content) = content else { return Ok(None) };
+        let table = sink.table_in(&head.catalog);
         // Times are rounded as the sink rounds them. A row that breaks the view has not been written.
         let precisions =
             table.key.iter().enumerate().filter_map(|(at, column)| Some((at, *table.precisions.get(column)?)));
@@ -167,6 +234,6 @@ impl SqlSession {
             });
             keys.take(MAX_KEYS + 1).collect()
         };
-        Ok(offload_if(true, gather).await)
+        Ok(Some(offload_if(true, gather).await))
     }
 }

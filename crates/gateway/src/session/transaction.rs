@@ -21,6 +21,7 @@ use super::changes::{RowOrigin, TransactionChanges};
 use super::commit::conflict;
 use super::committed::CommittedWork;
 use super::digest::OutcomeDigest;
+use super::purge::purge_among;
 use super::purged_facts::PurgedFacts;
 use super::read_basis::{ReadBasis, define_the_same};
 use super::read_set::ReadSet;
@@ -630,7 +631,7 @@ impl Transaction {
         let reloads = self.gateway.make_room_for(&self.edits, &self.head.catalog, &draft).await?;
         let mut drop_edits = Vec::from_iter(self.shadow_views.iter().map(|views| views.end()).chain(reloads));
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
-        drop_edits.extend(self.purged_facts.edit(&mut draft)?);
+        drop_edits.extend(self.purged_facts.edit(purge_among(&self.edits), &mut draft)?);
         self.gateway.check_room_for_views(&self.head.catalog, &draft)?;
         // A view that replaces a running one must begin at the very tick at which the other ends.
         let head = &self.head.catalog;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Purge};
-use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Op, Result, Table, TableId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, NARROW_ROW_BYTES, Op, Result, Table, TableId};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
@@ -55,6 +55,19 @@ impl Log {
         self.open_base(self.last_manifest().await?.snapshot_ref(), |table| tables.contains(&table)).await
     }
 
+    /// The position of the last snapshot that is no later than `time`, if the log still has it.
+    pub(crate) async fn snapshot_before(&self, time: CommitTime) -> Result<Position> {
+        let last = self.last_manifest().await?;
+        let found = last.kept().filter(|snapshot| snapshot.time <= time).last().ok_or_else(trimmed)?;
+        Ok(self.manifest(found.manifest, found.next).await?.position)
+    }
+
+    /// The base of just these tables, from the snapshot whose position has this `next`.
+    pub(crate) async fn base_of_tables_at(&self, next: TickIndex, tables: &[TableId]) -> Result<Base> {
+        let found = self.last_manifest().await?.kept().find(|snapshot| snapshot.next == next).ok_or_else(trimmed)?;
+        self.open_base(found, |table| tables.contains(&table)).await
+    }
+
     /// The first snapshot from `wanted` on that already lacks the rows of each purge that this release cannot
     /// [repeat](Purge::is_repeatable). No sequencer starts unless the `last` one does.
     async fn past_foreign_purges(&self, last: &Manifest, wanted: SnapshotRef) -> Result<SnapshotRef> {
@@ -103,6 +116,10 @@ impl Base {
     pub async fn next(&mut self) -> Result<Option<Write>> {
         self.writes.try_next().await
     }
+}
+
+fn trimmed() -> Error {
+    Error::new(Code::HistoryGone, "the log no longer has the ticks of that time")
 }
 
 /// Batches that have the effect of `changes`. Mixed ones are netted, since each batch costs its reader a tick.

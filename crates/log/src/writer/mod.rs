@@ -387,6 +387,18 @@ impl Writer {
         Replay::open(self.0.log.clone(), self.0.link.clone(), tables).await
     }
 
+    /// Opens the ticks after `from` and up to `until`. Fails with `HistoryGone` if the log no longer has them.
+    pub async fn span(&self, from: CommitTime, until: CommitTime) -> Result<crate::LogSpan> {
+        crate::LogSpan::open(self.0.log.clone(), self.0.link.clone(), from, until).await
+    }
+
+    /// Has the log keep its ticks from `next` on, and the snapshot before them, until the result is dropped.
+    pub fn keep_ticks_from(&self, next: crate::TickIndex) -> crate::Progress {
+        let pin = crate::Progress::start(self.0.link.clone(), 0);
+        pin.keep_from(next);
+        pin
+    }
+
     /// Mixes a batch's table and operation into its digest. The table counts by its origin, which a new constraint
     /// leaves alone.
     fn with_target(&self, origin: Origin, table: Option<TableId>, op: Op) -> Origin {

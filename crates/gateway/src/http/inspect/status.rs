@@ -159,6 +159,7 @@ fn connector(connector: &Connector, latest: &Position, is_admin: bool) -> Value 
         "lag_records": status.lag_records,
         "lag_bytes": status.lag_bytes,
         "lag_ms": status.lag_ms,
+        "missed": status.missed,
         "gateway": status.gateway,
         "address": is_admin.then_some(&connector.endpoint.addresses),
         "resource": is_admin.then_some(&connector.resource),
