@@ -27,6 +27,8 @@ pub struct Lineage {
     pub conditions: Vec<Expr>,
     /// Whether the path is one branch of a union, so that other rows may have the same values for another reason.
     pub is_branch: bool,
+    /// Whether an outer join on the path may put nulls in the place of the table's row.
+    pub is_padded: bool,
 }
 
 impl Lineage {
@@ -97,7 +99,7 @@ fn of_part(part: &Relation, of: impl Fn(&Relation) -> std::vec::IntoIter<Lineage
     match part.operator() {
         Operator::Table(table) => {
             let columns = part.columns().into_iter().map(Some).collect();
-            vec![Lineage { table: table.clone(), columns, conditions: Vec::new(), is_branch: false }]
+            vec![Lineage { table: table.clone(), columns, conditions: Vec::new(), is_branch: false, is_padded: false }]
         }
         Operator::View { .. } | Operator::Constant { .. } => Vec::new(),
         Operator::Filter { input, predicate } => of(input).map(|it| it.filtered(predicate)).collect(),
@@ -109,9 +111,11 @@ fn of_part(part: &Relation, of: impl Fn(&Relation) -> std::vec::IntoIter<Lineage
         | Operator::Intersect { left, right, .. } => of(left).chain(hidden(right)).collect(),
         Operator::Join { left, right, kind, on } => {
             let matched = |it: Lineage, must_match: bool| if must_match { it.filtered(on) } else { it };
+            let padded = |it: Lineage, is_padded: bool| Lineage { is_padded: it.is_padded || is_padded, ..it };
             let of_left = of(left).map(|it| matched(it.placed(0, width), *kind == JoinType::Inner));
             let of_right = of(right).map(|it| matched(it.placed(left.width(), width), *kind != JoinType::Full));
-            of_left.chain(of_right).collect()
+            let of_left = of_left.map(|it| padded(it, *kind == JoinType::Full));
+            of_left.chain(of_right.map(|it| padded(it, *kind != JoinType::Inner))).collect()
         }
         Operator::Aggregate { input, keys, .. } => {
             let of_keys =

@@ -180,8 +180,12 @@ async fn a_row_that_breaks_the_view_stops_the_sink_only_until_it_expires() {
     .await;
     kinds(&engine, "weights").await;
     run(&engine, &["INSERT INTO scans VALUES (1, '12,5', now())", "INSERT INTO scans VALUES (2, '7', now())"]).await;
+    // A copy of the table would lack the expired rows that a sink which is behind still needs.
     assert!(settle(&engine).await.is_some_and(|error| error.contains("12,5")));
+    run(&engine, &["ALTER MATERIALIZED VIEW weighed SUSPEND"]).await;
     skip(&engine, &engine, 4000).await;
+    engine.sql("ALTER TABLE scans ADD CHECK (parcel > 0)").await.fails(400, "dependent_objects");
+    run(&engine, &["ALTER MATERIALIZED VIEW weighed RESUME"]).await;
     run(&engine, &["INSERT INTO scans VALUES (3, '8', now())"]).await;
     assert_eq!(kinds(&engine, "weights").await, json!([[2, 7], [3, 8]]));
     assert!(status(&engine, "missed").await.to_string().contains("broke the view until it expired"));

@@ -72,8 +72,7 @@ async fn rows_that_expire_stay_even_if_they_came_and_went_while_the_sink_was_pau
     engine.sql("ALTER SINK keep PAUSE; ALTER SINK alert PAUSE").await.expect(200);
     engine.sql("INSERT INTO scans VALUES (2, 'arrived', now())").await.expect(200);
     skip(&engine, &engine, 4000).await;
-    engine.sql("ALTER TABLE scans ADD CHECK (parcel > 0)").await.fails(400, "dependent_objects");
-    // The purge builds the views again without their history, so those rows must come from the log.
+    // The purge builds the views again without their history.
     engine.sql("INSERT INTO scans VALUES (3, 'arrived', now())").await.expect(200);
     engine.sql("PURGE FROM scans WHERE parcel = 9").await.expect(200);
     engine.sql("ALTER SINK keep RESUME; ALTER SINK alert RESUME").await.expect(200);

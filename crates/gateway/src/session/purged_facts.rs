@@ -90,8 +90,9 @@ impl PurgedFacts {
         Ok(edits)
     }
 
-    /// The query for the keys under which the view of `sink` has a row that it is about to lose.
-    fn lost_by(&self, sink: &TableSink, catalog: &Catalog) -> Result<Relation> {
+    /// The query for the keys under which the view of `sink` has a row that it is about to lose, other than the rows
+    /// that have been `found` already.
+    fn lost_by(&self, sink: &TableSink, found: &PurgedRows, catalog: &Catalog) -> Result<Relation> {
         let view = catalog.require_materialized_view(&sink.view)?;
         let columns = sink.columns(catalog)?;
         let present = Relation::from(Operator::View { id: view.id, types: view.relation.types().to_vec() });
@@ -102,8 +103,10 @@ impl PurgedFacts {
             }
             _ => operator.into(),
         });
-        let key = sink.table_in(catalog).key.iter().map(|&column| columns[column].clone().or_null()).collect();
-        Ok(Relation::from(Operator::Except { left: present, right: purged, all: true }).project(key).distinct())
+        let lost = Relation::from(Operator::Except { left: present, right: purged, all: true });
+        let table = sink.table_in(catalog);
+        let [_, others] = found.divide(&lost.project(columns.into_iter().map(Expr::or_null).collect()), table);
+        Ok(others.select(table.key.iter().copied()))
     }
 }
 
@@ -186,7 +189,7 @@ impl SqlSession {
             found.conditions.extend(restated);
         }
         let is_running = catalog.is_running(catalog.require_materialized_view(&sink.view)?.id);
-        queries.extend(is_running.then(|| facts.lost_by(sink, &catalog)).transpose()?);
+        queries.extend(is_running.then(|| facts.lost_by(sink, &found, &catalog)).transpose()?);
         let mut is_searched = is_running;
         if !queries.is_empty() {
             let keys =

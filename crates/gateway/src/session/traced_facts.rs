@@ -36,16 +36,19 @@ impl FactLineage {
 
     /// Restates a `condition` on the source's rows for the rows of the sink's table, if that has the columns.
     pub(super) fn restate(&self, condition: &Expr) -> Option<Expr> {
+        // Every row that reaches the view meets the lineage's own conditions.
+        let terms = condition.clone().conjuncts().into_iter().filter(|term| !self.lineage.conditions.contains(term));
+        let condition = Expr::and(terms.chain([Expr::boolean(true)]));
+        let copies = Vec::from_iter((0..self.lineage.table.fields.len()).filter_map(|source| self.copy_of(source)));
         let is_passed_on = condition.columns().into_iter().all(|source| self.copy_of(source).is_some());
-        if self.lineage.is_branch || !is_passed_on {
+        if self.lineage.is_branch || copies.is_empty() || !is_passed_on {
             return None;
         }
-        let restated = condition.clone().substitute(|source, _| self.copy_of(source).expect("it is passed on"));
+        let restated = condition.substitute(|source, _| self.copy_of(source).expect("it is passed on"));
         // The nulls of a row that an outer join has padded, or of a remembered delete, are not those of any source.
-        let copies = (0..self.lineage.table.fields.len()).filter_map(|source| self.copy_of(source));
-        let has_source = Vec::from_iter(copies.map(|copy| !copy.test_null()));
+        let has_source = self.lineage.is_padded.then(|| Expr::or(copies.into_iter().map(|copy| !copy.test_null())));
         let is_row = self.target.versioning.map(|it| self.column(it.mark).test_null());
-        (!has_source.is_empty()).then(|| Expr::and([restated, Expr::or(has_source)].into_iter().chain(is_row)))
+        Some(Expr::and([restated].into_iter().chain(has_source).chain(is_row)))
     }
 
     /// The query for the keys of those rows of `table` that came of the `purged` rows, if they can be told. The table is the
