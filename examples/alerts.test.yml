@@ -21,6 +21,8 @@ tests:
       - { series: deltaflow_snapshot_lag_seconds, values: 8x40 23+15x60 }
       - { series: 'deltaflow_connector_stalled{connector="feed"}', values: 0x20 1 0x18 1x60 }
       - { series: 'deltaflow_source_refused_rows{connector="erp"}', values: 0x40 1x60 }
+      - { series: 'deltaflow_view_skipped_rows{view="weights"}', values: 0x40 1x60 }
+      - { series: 'deltaflow_sink_lacks_rows{connector="keep"}', values: 0x40 1x60 }
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[10m])
         eval_time: 10m
@@ -96,6 +98,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, connector: erp }
             exp_annotations: { summary: "erp has set rows aside, which no view has" }
+      - alertname: ViewSkipsRows
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning, view: weights }
+            exp_annotations: { summary: "weights is computed without rows that cause errors" }
+      - alertname: SinkLacksRows
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning, connector: keep }
+            exp_annotations: { summary: "keep has gone on without some of its view's rows" }
       - alertname: ConnectorStalled
         eval_time: 12m
         exp_alerts:

@@ -60,6 +60,14 @@ groups:
         expr: max by (connector) (deltaflow_source_refused_rows) > 0
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.connector }} has set rows aside, which no view has" }
+      - alert: ViewSkipsRows
+        expr: max by (view) (deltaflow_view_skipped_rows) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.view }} is computed without rows that cause errors" }
+      - alert: SinkLacksRows
+        expr: max by (connector) (deltaflow_sink_lacks_rows) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.connector }} has gone on without some of its view's rows" }
       - alert: WorkerSaturated
         expr: max by (node) (rate(deltaflow_worker_busy_seconds_total[2m])) > 0.85
         for: 10m

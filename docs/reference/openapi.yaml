@@ -593,7 +593,7 @@ components:
         time: { $ref: "#/components/schemas/Time" }
         columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
         notices:
-          description: Warnings about the cost of the views that the script created, about a failing source, or about rows that a purge kept. It is absent if there are none.
+          description: Warnings about the cost of the views that the script created, about a failing source, about rows that a view skips, or about rows that a purge kept. It is absent if there are none.
           type: array
           items:
             type: object
@@ -602,6 +602,7 @@ components:
         committed: { $ref: "#/components/schemas/Committed" }
         settings: { $ref: "#/components/schemas/Settings" }
         stale: { type: boolean, description: Present while a source of these rows is failing. }
+        skipped: { type: integer, description: "In a read of a view, how many rows it is computed without because they cause errors, if any." }
         next:
           description: For a read with a `limit`, the `cursor` of the next page, or null if this is the last.
           type: [string, "null"]
@@ -701,6 +702,10 @@ components:
           description: No row with this event time or an earlier one will be accepted. Null where no lateness is involved.
         position: { type: string, description: "This time in this answer, to resume after." }
         stale: { type: boolean, description: Present while a source of these rows is failing. }
+        skipped:
+          type: object
+          description: The views that are computed without rows that cause errors, each with the number of those. It is absent if there are none.
+          additionalProperties: { type: integer }
         suspended:
           type: array
           description: In the first such line of a subscription to `*`, the views that it leaves out.
@@ -729,6 +734,7 @@ components:
               name: { type: string }
               origin: { type: integer, description: The id that a table had when it was created or last truncated. }
               time_zone: { type: string, description: The time zone in which a view was made and is computed. }
+              on_error: { type: string, enum: [fail, skip], description: What a row that causes an error does to a view. }
               has_hidden_order: { type: boolean, description: Whether a view is also ordered by something that it does not select. }
               kind: { enum: [table, view, materialized view] }
               columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
@@ -770,6 +776,7 @@ components:
               name: { type: string }
               complete: { type: [integer, "null"], format: int64 }
               is_suspended: { type: boolean }
+              skipped_rows: { type: integer, description: How many rows the view is computed without because they cause errors. }
               is_broken: { type: boolean, description: Whether a row causes an error in the view. }
               changes_per_s: { type: integer }
               absorbed_rows: { type: [integer, "null"], description: The progress of a backfill in rows. }
@@ -790,6 +797,7 @@ components:
               refused_table: { type: [string, "null"], description: A source's dead-letter table. }
               archive_table: { type: [string, "null"], description: The table that an archive or a sink into a table fills. }
               refused_rows: { type: [integer, "null"], description: How many rows that table has. }
+              missed: { type: [string, "null"], description: What a sink into a table has last had to go on without. }
               lag_records: { type: [integer, "null"] }
               lag_bytes: { type: [integer, "null"] }
               lag_ms: { type: [integer, "null"] }

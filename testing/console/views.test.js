@@ -135,6 +135,16 @@ test("what the pages say of views", async (t) => {
     await signIn("sesame");
   });
 
+  await t.test("a view that skips a row says so, and its page finds the row", async () => {
+    await run("CREATE TABLE weighings (scan int PRIMARY KEY, kg text); INSERT INTO weighings VALUES (4711, '12,5')");
+    await run("CREATE MATERIALIZED VIEW weighed WITH (on_error = 'skip') AS SELECT sum(kg::numeric) FROM weighings");
+    await open("views/weighed");
+    await see("View weighed skips 1 row");
+    await page.getByRole("button", { name: "Find the rows" }).click();
+    await see("4711");
+    await run("DROP TABLE weighings CASCADE");
+  });
+
   await t.test("while no worker answers, the cluster's state is unknown and not empty", async () => {
     const json = await (await fetch(`${origin}/v1/status`, { headers: { Authorization: "Bearer sesame" } })).json();
     json.shards.flat().forEach((node) => Object.assign(node, { is_up: false, replica: null, workers: [] }));

@@ -36,6 +36,8 @@ class LiveQuery:
         self.openings = 0
         #: Whether a source of the rows is failing or paused, so that the answer may be of any age.
         self.is_stale = False
+        #: How many rows the views behind the answer leave out, because they cause errors.
+        self.skipped_rows = 0
         self._client = client
         options = {"query": query, "parameters": to_json(list(parameters)), "positions": "true"}
         self._path = "/v1/subscribe?" + urlencode(options)
@@ -167,6 +169,7 @@ class LiveQuery:
             self._columns = columns
             self.complete = complete
             self.is_stale = mark.get("stale", False)
+            self.skipped_rows = mark.get("skipped", {}).get("query", 0)
             self._progress.notify_all()
 
 

@@ -22,6 +22,8 @@ export type Answer = {
   committed?: Committed;
   /** Present in a read while a source of its rows is failing. SQL gets a notice instead. */
   stale?: true;
+  /** In a read of a view, how many rows it is computed without because they cause errors. SQL gets a notice instead. */
+  skipped?: number;
 };
 /** What a script has committed: its statements that changed the catalog, its rows by their table, and its new tokens by name. */
 export type Committed = {

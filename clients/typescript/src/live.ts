@@ -37,6 +37,8 @@ export class LiveQuery<T = Record<string, unknown>> {
   complete?: number;
   /** Whether a source of the rows is failing or paused, so that the answer may be of any age. */
   isStale = false;
+  /** How many rows the views behind the answer leave out, because they cause errors. */
+  skippedRows = 0;
   /** Resolves after `close()`, and rejects with an error that resuming cannot mend, such as a revoked token. */
   readonly ended: Promise<void>;
   /** When `complete` last advanced, by a clock that no server can set. */
@@ -51,14 +53,17 @@ export class LiveQuery<T = Record<string, unknown>> {
     target: Exclude<Target, { views: string[] }>,
     onChange?: (query: LiveQuery<T>) => void,
   ) {
-    this.ended = follow(client, target, this.stop.signal, ({ complete, stale, isOpening, changes, columns }) => {
+    this.ended = follow(client, target, this.stop.signal, (progress) => {
+      const { complete, stale, skipped, isOpening, changes, columns } = progress;
       if (isOpening) this.copy = new Copy();
       changes.forEach((change) => this.copy.apply(change));
       this.columns = columns;
       if (complete > (this.complete ?? 0)) this.advancedAt = performance.now();
       this.complete = complete;
       this.isStale = stale ?? false;
-      if (changes.length) onChange?.(this);
+      const skippedBefore = this.skippedRows;
+      this.skippedRows = skipped?.query ?? 0;
+      if (changes.length || this.skippedRows !== skippedBefore) onChange?.(this);
     });
   }
 

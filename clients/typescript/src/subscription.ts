@@ -24,6 +24,8 @@ export type Progress = {
   suspended?: string[];
   /** Present while a source of the rows is failing, so that they may be out of date. */
   stale?: true;
+  /** The views that are computed without rows that cause errors, each with the number of those. */
+  skipped?: Record<string, number>;
   /** Whether `changes` holds the whole content, as it does at the start and after an outage that was too long to resume. */
   isOpening: boolean;
   changes: Changes[];

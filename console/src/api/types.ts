@@ -34,6 +34,7 @@ export type ViewStatus = {
   backfill_seconds_left: number | null;
   is_suspended: boolean;
   is_broken: boolean;
+  skipped_rows: number;
   trouble: string | null;
 };
 export type WorkerNode = {
@@ -55,6 +56,7 @@ export type Connector = {
   refused_table: string | null;
   archive_table: string | null;
   refused_rows: number | null;
+  missed: string | null;
   lag_records: number | null;
   lag_bytes: number | null;
   lag_ms: number | null;

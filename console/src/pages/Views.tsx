@@ -6,6 +6,7 @@ import { type Polled, useInputs, usePoll, useStatus } from "../api/poll";
 import type { Catalog, Item, Plans, Status, ViewStatus } from "../api/types";
 import { byClause, bytes, count, decimal, link, matches, percent, roughly, span, sum } from "../format";
 import { Bar, Find, Panel, STALE_MS, Tile } from "../parts/figures";
+import { FailingRows } from "../parts/FailingRows";
 import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
 import { Watch } from "../parts/Result";
@@ -221,6 +222,7 @@ function Detail({ line, item, catalog, sharing, status }: DetailProps) {
       <div class="column">
         <pre class="panel">{byClause(item.sql ?? "")}</pre>
         <Problems problems={viewProblems(status.latest!.views, catalog, [line])} />
+        {(line.is_broken || line.skipped_rows > 0) && <FailingRows key={line.name} view={line.name} />}
         {!line.trouble && (line.complete === null ? <Backfills views={[line]} /> : <Watch view={item} />)}
       </div>
       {!line.trouble && <PlanGraph view={line.name} sharing={sharing} status={status} />}

@@ -97,7 +97,7 @@ export function viewProblems(views: ViewStatus[], catalog?: Catalog, listed = vi
   const depth = ({ name }: ViewStatus) => causes.get(name)?.length ?? 0;
   return listed
     .toSorted((a, b) => depth(a) - depth(b))
-    .flatMap(({ name, trouble, is_suspended, is_broken }): Problem[] => {
+    .flatMap(({ name, trouble, is_suspended, is_broken, skipped_rows }): Problem[] => {
       const common = { tone: "bad" as const, evidence: trouble, href: link("views", name) };
       const alter = `ALTER MATERIALIZED VIEW ${identifier(name)}`;
       if (is_suspended) {
@@ -129,8 +129,12 @@ export function viewProblems(views: ViewStatus[], catalog?: Catalog, listed = vi
         const advice = "Mend that view first. This one then recovers by itself, unless a row breaks it too.";
         return [{ ...common, title: `View ${name} reads ${cause}, which a row breaks`, advice }];
       }
+      if (!is_broken && skipped_rows > 0) {
+        const advice = "It answers without them. Its page finds them for an administrator. Correct or delete them.";
+        return [{ ...common, tone: "warn", title: `View ${name} skips ${plural(skipped_rows, "row")}`, advice }];
+      }
       const advice =
-        "Its page shows an administrator the error and the query. Find the row with a SELECT, and correct or delete it. The view then recovers by itself.";
+        "Its page finds the row for an administrator. Correct or delete it, and the view recovers by itself.";
       return is_broken ? [{ ...common, title: `A row breaks view ${name}`, advice }] : [];
     });
 }
@@ -163,6 +167,14 @@ export function connectorProblem(connector: Connector): Problem | undefined {
   if ((lag_ms ?? 0) > SINK_BEHIND_MS) {
     const advice = `It reports no error. Unless its views are late, ${other} is slow, paused, or holding a lock that it needs.`;
     return { tone: "bad", title: `${subject} is ${span(lag_ms!)} behind`, advice, href };
+  }
+  if (connector.system === "table" && error) {
+    const advice = "It writes the view's other rows. Correct the row, or alter the table so that it fits.";
+    return { tone: "warn", title: `${subject} is passing over a row`, evidence: error, advice, href };
+  }
+  if (connector.missed) {
+    const advice = "It has gone on without that. To clear this notice, drop the sink and create it again.";
+    return { tone: "warn", title: `${subject} has missed rows`, evidence: connector.missed, advice, href };
   }
   if (connector.refused_rows) {
     const title = `${subject} has set aside ${plural(connector.refused_rows, "row")}`;

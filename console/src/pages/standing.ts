@@ -16,6 +16,9 @@ export function viewStanding(view: ViewStatus, time: number): Standing {
   if (view.is_broken) return { text: "broken by a row", tone: "bad", needsAttention: true };
   if (view.complete === null) return { text: `backfilling: ${backfillProgress(view)}`, tone: "warn" };
   const lagMs = time - view.complete;
+  if (view.skipped_rows > 0 && lagMs <= STALE_MS) {
+    return { text: `${span(lagMs)}, ${plural(view.skipped_rows, "row")} skipped`, tone: "warn", needsAttention: true };
+  }
   return { text: span(lagMs), tone: lagMs > STALE_MS ? "bad" : "good" };
 }
 

@@ -30,6 +30,11 @@ impl Catalog {
         views_under(relation, |id| self.view(id).or_else(|| self.all_items.get(&id.0)?.as_view()))
     }
 
+    /// Whether any of the views with these `names` [may lack rows](crate::NameResolution::may_lack_rows).
+    pub fn any_may_lack_rows<'a>(&self, names: impl IntoIterator<Item = &'a String>) -> bool {
+        names.into_iter().filter_map(|name| self.get(name)?.as_view()).any(|view| view.resolution.may_lack_rows)
+    }
+
     /// The names of the tables that `relation` reads, directly or through views.
     pub fn tables_under(&self, relation: &Relation) -> BTreeSet<String> {
         let name = |part: &Relation| {

@@ -91,6 +91,10 @@ pub struct NameResolution {
     pub collations: BTreeMap<usize, deltaflow_model::Collation>,
     /// The time zone, the date order and the default collation that the text was written in.
     pub locale: Locale,
+    /// Whether the view has `on_error = 'skip'`.
+    pub skips_errors: bool,
+    /// Whether it has, or any view that it reads has.
+    pub may_lack_rows: bool,
 }
 
 /// The full name of the object `name` in `schema`. A schema's own name contains no dot.

@@ -309,6 +309,10 @@ impl Recomputation {
                         format!("the view cannot be worked out again on one node: {reasons}"),
                     ));
                 }
+                Ok(Some(EngineReport::Completed { time, mut views })) => {
+                    views.iter_mut().for_each(|(_, it)| it.errors.retain(|(_, error)| !error.is_skipped_row()));
+                    return Ok(EngineReport::Completed { time, views });
+                }
                 Ok(None) => break,
                 Ok(Some(report)) => return Ok(report),
                 Err(_) => {}

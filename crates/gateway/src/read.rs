@@ -4,6 +4,7 @@
 //! names in that catalog and answers at that time or later, so no gateway's answer is older than one that another
 //! gateway has already given. Only a client that [accepts stale answers](crate::recent_heads) is given an older head.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -19,7 +20,7 @@ use deltaflow_scalar::MAX_PRECISION;
 use tokio::sync::Semaphore;
 
 use crate::Gateway;
-use crate::access::{Principal, Rights};
+use crate::access::{Principal, Rights, is_row_error};
 use crate::budget::Allowance;
 use crate::follow::PIECE_BYTES;
 use crate::offload::{QUICK_ROWS, offload, offload_if};
@@ -94,6 +95,15 @@ impl Gateway {
             feed.read_as_of(time).await
         });
         unbroken(content.await?).map_err(|error| explain_broken(error, &head.catalog, view))
+    }
+
+    /// Says in the `error` of a query which of the views with these `names` is broken, if one is.
+    pub(crate) fn naming_broken_view(&self, catalog: &Catalog, names: &BTreeSet<String>, error: Error) -> Error {
+        let is_broken = |view: &&Arc<View>| self.replicas.view_if_heard(view.id).is_some_and(|feed| feed.is_broken());
+        match names.iter().filter_map(|name| catalog.get(name)?.as_view()).find(is_broken) {
+            Some(view) if error.detail.is_none() && is_row_error(&error) => explain_broken(error, catalog, view),
+            _ => error,
+        }
     }
 
     /// Sorts the rows by `order`, which may name columns beyond `fields`, and then by all their columns.
@@ -283,7 +293,8 @@ pub(crate) fn explain_broken(error: Error, catalog: &Catalog, view: &View) -> Er
 /// The hint for a view in which a row causes an error.
 fn how_to_mend(catalog: &Catalog, view: &View) -> String {
     let is_append_only = |name: &String| catalog.get(name).and_then(Item::as_table).is_some_and(|it| it.append_only);
-    let mut hint = String::from("Delete or replace the row, and the view will recover.");
+    let mut hint =
+        String::from("SHOW ERRORS FROM the view lists the row. Delete or replace it, and the view will recover.");
     if catalog.tables_under(&view.relation).iter().any(is_append_only) {
         hint += " If its table is append-only, an administrator can remove it with PURGE FROM table WHERE condition.";
     }

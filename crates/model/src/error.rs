@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+const SKIPPED_ROW: &str = "a row is skipped";
+
 /// A result whose error is by default the client-facing [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -23,6 +25,16 @@ impl Error {
     /// Creates an error with no detail and no hint.
     pub fn new(code: Code, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), detail: None, hint: None }
+    }
+
+    /// Stands for a row that a view skips. It is counted as errors are, but breaks nothing, and no client gets it.
+    pub fn skipped_row() -> Self {
+        Self::new(Code::BadRow, SKIPPED_ROW)
+    }
+
+    /// Whether this is [`Self::skipped_row`].
+    pub fn is_skipped_row(&self) -> bool {
+        self.code == Code::BadRow && self.message == SKIPPED_ROW
     }
 
     /// Adds an explanation of why the error happened.

@@ -43,7 +43,7 @@ pub use cost::{check_cost, check_heights, check_union_branches};
 pub use explain::{ExplainOptions, NodeLabels, OperatorUsage, explain};
 pub use indexes::declared_view_indexes;
 pub use lookup::{BoundForm, BoundPlan, KeyValues, LookupInput, LookupPlan, LookupSource, ProbePlan};
-pub use lower::aggregate_over_frame;
+pub use lower::{aggregate_over_frame, may_really_fail};
 pub use notices::{CostNotice, cost_notices};
 pub use planner::{Migration, Planner};
 pub use replan::propose_replan;

@@ -6,7 +6,9 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_catalog::Catalog;
-use deltaflow_ir::{Choice, Graph, Node, NodeId, Operator, Relation, Selection, Statistics, TableIndex, ViewPlan};
+use deltaflow_ir::{
+    Choice, Graph, Node, NodeId, Operator, Relation, Selection, Skip, Statistics, TableIndex, ViewPlan,
+};
 use deltaflow_model::{Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -234,15 +236,27 @@ impl Planner {
             self.graph.import(&graph, plans[0].nodes());
             // All the instances read the same tables.
             self.add_guards(catalog, &catalog.view(id).expect("it is wanted").relation, &mut plans);
-            let plans = instances.into_iter().zip(plans);
-            self.plans.extend(plans.filter(|(instance, _)| wanted.remove(instance).is_some()));
+            for (instance, mut plan) in instances.into_iter().zip(plans) {
+                if let Some(relation) = wanted.remove(&instance) {
+                    if catalog.view(instance).is_some_and(|view| view.resolution.skips_errors) {
+                        let tallies = relation.skips().iter().map(Skip::tally).collect();
+                        self.add_checks(tallies, std::slice::from_mut(&mut plan));
+                    }
+                    self.plans.insert(instance, plan);
+                }
+            }
         }
     }
 
     /// Makes `plans` fail while one of the tables that `relation` reads lacks rows.
     fn add_guards(&mut self, catalog: &Catalog, relation: &Relation, plans: &mut [ViewPlan]) {
-        for guard in catalog.guards_of(relation) {
-            let (graph, checks) = self.plan_unshared(prepare(&guard.check(&[]), None));
+        self.add_checks(catalog.guards_of(relation).iter().map(|guard| guard.check(&[])).collect(), plans);
+    }
+
+    /// Gives `plans` the errors of these `checks` too, which have no rows.
+    fn add_checks(&mut self, checks: Vec<Relation>, plans: &mut [ViewPlan]) {
+        for check in checks {
+            let (graph, checks) = self.plan_unshared(prepare(&check, None));
             self.graph.import(&graph, checks[0].errors.iter().map(|errors| errors.node));
             for plan in &mut *plans {
                 let errors = BTreeSet::from_iter(plan.errors.iter().chain(&checks[0].errors).cloned());

@@ -4,7 +4,7 @@
 //! The analysis should also be as precise as possible, since tracking errors costs a second evaluation and prevents
 //! sharing.
 
-use deltaflow_model::{Alphabet, Layout, Type, Value};
+use deltaflow_model::{Alphabet, Code, Error, Layout, Type, Value};
 
 use crate::calendar::{self, Unit};
 use crate::expr::VISIT_UNITS;
@@ -35,6 +35,11 @@ impl Expr {
     /// A text that describes the expression's error, or null for a row on which it does not fail. It is never empty.
     pub fn failure(self) -> Self {
         if self.can_fail() { Self::Call(Function::Failure, vec![self], Type::Text) } else { Self::null(Type::Text) }
+    }
+
+    /// What [`Self::failure`] gives for an error: the position of its code in [`Code::ALL`], a space and the message.
+    pub fn description_of(Error { code, message, .. }: &Error) -> String {
+        format!("{} {message}", Code::ALL.iter().position(|known| known == code).expect("it lists them all"))
     }
 
     /// This value, or else the error that `failure` describes, which is a result of [`Self::failure`].

@@ -134,6 +134,7 @@ impl Syntax {
                 return Ok(Description { fields: None, ..live_query::describe(query, catalog, declared)? });
             }
             Syntax::Verify(_) => Some(Statement::verdict_fields()),
+            Syntax::ListErrors(_) => Some(Statement::error_fields()),
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
             Syntax::Connector(_)
             | Syntax::Object(_)
@@ -232,6 +233,10 @@ impl Syntax {
             Syntax::Verify(name) => match names::look_up(catalog, &names::relation(catalog, name)?)? {
                 Item::View(view) if view.materialized => Ok(Statement::Verify(view.id)),
                 other => Err(names::wrong_kind(other, "materialized view")),
+            },
+            Syntax::ListErrors(name) => match names::look_up(catalog, &names::relation(catalog, name)?)? {
+                Item::View(view) => Ok(Statement::ListErrors(view.id)),
+                other => Err(names::wrong_kind(other, "view")),
             },
             Syntax::Purge { least, table, condition } => {
                 binder.purge(table, condition).and_then(|purge| define::purge(catalog, purge, *least))

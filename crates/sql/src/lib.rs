@@ -25,6 +25,7 @@ mod system;
 mod types;
 mod write;
 
+pub use algebra::skipping_errors;
 pub use copy::{CopyIn, Quotes, Spelling};
 pub use define::{Rebinding, bind_stored_text, follow_new_columns, rebind, review_limits};
 pub use dispatch::CatalogUse;

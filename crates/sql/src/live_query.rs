@@ -105,6 +105,7 @@ fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog
         resolution: NameResolution {
             types: binder.named_types.clone(),
             locale: catalog.locale().clone(),
+            may_lack_rows: catalog.any_may_lack_rows(binder.mentions.values()),
             ..Default::default()
         },
         table_widths: Default::default(),

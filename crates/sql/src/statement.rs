@@ -52,6 +52,8 @@ pub enum Statement {
     },
     /// `VERIFY`, whose result is one row of [`Statement::verdict_fields`].
     Verify(ViewId),
+    /// `SHOW ERRORS`, whose result has the [`Statement::error_fields`].
+    ListErrors(ViewId),
     /// `EXPLAIN`, whose result has one text column, `QUERY PLAN`.
     Explain {
         /// The query, or the definition of the view that was named.
@@ -147,6 +149,12 @@ pub struct Issue {
 }
 
 impl Statement {
+    /// The columns of the result of `SHOW ERRORS`: the error, where its row is, and whether the view answers without that row.
+    pub fn error_fields() -> Vec<Field> {
+        let columns = [("message", Type::Text), ("table", Type::Text), ("row", Type::Jsonb), ("skipped", Type::Bool)];
+        columns.map(|(name, ty)| Field { name: name.into(), ty, nullable: matches!(name, "table" | "row") }).into()
+    }
+
     /// The columns of the result of `VERIFY`: when the view was checked, how many rows it should have had, how many
     /// were wrong, and the first few of those.
     pub fn verdict_fields() -> Vec<Field> {

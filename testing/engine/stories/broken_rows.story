@@ -21,7 +21,7 @@ SELECT * FROM speeds_1
 ---
 ERROR:  division by zero [division_by_zero]
 DETAIL: A row breaks view "speeds_1", so it has no answer at this time.
-HINT:   Delete or replace the row, and the view will recover.
+HINT:   SHOW ERRORS FROM the view lists the row. Delete or replace it, and the view will recover.
 
 SELECT * FROM speeds_2
 ---

@@ -19,7 +19,7 @@ SELECT * FROM takings
 ---
 ERROR:  integer out of range [out_of_range]
 DETAIL: A row breaks view "takings", so it has no answer at this time.
-HINT:   Delete or replace the row, and the view will recover. If its table is append-only, an administrator can remove it with PURGE FROM table WHERE condition.
+HINT:   SHOW ERRORS FROM the view lists the row. Delete or replace it, and the view will recover. If its table is append-only, an administrator can remove it with PURGE FROM table WHERE condition.
 
 # A row for which the condition is null, or on which it fails, is kept.
 PURGE FROM sales WHERE 1000 / qty = 0

@@ -37,7 +37,7 @@ SELECT * FROM generous
 ---
 ERROR:  invalid input syntax for type integer: "fine" [invalid_text]
 DETAIL: A row breaks view "generous", so it has no answer at this time.
-HINT:   Delete or replace the row, and the view will recover.
+HINT:   SHOW ERRORS FROM the view lists the row. Delete or replace it, and the view will recover.
 
 DELETE FROM replies WHERE id = 3
 ---

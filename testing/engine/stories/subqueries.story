@@ -144,7 +144,7 @@ SELECT * FROM only_parcel
 ---
 ERROR:  more than one row returned by a subquery used as an expression [more_than_one_row]
 DETAIL: A row breaks view "only_parcel", so it has no answer at this time.
-HINT:   Delete or replace the row, and the view will recover.
+HINT:   SHOW ERRORS FROM the view lists the row. Delete or replace it, and the view will recover.
 
 send parcels?op=delete
 parcel

@@ -34,6 +34,7 @@ mod restart;
 mod roles;
 mod routes;
 mod shadow_views;
+mod skipped_rows;
 mod sql;
 mod steady_expiry;
 mod suspension;

@@ -40,12 +40,19 @@ impl DeferredContent {
         self.updates.iter().fold(self.base.weight(), |sum, update| sum + update.cost())
     }
 
+    /// How many rows the view skips.
+    pub(super) fn skipped(&self) -> Diff {
+        let change: Diff = self.updates.iter().map(|update| update.skipped()).sum();
+        self.base.skipped() + if self.time < self.base.time() { -change } else { change }
+    }
+
     /// Sums the base and the updates.
     ///
     /// For example, with a base at time 10 and updates at 8, 10 and 12, the content at 12 is the base plus the update
     /// at 12, and the content at 8 is the base minus the update at 10.
     pub(super) fn read(self, store: &RowStore) -> Content {
-        let (mut sorter, errors) = self.sum_without_runs(store);
+        let (mut sorter, mut errors) = self.sum_without_runs(store);
+        errors.retain(|(_, error)| !error.is_skipped_row());
         self.base.runs().iter().for_each(|run| sorter.push_run(run.clone()));
         Content { time: self.time, rows: sorter.finish_within(MAX_RUNS_READ).into_content(), errors }
     }
@@ -81,7 +88,7 @@ impl DeferredContent {
         let mut sorter = RowSorter::new(store, &rows);
         sorter.push_consolidated(rows);
         let is_backwards = self.time < self.base.time();
-        for changes in self.updates.iter().map(|update| update.changes()) {
+        for changes in self.updates.iter().map(|update| update.changes_with_skipped()) {
             sorter.push_set(&changes.rows, is_backwards);
             errors.extend(changes.errors.into_iter().map(|(diff, it)| (if is_backwards { -diff } else { diff }, it)));
         }

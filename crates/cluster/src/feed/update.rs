@@ -42,6 +42,9 @@ pub struct Update {
     is_spilled: bool,
     #[serde(skip)]
     encodings: Mutex<Encodings>,
+    /// The net change in the number of rows that the view skips, once that has been asked for.
+    #[serde(skip)]
+    skipped: OnceLock<Diff>,
 }
 
 /// What an update holds besides its time, its checksums and its runs.
@@ -84,12 +87,19 @@ impl Update {
             checksum_before,
             checksum: checksum_before.wrapping_add(sum),
             rows,
-            errors: changes.errors.iter().map(|&(diff, _)| diff).fold(0, diffs::add),
+            errors: breaking(changes).map(|&(diff, _)| diff).fold(0, diffs::add),
             packed: packed.into(),
             run_count: runs.len().try_into().expect("each run is several times the size of the next"),
             runs: runs.into_boxed_slice().into(),
             is_spilled: false,
             encodings: Mutex::default(),
+            skipped: changes
+                .errors
+                .iter()
+                .filter(|(_, it)| it.is_skipped_row())
+                .map(|(diff, _)| diff)
+                .sum::<Diff>()
+                .into(),
         }
     }
 
@@ -101,8 +111,20 @@ impl Update {
     pub(super) fn with_body(time: CommitTime, checksum_before: u64, checksum: u64, body: UpdateBody) -> Self {
         let UpdateBody { rows, errors, packed, run_count } = body;
         let encodings = Mutex::new(Encodings::Released);
-        let runs = OnceLock::new();
-        Self { time, checksum_before, checksum, rows, errors, packed, run_count, runs, is_spilled: false, encodings }
+        let (runs, skipped) = (OnceLock::new(), OnceLock::new());
+        Self {
+            time,
+            checksum_before,
+            checksum,
+            rows,
+            errors,
+            packed,
+            run_count,
+            runs,
+            is_spilled: false,
+            encodings,
+            skipped,
+        }
     }
 
     /// The memory that [`Self::in_runs`] would free. It is zero if that is not worth a block of the disk.
@@ -127,6 +149,19 @@ impl Update {
 
     /// Returns the changes. Those of a large update are not read until they are streamed.
     pub fn changes(&self) -> ChangeSet {
+        let mut changes = self.changes_with_skipped();
+        changes.errors.retain(|(_, error)| !error.is_skipped_row());
+        changes
+    }
+
+    /// The net change in the number of rows that the view skips.
+    pub(super) fn skipped(&self) -> Diff {
+        let count = || self.unpack().errors.iter().filter(|(_, it)| it.is_skipped_row()).map(|(diff, _)| diff).sum();
+        *self.skipped.get_or_init(count)
+    }
+
+    /// Like [`Self::changes`], with the error that counts the [skipped rows](Error::skipped_row).
+    pub(super) fn changes_with_skipped(&self) -> ChangeSet {
         let Changes { rows, errors } = self.unpack();
         let rows = if self.run_count == 0 { rows.into() } else { RowSet::of_runs(rows, self.runs().iter().cloned()) };
         ChangeSet { rows, errors }
@@ -247,5 +282,10 @@ fn checksum(changes: &ChangeSet) -> u64 {
         error.message.hash(&mut hasher);
         (hasher.finish() | 1).wrapping_mul(*diff as u64)
     };
-    changes.errors.iter().map(term).fold(changes.rows.checksum(), u64::wrapping_add)
+    breaking(changes).map(term).fold(changes.rows.checksum(), u64::wrapping_add)
+}
+
+/// The changes to the errors that break a view.
+fn breaking(changes: &ChangeSet) -> impl Iterator<Item = &(Diff, Error)> {
+    changes.errors.iter().filter(|(_, error)| !error.is_skipped_row())
 }

@@ -193,6 +193,13 @@ impl ViewFeed {
         self.with_history(CommitTime(u64::MAX), errors).is_ok_and(|errors| errors > 0)
     }
 
+    /// How many rows the view [skips](Error::skipped_row) at `time`, or at the nearest time that it has.
+    pub fn skipped_rows(&self, time: CommitTime) -> Diff {
+        let read =
+            |history: &History| history.deferred_read(time.clamp(history.outline.since, history.outline.complete));
+        self.with_any_history(read).map_or(0, |content| content.skipped())
+    }
+
     /// How many rows of the view changed each second, on average over the five seconds before its complete time.
     pub fn changes_per_second(&self) -> usize {
         const SECONDS: u64 = 5;

@@ -177,7 +177,7 @@ impl ViewErrors {
     /// Returns the size of the errors that have gone.
     fn add(&mut self, changes: &[(Diff, Error)]) -> usize {
         let mut gone_bytes = 0;
-        for (diff, error) in changes.iter().filter(|(diff, _)| *diff != 0) {
+        for (diff, error) in changes.iter().filter(|(diff, error)| *diff != 0 && !error.is_skipped_row()) {
             let hash = self.copies.hasher().hash_one(error);
             let before = self.copies.remove(&hash).unwrap_or(0);
             let after = before.saturating_add(*diff);

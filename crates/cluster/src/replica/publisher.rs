@@ -189,7 +189,8 @@ fn deliver(
     failed
 }
 
-fn to_answer(time: CommitTime, ChangeSet { rows, errors }: ChangeSet) -> Result<Content> {
+fn to_answer(time: CommitTime, ChangeSet { rows, mut errors }: ChangeSet) -> Result<Content> {
+    errors.retain(|(_, error)| !error.is_skipped_row());
     if rows.value_bytes() > MAX_ANSWER_BYTES {
         let message =
             format!("the answer has {} rows, which take more than {} MiB", rows.len(), MAX_ANSWER_BYTES >> 20);

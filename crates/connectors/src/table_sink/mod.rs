@@ -130,7 +130,7 @@ pub(crate) fn missed_by<'a>(connector: &Connector, position: &'a Position) -> Op
 }
 
 /// The time up to which a `sink` has delivered at `position`, and whether its table has nothing from after that.
-fn offset_of(sink: ConnectorId, position: &Position) -> (Option<CommitTime>, bool) {
+pub(crate) fn offset_of(sink: ConnectorId, position: &Position) -> (Option<CommitTime>, bool) {
     let record = position.connector_records.get(ConnectorRecordId::offsets(sink));
     let delivered = record.map(|(record, _)| SinkOffset::of(record).delivered).filter(|time| time.0 > 0);
     (delivered, committed_offsets(position, sink).is_some_and(|note| !note.ends_with(PARTLY_BEYOND)))

@@ -35,6 +35,8 @@ impl Rights {
             // Other roles reach only the sessions of their own token.
             Statement::Operate(OperatorCommand::ListSessions | OperatorCommand::Cancel { .. }) => Ok(()),
             Statement::ListConnectors { .. } | Statement::ListBackfills(_) => self.check_admin(),
+            // It shows whole rows of the tables behind a view.
+            Statement::ListErrors(_) => self.check_admin(),
             // `EXPLAIN` is for administrators, because a plan shows the operators that it shares with other views.
             Statement::Explain { .. } | Statement::Verify(_) | Statement::Define { .. } | Statement::Issue(_) => {
                 self.check_admin()

@@ -1,5 +1,6 @@
 //! The interface through which each protocol encodes a subscription.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::View;
@@ -88,6 +89,8 @@ pub(crate) struct CompleteLine {
     pub suspended: Vec<String>,
     /// Whether a source of the views' rows is failing.
     pub is_stale: bool,
+    /// The views that are computed without rows that cause errors, each with the number of those.
+    pub skipped: BTreeMap<String, Diff>,
 }
 
 /// The encodings that subscribers share.

@@ -17,7 +17,7 @@ mod resuming;
 mod rights_watch;
 mod succession;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -27,7 +27,7 @@ use deltaflow_catalog::View;
 use deltaflow_cluster::{Advance, ChangeSet, Content, FeedSubscription, RowStore, Update, ViewFeed, unreadable};
 use deltaflow_log::{Position, Watermark};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Code, CommitTime, Error, Result, ResumePoint, ViewId};
+use deltaflow_model::{Code, CommitTime, Diff, Error, Result, ResumePoint, ViewId};
 use futures::FutureExt;
 use tokio::sync::watch;
 
@@ -73,6 +73,7 @@ pub(crate) struct ViewFollower {
     is_all: bool,
     /// The views that were left out of those, until the subscriber has been told.
     suspended: Vec<String>,
+    skipped: BTreeMap<String, Diff>,
     history_id: u64,
     /// The version of the catalog in which the views' names were last checked.
     names_checked_in: u64,
@@ -190,6 +191,7 @@ impl ViewFollower {
             origins,
             is_all,
             suspended,
+            skipped: BTreeMap::new(),
             history_id,
             names_checked_in,
             new_views: NewViews::default(),
@@ -242,6 +244,7 @@ impl ViewFollower {
             origins: Vec::new(),
             is_all: false,
             suspended: Vec::new(),
+            skipped: BTreeMap::new(),
             history_id,
             names_checked_in: 0,
             new_views: NewViews::default(),
@@ -542,14 +545,30 @@ impl ViewFollower {
         !deltaflow_connectors::stale_among(&self.gateway.writer.latest(), read).is_empty()
     }
 
+    /// The views that lacked rows at the last time that was declared complete, each with the number of those.
+    pub(crate) fn skipped(&self) -> &BTreeMap<String, Diff> {
+        &self.skipped
+    }
+
     async fn complete(&mut self, time: CommitTime) -> Result<Bytes> {
+        self.skipped.clear();
+        for view in self.views.iter().filter(|view| view.resolution.may_lack_rows) {
+            let count = self.gateway.skipped_rows(&self.gateway.writer.catalog_at(time), view, time).await;
+            self.skipped.extend((count > 0).then(|| (view.name.clone(), count)));
+        }
         let sealed = self.watermark.at(time).await?;
         let mut out = Vec::with_capacity(LINE_BYTES);
         let answer = self.live.as_ref().map_or(self.history_id, |cursor| cursor.answer_id());
         let position = ResumePoint { time, answer: Some(answer) };
         let is_stale = self.is_stale();
         self.encoding.complete(
-            CompleteLine { position, sealed, is_stale, suspended: std::mem::take(&mut self.suspended) },
+            CompleteLine {
+                position,
+                sealed,
+                is_stale,
+                skipped: self.skipped.clone(),
+                suspended: std::mem::take(&mut self.suspended),
+            },
             &mut out,
         );
         Ok(out.into())

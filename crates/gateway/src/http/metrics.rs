@@ -149,6 +149,11 @@ fn views(page: &mut MetricsPage, gateway: &Gateway) {
     let sample = |(view, _): &(&Arc<View>, _)| (labels([("view", &view.name)]), 1.0);
     let broken = running.iter().filter(|(_, feed)| feed.as_ref().is_some_and(|feed| feed.is_broken()));
     page.family("view_broken", "A view that cannot be read, because a row causes an error in it.", broken.map(sample));
+    let lenient = running.iter().filter(|(view, _)| view.resolution.may_lack_rows);
+    let skipped = lenient.filter_map(|(view, feed)| {
+        Some((labels([("view", &view.name)]), feed.as_ref()?.skipped_rows(latest.time) as f64))
+    });
+    page.family("view_skipped_rows", "Rows that a view is computed without, because they cause errors.", skipped);
     let (suspended, stopped): (Vec<_>, Vec<_>) =
         stopped.into_iter().partition(|(view, _)| catalog.suspension(view.id).is_some());
     page.family("view_suspended", "A view that the log has suspended.", suspended.iter().map(sample));

@@ -235,7 +235,11 @@ impl ReadOptions {
         let room = (gateway.room_to_send(caller, rows)?, gateway.reader_account(caller).admit_answer(rows)?);
         let next = self.request.limit.map(|_| ("next", page.next.map(|cursor| cursor.encode()).into()));
         let is_stale = !deltaflow_connectors::stale_among(&gateway.writer.latest(), [&name.to_owned()]).is_empty();
-        let extra = next.into_iter().chain(is_stale.then(|| ("stale", true.into())));
+        let names = [name.to_owned()];
+        let skipped =
+            gateway.skipped_rows_of(&gateway.writer.catalog_at(page.answer.time), &names, page.answer.time).await;
+        let skipped = skipped.into_iter().map(|(_, count)| ("skipped", count.into()));
+        let extra = next.into_iter().chain(is_stale.then(|| ("stale", true.into()))).chain(skipped);
         Ok(answer::respond(page.answer, extra, self.bigints, room).await?)
     }
 }

@@ -1,5 +1,6 @@
 //! `GET /v1/subscribe`: an endless stream of changes and complete times, as lines of JSON or as server-sent events.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io::Write;
@@ -243,7 +244,11 @@ impl LineEncoding for JsonLines {
         self.end_line(out);
     }
 
-    fn complete(&self, CompleteLine { position, sealed, suspended, is_stale }: CompleteLine, out: &mut Vec<u8>) {
+    fn complete(
+        &self,
+        CompleteLine { position, sealed, suspended, is_stale, skipped }: CompleteLine,
+        out: &mut Vec<u8>,
+    ) {
         #[derive(Serialize)]
         struct Complete {
             complete: CommitTime,
@@ -254,6 +259,8 @@ impl LineEncoding for JsonLines {
             suspended: Vec<String>,
             #[serde(skip_serializing_if = "std::ops::Not::not")]
             stale: bool,
+            #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+            skipped: BTreeMap<String, Diff>,
         }
         let id = ResumePoint { answer: position.answer.filter(|_| self.positions), ..position };
         if self.events {
@@ -261,7 +268,7 @@ impl LineEncoding for JsonLines {
         }
         let position = self.positions.then(|| id.to_string());
         self.line(out, |out| {
-            json::any(&Complete { stale: is_stale, complete: id.time, sealed, position, suspended }, out)
+            json::any(&Complete { stale: is_stale, complete: id.time, sealed, position, suspended, skipped }, out)
         });
     }
 }

@@ -20,6 +20,7 @@ use crate::follow::{CompleteLine, LineEncoding, SharedAs, ViewFollower, start_ag
 use crate::live::LiveRequest;
 use crate::operations::SessionPhase;
 use crate::session::{SqlNotice, Subscribe, SubscribeTarget};
+use crate::skipped_rows::skipped_notice;
 
 /// The first columns of every subscription. The view's own columns follow them, or [`MIXED`] if there are several
 /// views.
@@ -109,6 +110,7 @@ impl Connection {
         // One timeout covers the whole call. It is checked only between pieces, so that no message is cut in half.
         let mut interrupted = std::pin::pin!(self.session.end_of_subscription());
         let mut was_stale = false;
+        let mut told = follower.skipped().clone();
         while wanted != Some(0) {
             if unsent.is_empty() {
                 *unsent = tokio::select! {
@@ -123,6 +125,16 @@ impl Connection {
                     self.send_notices().await?;
                 }
                 was_stale = is_stale;
+                if told != *follower.skipped() {
+                    let mended =
+                        told.keys().filter(|name| !follower.skipped().contains_key(*name)).map(|name| (name, &0));
+                    let changed = follower.skipped().iter().filter(|(name, count)| told.get(*name) != Some(count));
+                    self.session
+                        .notices
+                        .extend(changed.chain(mended).map(|(name, &count)| skipped_notice(name, count)));
+                    told.clone_from(follower.skipped());
+                    self.send_notices().await?;
+                }
             }
             let length = wanted.as_mut().map_or(unsent.len(), |wanted| length_of_first(wanted, unsent));
             self.send_encoded(&unsent.split_to(length)).await?;

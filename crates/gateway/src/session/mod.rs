@@ -203,6 +203,12 @@ impl SqlSession {
                         return self.refresh().await.map(|()| None);
                     }
                     outcome => {
+                        let outcome = outcome.map_err(|it| gateway.naming_broken_view(&catalog, &mentions, it));
+                        if let Ok(StatementOutcome::Rows(answer) | StatementOutcome::CopyOut(answer, _)) = &outcome {
+                            self.warn_of_skipped_rows(&mentions, answer.time).await;
+                        } else if outcome.is_ok() {
+                            self.warn_of_skipped_rows(&mentions, self.seen).await;
+                        }
                         outcome.map_err(|it| gateway.as_seen_by(&caller, self.transaction.catalog(), &mentions, it))
                     }
                 }
@@ -210,6 +216,15 @@ impl SqlSession {
             Statement::Verify(view) => {
                 let head = self.committed_head("verify")?;
                 self.interruptible(self.gateway.verify(head, view, &self.activity)).await.map(StatementOutcome::Rows)
+            }
+            Statement::ListErrors(view) => {
+                let head = self.committed_head("list errors")?;
+                match self.interruptible(Box::pin(self.gateway.failing_rows(head, view))).await {
+                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await? => {
+                        return self.refresh().await.map(|()| None);
+                    }
+                    outcome => outcome.map(StatementOutcome::Rows),
+                }
             }
             Statement::CopyIn(copy) => Ok(StatementOutcome::CopyIn(copy)),
             Statement::Subscribe { to, resuming, copy } => {
@@ -368,9 +383,8 @@ impl SqlSession {
                 {
                     return held;
                 }
-                Ok(Statement::Select { locks: false, .. } | Statement::Subscribe { .. } | Statement::Verify(_)) => {
-                    self.commit_early().await?
-                }
+                Ok(Statement::Select { locks: false, .. } | Statement::Subscribe { .. })
+                | Ok(Statement::Verify(_) | Statement::ListErrors(_)) => self.commit_early().await?,
                 _ => {}
             }
         }

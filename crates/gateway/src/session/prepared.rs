@@ -110,6 +110,7 @@ impl SqlSession {
             return Ok(None);
         }
         self.seen = self.seen.max(content.time);
+        self.warn_of_skipped_rows(mentions, content.time).await;
         self.read_grants = ReadGrants::of(&self.caller, &self.transaction.head().catalog, mentions);
         self.gateway.sorted(content, fields.clone(), order.clone()).await.map(Some)
     }

@@ -133,6 +133,16 @@ impl SqlSession {
         }
     }
 
+    /// Gives a notice for each of the views with these `names` that lacks rows at `time`, because they cause errors.
+    pub(super) async fn warn_of_skipped_rows(&mut self, names: &BTreeSet<String>, time: CommitTime) {
+        for (name, count) in self.gateway.skipped_rows_of(&self.transaction.head().catalog, names, time).await {
+            let notice = crate::skipped_rows::skipped_notice(name, count);
+            if self.notices.iter().all(|known| known.message != notice.message) {
+                self.notices.push(notice);
+            }
+        }
+    }
+
     /// Adds a read to the read set if it belongs there, and returns whether it must be repeated if the transaction runs
     /// again. A plain `SELECT` is locked if it reads a table that the transaction has both read and changed. Otherwise it
     /// is repeated only if it may see rows that the transaction has computed, since the client might act on rows that

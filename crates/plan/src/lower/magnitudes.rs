@@ -13,7 +13,7 @@ use crate::exprs::fails_itself;
 const ORDINARY: RangeInclusive<f64> = 1e-200..=1e200;
 
 /// Like [`Expr::can_fail`], without the parts that [stay in range](stays_in_range).
-pub(super) fn may_really_fail(expr: &Expr) -> bool {
+pub fn may_really_fail(expr: &Expr) -> bool {
     expr.can_fail() && (expr.children().any(may_really_fail) || fails_itself(expr) && !stays_in_range(expr))
 }
 

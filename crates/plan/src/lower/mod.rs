@@ -49,6 +49,7 @@ pub(crate) use self::context::LoweringContext;
 pub(crate) use self::demand::{Sharing, SharingDemand};
 use self::dimensions::Reader;
 pub(crate) use self::join::is_unique_on;
+pub use self::magnitudes::may_really_fail;
 use self::request::everything;
 use self::stream::Stream;
 use crate::exprs::{conjuncts, inline_map, instance_filter, is_never_true};

@@ -54,12 +54,11 @@ impl Failures {
         self.0
     }
 
-    /// For each of `len` rows, null, or the position of its error's code in [`Code::ALL`], a space and the message.
+    /// For each of `len` rows, null, or the [description](crate::Expr::description_of) of its error.
     pub(crate) fn described(self, len: usize) -> Column {
         let mut texts = vec![Value::Null; len];
-        for (row, Error { code, message, .. }) in self.0 {
-            let code = Code::ALL.iter().position(|&known| known == code).expect("it lists them all");
-            texts[row as usize] = Value::Bytes(format!("{code} {message}").into());
+        for (row, error) in self.0 {
+            texts[row as usize] = Value::Bytes(crate::Expr::description_of(&error).into());
         }
         Column::from_values(Layout::Bytes, texts.iter().map(Value::as_ref))
     }

@@ -14,6 +14,7 @@ pub(crate) mod equality;
 mod meaning;
 mod rows;
 mod size;
+mod skipping;
 pub(crate) mod time_windows;
 pub(crate) mod window;
 
@@ -24,3 +25,4 @@ pub(crate) use rows::{
     LogicalRows, Variable, can_fail, free_variables, parts_reading_clock, position_or_push, project,
 };
 pub(crate) use size::{check_dimensions, check_size, size};
+pub use skipping::skipping_errors;

@@ -8,12 +8,13 @@ use deltaflow_model::{BinderVersion, Code, Error, Result, ViewId};
 use deltaflow_plan::{check_cost, check_heights};
 use sqlparser::ast::{self, Ident, ViewColumnDef};
 
-use super::create;
+use super::options::name_and_text;
 use super::replace::replace;
-use crate::algebra::limit_drift;
+use super::{create, invalid};
+use crate::algebra::{limit_drift, skipping_errors};
 use crate::bind::later_columns::{LaterColumns, check_query_compares_no_rows};
 use crate::bind::{Binder, Query, QueryParameters};
-use crate::errors::{refuse_any, syntax};
+use crate::errors::{refuse_any, syntax, unsupported};
 use crate::parse::ViewSyntax;
 use crate::{Statement, names};
 
@@ -23,8 +24,8 @@ pub(crate) fn create_view(catalog: &Catalog, written: &ViewSyntax) -> Result<Sta
         (statement.or_alter, "CREATE OR ALTER"),
         (statement.or_replace && statement.if_not_exists, "OR REPLACE with IF NOT EXISTS"),
         (statement.temporary, "a temporary view"),
-        (statement.options != ast::CreateTableOptions::None, "WITH (...) on a view"),
     ])?;
+    skips_errors(statement)?;
     let tag = if statement.materialized { "CREATE MATERIALIZED VIEW" } else { "CREATE VIEW" };
     let view = |name: String| match bind_view(catalog, &name, written) {
         Err(error) if error.code == Code::NotMaintainable && statement.materialized => {
@@ -42,6 +43,24 @@ pub(crate) fn create_view(catalog: &Catalog, written: &ViewSyntax) -> Result<Sta
         None => {
             create(catalog, tag, &statement.name, statement.if_not_exists, |name| Ok(Item::View(Arc::new(view(name)?))))
         }
+    }
+}
+
+/// Whether the statement has `on_error = 'skip'`, which is the only option of a view.
+fn skips_errors(statement: &ast::CreateView) -> Result<bool> {
+    let options = match &statement.options {
+        ast::CreateTableOptions::None => return Ok(false),
+        ast::CreateTableOptions::With(options) => options.iter().map(name_and_text).collect::<Result<Vec<_>>>()?,
+        other => return Err(unsupported(other)),
+    };
+    if let Some((name, _)) = options.iter().find(|(name, _)| name != "on_error") {
+        return Err(unsupported(format_args!("the option {name} of a view")).with_hint("Its only option is on_error."));
+    }
+    refuse_any(&[(!statement.materialized, "on_error for a view that is not materialized")])?;
+    match &options[..] {
+        [(_, value)] if ["skip", "fail"].contains(&&**value) => Ok(value == "skip"),
+        [(_, value)] => Err(invalid(format!("option \"on_error\" must be 'fail' or 'skip', and not '{value}'"))),
+        _ => Err(invalid("option \"on_error\" specified more than once")),
     }
 }
 
@@ -70,7 +89,11 @@ pub(super) fn bind_query(
     }
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
     let fields_of = |column| Some((column, binder.fields_of_column(&query.relation, column)?.clone()));
+    // A text that is bound again has no options, and the catalog then has the view's own resolution.
+    let skips_errors = skips_errors(statement)? || catalog.resolution().skips_errors;
     let resolution = NameResolution {
+        skips_errors,
+        may_lack_rows: skips_errors || catalog.any_may_lack_rows(binder.mentions.values()),
         record_fields: (0..query.fields.len()).filter_map(fields_of).collect(),
         collations: binder.collations_of(&query)?,
         relations: binder.mentions,
@@ -94,7 +117,11 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> 
     let ViewSyntax { statement, text, is_final } = written;
     let BoundViewQuery { query: Query { relation, mut fields, order, .. }, resolution, windows } =
         bind_query(catalog, written)?;
-    let relation = limit_drift(catalog, &relation);
+    let mut relation = limit_drift(catalog, &relation);
+    if resolution.skips_errors {
+        relation = skipping_errors(&relation);
+        relation.skips().iter().try_for_each(|skip| check_cost(catalog, &skip.tally(), None).map(drop))?;
+    }
     let dependencies: BTreeSet<String> = resolution.relations.values().cloned().collect();
     if statement.columns.len() > fields.len() {
         return Err(syntax("CREATE VIEW specifies more column names than columns"));

@@ -94,6 +94,8 @@ pub(crate) enum Syntax {
     Operate(OperatorCommand),
     Copy(CopySyntax),
     Verify(ast::ObjectName),
+    /// `SHOW ERRORS FROM view`.
+    ListErrors(ast::ObjectName),
     /// `PURGE [REBUILD | IN PLACE] FROM table WHERE condition`.
     Purge {
         least: PurgeMethod,
@@ -257,7 +259,7 @@ impl Parsed {
         use Syntax::*;
         self.is_query()
             || matches!(self.syntax, ExplainQuery { .. } | ExplainView { .. } | Verify(_) | Session(_) | Operate(_))
-            || matches!(self.syntax, List(_) | ListConnectors(_) | ListBackfills)
+            || matches!(self.syntax, List(_) | ListConnectors(_) | ListBackfills | ListErrors(_))
     }
 
     /// Whether the statement only removes, stops or limits something, so that a second run of it adds nothing to the first.
@@ -451,6 +453,8 @@ fn own_statement(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError>
         Ok(Syntax::Operate(command))
     } else if take_words(parser, &["show", "backfills"]) {
         Ok(Syntax::ListBackfills)
+    } else if take_words(parser, &["show", "errors", "from"]) {
+        parser.parse_object_name(false).map(Syntax::ListErrors)
     } else if let Some(listing) = listing(parser)? {
         Ok(Syntax::List(listing))
     } else if let Some(session) = session::parse(parser)? {

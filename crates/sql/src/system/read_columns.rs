@@ -7,8 +7,16 @@ use deltaflow_model::TableId;
 
 /// Each column that `query` reads, as its table and its position there. A column that only breaks ties is left out.
 pub(crate) fn read_columns(query: &Relation) -> BTreeSet<(TableId, usize)> {
+    let of_table = |(part, column): (&Relation, Option<usize>)| match part.operator() {
+        Operator::Table(table) => Some((table.id, column?)),
+        _ => None,
+    };
+    wanted_columns(query).into_iter().filter_map(of_table).collect()
+}
+
+/// Each part of `query`, with `None` and with each of its columns that is read.
+pub(crate) fn wanted_columns(query: &Relation) -> HashSet<(&Relation, Option<usize>)> {
     let all = |relation: &Relation| BTreeSet::from_iter(0..relation.width());
-    let mut read = BTreeSet::new();
     let mut visited = HashSet::new();
     let mut pending = vec![(query, all(query))];
     while let Some((relation, wanted)) = pending.pop() {
@@ -21,8 +29,7 @@ pub(crate) fn read_columns(query: &Relation) -> BTreeSet<(TableId, usize)> {
         let inputs = relation.operator().inputs();
         // Turn the wanted columns into those of the first input, and drop those that the operator adds.
         match relation.operator() {
-            Operator::Table(table) => read.extend(wanted.iter().map(|&column| (table.id, column))),
-            Operator::View { .. } | Operator::Constant { .. } | Operator::Union { .. } => {}
+            Operator::Table(_) | Operator::View { .. } | Operator::Constant { .. } | Operator::Union { .. } => {}
             Operator::Filter { predicate, .. } => wanted.extend(predicate.columns()),
             Operator::Project { exprs, .. } => wanted = wanted.iter().flat_map(|&at| exprs[at].columns()).collect(),
             Operator::Aggregate { keys, aggregates, .. } => {
@@ -52,5 +59,5 @@ pub(crate) fn read_columns(query: &Relation) -> BTreeSet<(TableId, usize)> {
             pending.push((input, wanted.iter().copied().filter(|&column| column < input.width()).collect()));
         }
     }
-    read
+    visited
 }

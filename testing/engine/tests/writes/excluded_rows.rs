@@ -157,19 +157,21 @@ fn nest(dice: &Dice, depth: usize) -> String {
         .replace("@b", &format!("({}) b", nest(dice, dice.roll(depth))))
 }
 
+/// The tables that a [`nest`] reads, each of which has this `text` in one row.
+fn fill(text: &str) -> String {
+    let tables = ["(5, 3, '2'), (6, 4, '?')", "(5, 3, '?'), (6, 3, '3')", "(5, 2, '3'), (6, 3, '?'), (7, 4, '1')"];
+    let table = |(at, rows): (usize, &str)| {
+        format!(
+            "CREATE TABLE t{at} (id int PRIMARY KEY, k int, v text); INSERT INTO t{at} VALUES (1, 1, '1'), (2, 1, '2'), (3, 2, '{at}'), (4, NULL, NULL), {rows};"
+        )
+    };
+    tables.into_iter().enumerate().map(table).join("").replace('?', text)
+}
+
 #[test]
 fn an_answer_never_depends_on_a_value_that_failed() {
     let postgres = Postgres::start();
     let mut pair = Pair::new(&postgres);
-    let fill = |text: &str| {
-        let tables = ["(5, 3, '2'), (6, 4, '?')", "(5, 3, '?'), (6, 3, '3')", "(5, 2, '3'), (6, 3, '?'), (7, 4, '1')"];
-        let table = |(at, rows): (usize, &str)| {
-            format!(
-                "CREATE TABLE t{at} (id int PRIMARY KEY, k int, v text); INSERT INTO t{at} VALUES (1, 1, '1'), (2, 1, '2'), (3, 2, '{at}'), (4, NULL, NULL), {rows};"
-            )
-        };
-        tables.into_iter().enumerate().map(table).join("").replace('?', text)
-    };
     pair.run(&fill("bad"));
     let mut mended = ["0", "2", "3", "9"].map(|text| {
         let mut client = postgres.new_database();
@@ -223,4 +225,35 @@ fn a_condition_that_rejects_padded_rows_guards_an_outer_join() {
     ];
     let joined = |query: &str| query.replace('$', "vans v ON v.van = c.van AND pence / stops < 3");
     assert_eq!(wrong_over_fleet(queries.map(joined)), [""; 0]);
+}
+#[test]
+fn a_view_that_skips_always_answers_and_the_row_that_breaks_another_is_always_named() {
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    pair.run(&fill("bad"));
+    let set =
+        |from: &str, to: &str| (0..3).map(|at| format!("UPDATE t{at} SET v = '{to}' WHERE v = '{from}';")).join("");
+    ask(&mut pair.theirs, &set("bad", "7")).unwrap();
+    let mut broken = 0;
+    for seed in seeds(0..60) {
+        let sql = nest(&Dice::new(seed), 1 + seed as usize % 3);
+        let mut ours =
+            |statement: &str| ask(&mut pair.ours, statement).map_err(|code| format!("{code}: {statement}: {sql}"));
+        ours(&format!("CREATE MATERIALIZED VIEW strict AS {sql}")).unwrap();
+        ours(&format!("CREATE MATERIALIZED VIEW lenient WITH (on_error = 'skip') AS {sql}")).unwrap();
+        let [strict, lenient] = ["TABLE strict", "TABLE lenient"].map(&mut ours);
+        let [errors, skipped] = ["SHOW ERRORS FROM strict", "SHOW ERRORS FROM lenient"].map(|it| ours(it).unwrap());
+        let count = |listed: &[String]| listed.iter().filter(|row| row.contains(r#""v": "bad""#)).count();
+        assert!(lenient.is_ok(), "seed {seed}: {lenient:?}");
+        assert_eq!(strict.is_err(), count(&errors) > 0, "seed {seed}: {sql}: {errors:?}");
+        assert!(count(&skipped) > 0 || strict == lenient, "seed {seed}: {sql}: {skipped:?}");
+        broken += usize::from(strict.is_err());
+
+        ours(&set("bad", "7")).unwrap();
+        let mended = ours("TABLE lenient").unwrap();
+        assert_eq!(ours("SHOW ERRORS FROM lenient").unwrap(), ["~0"], "seed {seed}: {sql}");
+        ours(&(set("7", "bad") + "DROP MATERIALIZED VIEW strict, lenient")).unwrap();
+        assert_eq!(Ok(mended), ask(&mut pair.theirs, &sql), "seed {seed}: {sql}");
+    }
+    assert!(broken >= 10, "only {broken} views were broken");
 }

@@ -52,6 +52,7 @@ fn definition(item: &Item, catalog: &Catalog) -> Value {
         "columns": columns,
         "sql": catalog.visible_text(view),
         "time_zone": view.resolution.locale.zone_name(),
+        "on_error": if view.resolution.skips_errors { "skip" } else { "fail" },
         "has_hidden_order": order.len() < view.order.len(),
         "order": order,
         "reads": reads,

@@ -134,6 +134,7 @@ fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessS
         "complete": feed.as_ref().and_then(|feed| feed.complete()),
         "is_suspended": latest.catalog.suspension(view.id).is_some(),
         "is_broken": feed.as_ref().is_some_and(|feed| feed.is_broken()),
+        "skipped_rows": feed.as_ref().filter(|_| view.resolution.may_lack_rows).map_or(0, |it| it.skipped_rows(latest.time)),
         "changes_per_s": feed.map_or(0, |feed| feed.changes_per_second()),
         "absorbed_rows": backfill.rows,
         "backfill_percent": backfill.percent,
