@@ -5,7 +5,7 @@
 **Choice.** A sink that follows the view's feed, and commits rows with its offset as an archive does, under the same fence on the view's id. If it ignores deletes, it has the hold on expired rows that sinks of final windows have.
 The options below were weighed by reading the code, and were not timed.
 
-**What a sink has missed.** The log's files do not say when a row arrived, so history cannot be replayed. The sink loads all rows that are held, starts the view at its offset, and moves only the clock.
+**What a sink has missed.** This is now [the last resort](what-a-sink-has-missed.md). The log's files do not say when a row arrived, so history cannot be replayed. The sink loads all rows that are held, starts the view at its offset, and moves only the clock.
 That is exact for a latest row or a priced line. To ignore expiry, as an archive's recomputation does, would miss a view that goes by `now()`.
 The work is skipped when no row can have come and gone, or every purge of a large table would have one gateway read all of it. Only a `lateness` can show that, and [a guess lost rows](bugs/bug-facts-01-short-absence-misses-a-row.md).
 
@@ -15,7 +15,7 @@ The work is skipped when no row can have come and gone, or every purge of a larg
 | --- | --- |
 | Delete what the view loses across the purge's tick. | Rows expire at that tick too, and those facts would be lost. A paused sink never sees it. |
 | Keep a second table of the keys that the view has, and compare after a purge. | It doubles the writes, and a row that left for another reason meanwhile looks purged. |
-| Translate the condition to the table's columns. | It works only for columns that the view passes on. It would reach facts whose rows have expired, so it is worth adding. |
+| Translate the condition to the table's columns. | It works only for columns that the view passes on. It would reach facts whose rows have expired, so it [was added later](purging-facts.md). |
 | **The statement asks, at one time, which rows the view would lose, and purges their keys in the same change.** | It computes the view once more, and [the sinks must wait](bugs/bug-facts-02-purge-misses-rows-that-arrive.md) from then until the commit. |
 
 Those keys are purged and not deleted. A delete would leave a tombstone that has the key and keeps out the parcel's earlier scan, and its values would stay in files for minutes.

@@ -38,9 +38,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [facts-01](bug-facts-01-short-absence-misses-a-row.md): A sink into a table missed a row after a short absence
 - [facts-02](bug-facts-02-purge-misses-rows-that-arrive.md): A purge left rows in a sink's table that arrived while it ran
 - [facts-03](bug-facts-03-versioned-table-differs-from-its-view.md): A table with a version column differed from the view that a sink kept it equal to
-- [facts-04](bug-facts-04-catching-up-misses-deleted-rows.md): A sink that catches up from the log misses rows that were deleted meanwhile
-- [facts-05](bug-facts-05-purge-misses-rows-that-have-left.md): A purge does not reach rows that have left a sink's view
-- [facts-06](bug-facts-06-expired-row-stops-a-sink.md): A row that has expired still stops a sink into a table
+- [facts-04](bug-facts-04-catching-up-misses-deleted-rows.md): A sink that caught up from the log missed rows that were deleted meanwhile
+- [facts-05](bug-facts-05-purge-misses-rows-that-have-left.md): A purge did not reach rows that had left a sink's view
+- [facts-06](bug-facts-06-expired-row-stops-a-sink.md): A row that had expired still stopped a sink into a table
 - [found-951](bug-found-951-a-relay-reordered-a-wide-tick.md): A view could keep a row that came and went within one wide tick
 - [found-950](bug-found-950-long-outage-of-a-shard-ends-subscriptions.md): A shard that was down for over a minute, and lost its checkpoints, ended every subscription
 - [cluster-15](bug-cluster-15-idle-worker-never-leads.md): A worker that could not call its peers kept replicas from forming

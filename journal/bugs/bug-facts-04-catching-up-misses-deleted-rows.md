@@ -1,9 +1,9 @@
-# A sink that catches up from the log misses rows that were deleted meanwhile
+# A sink that caught up from the log missed rows that were deleted meanwhile
 
-**How it shows.** Pause a sink with `deletes = 'ignore'`, insert a row and delete it, purge some other row, and resume. The table lacks the row, which a running sink would have kept.
+**How it showed.** Pause a sink with `deletes = 'ignore'`, insert a row and delete it, purge some other row, and resume. The table lacked the row, which a running sink would have kept.
 
-**Cause.** The view's history is gone, and the log's files say neither when a row arrived nor what was deleted. The sink computes the view from the rows that are held, with other tables as they are now.
+**Cause.** The view's history was gone, and the log's files say neither when a row arrived nor what was deleted. A new constraint had a like gap, since it drops expired rows.
 
-By the code, a new constraint has a like gap, which was not reproduced. It drops the expired rows that the log holds for a sink that is under 5 s behind, since a running sink can be so far behind.
+**Fix.** A paused sink fills a spool, and any other takes its view through the log's ticks again. [The journal](../what-a-sink-has-missed.md) has the options, and what is left.
 
-**It is open.** A fix must keep the view's changes until the sink has had them.
+**Tests.** The first three in `testing/program/api/kept_facts.rs`.

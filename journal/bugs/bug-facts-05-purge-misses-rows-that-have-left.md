@@ -1,7 +1,9 @@
-# A purge does not reach rows that have left a sink's view
+# A purge did not reach rows that had left a sink's view
 
-**How it shows.** A scan expires, and its status stays in the sink's table. A purge of that parcel's scans leaves the status there, and gives a notice. So does a purge while the view is suspended, or a `PURGE REBUILD` that gets no answer from the workers.
+**How it showed.** A scan expired, and its status stayed in the sink's table. A purge of that parcel's scans left the status there. So did any purge while the view was suspended.
 
-**Cause.** The purge finds its keys by asking which rows the view would lose. Nothing records where the table's other rows came from.
+**Cause.** The purge found its keys only by asking which rows the view would lose.
 
-**It is open.** Purge the sink's table too. The condition could be [translated to its columns](../sinks-into-tables.md) where the view passes them on.
+**Fix.** It also [traces the table's columns](../purging-facts.md) to the purged table's.
+
+**Tests.** Those of purges in `testing/program/api/kept_facts.rs`.

@@ -1,7 +1,9 @@
-# A row that has expired still stops a sink into a table
+# A row that had expired still stopped a sink into a table
 
-**How it shows.** A row breaks a `CHECK` of the table of a sink with `deletes = 'ignore'`, and expires. The sink goes on failing and writes no later row, although the view no longer has the one that is at fault.
+**How it showed.** A row broke a `CHECK` of the table of a sink with `deletes = 'ignore'`, and expired. The sink went on failing and wrote no later row.
 
-**Cause.** The sink computes from the log what it has missed, and meets that row again.
+**Cause.** The sink computed from the log what it had missed, and met that row again.
 
-**It is open.** `PURGE` removes the row, and the sink then writes all that it has missed. To pass over the row unasked would lose it silently.
+**Fix.** It [passes over such a row](../what-a-sink-has-missed.md), and records that it has.
+
+**Tests.** The last two in `testing/program/api/kept_facts.rs`.

@@ -72,7 +72,7 @@ impl Catalog {
         let old = self.table(table.id).expect("it was bound against this catalog").clone();
         assert!(table.fields.starts_with(&old.fields) && table.placement() == old.placement(), "rows keep their place");
         Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table.clone()));
-        self.widen_backlogs(table);
+        self.widen_spools(table);
         let plain = self.items().filter_map(Item::as_view).filter(|view| !view.materialized);
         let widened = Vec::from_iter(plain.map(|view| self.on_whole_tables(View::clone(view))));
         Arc::make_mut(&mut self.items).extend(widened.into_iter().map(|view| (view.id.0, Item::View(view.into()))));

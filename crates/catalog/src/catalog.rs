@@ -75,8 +75,8 @@ pub struct Catalog {
     pub(crate) backfilling: Arc<BTreeSet<ViewId>>,
     /// For each table that has been reloaded, the value that its last reload gave to `restarts`, and its definition then.
     pub(crate) reloads: Arc<BTreeMap<TableId, (u64, Arc<Table>)>>,
-    /// The [backlog](Self::backlog) of each sink that has one. Those are among `items`, but have no entry in `ids`.
-    pub(crate) backlogs: Arc<BTreeMap<crate::ConnectorId, TableId>>,
+    /// The [spool](Self::spool) of each sink that has one. Those are among `items`, but have no entry in `ids`.
+    pub(crate) spools: Arc<BTreeMap<crate::ConnectorId, TableId>>,
     /// The tables that are yet to be purged or reloaded. This is set only by [`Self::surviving_in`].
     #[serde(skip)]
     pub(crate) awaiting_purge: Arc<BTreeSet<TableId>>,
@@ -127,10 +127,10 @@ impl Catalog {
         self.items.get(&id.0)?.as_view()
     }
 
-    /// All tables and views, oldest first, so each comes after those that it depends on. Guards, backlogs and those of
+    /// All tables and views, oldest first, so each comes after those that it depends on. Guards, spools and those of
     /// live queries are left out, here and in every list that is derived from this one.
     pub fn items(&self) -> impl DoubleEndedIterator<Item = &Item> {
-        let is_hidden = |id| self.is_guard(id) || self.is_backlog(id);
+        let is_hidden = |id| self.is_guard(id) || self.is_spool(id);
         self.items.values().filter(move |item| !self.is_of_live_query(item) && !is_hidden(item.id()))
     }
 

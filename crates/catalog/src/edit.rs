@@ -181,8 +181,8 @@ pub enum Edit {
         /// The running time at which the lease is to lapse.
         until: Duration,
     },
-    /// Drops the [backlog](Catalog::backlog) of a sink, whose table now has those rows.
-    DropBacklog(crate::ConnectorId),
+    /// Drops the [spool](Catalog::spool) of a sink, whose table now has those rows.
+    DropSpool(crate::ConnectorId),
 }
 
 impl CatalogChange {
@@ -310,12 +310,12 @@ impl Catalog {
                 if let (None, Flow::TableSink(sink)) = (former, &connector.flow) {
                     self.check_table_sinks(&sink.view)?;
                 }
-                self.provide_backlog(connector);
+                self.provide_spool(connector);
             }
-            &Edit::DropBacklog(sink) => self.drop_backlog(sink),
+            &Edit::DropSpool(sink) => self.drop_spool(sink),
             Edit::Disconnect(name) => {
                 let connector = Arc::make_mut(&mut self.connectors).remove(name);
-                connector.iter().for_each(|it| self.drop_backlog(it.id));
+                connector.iter().for_each(|it| self.drop_spool(it.id));
                 connector.iter().flat_map(|it| it.staging_tables()).try_for_each(|table| self.remove(table))?;
                 connector.iter().flat_map(|it| it.replicated_tables()).for_each(|table| self.lift_guard(&table.name));
             }

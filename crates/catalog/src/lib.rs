@@ -8,7 +8,6 @@
 mod access;
 mod alter;
 mod archive;
-mod backlog;
 mod catalog;
 mod connector;
 mod edit;
@@ -27,6 +26,7 @@ mod reload;
 mod replan;
 mod replication;
 mod shadows;
+mod spool;
 mod superseded;
 mod suspension;
 mod table_sink;

@@ -48,7 +48,7 @@ async fn follow_catalog(context: ConnectorContext, address: String) -> Infallibl
             tokio::spawn(postgres::source::release_slot(dropped.clone()));
         }
         known = catalog.connectors().cloned().collect();
-        for connector in catalog.connectors().filter(|it| !it.paused || catalog.backlog(it.id).is_some()) {
+        for connector in catalog.connectors().filter(|it| !it.paused || catalog.spool(it.id).is_some()) {
             tasks.entry(connector.name.clone()).or_insert_with(|| {
                 let task = tokio::spawn(stand_by(context.clone(), connector.clone(), candidate.clone()));
                 (connector.clone(), AbortOnDropHandle::new(task))

@@ -18,7 +18,7 @@ pub struct ConnectorStatus {
     pub lag_records: Option<u64>,
     /// How much of the write-ahead log a PostgreSQL source has yet to commit.
     pub lag_bytes: Option<u64>,
-    /// How far a sink trails the log, or its backlog does.
+    /// How far a sink trails the log, or its spool does.
     pub lag_ms: Option<u64>,
     /// The address of the gateway that runs the connector.
     pub gateway: Option<String>,
@@ -41,7 +41,7 @@ impl ConnectorStatus {
         let lag_records = if let Some(SourceLag::Records(records)) = report.behind { Some(records) } else { None };
         let lag_bytes = if let Some(SourceLag::Bytes(bytes)) = report.behind { Some(bytes) } else { None };
         let followed =
-            position.catalog.backlog(connector.id).and_then(|_| table_sink::offset_of(connector.id, position).0);
+            position.catalog.spool(connector.id).and_then(|_| table_sink::offset_of(connector.id, position).0);
         let lag_ms = followed.or(report.delivered).map(|time| position.time.0.saturating_sub(time.0));
         let missed = table_sink::missed_by(connector, position).map(String::from);
         Self { state, lag_records, lag_bytes, lag_ms, gateway, missed, report }

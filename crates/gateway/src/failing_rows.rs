@@ -46,7 +46,8 @@ impl Gateway {
         let errors = Vec::from_iter(errors.take(MAX_ROWS));
         let mut listed = Vec::new();
         if !errors.is_empty() || self.skipped_rows(&head.catalog, &view, time).await > 0 {
-            let (catalog, wanted) = (head.catalog.clone(), errors.clone());
+            let catalog = head.catalog.clone();
+            let wanted = errors.clone();
             let plan =
                 move || query(&catalog, &view, &wanted).map(|it| check_cost(&catalog, &it, Some(time)).map(|_| it));
             let too_complex = |why| Error::new(Code::TooComplex, format!("the rows cannot be looked for: {why}"));

@@ -18,7 +18,10 @@ impl Gateway {
         if !view.resolution.may_lack_rows {
             return 0;
         }
-        let is_maintained = view.materialized && catalog.view(view.id).is_some_and(|known| known.name == view.name);
+        // The id of a subscriber's own query may be that of nothing, or of something else.
+        let is_maintained = view.materialized
+            && self.replicas.view_if_heard(view.id).is_some()
+            && catalog.view(view.id).is_none_or(|known| known.sql == view.sql);
         let mut ids = if is_maintained { vec![view.id] } else { Vec::from_iter(view.relation.views()) };
         ids.retain(|&id| catalog.view(id).is_none_or(|read| read.resolution.may_lack_rows));
         let mut count = 0;

@@ -46,7 +46,8 @@ impl LogSpan {
         let mut catalogs = vec![(from, start.catalog.clone())];
         let mut written = BTreeSet::new();
         let mut purges = Vec::new();
-        let (base, mut time) = (start.next, start.time);
+        let base = start.next;
+        let mut time = start.time;
         let mut ticks = log.read_after(start);
         while time < until {
             let tick = ticks.next().await?;

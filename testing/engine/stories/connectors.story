@@ -34,8 +34,8 @@ ok
 
 SHOW SINKS
 ---
-name text, system text, views text, address text, resource text, status text, lag_ms bigint, complete bigint, gateway text, error text
-(boards, kafka, hubs, kafka-1:9093,kafka-2:9093, hubs, paused, null, null, null, null)
+name text, system text, views text, address text, resource text, status text, lag_ms bigint, complete bigint, gateway text, error text, missed text
+(boards, kafka, hubs, kafka-1:9093,kafka-2:9093, hubs, paused, null, null, null, null, null)
 
 # A password is neither kept nor repeated.
 ALTER SOURCE trucks SET (sasl_mechanism = 'plain', username = 'marrow', password = 'hunter2')
@@ -143,8 +143,8 @@ ALTER SOURCE erp PAUSE;
 ALTER SINK live PAUSE;
 SHOW SINKS
 ---
-name text, system text, views text, address text, resource text, status text, lag_ms bigint, complete bigint, gateway text, error text
-(live, postgres, a, b, db:5432, erp, paused, null, null, null, null)
+name text, system text, views text, address text, resource text, status text, lag_ms bigint, complete bigint, gateway text, error text, missed text
+(live, postgres, a, b, db:5432, erp, paused, null, null, null, null, null)
 09:00 a +1 (0)
 
 CREATE SINK k FROM b INTO POSTGRES (host = 'db', database = 'erp', username = 'marrow')

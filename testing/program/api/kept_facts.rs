@@ -129,7 +129,7 @@ async fn a_purge_reaches_facts_whose_scans_have_expired_even_if_the_view_is_susp
 #[tokio::test]
 async fn a_purge_by_a_column_that_is_not_passed_on_reaches_the_facts_of_rows_that_were_displaced() {
     let engine = Engine::with(
-        "CREATE TABLE scans (parcel int, n int, kind text, depot int, courier text) WITH (append_only = true);
+        "CREATE TABLE scans (parcel int, n int, kind text, depot int, driver text) WITH (append_only = true);
          CREATE TABLE depots (depot int PRIMARY KEY, name text);
          CREATE MATERIALIZED VIEW latest AS SELECT parcel, kind, name
            FROM (SELECT DISTINCT ON (parcel) * FROM scans ORDER BY parcel, n DESC) s LEFT JOIN depots USING (depot);
@@ -145,7 +145,7 @@ async fn a_purge_by_a_column_that_is_not_passed_on_reaches_the_facts_of_rows_tha
     run(&engine, &scans).await;
     assert_eq!(kinds(&engine, "history").await.as_array().unwrap().len(), 6);
     let left = async || engine.rows("SELECT parcel || kind FROM history ORDER BY 1").await;
-    let answer = engine.sql("PURGE FROM scans WHERE courier = 'ann'").await.expect(200);
+    let answer = engine.sql("PURGE FROM scans WHERE driver = 'ann'").await.expect(200);
     assert!(answer["notices"].to_string().contains("may keep rows that had left"), "{answer}");
     assert_eq!(left().await, json!([["1b"], ["2a"], ["2b"], ["3a"], ["3b"]]));
     // A row that has found no depot did not come of one without a name.

@@ -1,5 +1,7 @@
 //! One bad value costs one row: `SHOW ERRORS` finds it, and a view with `on_error = 'skip'` answers without it and says so.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
 use crate::client::{Engine, Lines};
@@ -70,7 +72,8 @@ async fn the_row_that_breaks_a_view_is_named_through_joins_groups_and_other_view
         .await
         .expect(200);
     let of_pairs = engine.rows("SHOW ERRORS FROM v").await;
-    assert_eq!((&of_pairs[1][1], &of_pairs[1][2]["scans.scan"]), (&json!("customers, scans"), &json!(4711)));
+    let named = of_pairs.as_array().unwrap().iter().map(|line| format!("{} {}", line[1], line[2]["scans.scan"]));
+    assert_eq!(BTreeSet::from_iter(named), [2, 4711].map(|scan| format!("\"customers, scans\" {scan}")).into());
 
     let refusal = engine.sql("SELECT * FROM strict WHERE customer = 1").await.text;
     assert!(refusal.contains("breaks view \\\"strict\\\"") && refusal.contains("SHOW ERRORS"), "{refusal}");
@@ -146,7 +149,8 @@ async fn a_view_goes_on_skipping_when_it_is_bound_or_built_again_and_feeds_a_sin
 
 #[tokio::test]
 async fn wrong_options_are_refused_and_a_role_is_told_the_count_but_not_the_rows() {
-    let engine = Engine::with(SCHEMA).await;
+    let engine = Engine::with_token(Some("sesame")).await;
+    engine.sql(SCHEMA).await.expect(200);
     for (statement, words) in [
         ("CREATE MATERIALIZED VIEW v WITH (on_error = 'null') AS SELECT 1", "'fail' or 'skip'"),
         ("CREATE MATERIALIZED VIEW v WITH (fillfactor = 10) AS SELECT 1", "only option is on_error"),

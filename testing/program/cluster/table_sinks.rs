@@ -83,7 +83,7 @@ async fn statuses_outlive_their_scans_through_kills_an_outage_and_a_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_backlog_and_a_count_of_skipped_rows_outlast_kills_and_a_restore() {
+async fn a_spool_and_a_count_of_skipped_rows_outlast_kills_and_a_restore() {
     let backups = TempDir::new().unwrap();
     let cluster = Cluster::up("--nodes 14 --shards 2", &[]).await;
     let sql = Sql::at(cluster.listing().http);
@@ -111,7 +111,7 @@ async fn a_backlog_and_a_count_of_skipped_rows_outlast_kills_and_a_restore() {
         let answer = sql.0.sql("SELECT count(*) FROM open JOIN seen USING (kg)").await.unwrap();
         assert!(answer.notices.iter().any(|notice| notice.to_string().contains("without 2 rows")));
     };
-    // A backup has no ticks, so it is taken once the backlog has all that came before.
+    // A backup has no ticks, so it is taken once the spool has all that came before.
     let written = run("SELECT count(*) FROM orders".into()).await.time;
     let has_followed = async || {
         let answer = sql.0.sql("SHOW SINKS").await.ok()?;

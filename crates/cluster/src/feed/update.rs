@@ -111,7 +111,8 @@ impl Update {
     pub(super) fn with_body(time: CommitTime, checksum_before: u64, checksum: u64, body: UpdateBody) -> Self {
         let UpdateBody { rows, errors, packed, run_count } = body;
         let encodings = Mutex::new(Encodings::Released);
-        let (runs, skipped) = (OnceLock::new(), OnceLock::new());
+        let runs = OnceLock::new();
+        let skipped = OnceLock::new();
         Self {
             time,
             checksum_before,

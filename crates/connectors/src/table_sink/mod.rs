@@ -1,18 +1,19 @@
 //! Writes a view into a keyed table of our own, where its rows can outlive those that they were computed from.
 //!
 //! Invariant: as in an archive, rows are stored at the same stamp as the offset that moves past them, so each change is
-//! stored exactly once. If deletes are ignored, the sink fills a backlog while it is paused, and computes what it has missed
+//! stored exactly once. If deletes are ignored, the sink fills a spool while it is paused, and computes what it has missed
 //! after any other absence. See `journal/sinks-into-tables.md`.
 
 mod missed;
 mod rows;
+mod spool;
 mod stable_columns;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Catalog, CatalogChange, Connector, ConnectorId, Edit, Flow, TableSink, View};
+use deltaflow_catalog::{Catalog, Connector, ConnectorId, Flow, TableSink, View};
 use deltaflow_cluster::{ChangeSet, FeedSubscription, RowSet, ViewFeed};
 use deltaflow_ir::Relation;
 use deltaflow_log::{ConnectorRecordId, Position, SinkOffset, Write};
@@ -65,13 +66,13 @@ struct TableSinkInstance<'a> {
 #[derive(Clone, Copy, PartialEq)]
 struct SinkRoute {
     is_paused: bool,
-    backlog: Option<TableId>,
+    spool: Option<TableId>,
 }
 
 impl SinkRoute {
     fn of(sink: &Connector, catalog: &Catalog) -> Self {
         let is_paused = catalog.connector(&sink.name).is_some_and(|current| current.paused);
-        Self { is_paused, backlog: catalog.backlog(sink.id).map(|backlog| backlog.id) }
+        Self { is_paused, spool: catalog.spool(sink.id).map(|spool| spool.id) }
     }
 }
 
@@ -140,8 +141,8 @@ impl TableSinkInstance<'_> {
     /// Delivers the view's changes until an error occurs. If the table `is_whole` at its offset, it tries to go on from there.
     async fn deliver(mut self, is_whole: bool) -> Result<Infallible> {
         let replicas = &self.context.replicas;
-        if let Some(backlog) = self.head.catalog.backlog(self.connector.id).filter(|_| !self.route.is_paused) {
-            return Err(self.drain(backlog, is_whole).await.err().unwrap_or_else(rerouted));
+        if let Some(spool) = self.head.catalog.spool(self.connector.id).filter(|_| !self.route.is_paused) {
+            return Err(self.drain(spool, is_whole).await.err().unwrap_or_else(rerouted));
         }
         let resumed = match self.delivered.filter(|_| is_whole) {
             Some(time) => unless_gone(replicas.while_live(self.resume(time)).await)?,
@@ -181,27 +182,6 @@ impl TableSinkInstance<'_> {
                 }
             }
             committed_at = Instant::now();
-        }
-    }
-
-    /// Moves the rows of the `backlog` into the table, and drops it. The offset stays as it is.
-    async fn drain(&mut self, backlog: &Arc<Table>, is_whole: bool) -> Result<()> {
-        let ConnectorContext { writer, replicas, .. } = self.context;
-        self.reporter.recovering();
-        let waiting = replicas.while_live(replicas.query(Relation::of_table(backlog), self.head.time, None)).await?;
-        self.write(&self.rows.clone(), &waiting.rows, |_, rows| Ok((Op::Upsert, rows))).await??;
-        loop {
-            let catalog = writer.head().await?.catalog;
-            let change =
-                CatalogChange { version: catalog.version(), edits: vec![Edit::DropBacklog(self.connector.id)] };
-            if SinkRoute::of(self.connector, &catalog) != self.route {
-                return Ok(());
-            }
-            // This fails if another instance has added to the backlog meanwhile, and keeps any from doing so later.
-            self.commit(self.delivered.filter(|_| is_whole)).await?;
-            if writer.change_catalog(change).await?.is_some() {
-                return Ok(());
-            }
         }
     }
 
@@ -325,8 +305,8 @@ impl TableSinkInstance<'_> {
                 self.commit(None).await?;
             }
             self.pending_bytes += rows.value_bytes();
-            let backlog = self.route.backlog.filter(|_| self.route.is_paused);
-            self.pending.push((backlog.unwrap_or(self.table.id), op, rows));
+            let spool = self.route.spool.filter(|_| self.route.is_paused);
+            self.pending.push((spool.unwrap_or(self.table.id), op, rows));
         }
     }
 
@@ -339,8 +319,8 @@ impl TableSinkInstance<'_> {
         if through.is_none_or(|time| position.time < time) {
             position = writer.head().await?;
         }
-        // A sink that is paused and has no backlog is about to be stopped.
-        let stopped = SinkRoute { is_paused: true, backlog: None };
+        // A sink that is paused and has no spool is about to be stopped.
+        let stopped = SinkRoute { is_paused: true, spool: None };
         let mut pin = None;
         while position.catalog.is_held(self.sink) || SinkRoute::of(self.connector, &position.catalog) == stopped {
             // The purge will end the view's history, and what came meanwhile must then be found in the ticks.

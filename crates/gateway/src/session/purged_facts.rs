@@ -78,7 +78,7 @@ impl PurgedFacts {
         let facts = self.0.iter().filter(|(name, _)| **name != purge.table.name);
         for (name, rows) in facts.chain([(&purge.table.name, &own)]) {
             let filled = draft.table_sinks().find(|(_, sink)| sink.table == *name).map(|(_, it)| it.table_in(draft));
-            let tables = filled.filter(|table| table.id != purge.table.id).into_iter().chain(draft.backlogs_of(name));
+            let tables = filled.filter(|table| table.id != purge.table.id).into_iter().chain(draft.spools_of(name));
             for table in Vec::from_iter(tables.map(|table| table.id)) {
                 let keys = rows.keys.iter().cloned().collect();
                 for edit in draft.purge_edits_with(table, rows.condition(), keys, PurgeMethod::Retract) {
@@ -183,7 +183,7 @@ impl SqlSession {
             let restated = Vec::from_iter(purged.conditions.iter().filter_map(|it| lineage.restate(it)));
             if restated.len() < purged.conditions.len() || !purged.keys.is_empty() {
                 is_restated = false;
-                let tables = catalog.backlogs_of(&sink.table).chain([sink.table_in(&catalog)]);
+                let tables = catalog.spools_of(&sink.table).chain([sink.table_in(&catalog)]);
                 queries.extend(tables.filter_map(|table| lineage.keys_from(purged_rows.clone(), table)));
             }
             found.conditions.extend(restated);
@@ -197,7 +197,7 @@ impl SqlSession {
             is_searched &= keys.is_some();
             found.keys.extend(keys.into_iter().flatten());
         }
-        let (table, view) = (&sink.table, &sink.view);
+        let TableSink { table, view, .. } = sink;
         let message = match is_searched {
             _ if is_restated => return Ok(found),
             true if !sink.ignores_deletes => return Ok(found),

@@ -52,7 +52,7 @@ impl FactLineage {
     }
 
     /// The query for the keys of those rows of `table` that came of the `purged` rows, if they can be told. The table is the
-    /// sink's own, or its backlog.
+    /// sink's own, or its spool.
     pub(super) fn keys_from(&self, purged: Relation, table: &Arc<Table>) -> Option<Relation> {
         let Lineage { table: source, columns, conditions, .. } = &self.lineage;
         let has_own_key = self.target.key.iter().all(|&column| columns[column].is_some());

@@ -1,0 +1,21 @@
+# What a sink into a table has missed
+
+**Problem.** A sink that ignores deletes must write every row that its view ever has. When it could not follow the feed, it computed the view from the rows that the log had held back from expiry, all at once.
+That misses a row which a delete or a later row took out ([facts-04](bugs/bug-facts-04-catching-up-misses-deleted-rows.md)). The options were weighed by reading the code, and were not timed.
+
+| option | verdict |
+| --- | --- |
+| Keep the log's ticks from the sink's offset on, and replay them. | This was our first plan, for every absence. But a purge promises that no file has its rows after three minutes, and a paused sink would keep them for as long as it liked. The log also lists every segment at each sweep, and is made for two hours of them at most. |
+| Pin the view's history. | A purge or a replacement ends it, and it is in no backup. |
+| **A paused sink follows its view into a table without a name.** | Chosen for pauses, which are the only absences that users make long. It has one row for each key, is in backups, and takes the same purges as the sink's table. The log no longer holds expired rows for a paused sink. |
+| **Replay the ticks that the log has anyway.** | Chosen for the rest: the moment before a purge, a replacement, a `TRUNCATE` or a new constraint, and a short suspension. The view's definition and its tables are those of each tick. |
+| Compute from the held rows. | Kept for absences beyond the ticks. The sink now records that it may have missed rows, unless the query shows that it cannot have. |
+
+**Most purges need no replay.** A replay has one gateway read the view's tables. If only tables that just grow were written in the gap, and the table's key is made of columns that the view never loses
+(`crates/connectors/src/table_sink/stable_columns.rs`), the view's present rows replace whatever was missed. That is so for a latest row by key, even when it is joined to a table that did not change.
+
+**A row that does not fit** stopped the sink until it was purged ([facts-06](bugs/bug-facts-06-expired-row-stops-a-sink.md)). To stop until it expires would withhold every other row for eight hours, and make the absence too long for the ticks.
+So it is passed over at once, and the sink shows the error for as long as the view has the row. We decided against a dead-letter table, since no purge would reach the values in it.
+A row that breaks the view still stops the sink, since the view then has no answer. Once it has expired, the other rows get what a purge of it would have given them.
+
+**What is left.** A view that is suspended or broken for longer than the log keeps its ticks, which is at least 70 s, had no rows that a sink could follow. A restored log has no ticks before its backup. In both cases the sink says `missed`.
