@@ -149,7 +149,8 @@ async fn a_view_goes_on_skipping_when_it_is_bound_or_built_again_and_feeds_a_sin
 
 #[tokio::test]
 async fn wrong_options_are_refused_and_a_role_is_told_the_count_but_not_the_rows() {
-    let engine = Engine::with_token(Some("sesame")).await;
+    let server = Engine::with_token(Some("sesame")).await;
+    let engine = server.bearing("sesame");
     engine.sql(SCHEMA).await.expect(200);
     for (statement, words) in [
         ("CREATE MATERIALIZED VIEW v WITH (on_error = 'null') AS SELECT 1", "'fail' or 'skip'"),

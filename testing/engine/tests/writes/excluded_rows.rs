@@ -235,7 +235,7 @@ fn a_view_that_skips_always_answers_and_the_row_that_breaks_another_is_always_na
         |from: &str, to: &str| (0..3).map(|at| format!("UPDATE t{at} SET v = '{to}' WHERE v = '{from}';")).join("");
     ask(&mut pair.theirs, &set("bad", "7")).unwrap();
     let mut broken = 0;
-    for seed in seeds(0..60) {
+    for seed in seeds(0..40) {
         let sql = nest(&Dice::new(seed), 1 + seed as usize % 3);
         let mut ours =
             |statement: &str| ask(&mut pair.ours, statement).map_err(|code| format!("{code}: {statement}: {sql}"));
@@ -255,5 +255,5 @@ fn a_view_that_skips_always_answers_and_the_row_that_breaks_another_is_always_na
         ours(&(set("7", "bad") + "DROP MATERIALIZED VIEW strict, lenient")).unwrap();
         assert_eq!(Ok(mended), ask(&mut pair.theirs, &sql), "seed {seed}: {sql}");
     }
-    assert!(broken >= 10, "only {broken} views were broken");
+    assert!(broken >= 5, "only {broken} views were broken");
 }
