@@ -23,6 +23,14 @@ To carry a row with each error would cost every view that can fail, and a millio
 It keeps the messages that the view really has, since a strict view forgives rows that a later join excludes.
 
 **Check.** The random nests of `testing/engine/tests/writes/excluded_rows.rs` run as a strict view and as one that skips. The second must always answer, the bad row must be named exactly when the first fails, and once that row is mended the answer must be PostgreSQL's.
+That held for 700 seeds. We also gave each of 156 views of the stories a second form that skips. None was refused, and none differed where nothing was skipped. Three failed, each for a reason that the manual lists.
+
+**Cost.** The server's CPU seconds to create `sum(kg::numeric)` by 2,000 customers over 2 million rows, one of them bad, in the `dev` profile on a busy machine, alternately:
+
+| | creating the view | `SHOW ERRORS` |
+| --- | --- | --- |
+| strict | 2.96, 3.13, 2.22 | 1.26, 1.18, 1.06 |
+| skipping | 3.75, 3.65, 3.52 | 1.34, 1.02, 1.21 |
 
 ## Infinite dates and NaN were not built
 

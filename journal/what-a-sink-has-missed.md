@@ -11,6 +11,8 @@ That misses a row which a delete or a later row took out ([facts-04](bugs/bug-fa
 | **Replay the ticks that the log has anyway.** | Chosen for the rest: the moment before a purge, a replacement, a `TRUNCATE` or a new constraint, and a short suspension. The view's definition and its tables are those of each tick. |
 | Compute from the held rows. | Kept for absences beyond the ticks. The sink now records that it may have missed rows, unless the query shows that it cannot have. |
 
+A spool is read by a query, whose answer may take 256 MiB, so a larger one is read in parts by its keys' hashes. One of 300 MB was moved in 12.5 s, in one run of the `dev` profile.
+
 **Most purges need no replay.** A replay has one gateway read the view's tables. If only tables that just grow were written in the gap, and the table's key is made of columns that the view never loses
 (`crates/connectors/src/table_sink/stable_columns.rs`), the view's present rows replace whatever was missed. That is so for a latest row by key, even when it is joined to a table that did not change.
 
