@@ -26,6 +26,7 @@ mod reload;
 mod replan;
 mod replication;
 mod shadows;
+mod spool;
 mod superseded;
 mod suspension;
 mod table_sink;

@@ -149,6 +149,11 @@ fn views(page: &mut MetricsPage, gateway: &Gateway) {
     let sample = |(view, _): &(&Arc<View>, _)| (labels([("view", &view.name)]), 1.0);
     let broken = running.iter().filter(|(_, feed)| feed.as_ref().is_some_and(|feed| feed.is_broken()));
     page.family("view_broken", "A view that cannot be read, because a row causes an error in it.", broken.map(sample));
+    let lenient = running.iter().filter(|(view, _)| view.resolution.may_lack_rows);
+    let skipped = lenient.filter_map(|(view, feed)| {
+        Some((labels([("view", &view.name)]), feed.as_ref()?.skipped_rows(latest.time) as f64))
+    });
+    page.family("view_skipped_rows", "Rows that a view is computed without, because they cause errors.", skipped);
     let (suspended, stopped): (Vec<_>, Vec<_>) =
         stopped.into_iter().partition(|(view, _)| catalog.suspension(view.id).is_some());
     page.family("view_suspended", "A view that the log has suspended.", suspended.iter().map(sample));
@@ -219,6 +224,8 @@ fn connectors(page: &mut MetricsPage, position: &Position) {
     let refused = samples(ConnectorStatus::refused_rows, 1.0);
     page.family("source_refused_rows", "Rows in a source's dead-letter table, which no view has.", refused);
     page.family("sink_lag_seconds", "How far a sink trails the log.", samples(|it| it.lag_ms, 0.001));
+    let lacking = samples(|it| it.lag_ms.map(|_| it.lacks_rows().into()), 1.0);
+    page.family("sink_lacks_rows", "A sink into a table that has gone on without some of its view's rows.", lacking);
     let stalled =
         statuses.iter().map(|(it, status)| (labels([("connector", &it.name)]), f64::from(status.is_stalled())));
     page.family("connector_stalled", "A source or sink that is neither running nor paused.", stalled);
