@@ -1,19 +1,18 @@
 #!/usr/bin/env python3
 """Runs Marrow's day on a cluster of separate machines, and breaks the cluster while it runs.
 
-Run the same command on every machine, with that machine's position in the list of hosts:
+Run it on every machine with the same lists of hosts, and with that machine's own name, which gives it its roles:
 
-    whole_day.py day --hosts A,B,C,... --index 0 --name day-1 --scans 11520000000 --data DIR --results DIR
-    whole_day.py thousand --hosts A,B,C,... --index 0 --name thousand-1 --data DIR --results DIR
+    whole_day.py day --host A --loaders A,B --gateways C,D --etcd E,F,G --stores E,F,G --sequencers H,I \\
+        --workers J,K,L,M --name day-1 --data DIR --results DIR --scans 1440000000 --load-seconds 600
 
-The first hosts make the load, and the others form the cluster. `day` gives `--stores` of them to the stores, gateways,
-sequencers and etcd, and runs one worker on each of the rest. It empties a worker and later a store. `thousand` spreads
-a thousand nodes over all of them, and empties a whole machine. Each machine writes what it used to `usage.csv`, and
-the first also writes the benchmark's report. The cluster is insecure, so use a network that you trust.
+`day` runs one worker on each of `--workers`, and empties one of them. `thousand` spreads a thousand nodes over those
+hosts, and empties a whole machine. The first loader prints the progress, checks the answers and writes the report. It
+exits with 0 if every answer was right, and with 3 if it gave up. `day_table.py` turns all machines' results into tables
+of where the time went. The cluster is insecure, so use a network that you trust.
 """
 
 import argparse
-import csv
 import json
 import os
 import shlex
@@ -24,232 +23,357 @@ import sys
 import threading
 import time
 import urllib.request
+from collections.abc import Callable
 from contextlib import suppress
+from http.client import HTTPException
+from itertools import cycle
 from pathlib import Path
 
+from day_readings import MachineMeter, Record, append, of_nodes, process_usage, read_engine
+
 RATE = 400_000
+DAY_S = 8 * 3600
+SCANS_PER_PARCEL = 12
 WARMUP_S = 20
-SAMPLE_EVERY_S = 10
-# The three members of etcd and the two sequencers.
-FIXED_NODES = 5
+READ_EVERY_S = 5
+PRINT_EVERY_S = 30
 PORTS_PER_NODE = 3
+# In this order `cluster up` gives the nodes their machines and their ports.
+SERVICES = ["gateways", "etcd", "stores", "sequencers"]
 # A lost machine stays away for long enough that every replica that it had a part in is formed again without it.
 MACHINE_AWAY_S = 30
 # The check can read views only for as long as the engine keeps their history, and needs no cluster after that.
 HISTORY_S = 60
-# The first machine creates these tables to tell the others that the stream has begun, and that the run is over.
+KEPT_LOG_BYTES = 100_000
+GAVE_UP = 3
+# The first loader creates these tables to tell the others that the stream has begun, and that the run is over.
 BEGUN, ENDED = "whole_day_begun", "whole_day_ended"
+# How the benchmark's lines begin when it reaches each stage.
+STAGES = {
+    "created": "load",
+    "sending": "stream",
+    "creating the late views": "new views",
+    "the late views answered": "new views answered",
+    "checking": "check",
+    "checked": "checked",
+}
+NO_ANSWER = (OSError, HTTPException)
 
 
-def parse_options():
+def parse_options() -> argparse.Namespace:
+    def names(text: str) -> list[str]:
+        return text.split(",") if text else []
+
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
     add("scenario", choices=["day", "thousand"])
-    add("--hosts", required=True, type=lambda text: text.split(","), help="every machine, in the same order on each")
-    add("--index", required=True, type=int, help="this machine's position among the hosts, from 0")
+    add("--host", required=True, help="this machine, as the lists name it")
+    add("--loaders", required=True, type=names, help="the machines that make the load, and run nothing else")
+    add("--gateways", required=True, type=names, help="the machine of each gateway, of which there are two or more")
+    add("--etcd", required=True, type=names, help="the machines of the three members of etcd")
+    add("--stores", required=True, type=names, help="the machine of each store, of which there are three or more")
+    add("--sequencers", required=True, type=names, help="the machines of the two sequencers")
+    add("--workers", required=True, type=names, help="the workers' machines; in `day`, two for each shard")
     add("--name", required=True, help="a name that no cluster has had")
     add("--data", required=True, type=Path, help="an empty folder for this machine's nodes")
-    add("--results", required=True, type=Path, help="the folder for this machine's logs and figures")
+    add("--results", required=True, type=Path, help="an empty folder for this machine's logs and figures")
     add("--program", default="deltaflow")
     add("--base-port", type=int, default=7070)
     add("--rate", type=int, default=RATE, help="scans a second")
     add("--scans", type=int, help="how many scans to hold [default: eight hours' worth, or a minute's for `thousand`]")
     add("--seconds", type=int, default=1200, help="how long to measure")
     add("--load-seconds", type=int, default=0, help="how long the load should take; rows expire only after that")
-    add("--loaders", type=int, default=1, help="how many machines make the load")
-    add("--lanes", type=int, default=4, help="how many processes make the load on each of them")
-    add("--stores", type=int, default=3)
-    add("--gateways", type=int, default=2)
-    add("--processes-per-replica", type=int, default=1, help="how many machines make a replica in `day`")
+    add("--stall-seconds", type=int, default=120, help="how long the load may make no progress before it is given up")
+    add("--lanes", type=int, default=4, help="how many processes make the load on each loader")
+    add("--empty", type=names, default=["worker-0"], help="the nodes that `day` kills and empties, one after another")
     add("--nodes", type=int, default=1000, help="how many nodes `thousand` runs")
     add("--cluster-flags", type=shlex.split, default=[], help="more flags for `deltaflow cluster up`")
     add("--bench-flags", type=shlex.split, default=[], help="more flags for `deltaflow bench`")
-    return parser.parse_args()
+    options = parser.parse_args()
+    options.is_day = options.scenario == "day"
+    options.scans = options.scans or options.rate * (DAY_S if options.is_day else 60)
+    options.roles = [role for role in ["loaders", *SERVICES, "workers"] if options.host in getattr(options, role)]
+    if not options.roles or "loaders" in options.roles and len(options.roles) > 1:
+        parser.error("--host must be either among the loaders, or in one or more of the other lists")
+    if (len(options.etcd), len(options.sequencers)) != (3, 2) or options.is_day and len(options.workers) % 2:
+        parser.error("there must be three members of etcd, two sequencers, and in `day` an even number of workers")
+    return options
 
 
-def say(text):
-    print(f"{time.time():.1f} {text}", flush=True)
+def say(text: str) -> None:
+    print(f"{time.strftime('%H:%M:%S')} {text}", flush=True)
 
 
-def after(seconds, action):
-    timer = threading.Timer(seconds, action)
+def in_background(action: Callable[[], object], after_s: float = 0) -> None:
+    timer = threading.Timer(after_s, action)
     timer.daemon = True
     timer.start()
 
 
 class Machine:
-    """This machine's part in a run."""
+    """What loaders and the cluster's machines have in common."""
 
-    def __init__(self, options):
+    def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        self.is_day = options.scenario == "day"
-        self.host = options.hosts[options.index]
-        members = options.hosts[options.loaders :]
-        self.services = members[: options.stores] if self.is_day else members
-        self.workers = members[options.stores :] if self.is_day else members
-        # `cluster up` places the gateways first, on one machine after another.
-        ports = range(options.base_port, options.base_port + PORTS_PER_NODE * options.gateways, PORTS_PER_NODE)
-        self.gateways = [f"{self.services[n % len(self.services)]}:{port}" for n, port in enumerate(ports)]
+        self.gateways = [f"{host}:{options.base_port + PORTS_PER_NODE * n}" for n, host in enumerate(options.gateways)]
+        self.next_gateway = cycle(self.gateways)
+        options.data.mkdir(parents=True, exist_ok=True)
+        options.results.mkdir(parents=True, exist_ok=True)
+        about = {"host": options.host, "roles": options.roles, "cores": os.cpu_count(), "warmup_s": WARMUP_S}
+        (options.results / "machine.json").write_text(json.dumps(about | {"seconds": options.seconds}))
+        self.note("start")
 
-    def run(self):
-        self.options.results.mkdir(parents=True, exist_ok=True)
-        threading.Thread(target=self.record_usage, daemon=True).start()
-        return self.make_load() if self.options.index < self.options.loaders else self.serve()
+    def pids(self) -> list[int]:
+        raise NotImplementedError
 
-    def make_load(self):
-        """Runs this machine's lanes, and returns the benchmark's exit code."""
+    def note(self, event: str, **details: object) -> None:
+        append(self.options.results / "events.jsonl", {"event": event, **details})
+
+    def record_usage(self) -> None:
+        meter = MachineMeter(self.options.data)
+        while True:
+            append(self.options.results / "usage.jsonl", meter.read(self.pids()))
+            time.sleep(READ_EVERY_S - time.time() % READ_EVERY_S)
+
+    def try_sql(self, statement: str) -> Record | None:
+        with suppress(*NO_ANSWER):
+            address = f"http://{next(self.next_gateway)}/v1/sql"
+            with urllib.request.urlopen(address, statement.encode(), timeout=30) as response:
+                return json.load(response)
+        return None
+
+    def has_table(self, name: str) -> bool:
+        return bool((self.try_sql(f"SELECT 1 FROM pg_class WHERE relname = '{name}'") or {}).get("rows"))
+
+
+class Loader(Machine):
+    """A machine that makes a share of the load."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        super().__init__(options)
+        self.lanes: list[subprocess.Popen[str]] = []
+        self.stage = "start"
+        self.progress = LoadProgress()
+
+    def pids(self) -> list[int]:
+        return [lane.pid for lane in self.lanes]
+
+    def run(self) -> int:
         options = self.options
-        self.wait_until_answered("SELECT 1")
-        first = options.index * options.lanes
-        count = options.loaders * options.lanes
-        lanes = [self.start_lane(lane, count) for lane in range(first, first + options.lanes)]
-        if first > 0:
-            return max(lane.wait() for lane in lanes)
-        for line in lanes[0].stdout:
-            say(line.rstrip())
-            if line.startswith("sending"):
-                self.sql(f"CREATE TABLE {BEGUN} (unused int)")
-                if self.is_day:
-                    after(WARMUP_S + 0.8 * options.seconds, self.create_view_of_all_scans)
-            elif line.startswith("checking"):
-                after(HISTORY_S, self.end_run)
-        for lane in lanes[1:]:
-            lane.terminate()
-        self.end_run()
-        return lanes[0].wait()
+        while not self.try_sql("SELECT 1"):
+            say("waiting for the cluster")
+            time.sleep(READ_EVERY_S)
+        first = options.loaders.index(options.host) * options.lanes
+        self.lanes = [self.start_lane(lane) for lane in range(first, first + options.lanes)]
+        try:
+            return self.lead() if first == 0 else self.assist()
+        finally:
+            for lane in self.lanes:
+                lane.kill()
 
-    def create_view_of_all_scans(self):
-        """Creates a view that must read every scan, which none of the benchmark's own new views does."""
-        say("creating a view of all scans")
-        began = time.monotonic()
-        self.sql("CREATE MATERIALIZED VIEW scans_by_device AS SELECT device_id, kind, count(*) FROM scans GROUP BY 1, 2")
-        self.wait_until_answered("SELECT 1 FROM scans_by_device LIMIT 1")
-        say(f"the view of all scans answered after {time.monotonic() - began:.0f} s")
-
-    def end_run(self):
-        with suppress(OSError):
-            self.sql(f"CREATE TABLE {ENDED} (unused int)")
-
-    def start_lane(self, lane, count):
+    def start_lane(self, lane: int) -> "subprocess.Popen[str]":
         options = self.options
-        scans = options.scans or options.rate * (8 * 3600 if self.is_day else 60)
-        command = [options.program, "bench", "--http", ",".join(self.gateways), "--lane", f"{lane}/{count}"]
-        command += ["--rate", options.rate, "--hold", scans, "--steady", "--barcodes"]
+        # Each lane prefers another gateway.
+        gateways = [self.gateways[(lane + n) % len(self.gateways)] for n in range(len(self.gateways))]
+        command = [options.program, "bench", "--http", ",".join(gateways)]
+        command += ["--lane", f"{lane}/{len(options.loaders) * options.lanes}"]
+        command += ["--rate", options.rate, "--hold", options.scans, "--steady", "--barcodes"]
         command += ["--warmup", WARMUP_S, "--seconds", options.seconds]
-        if self.is_day:
-            command += ["--replan", "busiest", "--late-views", "--lookups", 20]
+        if options.is_day:
+            command += ["--live-parcels", options.scans // SCANS_PER_PARCEL]
+            command += ["--replan", "busiest", "--late-views", "--lookups", 100]
         if lane == 0:
             command += ["--csv", options.results / "minutes.csv", "--json", options.results / "report.json"]
             command += ["--start-at", int(time.time()) + options.load_seconds]
-        output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT} if lane == 0 else {}
-        return subprocess.Popen(map(str, command + options.bench_flags), text=True, **output)
+        output, errors = (subprocess.PIPE, subprocess.STDOUT) if lane == 0 else (None, None)
+        return subprocess.Popen([*map(str, command), *options.bench_flags], text=True, stdout=output, stderr=errors)
 
-    def serve(self):
-        """Runs this machine's nodes until the run is over, and empties some of them if that is this machine's turn."""
+    def assist(self) -> int:
+        while None in (codes := [lane.poll() for lane in self.lanes]) and not any(codes):
+            if self.has_table(ENDED):
+                break
+            time.sleep(READ_EVERY_S)
+        return int(any(codes))
+
+    def lead(self) -> int:
+        """Follows the run until the benchmark ends or is given up, and then has the other machines stop."""
+        relay = threading.Thread(target=self.relay_output, daemon=True)
+        relay.start()
+        self.progress.note_now()
+        printed_at = 0.0
+        trouble = None
+        while relay.is_alive() and not trouble:
+            relay.join(READ_EVERY_S)
+            if self.stage in ("check", "checked"):
+                continue
+            reading = None
+            with suppress(*NO_ANSWER):
+                reading = read_engine(next(self.next_gateway))
+                append(self.options.results / "engine.jsonl", reading)
+                self.progress.note(reading)
+            if time.monotonic() > printed_at + PRINT_EVERY_S:
+                printed_at = time.monotonic()
+                say(summary(reading) if reading else "a gateway gave no metrics")
+            trouble = self.trouble(reading)
+        if trouble:
+            say(f"giving up, since {trouble}")
+            self.note("gave up", why=trouble)
+            self.lanes[0].kill()
+        self.announce(ENDED)
+        return GAVE_UP if trouble else self.lanes[0].wait()
+
+    def trouble(self, reading: Record | None) -> str | None:
+        """Returns the reason why the run cannot end well, if there is one."""
+        if any(lane.poll() for lane in self.lanes[1:]):
+            return "a lane has failed"
+        if reading and reading["lost_views"]:
+            return f"these views have stopped: {' '.join(reading['lost_views'])}"
+        if self.stage in ("start", "load") and self.progress.stalled_s() > self.options.stall_seconds:
+            return f"the load has made no progress for {self.progress.stalled_s():.0f} s"
+        return None
+
+    def relay_output(self) -> None:
+        for line in self.lanes[0].stdout or []:
+            say(line.rstrip())
+            self.progress.note_now()
+            for stage in (stage for words, stage in STAGES.items() if line.startswith(words)):
+                self.stage = stage
+                self.note(stage)
+                if stage == "stream":
+                    in_background(lambda: self.announce(BEGUN))
+                elif stage == "check":
+                    in_background(lambda: self.announce(ENDED), HISTORY_S)
+
+    def announce(self, table: str) -> None:
+        any(self.try_sql(f"CREATE TABLE IF NOT EXISTS {table} (unused int)") for _ in self.gateways)
+
+
+class LoadProgress:
+    """Knows when the load last got any further."""
+
+    # Counters also grow by less than this while nothing is being loaded.
+    LEAST_GROWTH = {"rows_accepted_total": 10_000, "subscription_bytes_total": 10_000_000, "arrangement_rows": 100_000}
+
+    def __init__(self) -> None:
+        self.highest: dict[tuple[str, str], float] = {}
+        self.at = time.monotonic()
+
+    def note_now(self) -> None:
+        self.at = time.monotonic()
+
+    def note(self, reading: Record) -> None:
+        figures = reading | {"arrangement_rows": sum(of_nodes(reading, "arrangement_rows"))}
+        for metric, least in self.LEAST_GROWTH.items():
+            if figures[metric] >= self.highest.get((reading["gateway"], metric), 0) + least:
+                self.highest[reading["gateway"], metric] = figures[metric]
+                self.note_now()
+
+    def stalled_s(self) -> float:
+        return time.monotonic() - self.at
+
+
+def summary(reading: Record) -> str:
+    state_bytes = sum(of_nodes(reading, "arrangement_bytes") + of_nodes(reading, "arrangement_spilled_bytes"))
+    disks = [(it["disk_free_bytes"], node) for node, it in reading["nodes"].items() if "disk_free_bytes" in it]
+    free_bytes, fullest = min(disks, default=(0, "no node"))
+    return (
+        f"state {state_bytes / 1e9:.1f} GB; behind by {reading['slowest_view_lag_seconds']:.1f} s (views), "
+        f"{max(of_nodes(reading, 'replica_lag_seconds'), default=0):.1f} s (slowest replica) and "
+        f"{reading['snapshot_lag_seconds']:.0f} s (compaction); {free_bytes / 1e9:.1f} GB free on {fullest}"
+    )
+
+
+class Member(Machine):
+    """A machine that runs some of the cluster's nodes."""
+
+    def pids(self) -> list[int]:
+        return [node["pid"] for node in self.nodes()]
+
+    def run(self) -> int:
+        """Runs this machine's nodes until the run is over, and empties some of them when it is their turn."""
+        in_background(self.keep_copying_logs)
         self.start_nodes()
-        self.wait_for_table(BEGUN)
-        begun = time.monotonic() + WARMUP_S
-        for share, names in self.faults():
-            time.sleep(max(0, begun + share * self.options.seconds - time.monotonic()))
-            self.replace(names)
-        self.wait_for_table(ENDED)
-        for log in self.options.data.glob("*.log"):
-            shutil.copy(log, self.options.results)
+        self.note("up", nodes=[node["name"] for node in self.nodes()])
+        in_background(self.strike)
+        while not self.has_table(ENDED):
+            time.sleep(READ_EVERY_S)
+        self.copy_logs()
         # The others may not yet have seen that the run is over, and need a cluster to learn it from.
-        time.sleep(SAMPLE_EVERY_S)
+        time.sleep(3 * READ_EVERY_S)
         return subprocess.call([self.options.program, "cluster", "down", self.options.data])
 
-    def start_nodes(self):
+    def start_nodes(self) -> None:
         options = self.options
+        services = [host for role in SERVICES for host in getattr(options, role)]
         command = [options.program, "cluster", "up", options.data, "--name", options.name, "--insecure"]
-        command += ["--base-port", options.base_port, "--machines", ",".join(self.services)]
-        command += ["--stores", options.stores, "--gateways", options.gateways]
-        if self.is_day:
-            nodes = FIXED_NODES + options.stores + options.gateways + len(self.workers)
-            command += ["--worker-machines", ",".join(self.workers), "--nodes", nodes]
-            command += ["--shards", len(self.workers) // (2 * options.processes_per_replica)]
-            command += ["--processes-per-replica", options.processes_per_replica]
+        command += ["--base-port", options.base_port, "--machines", ",".join(services)]
+        command += ["--stores", len(options.stores), "--gateways", len(options.gateways)]
+        command += ["--worker-machines", ",".join(options.workers)]
+        if options.is_day:
+            command += ["--nodes", len(services) + len(options.workers), "--shards", len(options.workers) // 2]
+            command += ["--processes-per-replica", 1]
         else:
             command += ["--nodes", options.nodes]
-        subprocess.run(map(str, command + options.cluster_flags), check=True)
+        subprocess.run([*map(str, command), *options.cluster_flags], check=True)
 
-    def faults(self):
+    def faults(self) -> list[tuple[float, list[str]]]:
         """Returns the nodes of this machine that are to be emptied, and after what share of the measurement.
 
-        The benchmark creates its new views halfway, so the worker goes before that and the store after it.
+        The benchmark creates its new views halfway, so the first node goes before that and any others after it.
         """
         names = [node["name"] for node in self.nodes()]
-        if self.is_day:
-            return [(share, [name]) for share, name in [(0.2, "worker-0"), (0.6, "store-1")] if name in names]
-        return [(0.5, names)] if "store-1" in names else []
+        if not self.options.is_day:
+            return [(0.5, names)] if "store-1" in names else []
+        shares = [0.2, 0.7, 0.85]
+        return [(share, [name]) for share, name in zip(shares, self.options.empty, strict=False) if name in names]
 
-    def replace(self, names):
+    def strike(self) -> None:
+        faults = self.faults()
+        while faults and not self.has_table(BEGUN):
+            time.sleep(1)
+        begun = time.monotonic() + WARMUP_S
+        for share, names in faults:
+            time.sleep(max(0, begun + share * self.options.seconds - time.monotonic()))
+            self.replace(names)
+
+    def replace(self, names: list[str]) -> None:
         """Kills the nodes, empties their folders, and starts them again."""
         victims = [node for node in self.nodes() if node["name"] in names]
         say(f"killing {' '.join(names)}")
+        self.note("emptied", nodes=names)
         for node in victims:
             os.kill(node["pid"], signal.SIGKILL)
         while any(process_usage(node["pid"]) for node in victims):
             time.sleep(0.1)
         for node in victims:
             shutil.rmtree(node["data"])
-        time.sleep(0 if self.is_day else MACHINE_AWAY_S)
+        time.sleep(0 if self.options.is_day else MACHINE_AWAY_S)
         began = time.monotonic()
         self.start_nodes()
+        self.note("caught up")
         say(f"caught up {time.monotonic() - began:.0f} s after starting with an empty disk")
 
-    def nodes(self):
+    def nodes(self) -> list[Record]:
         listing = self.options.data / "cluster.json"
         return json.loads(listing.read_text())["nodes"] if listing.exists() else []
 
-    def sql(self, statement):
-        gateway = self.gateways[self.options.index % len(self.gateways)]
-        with urllib.request.urlopen(f"http://{gateway}/v1/sql", statement.encode(), timeout=30) as response:
-            return json.load(response)
-
-    def wait_until_answered(self, query):
+    def keep_copying_logs(self) -> None:
+        """Keeps the logs among the results, since a cluster that has failed may never say that the run is over."""
         while True:
-            with suppress(OSError):
-                if self.sql(query)["rows"]:
-                    return
-            time.sleep(2)
+            time.sleep(PRINT_EVERY_S)
+            self.copy_logs()
 
-    def wait_for_table(self, name):
-        self.wait_until_answered(f"SELECT 1 FROM pg_class WHERE relname = '{name}'")
-
-    def record_usage(self):
-        """Writes a row for each role, and one for the whole machine. CPU time is a running total."""
-        self.options.data.mkdir(parents=True, exist_ok=True)
-        disk_before = shutil.disk_usage(self.options.data).used
-        with open(self.options.results / "usage.csv", "w", buffering=1) as file:
-            rows = csv.writer(file)
-            rows.writerow(["unix_s", "role", "cpu_s", "resident_bytes", "disk_bytes"])
-            while True:
-                now = int(time.time())
-                roles = {}
-                for node in self.nodes():
-                    roles.setdefault(node["role"], []).append(process_usage(node["pid"]) or (0, 0))
-                for role, usages in roles.items():
-                    rows.writerow([now, role, *(round(sum(column), 2) for column in zip(*usages)), ""])
-                disk = shutil.disk_usage(self.options.data).used - disk_before
-                rows.writerow([now, "machine", machine_cpu_seconds(), "", disk])
-                time.sleep(SAMPLE_EVERY_S - time.time() % SAMPLE_EVERY_S)
+    def copy_logs(self) -> None:
+        for log in self.options.data.glob("*.log"):
+            (self.options.results / log.name).write_bytes(log.read_bytes()[-KEPT_LOG_BYTES:])
 
 
-def process_usage(pid):
-    """Returns a process's CPU seconds and resident bytes, or None once all its threads have ended."""
-    with suppress(OSError):
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        if fields[0] != "Z" or int(fields[17]) > 1:
-            cpu_seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-            return cpu_seconds, int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
-    return None
-
-
-def machine_cpu_seconds():
-    user, nice, system, _idle, _iowait, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+def main() -> int:
+    options = parse_options()
+    machine = Loader(options) if "loaders" in options.roles else Member(options)
+    in_background(machine.record_usage)
+    return machine.run()
 
 
 if __name__ == "__main__":
-    sys.exit(Machine(parse_options()).run())
+    sys.exit(main())

@@ -32,7 +32,7 @@ fn bench(first_port: u16, arguments: &str) -> String {
 #[test]
 fn marrows_answers_are_right_with_backlogs_expiry_and_late_views() {
     let report = bench(10_000, "--seconds 12 --lateness 24 --retention 24 --late-views --lookups 50");
-    assert!(report.contains("600 lookups found") && report.contains("right, in 603 views"), "{report}");
+    assert!(report.contains("600 lookups found") && report.contains("right, in 604 views"), "{report}");
 }
 
 #[test]

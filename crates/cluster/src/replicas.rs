@@ -57,8 +57,8 @@ impl Replicas {
                 health.lock().checkpoint_taken = None;
                 health.lock().condition = Default::default();
                 let damaged_reads = host.memory.damaged_reads();
-                let restored = restore_best(&host, incarnation, &health).await;
                 let writer = Writer::start(host.log.clone(), host.link.clone());
+                let restored = restore_best(&host, &writer, incarnation, &health).await;
                 let ending = runner.lead(&host, writer, incarnation, host.shape(threads), restored, None).await;
                 if host.memory.damaged_reads() > damaged_reads || ending == rows_lost() {
                     // A damaged file has been deleted, so the next start uses another checkpoint or the log.
@@ -291,11 +291,11 @@ impl Replicas {
 }
 
 /// Restores the best checkpoint in the host's folder that loads, or returns empty state if none does.
-async fn restore_best(host: &Host, incarnation: Incarnation, health: &SharedHealth) -> Restored {
+async fn restore_best(host: &Host, writer: &Writer, incarnation: Incarnation, health: &SharedHealth) -> Restored {
     let held: Vec<_> = host.folder.parts().await.into_iter().map(|part| (0, part)).collect();
     let mut skipped = HashSet::new();
     while let Some(choice) = choose(incarnation, &[0], &held, &skipped) {
-        match restore(host, choice.checkpoint, incarnation, 0, health, async |_| Ok(None)).await {
+        match restore(host, choice.checkpoint, incarnation, 0, health, || writer.clone(), async |_| Ok(None)).await {
             Ok(restored) => return restored,
             Err(error) => tracing::warn!("skipping {}: {error}", choice.checkpoint),
         }

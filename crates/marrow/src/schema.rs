@@ -56,8 +56,8 @@ impl MarrowSchema {
         changes.iter().fold(script, |script, (serial, barcode)| script.replace(serial, barcode))
     }
 
-    /// Returns the script for the views that are created under load: two more instances of existing templates, and one
-    /// view of a new shape.
+    /// Returns the script for the views that are created under load: two more instances of existing templates, a view
+    /// of a new shape, and one that must read every scan.
     pub fn late_sql(&self) -> String {
         let overnight = delayed_routes("delayed_routes_overnight", " AND service = 'overnight'");
         format!("{}{overnight}\n{AFTERTHOUGHT}", hub_activity(self.watched_hubs()))

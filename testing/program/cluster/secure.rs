@@ -40,6 +40,9 @@ async fn by_default_a_cluster_hears_only_those_who_can_read_its_keys_even_after_
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let folder = cluster.config_file().with_file_name("node-certificates");
     assert_only_members_are_heard(&cluster.config(), &folder, &[]).await;
+    for member in ["etcd-0", "etcd-1", "etcd-2"] {
+        assert!(!cluster.log(member).contains("gRPC-gateway proxy request"), "{member} warns about every request");
+    }
     for secret in ["authority.key", "127.0.0.1.pem", "127.0.0.2.pem"] {
         assert_eq!(fs::metadata(folder.join(secret)).unwrap().mode() & 0o077, 0, "{secret}");
     }

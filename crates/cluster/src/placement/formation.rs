@@ -46,7 +46,7 @@ enum Ending {
 pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheckpoints) -> Error {
     // The health readings may still be those of a replica in which this worker was a member.
     *node.health.lock() = Default::default();
-    let writer = Writer::start(node.host.log.clone(), node.host.link.clone());
+    let writer = node.writer();
     let ending = tokio::select! {
         ending = lead(node, members, skipped, &writer) => ending,
         never = watch_log(node, &writer) => never,
@@ -55,6 +55,7 @@ pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut S
         // The worker keeps its slot while it waits, so that the others do not choose it as a leader or a member.
         tracing::warn!("{ending}");
         drop(writer);
+        node.stop_following_log();
         node.step_down();
         sleep(REST_AFTER_RESIGNING).await;
     }
@@ -176,6 +177,7 @@ pub(super) async fn conditions(node: &WorkerNode, workers: Vec<WorkerAddress>) -
 pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usize, replies: Replies<WorkerProtocol>) {
     let Some(_slot) = node.slot_assignment.take_slot() else { return };
     tracing::info!(members = ?config.members, process, "joining a replica");
+    node.stop_following_log();
     *node.health.lock() = Default::default();
     let watch_disk = async {
         let mut hangs = false;
@@ -293,8 +295,10 @@ async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -
         }
         Some(CheckpointChoice { checkpoint, sources }) => {
             let download = |part: PartId| recovery::download(node, &config.shard[sources[part.process]], part);
-            let restored = restore(&node.host, *checkpoint, config.incarnation, process, &node.health, download).await;
-            restored.map_err(|error| {
+            let writer = || node.writer();
+            let restoring =
+                restore(&node.host, *checkpoint, config.incarnation, process, &node.health, writer, download);
+            restoring.await.map_err(|error| {
                 Ending::CannotRestore(RestoreFailure {
                     reason: format!("{checkpoint}, held by {sources:?}: {error}"),
                     obstacle: error.kind().into(),

@@ -80,6 +80,9 @@ struct WorkerNode {
     /// The replica that this worker leads, if any, and the ranks of its members.
     leading: watch::Sender<Option<(Replica, Vec<usize>)>>,
     health: SharedHealth,
+    /// Follows the log while the worker leads a replica, or may be about to. A new one must first read all that has happened
+    /// since the last snapshot, which can take longer than [`STUCK_AFTER`], so it outlasts an attempt that is given up.
+    writer: parking_lot::Mutex<Option<Writer>>,
     skipped: Mutex<SkippedCheckpoints>,
     unfetched_answers: UnfetchedAnswers,
 }
@@ -99,6 +102,7 @@ impl ClusterWorker {
             exchange: listeners.exchange,
             leading: watch::Sender::default(),
             health: SharedHealth::default(),
+            writer: Default::default(),
             skipped: Mutex::default(),
             unfetched_answers: UnfetchedAnswers::default(),
         });
@@ -205,6 +209,10 @@ impl WorkerNode {
         self.topology.borrow().shard(self.host.place.shard).cloned().collect()
     }
 
+    fn writer(&self) -> Writer {
+        self.writer.lock().get_or_insert_with(|| Writer::start(self.host.log.clone(), self.host.link.clone())).clone()
+    }
+
     fn peer(&self, worker: &WorkerAddress) -> Client<WorkerProtocol> {
         self.peers.lock().entry(worker.clone()).or_insert_with(|| worker.client(self.cluster)).clone()
     }
@@ -244,7 +252,11 @@ impl LeaderActions for WorkerNode {
     }
 
     async fn reach_log(&self) {
-        head(&Writer::start(self.host.log.clone(), self.host.link.clone())).await;
+        head(&self.writer()).await;
+    }
+
+    fn stop_following_log(&self) {
+        self.writer.lock().take();
     }
 
     fn step_down(&self) {

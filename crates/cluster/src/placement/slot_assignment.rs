@@ -47,6 +47,9 @@ pub trait LeaderActions {
     /// Waits until the log answers this worker.
     fn reach_log(&self) -> impl Future<Output = ()> + Send;
 
+    /// Gives up what the worker has read of the log, since it is not about to lead a replica.
+    fn stop_following_log(&self) {}
+
     /// Clears the worker's state once the replica that it led has ended.
     fn step_down(&self);
 
@@ -147,6 +150,8 @@ impl SlotAssignment {
                     sleep(STAND_ASIDE_POLLS * membership.slots.poll_every).await;
                     leader.reach_log().await;
                 }
+            } else if membership.next_leader().is_none() {
+                leader.stop_following_log();
             }
             sleep(membership.slots.poll_every).await;
         }

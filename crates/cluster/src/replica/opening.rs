@@ -104,13 +104,15 @@ pub(super) struct Opened {
 /// Loads what one `process` of a `replica` needs of a checkpoint. An error says why the checkpoint must be skipped.
 ///
 /// `download` starts the transfer of a part that is on another node. Unless the state must be rescaled, the process's
-/// own disk then holds all that it loaded, and `health` records that it has a checkpoint.
+/// own disk then holds all that it loaded, and `health` records that it has a checkpoint. Only the first process
+/// asks for the `writer`.
 pub(crate) async fn restore<Fetch: Future<Output = io::Result<Option<Download>>>>(
     host: &Host,
     checkpoint: CheckpointId,
     replica: Incarnation,
     process: usize,
     health: &SharedHealth,
+    writer: impl Fn() -> Writer,
     download: impl Fn(PartId) -> Fetch,
 ) -> io::Result<Restored> {
     let Incarnation { processes, threads, .. } = checkpoint.by;
@@ -119,7 +121,7 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Option<Download>>>
     // 1 and 3.
     for process in (process..processes).step_by(replica.processes) {
         let id = PartId { checkpoint, process };
-        parts.push((process, load(host, id, download(id).await?).await?));
+        parts.push((process, load(host, id, &writer, download(id).await?).await?));
     }
     if checkpoint.by.is_shaped_like(replica) {
         let age = SystemClock.now().map(|now| now.since(checkpoint.time)).unwrap_or_default();
@@ -138,12 +140,17 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Option<Download>>>
     })
 }
 
-async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result<Restored> {
+async fn load(
+    host: &Host,
+    id: PartId,
+    writer: impl Fn() -> Writer,
+    download: Option<Download>,
+) -> io::Result<Restored> {
     let loading = PartLoader::begin(&host.folder, id, download).await?;
     let progress = match loading.origin() {
         Some((place, ..)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
         Some((_, pool, ..)) if pool != host.pool() => return Err(io::Error::other("it is of another pool of workers")),
-        Some((_, _, build, position)) => Some(hold_log(host, build, position.clone()).await?),
+        Some((_, _, build, position)) => Some(hold_log(host, &writer(), build, position.clone()).await?),
         None => None,
     };
     let (part, ledger) = loading.finish(host.memory.clone()).await?;
@@ -152,8 +159,8 @@ async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result
 
 /// Checks that the checkpoint at `position` belongs to this log and its latest build, and retains the ticks that follow
 /// it.
-async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<Progress> {
-    let head = build::head(&Writer::start(host.log.clone(), host.link.clone())).await;
+async fn hold_log(host: &Host, writer: &Writer, build: Build, position: Position) -> io::Result<Progress> {
+    let head = build::head(writer).await;
     let progress =
         (head.catalog.build(host.pool()) == build).then(|| Progress::start(host.link.clone(), host.place.shard));
     progress.iter().for_each(|progress| keep_log_for(&position, progress));

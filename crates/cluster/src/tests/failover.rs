@@ -517,7 +517,10 @@ async fn a_worker_of_a_new_pool_refuses_the_checkpoints_that_an_old_pool_left_in
         let host = world.host("worker-1").at(Default::default(), topology);
         let checkpoint = host.folder.parts().await.into_iter().map(|part| part.checkpoint).max().unwrap();
         let health = Default::default();
-        crate::replica::restore(&host, checkpoint, checkpoint.by, 0, &health, async |_| Ok(None)).await.map(drop)
+        let writer = || world.writer.clone();
+        crate::replica::restore(&host, checkpoint, checkpoint.by, 0, &health, writer, async |_| Ok(None))
+            .await
+            .map(drop)
     };
     until(async || restore_in(0).await.is_ok()).await;
     assert!(restore_in(1).await.is_err_and(|error| error.to_string().contains("another pool")));

@@ -106,7 +106,7 @@ pub(super) struct TrafficOptions {
     /// oldest tenth of the parcels. The load goes on until it has caught up with the clock.
     #[arg(long, requires = "hold", conflicts_with_all = ["lateness", "retention"])]
     pub steady: bool,
-    /// Creates three more views halfway through.
+    /// Creates four more views halfway through, of which one reads every scan.
     #[arg(long, conflicts_with = "kill_after")]
     pub late_views: bool,
     /// Divides the load among this many processes on this machine, since one may open only so many files.

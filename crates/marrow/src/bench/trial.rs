@@ -174,6 +174,7 @@ impl Trial<'_> {
         let schema = self.load.traffic().schema;
         let halfway_ms = measured_ms.start.midpoint(measured_ms.end);
         sleep_until(halfway_ms).await;
+        eprintln!("creating the late views");
         self.client.sql(&schema.late_sql()).await?;
         let readable_at = check::await_late_views(&self.client, &schema).await?;
         eprintln!("the late views answered after {} ms", grouped(now_ms().saturating_sub(halfway_ms)));

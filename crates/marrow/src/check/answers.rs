@@ -72,6 +72,14 @@ fn of_scans(last_hub: i32) -> Recomputations {
             },
         ),
         fold(
+            |part| count(part.scans().map(|scan| (scan.device_id, scan.kind))),
+            |groups, _, views| {
+                for ((device, kind), scans) in groups {
+                    views.add("scans_by_device", &[&device, &kind, &scans.count]);
+                }
+            },
+        ),
+        fold(
             |part| group(part.scans().map(|scan| (scan.scanned_at / HOUR % 24, scan.device_id >= SCANNERS))),
             |hours, _, views| {
                 for (hour, by_truck) in hours {

@@ -91,7 +91,7 @@ pub(crate) async fn judge(
     let reads = views.map(async |view| read(client, &view, time).await.map(|content| (view, content)));
     let reads: Vec<ViewRead> = reads.buffer_unordered(CONCURRENT_READS).try_collect().await?;
     let check = move || {
-        let mut verdict = compare(&traffic, &ledger, &reads, &sums, recompute::PARTITION_PARCELS);
+        let mut verdict = compare(&traffic, &ledger, &reads, &sums, recompute::PARTITION_BITS);
         verdict.wrong.extend(lookups::differences(&traffic, &ledger, &parcels));
         verdict
     };
@@ -142,10 +142,10 @@ fn compare(
     ledger: &[AppliedBatch],
     reads: &[ViewRead],
     sums: &Sums,
-    partition_parcels: u64,
+    partition_bits: u32,
 ) -> CheckVerdict {
     let ledger = SortedLedger::new(traffic, ledger, sums.complete);
-    let mut right = recompute::run(&ledger, answers::all(&traffic.schema), partition_parcels);
+    let mut right = recompute::run(&ledger, answers::all(&traffic.schema), partition_bits);
     let mut verdict =
         CheckVerdict { views: reads.len(), rows: 0, held_scans: right.held_scans, unread_views: 0, wrong: Vec::new() };
     let acknowledged = ledger.acknowledged_rows();

@@ -21,6 +21,15 @@ pub(super) struct SortedLedger<'a> {
     batches: Vec<(&'a AppliedBatch, Range<u64>)>,
 }
 
+/// Where the live scans of a range of parcels are.
+#[derive(Default)]
+struct ScanPlaces {
+    /// The index of each batch that has some, and how many it has.
+    batches: Vec<(u32, u32)>,
+    /// Their positions in those batches.
+    positions: Vec<u32>,
+}
+
 /// The tables `hubs` and `routes`, and the value of `now()`.
 pub(super) struct NetworkTables {
     pub now: Micros,
@@ -94,8 +103,47 @@ impl<'a> SortedLedger<'a> {
         network
     }
 
-    /// Makes the rows of the `wanted` parcels again, from every batch that may have some.
-    pub(super) fn partition<'n>(&self, wanted: Range<u64>, network: &'n NetworkTables) -> ParcelPartition<'n> {
+    /// Returns how many parcels each scan picks among.
+    pub(super) fn live_parcels(&self) -> u64 {
+        self.traffic.live_parcels
+    }
+
+    /// Makes the rows of the `wanted` parcels again, in partitions of 2^`bits` parcels. One pass finds the scans of them all.
+    pub(super) fn partitions<'n>(
+        &self,
+        wanted: Range<u64>,
+        bits: u32,
+        network: &'n NetworkTables,
+    ) -> impl Iterator<Item = ParcelPartition<'n>> {
+        let parcels = wanted.end - wanted.start;
+        let mut places = Vec::from_iter((0..parcels.div_ceil(1 << bits)).map(|_| ScanPlaces::default()));
+        for (index, batch) in self.batches_about(&wanted).filter(|(_, batch)| is_all_live_scans(batch)) {
+            for (parcel, position) in self.traffic.scanned_parcels(&batch.dispatch).zip(0..) {
+                let offset = parcel.wrapping_sub(wanted.start);
+                if offset < parcels {
+                    places[(offset >> bits) as usize].note(index, position);
+                }
+            }
+        }
+        let firsts = wanted.clone().step_by(1 << bits);
+        firsts
+            .zip(places)
+            .map(move |(first, places)| self.partition(first..wanted.end.min(first + (1 << bits)), &places, network))
+    }
+
+    /// The batches that may have rows of the `wanted` parcels, with their indices.
+    fn batches_about(&self, wanted: &Range<u64>) -> impl Iterator<Item = (u32, &AppliedBatch)> {
+        let about =
+            (0..).zip(&self.batches).filter(|(_, (_, range))| range.start < wanted.end && wanted.start < range.end);
+        about.map(|(index, (batch, _))| (index, *batch))
+    }
+
+    fn partition<'n>(
+        &self,
+        wanted: Range<u64>,
+        places: &ScanPlaces,
+        network: &'n NetworkTables,
+    ) -> ParcelPartition<'n> {
         let schema = &self.traffic.schema;
         let expired_by = |retention_s: u32| self.now - Micros::from(retention_s) * SECOND;
         let is_wanted = |parcel: i64| wanted.contains(&(parcel as u64));
@@ -104,14 +152,20 @@ impl<'a> SortedLedger<'a> {
         let mut scans = Vec::new();
         let mut applied_rows = 0;
 
-        // Apply the batches in order, since a later manifest replaces an earlier one.
-        for (batch, _) in self.batches.iter().filter(|(_, range)| range.start < wanted.end && wanted.start < range.end)
-        {
-            // A receipt names refused rows by their positions in the whole batch, so such a batch is made whole.
-            let rows = match batch.dispatch.content == BatchContent::Scans && batch.receipt.refused.is_empty() {
-                true => GeneratedRows::Scans(self.traffic.scans_of(&batch.dispatch, &wanted)),
-                false => self.traffic.rows(&batch.dispatch),
-            };
+        let mut positions = &places.positions[..];
+        let live_scans = places.batches.iter().map(|&(index, count)| {
+            let (batch, _) = self.batches[index as usize];
+            let positions = positions.split_off(..count as usize).expect("each scan has a position");
+            (batch, GeneratedRows::Scans(self.traffic.scans_at(&batch.dispatch, positions)))
+        });
+        // These are applied in order, since a later manifest replaces an earlier one.
+        let others = self.batches_about(&wanted).filter(|(_, batch)| !is_all_live_scans(batch)).map(|(_, batch)| {
+            match batch.dispatch.content == BatchContent::Reroutes && batch.receipt.refused.is_empty() {
+                true => (batch, GeneratedRows::Manifests(self.traffic.reroutes_of(&batch.dispatch, &wanted))),
+                false => (batch, self.traffic.rows(&batch.dispatch)),
+            }
+        });
+        for (batch, rows) in live_scans.chain(others) {
             match rows {
                 GeneratedRows::Manifests(manifests) => {
                     for manifest in accepted(manifests, batch).filter(|manifest| is_wanted(manifest.parcel_id)) {
@@ -150,6 +204,16 @@ impl<'a> SortedLedger<'a> {
     }
 }
 
+impl ScanPlaces {
+    fn note(&mut self, batch: u32, position: u32) {
+        match self.batches.last_mut() {
+            Some((last, count)) if *last == batch => *count += 1,
+            _ => self.batches.push((batch, 1)),
+        }
+        self.positions.push(position);
+    }
+}
+
 impl ParcelPartition<'_> {
     pub(super) fn scans(&self) -> impl ExactSizeIterator<Item = &ScanRow> {
         self.scans.iter()
@@ -184,6 +248,11 @@ impl ParcelPartition<'_> {
     pub(super) fn id(&self, parcel: i64) -> ParcelId {
         ParcelId::new(parcel, self.barcodes)
     }
+}
+
+/// A receipt names refused rows by their positions in the whole batch, so a batch that has any is made whole.
+fn is_all_live_scans(batch: &AppliedBatch) -> bool {
+    batch.dispatch.content == BatchContent::Scans && batch.receipt.refused.is_empty()
 }
 
 /// Leaves out the rows of a batch that the engine refused.

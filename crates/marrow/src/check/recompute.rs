@@ -14,9 +14,12 @@ use foldhash::HashMap;
 use super::content::RecomputedViews;
 use super::partition::{NetworkTables, ParcelPartition, SortedLedger};
 
-/// How many parcels are in a partition. With twelve scans for each, a thread needs about 300 MB. Smaller partitions
-/// cost time, since each goes through every batch that was sent while its parcels were live.
-pub(super) const PARTITION_PARCELS: u64 = 1 << 19;
+/// A partition has 2^19 parcels. With twelve scans for each, a thread needs about 300 MB.
+pub(super) const PARTITION_BITS: u32 = 19;
+/// A batch has scans of any of the live parcels, so it is searched once for each partition of those, which for a day's
+/// parcels would take eight hours of CPU. A thread therefore searches for several partitions at once, with 25 MB for
+/// each: as many as bring the searches of a batch down to this number, but no more than this number.
+const PARTITIONS_AT_ONCE: u64 = 32;
 
 /// What a whole recomputation found.
 pub(super) struct RecomputedTotals {
@@ -54,25 +57,28 @@ struct FoldedView<R, Partial, Finish> {
     finish: Finish,
 }
 
-/// Runs every recomputation over partitions of `partition_parcels` parcels.
+/// Runs every recomputation over partitions of 2^`partition_bits` parcels.
 pub(super) fn run(
     ledger: &SortedLedger,
     recomputations: Vec<Box<dyn ViewRecomputation>>,
-    partition_parcels: u64,
+    partition_bits: u32,
 ) -> RecomputedTotals {
     let network = ledger.network();
     let parcels_end = ledger.parcels_end();
     let next_parcel = AtomicU64::new(0);
     let held_scans = AtomicU64::new(0);
     let applied_rows = AtomicU64::new(0);
+    let at_once = ((ledger.live_parcels() >> partition_bits) / PARTITIONS_AT_ONCE).clamp(1, PARTITIONS_AT_ONCE);
+    let step = at_once << partition_bits;
     let work = || {
-        while let first = next_parcel.fetch_add(partition_parcels, Relaxed)
+        while let first = next_parcel.fetch_add(step, Relaxed)
             && first < parcels_end
         {
-            let partition = ledger.partition(first..parcels_end.min(first + partition_parcels), &network);
-            held_scans.fetch_add(partition.scans().len() as u64, Relaxed);
-            applied_rows.fetch_add(partition.applied_rows, Relaxed);
-            recomputations.iter().for_each(|recomputation| recomputation.absorb(&partition));
+            for partition in ledger.partitions(first..parcels_end.min(first + step), partition_bits, &network) {
+                held_scans.fetch_add(partition.scans().len() as u64, Relaxed);
+                applied_rows.fetch_add(partition.applied_rows, Relaxed);
+                recomputations.iter().for_each(|recomputation| recomputation.absorb(&partition));
+            }
         }
     };
     thread::scope(|scope| {

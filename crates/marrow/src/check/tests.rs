@@ -8,7 +8,7 @@ use crate::traffic::{BatchContent, Replanning, TrafficLane};
 
 const START_MS: u64 = 1_798_761_600_000;
 const LENGTH_MS: u64 = 25_000;
-const ONE_PARTITION: u64 = 1 << 20;
+const ONE_PARTITION: u32 = 20;
 
 fn traffic() -> ParcelTraffic {
     let schema = MarrowSchema { barcodes: true, ..MarrowSchema::default() };
@@ -49,8 +49,9 @@ fn answers_after(applied: &[AppliedBatch]) -> (Vec<ViewRead>, Sums) {
 #[test]
 fn the_answers_do_not_depend_on_the_partitions_and_nearly_all_have_rows() {
     let (reads, sums) = answers_after(&ledger());
-    let verdict = compare(&traffic(), &ledger(), &reads, &sums, 7_001);
-    assert_eq!((verdict.views, verdict.wrong), (603, Vec::new()));
+    // The partitions are small enough that three are searched for at once.
+    let verdict = compare(&traffic(), &ledger(), &reads, &sums, 9);
+    assert_eq!((verdict.views, verdict.wrong), (604, Vec::new()));
     let empty = sums.views.iter().filter(|(_, content)| content.rows == 0).map(|(view, _)| view);
     let is_rare = |view: &str| ["_overdue", "damaged_twice", "both_troubles"].iter().any(|end| view.ends_with(end));
     let empty = empty.filter(|view| !is_rare(view)).collect_vec();
@@ -62,7 +63,7 @@ fn one_row_too_many_is_noticed_in_every_view_by_read_and_by_subscription() {
     let (mut reads, mut sums) = answers_after(&ledger());
     reads.iter_mut().for_each(|(_, read)| read.as_mut().unwrap().add("[1]"));
     sums.views.values_mut().for_each(|fingerprint| fingerprint.add("[1]", 1));
-    assert_eq!(compare(&traffic(), &ledger(), &reads, &sums, ONE_PARTITION).wrong.len(), 2 * 603);
+    assert_eq!(compare(&traffic(), &ledger(), &reads, &sums, ONE_PARTITION).wrong.len(), 2 * 604);
 }
 
 #[test]

@@ -9,12 +9,14 @@ use std::ops::Range;
 pub(super) struct Dice(u64);
 
 impl Dice {
+    const STEP: u64 = 0x9E37_79B9_7F4A_7C15;
+
     pub(super) fn new(seeds: &[u64]) -> Self {
         Self(seeds.iter().fold(0, |state, seed| Self(state ^ seed).roll()))
     }
 
     pub(super) fn roll(&mut self) -> u64 {
-        self.0 = self.0.wrapping_add(0x9E37_79B9_7F4A_7C15);
+        self.0 = self.0.wrapping_add(Self::STEP);
         let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
         let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
         mixed ^ (mixed >> 31)
@@ -27,6 +29,11 @@ impl Dice {
 
     pub(super) fn one_of(&mut self, numbers: &Range<u64>) -> u64 {
         numbers.start + self.below((numbers.end - numbers.start) as i64) as u64
+    }
+
+    /// Returns this sequence as it will be after so many more `rolls`.
+    pub(super) fn after(&self, rolls: u64) -> Self {
+        Self(self.0.wrapping_add(rolls.wrapping_mul(Self::STEP)))
     }
 
     /// Returns another sequence, which is determined by how far this one has got and does not advance it.

@@ -29,7 +29,7 @@ pub(crate) use self::lane::TrafficLane;
 use self::world::{SCANS_PER_PARCEL, World, booked_by, held_parcels};
 use crate::MarrowSchema;
 use crate::network::ROUTES;
-use crate::rows::{GeneratedRows, ScanRow};
+use crate::rows::{GeneratedRows, ManifestRow, ScanRow};
 
 const SLOT_MS: u64 = 20;
 const ROUTE_CHANGE_EVERY_MS: u64 = 200;
@@ -196,11 +196,22 @@ impl ParcelTraffic {
         World::new(self, dispatch).parcels()
     }
 
-    /// Returns those rows of a batch of [`BatchContent::Scans`] that are about `parcels`. Skipping a row costs far less
-    /// than making it.
-    pub(crate) fn scans_of(&self, dispatch: &Dispatch, parcels: &Range<u64>) -> Vec<ScanRow> {
+    /// Returns the parcel of each row in a batch of [`BatchContent::Scans`], which costs far less than making the rows.
+    pub(crate) fn scanned_parcels<'a>(&'a self, dispatch: &'a Dispatch) -> impl Iterator<Item = u64> {
         assert_eq!(dispatch.content, BatchContent::Scans);
-        World::new(self, dispatch).fresh_scans(parcels)
+        World::new(self, dispatch).scanned_parcels()
+    }
+
+    /// Returns the rows at these `positions` in a batch of [`BatchContent::Scans`].
+    pub(crate) fn scans_at(&self, dispatch: &Dispatch, positions: &[u32]) -> Vec<ScanRow> {
+        assert_eq!(dispatch.content, BatchContent::Scans);
+        World::new(self, dispatch).fresh_scans(positions.iter().copied())
+    }
+
+    /// Returns those rows of a batch of [`BatchContent::Reroutes`] that are about `parcels`.
+    pub(crate) fn reroutes_of(&self, dispatch: &Dispatch, parcels: &Range<u64>) -> Vec<ManifestRow> {
+        assert_eq!(dispatch.content, BatchContent::Reroutes);
+        World::new(self, dispatch).reroutes(parcels)
     }
 
     /// Picks the parcel for the lookup of this `number`, evenly among those that are held after `ms` of traffic.

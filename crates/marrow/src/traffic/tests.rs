@@ -106,7 +106,8 @@ fn scans_pick_among_as_many_parcels_as_are_asked_for() {
     let traffic = traffic().with_live_parcels(300_000_000);
     let dispatch = cycle(traffic, 1).find(|dispatch| dispatch.content == BatchContent::Scans).unwrap();
     let GeneratedRows::Scans(all) = traffic.rows(&dispatch) else { panic!("the batch holds scans") };
-    let older = traffic.scans_of(&dispatch, &(0..150_000_000));
+    let positions = traffic.scanned_parcels(&dispatch).positions(|parcel| parcel < 150_000_000);
+    let older = traffic.scans_at(&dispatch, &positions.map(|position| position as u32).collect_vec());
     assert!((all.len() / 3..all.len() * 2 / 3).contains(&older.len()));
     assert_eq!(older, all.into_iter().filter(|scan| scan.parcel_id < 150_000_000).collect_vec());
 }

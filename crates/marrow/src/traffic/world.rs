@@ -97,9 +97,9 @@ impl<'a> World<'a> {
                 GeneratedRows::Scans(self.bulk(first).map(|parcel| self.first_scan(parcel)).collect())
             }
             BatchContent::Bookings => GeneratedRows::Manifests(self.bookings()),
-            BatchContent::Reroutes => GeneratedRows::Manifests(self.reroutes()),
+            BatchContent::Reroutes => GeneratedRows::Manifests(self.reroutes(&self.live)),
             BatchContent::Cancellations => GeneratedRows::Cancellations(self.cancellations()),
-            BatchContent::Scans => GeneratedRows::Scans(self.fresh_scans(&self.live.clone())),
+            BatchContent::Scans => GeneratedRows::Scans(self.fresh_scans(0..self.scan_count())),
             BatchContent::RouteChange => GeneratedRows::Routes(vec![self.route_change()]),
             BatchContent::Replan { routes, edition } => {
                 // An ordinary change moves a route by at most one region, so every plan moves it further.
@@ -160,12 +160,13 @@ impl<'a> World<'a> {
         prompt.chain(delayed).map(|parcel| self.manifest(parcel)).chain(rerouted).collect()
     }
 
-    fn reroutes(&self) -> Vec<ManifestRow> {
+    pub(super) fn reroutes(&self, wanted: &Range<u64>) -> Vec<ManifestRow> {
         let reroute = |(parcel, mut dice)| ManifestRow {
             route_id: self.odds.routes.draw(&mut dice).into(),
             ..self.manifest(parcel)
         };
-        self.changing_mid_journey(Fact::Reroute, BOOKINGS_PER_REROUTE).map(reroute).collect()
+        let changes = self.changing_mid_journey(Fact::Reroute, BOOKINGS_PER_REROUTE);
+        changes.filter(|(parcel, _)| wanted.contains(parcel)).map(reroute).collect()
     }
 
     fn cancellations(&self) -> Vec<i64> {
@@ -240,22 +241,28 @@ impl<'a> World<'a> {
 
     // Scans
 
-    /// Generates the live scans, leaving out those that are not of the `wanted` parcels.
-    pub(super) fn fresh_scans(&mut self, wanted: &Range<u64>) -> Vec<ScanRow> {
+    fn scan_count(&self) -> u32 {
         let Dispatch { slot, lane, .. } = self.dispatch;
-        let now = self.now();
         let by = |ms| self.traffic.rate * ms / 1000;
-        let mut scans = Vec::new();
-        for _ in 0..lane.share(by(slot.start)..by(slot.end)).count() {
-            // Each scan takes one roll, which picks its parcel and seeds the rest. So skipping it changes no other.
-            let parcel = self.dice.one_of(&self.live);
-            if parcel.wrapping_sub(wanted.start) < wanted.end - wanted.start {
-                let mut dice = self.dice.branch();
-                let age = dice.below(2 * SECOND);
-                scans.push(self.scan(parcel, now - age, dice));
-            }
-        }
-        scans
+        lane.share(by(slot.start)..by(slot.end)).count() as u32
+    }
+
+    /// Returns the parcel of each live scan, in order.
+    pub(super) fn scanned_parcels(mut self) -> impl Iterator<Item = u64> {
+        (0..self.scan_count()).map(move |_| self.dice.one_of(&self.live))
+    }
+
+    /// Generates the live scans at these `positions`. Each takes one roll, which picks its parcel and seeds the rest.
+    pub(super) fn fresh_scans(&self, positions: impl Iterator<Item = u32>) -> Vec<ScanRow> {
+        let now = self.now();
+        let scan = |position: u32| {
+            let mut dice = self.dice.after(position.into());
+            let parcel = dice.one_of(&self.live);
+            let mut dice = dice.branch();
+            let age = dice.below(2 * SECOND);
+            self.scan(parcel, now - age, dice)
+        };
+        positions.map(scan).collect()
     }
 
     fn first_scan(&mut self, parcel: u64) -> ScanRow {

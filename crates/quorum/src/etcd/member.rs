@@ -211,8 +211,11 @@ impl Member {
         command.args(TIMING).args([LOG_LENGTH, "--strict-reconfig-check=false", "--logger=zap"]);
         match &self.tls {
             Some(MemberTls { authority, own }) => {
+                // A trusted authority is what makes etcd demand a caller's certificate. `--client-cert-auth` would also have it
+                // look for a user's name there, and log a warning for each request in JSON.
+                command.arg("--peer-client-cert-auth");
                 for side in ["--", "--peer-"] {
-                    command.arg(format!("{side}client-cert-auth")).arg(format!("{side}trusted-ca-file")).arg(authority);
+                    command.arg(format!("{side}trusted-ca-file")).arg(authority);
                     command.arg(format!("{side}cert-file")).arg(own).arg(format!("{side}key-file")).arg(own);
                 }
             }
