@@ -27,15 +27,12 @@ use crate::threads::blocking;
 /// A data file is synced after this many bytes, so that no long sync delays the log's own syncs on the same disk.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
 const PIECES_READ_AHEAD: usize = 16;
-/// How many pieces ahead the disk is asked to read while a part is loaded. They are small and scattered, so the time of
-/// a restart depends on having many in flight.
-const READS_IN_FLIGHT: usize = 64;
 
 /// The manifest of a checkpoint part, followed by pieces that it points to, all still encoded and checksummed.
 pub(crate) type PieceStream = BoxStream<'static, io::Result<Bytes>>;
 
-/// Reads the piece at one position of a part's extents.
-type PieceReader = fn(&[(Arc<PageFile>, Extent)], usize) -> io::Result<Bytes>;
+/// Reads one piece of a part.
+type PieceReader = fn(&PageFile, Extent) -> io::Result<Bytes>;
 
 /// A checkpoint part whose files are open, so that it can be read to the end even if a sweep deletes them.
 pub(super) struct OpenPart {
@@ -43,7 +40,7 @@ pub(super) struct OpenPart {
     pub(super) extents: Vec<(Arc<PageFile>, Extent)>,
     _leases: Vec<Arc<Lease>>,
     _reader: Arc<()>,
-    disk: DiskWatch,
+    pub(super) disk: DiskWatch,
 }
 
 /// Reads, writes and deletes the manifests and data files in one node's checkpoint folder.
@@ -93,19 +90,11 @@ impl CheckpointFolder {
         blocking(move || folder.names().filter_map(|name| PartId::from_name(&name)).collect()).await
     }
 
-    /// Streams what loading `part` needs: its manifest, and its pieces without the bodies of their pages.
-    pub(super) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<PieceStream> {
+    /// Opens `part` in order to load it.
+    pub(super) async fn open_to_load(self: &Arc<Self>, part: PartId) -> io::Result<OpenPart> {
         self.erasure.note_loading();
         let folder = self.clone();
-        let part = blocking(move || folder.open(part)).await?;
-        Ok(part.stream(|extents, at| {
-            let ahead = if at == 0 { 0..READS_IN_FLIGHT + 1 } else { at + READS_IN_FLIGHT..at + READS_IN_FLIGHT + 1 };
-            ahead.filter_map(|at| extents.get(at)).for_each(|(file, extent)| file.prefetch(extent.envelope()));
-            let (file, extent) = &extents[at];
-            let piece = read_range(file, extent.envelope())?;
-            // A damaged file must go, or a transfer would take its pieces for sound, and leave them out.
-            deltaflow_wire::verify(&piece).map(|()| piece).map_err(|_| file.discard("a checksum does not match"))
-        }))
+        blocking(move || folder.open(part)).await
     }
 
     /// Opens the files of `part`. It fails if one of them is missing or too short.
@@ -210,14 +199,14 @@ impl CheckpointFolder {
 }
 
 impl OpenPart {
-    /// Streams the manifest, and then what `read` gives for each position in the extents. A background thread reads
+    /// Streams the manifest, and then what `read` gives for each of the extents. A background thread reads
     /// ahead, and stops at the first error.
     pub(super) fn stream(self, read: PieceReader) -> PieceStream {
         let (pass_on, mut pieces) = mpsc::channel(PIECES_READ_AHEAD);
         tokio::task::spawn_blocking(move || {
             // The whole part is moved here, so that its leases last until the reading ends.
             let part = self;
-            let pieces = (0..part.extents.len()).map(|at| part.disk.time(|| read(&part.extents, at)));
+            let pieces = part.extents.iter().map(|(file, extent)| part.disk.time(|| read(file, *extent)));
             let mut pieces = [Ok(part.manifest.clone())].into_iter().chain(pieces).take_while_inclusive(Result::is_ok);
             pieces.try_for_each(|piece| pass_on.blocking_send(piece))
         });
@@ -263,9 +252,13 @@ impl DataFile {
 
 /// Reads a `range` of a data file, and leaves none of it in the system's cache.
 pub(super) fn read_range(file: &PageFile, range: Range<u64>) -> io::Result<Bytes> {
+    read_cached(file, range.clone()).inspect(|_| file.uncache(range))
+}
+
+/// Reads a `range` of a data file, which stays in the system's cache.
+pub(super) fn read_cached(file: &PageFile, range: Range<u64>) -> io::Result<Bytes> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
     file.handle.read_exact_at(&mut bytes, range.start).map_err(|error| file.discard(&error.to_string()))?;
-    file.uncache(range);
     Ok(bytes.into())
 }
 

@@ -1,4 +1,4 @@
-//! Loads a checkpoint part, checking and decoding its pieces on several threads.
+//! Loads a checkpoint part.
 //!
 //! A part that is on another node is first copied to this one's folder.
 
@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{BufferPool, MemoryBudget, RowStore, STATE_VERSION, SortedRun, SortedRunBuilder, WorkerState};
 use deltaflow_ir::Place;
@@ -14,24 +13,17 @@ use deltaflow_log::Position;
 use deltaflow_model::ViewId;
 use deltaflow_model::containment::contain;
 use deltaflow_state::{Stored, cut_short};
-use futures::{StreamExt, TryStreamExt};
-use tokio::sync::mpsc;
+use futures::TryStreamExt;
 
-use super::folder::{CheckpointFolder, PieceStream};
-use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, PIECE, StoredHead, StoredView};
+use super::decoding::DecodedPieces;
+use super::folder::{CheckpointFolder, OpenPart};
+use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, StoredHead, StoredView};
 use super::transfer::Download;
+use super::warming::warm;
 use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
 use crate::exchange::{ChunkMessages, OutboxChunk, OutboxSnapshot};
 use crate::feed::{History, Update, are_too_many_to_stay_loose};
-use crate::threads::{blocking, spawn_critical};
-
-/// The number of decoder threads, which take the pieces in turn. With a task for each piece the runtime started
-/// hundreds of threads, whose heaps took more memory than the state.
-const LANES: usize = 4;
-const PIECES_IN_LANE: usize = 8;
-
-/// The output of one decoder thread.
-type DecoderLane = mpsc::Receiver<io::Result<CheckpointPiece>>;
+use crate::threads::blocking;
 
 /// A checkpoint part whose manifest has been read and checked, and whose pieces have yet to be loaded.
 pub(crate) struct PartLoader {
@@ -42,14 +34,13 @@ pub(crate) struct PartLoader {
 
 /// Where the pieces of a part come from.
 enum PieceSource {
-    Folder(PieceStream),
+    Folder(OpenPart),
     OtherNode(Download),
 }
 
 /// Builds a checkpoint part from its decoded pieces, which arrive in the order of [`CheckpointManifest::extents`].
 struct Assembly {
-    /// The decoder threads' outputs, rotated so that the first always has the next piece.
-    lanes: VecDeque<DecoderLane>,
+    pieces: DecodedPieces,
     memory: Arc<MemoryBudget>,
     folder: Arc<CheckpointFolder>,
     ledger: CheckpointLedger,
@@ -65,12 +56,12 @@ impl PartLoader {
         part: PartId,
         download: Option<Download>,
     ) -> io::Result<Self> {
-        let mut source = match download {
-            Some(download) => PieceSource::OtherNode(download),
-            None => PieceSource::Folder(folder.read(part).await?),
+        let (sealed, source) = match download {
+            Some(mut download) => {
+                (download.pieces.try_next().await?.ok_or_else(cut_short)?, PieceSource::OtherNode(download))
+            }
+            None => folder.open_to_load(part).await.map(|part| (part.manifest.clone(), PieceSource::Folder(part)))?,
         };
-        let (PieceSource::Folder(pieces) | PieceSource::OtherNode(Download { pieces, .. })) = &mut source;
-        let sealed = pieces.try_next().await?.ok_or_else(cut_short)?;
         let manifest: CheckpointManifest =
             blocking(move || MANIFEST.decode(&sealed)).await.map_err(io::Error::other)?;
         if manifest.state_version != STATE_VERSION {
@@ -92,32 +83,25 @@ impl PartLoader {
     /// Loads the rest of the part, and returns it with a record of where its pieces are stored.
     pub(crate) async fn finish(self, memory: Arc<MemoryBudget>) -> io::Result<(CheckpointPart, CheckpointLedger)> {
         let Self { folder, manifest, source } = self;
-        let (manifest, mut pieces) = match source {
-            PieceSource::Folder(pieces) => (manifest, pieces),
+        let (manifest, part) = match source {
+            PieceSource::Folder(part) => (manifest, part),
             PieceSource::OtherNode(download) => {
                 let manifest = folder.receive(manifest, download).await?;
-                let pieces = folder.read(manifest.part).await?.skip(1).boxed();
-                (manifest, pieces)
+                let part = folder.open_to_load(manifest.part).await?;
+                (manifest, part)
             }
         };
-        let (inlets, lanes): (Vec<_>, _) = (0..LANES).map(|_| open_lane()).unzip();
-        let dealing = async move {
-            for inlet in inlets.iter().cycle() {
-                let Some(piece) = pieces.next().await else { break };
-                if inlet.send(piece).await.is_err() {
-                    break;
-                }
-            }
-        };
-        let assembly = Assembly { lanes, memory, folder, ledger: CheckpointLedger::default(), update_count: 0 };
-        tokio::join!(dealing, blocking(move || assembly.part(manifest))).1
+        warm(&folder.path, manifest.extents(), &memory);
+        let pieces = DecodedPieces::of(part);
+        let assembly = Assembly { pieces, memory, folder, ledger: CheckpointLedger::default(), update_count: 0 };
+        blocking(move || assembly.part(manifest)).await
     }
 }
 
 impl Assembly {
     fn part(mut self, manifest: CheckpointManifest) -> io::Result<(CheckpointPart, CheckpointLedger)> {
         self.ledger.note_files(&manifest);
-        let next_piece = || match next_piece(&mut self.lanes)? {
+        let next_piece = || match self.pieces.next()? {
             CheckpointPiece::State(piece) => Ok(piece),
             _ => Err(cut_short()),
         };
@@ -139,7 +123,7 @@ impl Assembly {
     }
 
     fn messages(&mut self, stored: &Stored, pool: &Arc<BufferPool<ChunkMessages>>) -> io::Result<Arc<OutboxChunk>> {
-        let CheckpointPiece::Messages(messages) = self.piece()? else { return Err(cut_short()) };
+        let CheckpointPiece::Messages(messages) = self.pieces.next()? else { return Err(cut_short()) };
         let chunk = OutboxChunk::new(messages, pool);
         self.ledger.pieces.note(&chunk, stored);
         Ok(chunk)
@@ -164,7 +148,7 @@ impl Assembly {
     fn sorted_run(&mut self, stored: &Stored) -> io::Result<Arc<SortedRun>> {
         let mut run = SortedRunBuilder::new(&RowStore::new(&self.memory));
         for _ in stored {
-            let CheckpointPiece::Rows(blocks) = self.piece()? else { return Err(cut_short()) };
+            let CheckpointPiece::Rows(blocks) = self.pieces.next()? else { return Err(cut_short()) };
             contain(|| blocks.into_iter().for_each(|block| run.push_encoded(block))).map_err(io::Error::other)?;
         }
         let run = run.finish();
@@ -173,32 +157,9 @@ impl Assembly {
     }
 
     fn updates(&mut self, stored: &Stored) -> io::Result<Vec<Arc<Update>>> {
-        let CheckpointPiece::Updates(updates) = self.piece()? else { return Err(cut_short()) };
+        let CheckpointPiece::Updates(updates) = self.pieces.next()? else { return Err(cut_short()) };
         updates.last().ok_or_else(cut_short)?;
         self.ledger.note_updates(&updates, stored);
         Ok(updates)
     }
-
-    fn piece(&mut self) -> io::Result<CheckpointPiece> {
-        next_piece(&mut self.lanes)
-    }
-}
-
-fn next_piece(lanes: &mut VecDeque<DecoderLane>) -> io::Result<CheckpointPiece> {
-    let piece = lanes[0].blocking_recv();
-    lanes.rotate_left(1);
-    piece.ok_or_else(cut_short)?
-}
-
-/// Starts a thread that decodes pieces in order, until its input or its output is dropped.
-fn open_lane() -> (mpsc::Sender<io::Result<Bytes>>, DecoderLane) {
-    let (inlet, mut sealed) = mpsc::channel(PIECES_IN_LANE);
-    let (decoded, lane) = mpsc::channel(PIECES_IN_LANE);
-    let decode = |piece: io::Result<Bytes>| PIECE.decode(&piece?).map_err(io::Error::other);
-    spawn_critical("decoder", move || {
-        while let Some(piece) = sealed.blocking_recv()
-            && decoded.blocking_send(decode(piece)).is_ok()
-        {}
-    });
-    (inlet, lane)
 }

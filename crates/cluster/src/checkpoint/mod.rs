@@ -10,6 +10,7 @@
 //! and `journal/state-in-files.md`.
 
 mod choice;
+mod decoding;
 mod disk_watch;
 mod erasure;
 mod folder;
@@ -17,6 +18,7 @@ mod load;
 pub(crate) mod manifest;
 mod save;
 mod transfer;
+mod warming;
 
 use std::hash::{BuildHasher, RandomState};
 

@@ -56,11 +56,10 @@ impl CheckpointFolder {
             part.extents = missing.into_iter().map(|extent| (files[&extent.file].clone(), extent)).collect();
             io::Result::Ok(part)
         };
-        Ok(blocking(open).await?.stream(|extents, at| {
-            let (file, extent) = &extents[at];
+        Ok(blocking(open).await?.stream(|file, extent| {
             let piece = read_range(file, extent.whole())?;
             // Without the file, the next checkpoint writes its pages again, or finds that they are lost.
-            if is_intact(*extent, &piece) { Ok(piece) } else { Err(file.discard("a checksum does not match")) }
+            if is_intact(extent, &piece) { Ok(piece) } else { Err(file.discard("a checksum does not match")) }
         }))
     }
 
