@@ -73,7 +73,7 @@ def parse_options() -> argparse.Namespace:
     add("--etcd", required=True, type=names, help="the machines of the three members of etcd")
     add("--stores", required=True, type=names, help="the machine of each store, of which there are three or more")
     add("--sequencers", required=True, type=names, help="the machines of the two sequencers")
-    add("--workers", required=True, type=names, help="the workers' machines; in `day`, two for each shard")
+    add("--workers", required=True, type=names, help="the workers' machines, two replicas for each shard")
     add("--name", required=True, help="a name that no cluster has had")
     add("--data", required=True, type=Path, help="an empty folder for this machine's nodes")
     add("--results", required=True, type=Path, help="an empty folder for this machine's logs and figures")
@@ -85,7 +85,8 @@ def parse_options() -> argparse.Namespace:
     add("--load-seconds", type=int, default=0, help="how long the load should take; rows expire only after that")
     add("--stall-seconds", type=int, default=120, help="how long the load may make no progress before it is given up")
     add("--lanes", type=int, default=4, help="how many processes make the load on each loader")
-    add("--empty", type=names, default=["worker-0"], help="the nodes that `day` kills and empties, one after another")
+    add("--empty", type=names, default=["worker-0"], help="up to three nodes that `day` kills and empties in turn")
+    add("--processes-per-replica", type=int, default=1, help="how many workers make a replica")
     add("--nodes", type=int, default=1000, help="how many nodes `thousand` runs")
     add("--cluster-flags", type=shlex.split, default=[], help="more flags for `deltaflow cluster up`")
     add("--bench-flags", type=shlex.split, default=[], help="more flags for `deltaflow bench`")
@@ -95,8 +96,11 @@ def parse_options() -> argparse.Namespace:
     options.roles = [role for role in ["loaders", *SERVICES, "workers"] if options.host in getattr(options, role)]
     if not options.roles or "loaders" in options.roles and len(options.roles) > 1:
         parser.error("--host must be either among the loaders, or in one or more of the other lists")
-    if (len(options.etcd), len(options.sequencers)) != (3, 2) or options.is_day and len(options.workers) % 2:
-        parser.error("there must be three members of etcd, two sequencers, and in `day` an even number of workers")
+    if (len(options.etcd), len(options.sequencers)) != (3, 2):
+        parser.error("there must be three members of etcd and two sequencers")
+    options.shards, spares = divmod(len(options.workers), 2 * options.processes_per_replica)
+    if options.is_day and spares:
+        parser.error("the workers must make a whole number of shards")
     return options
 
 
@@ -309,9 +313,9 @@ class Member(Machine):
         command += ["--base-port", options.base_port, "--machines", ",".join(services)]
         command += ["--stores", len(options.stores), "--gateways", len(options.gateways)]
         command += ["--worker-machines", ",".join(options.workers)]
+        command += ["--processes-per-replica", options.processes_per_replica]
         if options.is_day:
-            command += ["--nodes", len(services) + len(options.workers), "--shards", len(options.workers) // 2]
-            command += ["--processes-per-replica", 1]
+            command += ["--nodes", len(services) + len(options.workers), "--shards", options.shards]
         else:
             command += ["--nodes", options.nodes]
         subprocess.run([*map(str, command), *options.cluster_flags], check=True)
