@@ -30,9 +30,6 @@ pub(super) fn warm<'a>(folder: &Path, extents: impl Iterator<Item = &'a Extent>,
     if bytes < LEAST_BYTES || bytes > memory.budget_bytes().saturating_sub(memory.resident_bytes()) {
         return;
     }
-    if std::env::var_os("DF_COLD").is_some() {
-        return;
-    }
     let in_order = pages.into_iter().sorted_by_key(|extent| extent.offset);
     let files = in_order.into_group_map_by(|extent| extent.file).into_iter();
     let files: Arc<[(PathBuf, Vec<Extent>)]> = files.map(|(id, extents)| (folder.join(id.name()), extents)).collect();
