@@ -1,7 +1,7 @@
 """Judges a history. Each check has a name, and PROMISES.md says which promises it covers."""
 import bisect, collections, itertools, json, os, random, re, tempfile
 import numpy as np, pyarrow as pa
-import oracle, passing_time, rig, whole_requests
+import facts, oracle, passing_time, rig, whole_requests
 from oracle import NEVER, Definition, Limit, Model, digest
 from record import NO_ANSWER, NOT_SENT, UNKNOWN, History, error_code
 from schema import *
@@ -488,7 +488,7 @@ def judge(history, seconds, jobs):
     self.read_streams(); self.find_order(); self.find_definitions()
     self.check_batches(); self.check_seals(); self.check_reads(); self.check_streams()
     self.check_transactions(); self.check_scenarios(); self.check_access(); self.check_backups(); self.check_nodes()
-    passing_time.check(self); whole_requests.check(self)
+    passing_time.check(self); whole_requests.check(self); facts.check(self)
     self.check_claims(seconds, jobs)
     self.notes["batches applied"] = len(self.applied)
     return self

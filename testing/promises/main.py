@@ -3,7 +3,7 @@ import argparse, glob, json, multiprocessing, os, re, shutil, subprocess, sys, t
 import pyarrow as pa
 import rig
 from rig import say
-import clients, faults, journeys, passing_time, state_forms, surroundings, triggers, whole_requests, zones
+import clients, facts, faults, journeys, passing_time, state_forms, surroundings, triggers, whole_requests, zones
 from record import History, Recorder, call, now
 from schema import *
 
@@ -34,6 +34,7 @@ def arguments():
     option("--check", metavar="FOLDER", help="starts nothing, and checks a history that was recorded before")
     option("--self-test", action="store_true", help="falsifies the history in many ways, and fails unless each is noticed")
     option("--light", action="store_true", help="for a busy machine: builds fewer new views at a time, and makes the costly rows cheaper")
+    option("--facts", action="store_true", help="adds a table with a version column, and sinks into tables")
     option("--tls", action="store_true", help="has a cluster's clients use TLS too, as its nodes always do")
     option("--bucket", action="store_true", help="keeps a cluster's log in a bucket, which is paused at times")
     option("--ignore", default="", help="checks whose violations are printed but do not fail the run, such as memory")
@@ -70,6 +71,7 @@ def read_everything(run):
     reads += [("archived", lambda: client.read("archive", ARCHIVE_QUERY, timeout=30))]
     for name, read in reads:
         client.log("readable", name=name, readable=rig.until(read, max(end - time.monotonic(), 0), 0.5))
+    if run.facts: facts.read_when_delivered(run.gateways[0], run.token, client.log, int(now()) - 5000, FINISH_LIMIT_S)
 
 
 def restore(run):
@@ -95,6 +97,7 @@ def restore(run):
         return result["status"] == 200
     call(server.addr, "POST", "/v1/sql", "ALTER SINK archived RESUME", token=run.token)
     log("readable", name="the restored archive", readable=rig.until(archive, 90, 0.5))
+    if run.facts: facts.read_when_delivered(server.addr, run.token, log, at, 90, restored=True)
     result = call(server.addr, "GET", f"/v1/subscribe?views=v_beats&after={at}", timeout=10, token=run.token)
     log("restored-subscription", **result)
     # The original still serves, and declares times that the restored views have too.
@@ -115,14 +118,14 @@ def record(run):
     run.added = {table: shared("i", 0, lock=False) for table in ("scans", "parcels", "trucks", "pings")}
     run.lateness = {name: shared("i", table["lateness"], lock=False) for name, table in TABLES.items() if "lateness" in table}
     nemesis = start(run)
-    for statement in [*definitions(), whole_requests.DEFINITIONS]: rig.must(run.gateways[0], statement, token=run.token)
+    for statement in [*definitions(), whole_requests.DEFINITIONS, *[facts.DEFINITIONS] * run.facts]: rig.must(run.gateways[0], statement, token=run.token)
     rig.background(nemesis.guarded, state_forms.watch, run, nemesis.log)
     for table, batches, rows in (("parcels", 4, 75_000), ("routes", 1, 1_000)):
         loader = clients.Writer(run, f"load-{table}", table, rows, 0)
         for _ in range(batches): loader.send(*loader.make(rows))
     journeys.load(run)
     nemesis.log("settings", t0=now(), **{key: getattr(run, key) for key in ("seed", "seconds", "shape", "memory", "faults", "ddl", "rate")})
-    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run)]]
+    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run), *([facts.group(run)] if run.facts else [])]]
     for process in processes: process.start()
     dealer = rig.background(nemesis.guarded, nemesis.main)
     time.sleep(run.seconds)

@@ -124,6 +124,17 @@ def wrong_live_queries(history):
         if stream["how"] == "live": stream["data"] = history.bytes(stream).replace(b'"changes":[[1,', b'"changes":[[2,')
 
 
+def last_facts(history, name): return [e for e in history["fact-read"] if e["name"] == name and e["client"] == "last" and e["status"] == 200][-1]["answer"]["rows"]
+def older_version_wins(history): last_facts(history, "statuses")[0][1] -= 1
+def sink_misses_a_delete(history): last_facts(history, "mirror").append([0, 0, 0])
+def sink_loses_an_event(history): last_facts(history, "kept").remove(max(last_facts(history, "kept"), key=lambda row: row[1]))
+
+
+def sink_keeps_an_older_event(history):
+    last_facts(history, "latest")[:] = dict(sorted(last_facts(history, "kept"), reverse=True)).items()
+
+
+FACT_LIES = [(older_version_wins, "versions"), (sink_misses_a_delete, "sink-applies"), (sink_loses_an_event, "sink-keeps"), (sink_keeps_an_older_event, "sink-keeps")]
 LIES = [(applied_but_never_sent, "total"), (acknowledged_but_lost, "total"), (wrong_stamp, "total"), (fresh_row_refused, "late"), (old_rows_accepted, "too-late too-early"),
         (read_from_the_past, "order"), (too_stale, "stale"), (repeat_gets_another_stamp, "resend"), (dropped_change, "agree"), (time_goes_back, "monotonic"),
         (early_seal, "seal seal-lag"), (torn_transaction, "bank"), (wrong_last_table, "last"), (lost_commit, "bank"), (lost_update, "counter"), (revoked_token_reads, "revoke"),
@@ -137,12 +148,13 @@ LIES = [(applied_but_never_sent, "total"), (acknowledged_but_lost, "total"), (wr
 def main(run):
     """Returns the exit code."""
     honest, missed = check.judge(History(run.out + "/history"), 0, run.jobs), 0
-    for lie, checks in LIES:
+    lies = LIES + FACT_LIES * run.facts
+    for lie, checks in lies:
         history = History(run.out + "/history")
         lie(history)
         judge = check.judge(history, 6 if lie.__name__ in ("wrong_answers", "wrong_live_queries") else 0, run.jobs)
         blind = [name for name in checks.split() if len(judge.violations[name]) <= len(honest.violations[name])]
         print(f"{lie.__name__.replace('_', ' '):28}", "MISSED by " + ", ".join(blind) if blind else "caught by " + checks, flush=True)
         missed += bool(blind)
-    print(f"ERROR: the self-test missed {missed} of {len(LIES)} lies" if missed else f"OK: the self-test caught all {len(LIES)} lies")
+    print(f"ERROR: the self-test missed {missed} of {len(lies)} lies" if missed else f"OK: the self-test caught all {len(lies)} lies")
     return 2 if missed else 0

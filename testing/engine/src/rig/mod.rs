@@ -56,6 +56,8 @@ pub struct Rig {
     pub statistics_seed: Option<u64>,
     /// If this is set, some views are backfilled in the slices that it draws, over the ticks after their creation.
     pub slices: Option<RandomSlices>,
+    /// Nothing waits for these views, and they may fail. The failure of any other ends the test.
+    pub may_fail: BTreeSet<ViewId>,
 }
 
 /// Every view's changes at each time that it has completed.
@@ -126,6 +128,7 @@ impl Rig {
             per_query_threshold,
             statistics_seed: None,
             slices: None,
+            may_fail: BTreeSet::new(),
         };
         rig.tick(time, &[]);
         rig
@@ -254,7 +257,7 @@ impl Rig {
     pub fn settle(&mut self) -> &History {
         self.wait_until(|rig| {
             let is_applied = rig.replicas.iter().all(|replica| replica.applied == rig.time());
-            is_applied && rig.running.iter().all(|&view| rig.has_completed(view, rig.time()))
+            is_applied && rig.running.difference(&rig.may_fail).all(|&view| rig.has_completed(view, rig.time()))
         });
         &self.history
     }
@@ -397,6 +400,7 @@ impl Rig {
             }
             EngineReport::CheckpointAbandoned { .. } => replica.taking.as_mut().expect(ASKED).abandoned += 1,
             EngineReport::PartialCheckpoint { .. } => unreachable!("no partial checkpoint is asked for"),
+            EngineReport::ViewsFailed(views) if views.iter().all(|(view, _)| self.may_fail.contains(view)) => {}
             EngineReport::ViewsFailed(views) => panic!("views failed: {views:?}"),
             EngineReport::Failed(reason) => panic!("the engine failed: {reason}"),
         }

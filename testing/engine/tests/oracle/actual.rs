@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deltaflow_catalog::{Item, LiveQuery};
 use deltaflow_dataflow::Changes;
-use deltaflow_model::{Code, CommitTime, Type, Value, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Type, Value, ViewId};
+use deltaflow_sql::Statement;
 use deltaflow_tests::dice::Dice;
-use deltaflow_tests::rig::{Rig, Size};
+use deltaflow_tests::rig::{Batch, Rig, Size};
 
 use crate::live;
 use crate::script::{OracleQuery, Step};
@@ -27,12 +28,31 @@ pub(crate) struct Record<'a> {
     pub(crate) has_shared_errors: bool,
 }
 
+impl Record<'_> {
+    /// Moves the changes at `time` to the next time. A view that a purge renews opens at the tick before the purge.
+    fn postpone(&mut self, time: CommitTime) {
+        let Some(Changes { rows, errors }) = self.changes.remove(&time) else { return };
+        if let Some(next) = self.changes.values_mut().next() {
+            next.rows = Chunk::concat(&[rows, next.rows.clone()]).consolidate().sort(&[]);
+            next.errors.extend(errors);
+        }
+    }
+}
+
 /// Without `faults`, it waits after each step, and never crashes.
 pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice>) -> Vec<Record<'a>> {
     let lookup_dice = Dice::new((script.len() + rig.replicas()) as u64);
-    let mut player =
-        Player { rig, records: BTreeMap::new(), waiting: Vec::new(), lookup_dice, subscriptions: Vec::new() };
+    let mut player = Player {
+        rig,
+        records: BTreeMap::new(),
+        waiting: Vec::new(),
+        lookup_dice,
+        subscriptions: Vec::new(),
+        renewed: BTreeMap::new(),
+        doomed: None,
+    };
     let mut crashes = 0;
+    let mut hurry_until = 0;
     for (index, step) in script.iter().enumerate() {
         if let (Step::CreateView { is_with_next: true, .. }, Some(Step::CreateView { .. })) =
             (step, script.get(index + 1))
@@ -41,13 +61,18 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice
             continue;
         }
         player.take(step, index);
-        if let Step::LookUp(_) | Step::CreateIndex(_) = step {
+        let rig = &mut player.rig;
+        match (step, faults) {
+            (Step::Hurry(steps), _) => hurry_until = index + steps,
+            (Step::Crash, Some(dice)) => rig.crash(dice.roll(rig.replicas()), dice.percent(40).then(|| any_size(dice))),
+            _ => {}
+        }
+        if index < hurry_until || matches!(step, Step::LookUp(_) | Step::CreateIndex(_)) {
             continue;
         }
-        let rig = &mut player.rig;
         match faults.map(|dice| (dice.roll(20), dice)) {
             None | Some((0..5, _)) => drop(rig.settle()),
-            Some((5..9, dice)) => {
+            Some((5..9, dice)) if player.doomed.is_none() => {
                 (0..rig.replicas()).filter(|_| dice.percent(80)).for_each(|replica| rig.checkpoint(replica))
             }
             Some((9..12, dice)) if crashes < 6 && index > script.len() / 4 => {
@@ -63,6 +88,7 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice
         if record.changes.is_empty() {
             record.changes = history.get(&id).cloned().unwrap_or_default();
         }
+        player.renewed.get(&id).into_iter().for_each(|&time| record.postpone(time));
         record
     };
     let subscribed = |(id, values, after, record): (ViewId, Vec<Value>, CommitTime, Record<'a>)| {
@@ -92,6 +118,10 @@ struct Player<'a> {
     lookup_dice: Dice,
     /// Each subscription's live query, parameter values, time of opening and record.
     subscriptions: Vec<(ViewId, Vec<Value>, CommitTime, Record<'a>)>,
+    /// The ids that removals have given to views, each with the time of the last tick before that.
+    renewed: BTreeMap<ViewId, CommitTime>,
+    /// A view that may fail, until the tick after it has been dropped.
+    doomed: Option<String>,
 }
 
 impl<'a> Player<'a> {
@@ -147,8 +177,39 @@ impl<'a> Player<'a> {
             Step::CreateIndex(sql) => {
                 drop(self.rig.define(sql).inspect_err(|it| assert_eq!(it.code, Code::UndefinedTable)))
             }
-            Step::Tick(time, batches) => self.rig.tick(*time, batches),
+            Step::Tick(time, batches) => {
+                self.rig.tick(*time, &Vec::from_iter(batches.iter().map(|batch| self.widened(batch))));
+                self.doomed.take_if(|name| self.rig.catalog().get(name).is_none());
+            }
+            // What it names may have been left out of the script.
+            Step::Define(sql) => drop(self.rig.define(sql).inspect_err(|it| assert_eq!(it.code, Code::UndefinedTable))),
+            Step::Remove(..) => {
+                let statement = deltaflow_sql::parse(&step.to_string()).expect("it parses").remove(0);
+                let bound = statement.bind(self.rig.catalog(), &[], self.rig.time());
+                let Ok(Statement::Define { edits, .. }) = bound else { panic!("refused {step}") };
+                self.rig.edit(edits).unwrap_or_else(|error| panic!("refused {step}\n{error:?}"));
+                for view in self.rig.catalog().materialized_views() {
+                    let former = self.records.values().find(|record| record.statement.name == view.name);
+                    if let Some(former) = former.filter(|_| !self.records.contains_key(&view.id)) {
+                        self.records.insert(view.id, record(former.statement, former.types.clone(), BTreeMap::new()));
+                        self.renewed.insert(view.id, self.rig.time());
+                    }
+                }
+            }
+            Step::Doom(name) => {
+                let view = self.rig.catalog().get(name).and_then(Item::as_view).map(|view| view.id);
+                self.rig.may_fail.extend(view);
+                self.doomed = Some(name.clone());
+            }
+            Step::Hurry(_) | Step::Crash => {}
         }
+    }
+
+    /// The batch with nulls in the columns that its table has gained.
+    fn widened(&self, batch: &Batch) -> Batch {
+        let mut batch = batch.clone();
+        batch.rows.iter_mut().for_each(|row| row.resize(self.rig.table(&batch.table).fields.len(), None));
+        batch
     }
 
     fn define(&mut self, sql: &str) {

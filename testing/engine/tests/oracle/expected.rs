@@ -10,7 +10,7 @@ use postgres::error::SqlState;
 use postgres::{Client, SimpleQueryMessage};
 
 use crate::generate::START;
-use crate::script::{Comparison, LOOKUP_PREFIX, OracleQuery, Row, Step, TableDefinition, tuple};
+use crate::script::{Comparison, LOOKUP_PREFIX, OracleQuery, Removal, Row, Step, TableDefinition, tuple};
 
 /// Some rows, or `None` if the query fails.
 pub(crate) type Answer = Option<Vec<Row>>;
@@ -43,8 +43,9 @@ pub(crate) fn from_postgres(client: &mut Client, script: &[Step]) -> Option<Expe
         timed_out: false,
     };
     session.tick(START, &[]);
-    for step in script {
-        if session.take(step) {
+    for (index, step) in script.iter().enumerate() {
+        let lacks_its_tick = matches!(step, Step::Remove(..)) && !matches!(script.get(index + 1), Some(Step::Tick(..)));
+        if !lacks_its_tick && session.take(step) {
             session.expected.script.push(step.clone());
         }
         if session.timed_out {
@@ -92,6 +93,10 @@ struct Table<'a> {
     definition: &'a TableDefinition,
     /// By primary key, or by the whole row.
     rows: BTreeMap<Row, Vec<Row>>,
+    /// The definition's, until it is shortened.
+    retention: Option<(usize, u64)>,
+    /// The highest version that each key has had. A table with versions has no retention here, and is never purged.
+    versions: BTreeMap<Row, i64>,
 }
 
 impl<'a> Session<'a> {
@@ -99,7 +104,9 @@ impl<'a> Session<'a> {
     fn take(&mut self, step: &'a Step) -> bool {
         match step {
             Step::CreateTable(definition) => {
-                self.tables.insert(&definition.name, Table { definition, rows: BTreeMap::new() });
+                let retention = definition.retention;
+                let table = Table { definition, rows: BTreeMap::new(), retention, versions: BTreeMap::new() };
+                self.tables.insert(&definition.name, table);
                 let TableDefinition { name, columns, indexed, .. } = definition;
                 let indexes = indexed.iter().map(|column| format!("CREATE INDEX ON {name} ({column});")).join("");
                 self.run(&format!("CREATE UNLOGGED TABLE {name} ({columns}); {indexes}"))
@@ -119,7 +126,8 @@ impl<'a> Session<'a> {
                 self.views.retain(|view| !dropped || view.name != *name);
                 dropped
             }
-            Step::CreateIndex(_) => true,
+            Step::CreateIndex(_) | Step::Define(_) | Step::Doom(_) | Step::Hurry(_) | Step::Crash => true,
+            Step::Remove(table, removal) => self.tables.get_mut(&**table).map(|table| table.remove(removal)).is_some(),
             Step::Ask(statement) | Step::LookUp(statement) => {
                 let is_valid = self.run(&format!("EXPLAIN {}", statement.in_postgres));
                 is_valid.then(|| self.ask(statement)).is_some()
@@ -173,7 +181,16 @@ impl<'a> Session<'a> {
 impl Table<'_> {
     fn apply(&mut self, batch: &Batch) {
         let key_width = self.definition.key_width;
+        let version_column = self.definition.version_column();
         for row in &batch.rows {
+            if let Some(version) = version_column.and_then(|column| row[column].as_ref()) {
+                let version = version.parse().expect("a version is an integer");
+                let highest = self.versions.entry(row[..key_width].to_vec()).or_insert(version);
+                if version < *highest {
+                    continue;
+                }
+                *highest = version;
+            }
             let copies =
                 self.rows.entry(if key_width > 0 { row[..key_width].to_vec() } else { row.clone() }).or_default();
             if key_width > 0 || batch.op == Op::Delete {
@@ -185,8 +202,17 @@ impl Table<'_> {
         }
     }
 
+    fn remove(&mut self, removal: &Removal) {
+        match removal {
+            Removal::Purge { column: (column, _), value, .. } => {
+                self.rows.values_mut().for_each(|copies| copies.retain(|row| row[*column].as_ref() != Some(value)))
+            }
+            Removal::Retention(seconds) => self.retention = self.retention.map(|(column, _)| (column, *seconds)),
+        }
+    }
+
     fn holds(&self, row: &Row, now: CommitTime) -> bool {
-        self.definition.retention.is_none_or(|(column, seconds)| {
+        self.retention.is_none_or(|(column, seconds)| {
             let event_time = row[column].as_deref().expect("an event time is not null");
             let cutoff = ValueRef::Word((now.0 as i64 - 1000 * seconds as i64) * 1000);
             text::parse(event_time, Type::TimestampTz, &mut Vec::new()).expect("it is a timestamp") > cutoff

@@ -16,6 +16,7 @@ mod expected;
 mod expiry;
 mod generate;
 mod in_place;
+mod key_groups;
 mod live;
 mod pieces;
 mod script;

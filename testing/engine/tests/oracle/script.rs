@@ -39,6 +39,25 @@ pub(crate) enum Step {
     /// A `CREATE INDEX`, of which PostgreSQL is not told.
     CreateIndex(String),
     Tick(CommitTime, Vec<Batch>),
+    /// Any other definition of which PostgreSQL is not told, since it changes no answer that is checked.
+    Define(String),
+    /// Removes rows from the table of this name. It counts only if a tick follows at once.
+    Remove(String, Removal),
+    /// The view of this name may fail from now on. No checkpoint is taken until it has been dropped.
+    Doom(String),
+    /// So many of the next steps are sent without waiting, so that operators fall behind by different amounts.
+    Hurry(usize),
+    /// In a run with faults, a replica crashes.
+    Crash,
+}
+
+/// A statement that removes rows, and may give the views of its table new ids.
+#[derive(Clone)]
+pub(crate) enum Removal {
+    /// Purges the rows that have this `value` in the column of this position and name.
+    Purge { column: (usize, &'static str), value: String, is_in_place: bool },
+    /// Shortens the retention to so many seconds.
+    Retention(u64),
 }
 
 #[derive(Clone)]
@@ -71,6 +90,14 @@ pub(crate) enum Comparison {
     MayFail,
     /// SQL leaves a choice of rows, so only their number is compared. Shards of all sizes must still choose alike.
     Ambiguous,
+}
+
+impl TableDefinition {
+    /// The position of the column that the options name as `version_column`.
+    pub(crate) fn version_column(&self) -> Option<usize> {
+        let (name, _) = self.options.split_once("version_column = '")?.1.split_once('\'')?;
+        self.columns.split(", ").position(|column| column.split(' ').next() == Some(name))
+    }
 }
 
 impl OracleQuery {
@@ -131,7 +158,17 @@ impl fmt::Display for Step {
             Self::DropView(name) => write!(f, "-- drop {name}"),
             Self::Ask(statement) => write!(f, "{}; -- {}", statement.sql, statement.name),
             Self::LookUp(statement) => write!(f, "{}; -- {} as a lookup", statement.sql, statement.name),
-            Self::CreateIndex(sql) => write!(f, "{sql};"),
+            Self::CreateIndex(sql) | Self::Define(sql) => write!(f, "{sql};"),
+            Self::Remove(table, Removal::Purge { column: (_, column), value, is_in_place }) => {
+                let method = if *is_in_place { "IN PLACE " } else { "" };
+                write!(f, "PURGE {method}FROM {table} WHERE {column} = '{value}';")
+            }
+            Self::Remove(table, Removal::Retention(seconds)) => {
+                write!(f, "ALTER TABLE {table} SET (retention = '{seconds} seconds');")
+            }
+            Self::Doom(name) => write!(f, "-- {name} may fail"),
+            Self::Hurry(steps) => write!(f, "-- hurry through {steps} steps"),
+            Self::Crash => write!(f, "-- crash"),
             Self::Tick(time, batches) => {
                 write!(f, "-- tick at +{:?}", time.since(START))?;
                 batches.iter().try_for_each(|Batch { table, op, rows }| {
