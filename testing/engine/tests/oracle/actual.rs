@@ -28,7 +28,11 @@ pub(crate) struct Record<'a> {
     pub(crate) has_shared_errors: bool,
 }
 
-impl Record<'_> {
+impl<'a> Record<'a> {
+    fn new(statement: &'a OracleQuery, types: Vec<Type>, changes: BTreeMap<CommitTime, Changes>) -> Self {
+        Self { statement, types, changes, lasted: false, has_shared_errors: false }
+    }
+
     /// Moves the changes at `time` to the next time. A view that a purge renews opens at the tick before the purge.
     fn postpone(&mut self, time: CommitTime) {
         let Some(Changes { rows, errors }) = self.changes.remove(&time) else { return };
@@ -60,7 +64,16 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice
             player.waiting.push(step);
             continue;
         }
-        player.take(step, index);
+        let is_of_view = |step: &Step| matches!(step, Step::CreateView { .. } | Step::DropView(_));
+        if is_of_view(step) && matches!(script[..index].iter().rfind(|step| !is_of_view(step)), Some(Step::OneChange)) {
+            player.waiting.push(step);
+            if script.get(index + 1).is_some_and(is_of_view) {
+                continue;
+            }
+            player.define_waiting();
+        } else {
+            player.take(step, index);
+        }
         let rig = &mut player.rig;
         match (step, faults) {
             (Step::Hurry(steps), _) => hurry_until = index + steps,
@@ -113,7 +126,7 @@ pub(crate) fn any_size(dice: &Dice) -> Size {
 struct Player<'a> {
     rig: Rig,
     records: BTreeMap<ViewId, Record<'a>>,
-    /// The steps whose views are to be created together with the next one.
+    /// The steps whose views are to be created or dropped together with the next one's.
     waiting: Vec<&'a Step>,
     lookup_dice: Dice,
     /// Each subscription's live query, parameter values, time of opening and record.
@@ -126,27 +139,22 @@ struct Player<'a> {
 
 impl<'a> Player<'a> {
     fn take(&mut self, step: &'a Step, index: usize) {
-        let record =
-            |statement, types, changes| Record { statement, types, changes, lasted: false, has_shared_errors: false };
         match step {
             Step::CreateTable(_) => self.define(&step.to_string()),
             Step::CreateView { .. } => {
                 self.waiting.push(step);
-                let steps = std::mem::take(&mut self.waiting);
-                self.define(&steps.iter().map(ToString::to_string).collect::<Vec<_>>().join(";\n"));
-                for step in steps {
-                    let Step::CreateView { statement, materialized: true, .. } = step else { continue };
-                    let view =
-                        self.rig.catalog().get(&statement.name).and_then(Item::as_view).expect("it was just made");
-                    let types = view.fields.iter().map(|field| field.ty).collect();
-                    self.records.insert(view.id, record(statement, types, BTreeMap::new()));
-                }
+                self.define_waiting();
             }
             Step::Subscribe { statement, with_parameters, values } => {
                 let subscribed = self.rig.subscribe(with_parameters, values);
                 let (view, values) = subscribed.unwrap_or_else(|error| panic!("refused {step}\n{error:?}"));
                 let types = view.fields.iter().map(|field| field.ty).collect();
-                self.subscriptions.push((view.id, values, self.rig.time(), record(statement, types, BTreeMap::new())));
+                self.subscriptions.push((
+                    view.id,
+                    values,
+                    self.rig.time(),
+                    Record::new(statement, types, BTreeMap::new()),
+                ));
             }
             Step::DropView(name)
                 if let Some((id, ..)) = self.subscriptions.iter().find(|it| it.3.statement.name == *name) =>
@@ -162,7 +170,7 @@ impl<'a> Player<'a> {
                 let answer =
                     self.rig.query(id, &statement.sql).unwrap_or_else(|error| panic!("refused {step}\n{error:?}"));
                 if let Some((types, changes)) = answer {
-                    self.records.insert(id, record(statement, types, [(self.rig.time(), changes)].into()));
+                    self.records.insert(id, Record::new(statement, types, [(self.rig.time(), changes)].into()));
                 }
             }
             Step::LookUp(statement) => {
@@ -170,7 +178,7 @@ impl<'a> Player<'a> {
                 if let Some((types, changes)) = answer.unwrap_or_else(|error| panic!("refused {step}\n{error:?}")) {
                     let id = ViewId(u64::MAX - index as u64);
                     LOOKUPS_WITH_ROWS.fetch_add(usize::from(!changes.rows.is_empty()), Ordering::Relaxed);
-                    self.records.insert(id, record(statement, types, [(self.rig.time(), changes)].into()));
+                    self.records.insert(id, Record::new(statement, types, [(self.rig.time(), changes)].into()));
                 }
             }
             // The view to be indexed may have been left out of the script.
@@ -191,7 +199,8 @@ impl<'a> Player<'a> {
                 for view in self.rig.catalog().materialized_views() {
                     let former = self.records.values().find(|record| record.statement.name == view.name);
                     if let Some(former) = former.filter(|_| !self.records.contains_key(&view.id)) {
-                        self.records.insert(view.id, record(former.statement, former.types.clone(), BTreeMap::new()));
+                        self.records
+                            .insert(view.id, Record::new(former.statement, former.types.clone(), BTreeMap::new()));
                         self.renewed.insert(view.id, self.rig.time());
                     }
                 }
@@ -201,7 +210,23 @@ impl<'a> Player<'a> {
                 self.rig.may_fail.extend(view);
                 self.doomed = Some(name.clone());
             }
-            Step::Hurry(_) | Step::Crash => {}
+            Step::Hurry(_) | Step::OneChange | Step::Crash => {}
+        }
+    }
+
+    /// Makes one change of the catalog of the steps that are waiting.
+    fn define_waiting(&mut self) {
+        let steps = std::mem::take(&mut self.waiting);
+        let statement = |step: &&Step| match step {
+            Step::DropView(name) => format!("DROP MATERIALIZED VIEW {name}"),
+            _ => step.to_string(),
+        };
+        self.define(&steps.iter().map(statement).collect::<Vec<_>>().join(";\n"));
+        for step in steps {
+            let Step::CreateView { statement, materialized: true, .. } = step else { continue };
+            let view = self.rig.catalog().get(&statement.name).and_then(Item::as_view).expect("it was just made");
+            let types = view.fields.iter().map(|field| field.ty).collect();
+            self.records.insert(view.id, Record::new(statement, types, BTreeMap::new()));
         }
     }
 

@@ -126,7 +126,9 @@ impl<'a> Session<'a> {
                 self.views.retain(|view| !dropped || view.name != *name);
                 dropped
             }
-            Step::CreateIndex(_) | Step::Define(_) | Step::Doom(_) | Step::Hurry(_) | Step::Crash => true,
+            Step::CreateIndex(_) | Step::Define(_) | Step::Doom(_) | Step::Hurry(_) | Step::OneChange | Step::Crash => {
+                true
+            }
             Step::Remove(table, removal) => self.tables.get_mut(&**table).map(|table| table.remove(removal)).is_some(),
             Step::Ask(statement) | Step::LookUp(statement) => {
                 let is_valid = self.run(&format!("EXPLAIN {}", statement.in_postgres));

@@ -47,6 +47,8 @@ pub(crate) enum Step {
     Doom(String),
     /// So many of the next steps are sent without waiting, so that operators fall behind by different amounts.
     Hurry(usize),
+    /// The views that the steps up to the next of another kind drop and create make one change of the catalog.
+    OneChange,
     /// In a run with faults, a replica crashes.
     Crash,
 }
@@ -168,6 +170,7 @@ impl fmt::Display for Step {
             }
             Self::Doom(name) => write!(f, "-- {name} may fail"),
             Self::Hurry(steps) => write!(f, "-- hurry through {steps} steps"),
+            Self::OneChange => write!(f, "-- in one change"),
             Self::Crash => write!(f, "-- crash"),
             Self::Tick(time, batches) => {
                 write!(f, "-- tick at +{:?}", time.since(START))?;

@@ -81,11 +81,10 @@ impl Author<'_> {
             match dice.roll(24) {
                 _ if round == round_of_failure => self.overflow(),
                 0..3 => (0..dice.within(1..=3)).for_each(|_| self.create_view()),
-                3 | 4 => (0..dice.pick(&[1, 1, 2, views])).for_each(|_| self.drop_view()),
+                3 | 4 => self.replace_views(dice.pick(&[1, 1, 2, views]), 0),
                 5 | 6 => {
                     let count = dice.pick(&[1, 1, 2, views]);
-                    (0..count).for_each(|_| self.drop_view());
-                    (0..count).for_each(|_| self.create_view());
+                    self.replace_views(count, count);
                 }
                 7..10 => {
                     let ticks = 3 + dice.roll(6);
@@ -101,15 +100,13 @@ impl Author<'_> {
                 15 if dice.percent(40) => {
                     let table = dice.pick(&["s", "m", "p"]);
                     self.steps.push(Step::Define(format!("ALTER TABLE {table} ADD COLUMN {} int", self.name("added"))));
+                    self.tick();
                 }
                 16 if dice.percent(40) => {
                     let (table, column) = (dice.pick(&["s", "m", "p"]), dice.pick(&["g", "v", "due"]));
                     self.steps.push(Step::CreateIndex(format!("CREATE INDEX ON {table} ({column})")));
                 }
                 _ => {}
-            }
-            if self.views.is_empty() {
-                self.create_view();
             }
             for _ in 0..dice.pick(&[0, 0, 1, 2]) {
                 let keys = dice.several(1..=12, || self.traffic.key_literal());
@@ -150,11 +147,20 @@ impl Author<'_> {
         self.steps.push(Step::CreateView { statement, materialized: true, is_with_next: self.dice.percent(70) });
     }
 
-    fn drop_view(&mut self) {
-        let Some(index) = self.dice.among(0..self.views.len()) else { return };
-        let view = self.views.swap_remove(index);
-        self.steps.push(Step::DropView(view.name.clone()));
-        self.former_views.push(view);
+    /// Drops some views and creates others between the same two ticks. That takes one change of the catalog, as it does
+    /// in a log. Shards rely on it, since an operator that stopped and started at one time would send that time twice.
+    fn replace_views(&mut self, dropped: usize, created: usize) {
+        self.steps.push(Step::OneChange);
+        self.views = self.dice.shuffled(std::mem::take(&mut self.views));
+        for view in self.views.split_off(self.views.len().saturating_sub(dropped)) {
+            self.steps.push(Step::DropView(view.name.clone()));
+            self.former_views.push(view);
+        }
+        (0..created).for_each(|_| self.create_view());
+        if self.views.is_empty() {
+            self.tick();
+            self.create_view();
+        }
     }
 
     /// A view that reads the shared state overflows, and stands still for some ticks while the others go on.

@@ -126,7 +126,7 @@ pub(super) struct Traffic<'a> {
 
 impl<'a> Traffic<'a> {
     pub(super) fn new(dice: &'a Dice, schema: &'a Schema) -> Self {
-        let keys = dice.pick(&[4, 12, 12, 40, 40, 40, 120, 120, 400]);
+        let keys = if dice.percent(4) { dice.pick(&[150, 400]) } else { dice.pick(&[4, 8, 12, 12, 24, 24, 24, 60]) };
         let drifts = (dice.pick(&[0, 1, keys / 8, keys / 3]), dice.pick(&[0, 0, 1, -1]) * schema.values as i64 / 3);
         let (tables, hot_percent) = (schema.tables.clone(), dice.pick(&[0, 0, 5, 25]));
         Self { dice, schema, tables, keys, drifts, hot_percent, ticks: 0, written: BTreeMap::new() }
