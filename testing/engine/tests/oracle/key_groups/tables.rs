@@ -24,8 +24,11 @@ const DUE: usize = 6;
 /// So many copies of a row overflow a count if they are joined seven times.
 const COPIES: usize = 600;
 
-/// Each type of `k`, with the text of the key that has a number.
-const KEY_TYPES: [(&str, fn(usize) -> String); 8] = [
+/// Gives the text of the key that has a number.
+type KeyText = fn(usize) -> String;
+
+/// Each type of `k`, with its keys.
+const KEY_TYPES: [(&str, KeyText); 8] = [
     ("int", |number| number.to_string()),
     ("bigint", |number| number.to_string()),
     ("bigint", |number| (number as i64).wrapping_mul(0x5851_F42D_4C95_7F2D).to_string()),
@@ -49,7 +52,7 @@ pub(super) struct Schema {
     pub(super) groups: usize,
     /// About the number of values of `v` at one time.
     pub(super) values: usize,
-    key_text: fn(usize) -> String,
+    key_text: KeyText,
     has_null_keys: bool,
 }
 
