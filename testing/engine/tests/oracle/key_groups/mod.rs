@@ -96,7 +96,7 @@ impl Author<'_> {
                     self.tick();
                 }
                 12 | 13 => self.steps.push(Step::Crash),
-                14 => self.steps.push(Step::Ask(self.queries.view(self.name("ask")))),
+                14 => self.steps.push(Step::Ask(self.queries.one_off(self.name("ask"), &self.traffic.key_literal()))),
                 15 if dice.percent(40) => {
                     let table = dice.pick(&["s", "m", "p"]);
                     self.steps.push(Step::Define(format!("ALTER TABLE {table} ADD COLUMN {} int", self.name("added"))));

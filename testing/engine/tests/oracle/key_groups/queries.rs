@@ -3,6 +3,8 @@
 //! Every relation here has the same [`COLUMNS`], so that any can be built on any other. A script has a few that most of
 //! its views read, and so share.
 
+use std::ops::Range;
+
 use deltaflow_tests::dice::Dice;
 use itertools::Itertools;
 
@@ -12,6 +14,8 @@ use crate::script::{Comparison, OracleQuery};
 
 /// True of every row, but slow enough that what follows it lags. PostgreSQL is spared it.
 const SLOW: &str = "md5(repeat('slow', 1000 + g)) <> ''";
+/// The number of kinds of [`Queries::summary`].
+const SUMMARIES: usize = 25;
 const ALL: &str = "k, j, g, v, t, at, due";
 
 /// A table's name or a subquery.
@@ -31,11 +35,14 @@ pub(super) struct Queries<'a> {
     members: Vec<Rows>,
     /// Joins of those.
     joins: Vec<Rows>,
+    /// The kinds of [summary](Self::summary) that half of the views have, so that they can share their operators.
+    favourites: Range<usize>,
 }
 
 impl<'a> Queries<'a> {
     pub(super) fn new(dice: &'a Dice, schema: &'a Schema) -> Self {
-        let mut queries = Self { dice, schema, key: schema.key.join(", "), members: Vec::new(), joins: Vec::new() };
+        let (key, favourites) = (schema.key.join(", "), dice.pick(&[0..SUMMARIES, 8..11, 5..8, 11..16, 11..16]));
+        let mut queries = Self { dice, schema, key, members: Vec::new(), joins: Vec::new(), favourites };
         queries.members = vec![table("m"), queries.first_rows(&table("s"), "at DESC")];
         queries.members.extend(dice.several(1..=4, || queries.member()));
         queries.joins = vec![queries.inner_join_of_first_members()];
@@ -45,7 +52,10 @@ impl<'a> Queries<'a> {
 
     pub(super) fn view(&self, name: String) -> OracleQuery {
         let dice = self.dice;
+        let kind = if dice.percent(50) { dice.among(self.favourites.clone()) } else { None };
+        let kind = kind.unwrap_or_else(|| dice.roll(SUMMARIES));
         let rows = match dice.roll(10) {
+            _ if matches!(kind, 8..11 | 21..) && dice.percent(60) => table(dice.pick(&["s", "s", "s", "e"])),
             0 => self.member(),
             1 => table(dice.pick(&["s", "s", "e"])),
             2 => dice.pick(&self.members),
@@ -55,8 +65,14 @@ impl<'a> Queries<'a> {
         let conditions = (0..dice.pick(&[0, 0, 1, 1, 2])).map(|_| self.condition("x", 50)).collect_vec();
         let from =
             format!("{} x WHERE {}", rows.sql, conditions.iter().map(String::as_str).chain(["true"]).join(" AND "));
-        let (sql, width, comparison) = self.summary(&from);
+        let (sql, width, comparison) = self.summary(kind, &from);
         query(name, &sql, width, comparison)
+    }
+
+    /// A one-off query, which often wants the rows of one `key`.
+    pub(super) fn one_off(&self, name: String, key: &str) -> OracleQuery {
+        let sql = format!("SELECT {ALL} FROM {} WHERE k = {key}", self.dice.pick(&["s", "s", "e"]));
+        if self.dice.percent(40) { query(name, &sql, COLUMNS.len(), Comparison::Rows) } else { self.view(name) }
     }
 
     /// Reads the rows of some `keys`, or of a range of them.
@@ -85,13 +101,13 @@ impl<'a> Queries<'a> {
     }
 
     /// What a view makes of the rows that it reads `from`, with the number of its columns.
-    fn summary(&self, from: &str) -> (String, usize, Comparison) {
+    fn summary(&self, kind: usize, from: &str) -> (String, usize, Comparison) {
         let (dice, key) = (self.dice, &self.key);
         let order = self.order();
         let column = order.split(' ').next().expect("it names a column");
         let limit = dice.pick(&[1, 1, 2, 3, 5, 20]);
         let group = dice.pick(&["g", "g", "g", "g % 2", "t", "j"]);
-        let (sql, width) = match dice.roll(22) {
+        let (sql, width) = match kind {
             0 | 1 => (format!("SELECT {ALL} FROM {from}"), 7),
             2 => (format!("SELECT k, {} FROM {from}", dice.pick(&COLUMNS[1..])), 2),
             3 | 4 => (format!("SELECT {group}, count(*), sum(v) FROM {from} GROUP BY 1"), 3),
@@ -134,6 +150,16 @@ impl<'a> Queries<'a> {
                 let sql = format!("SELECT k, 100 / (v - {}) FROM {from}", dice.roll(self.schema.values));
                 return (sql, 2, Comparison::MayFail);
             }
+            21 => {
+                let window = format!("PARTITION BY {key} ORDER BY at, v, g");
+                (format!("SELECT k, v, lag(v) OVER w, lead(g) OVER w FROM {from} WINDOW w AS ({window})"), 4)
+            }
+            22 => {
+                let ranked =
+                    format!("SELECT k, {column}, rank() OVER (PARTITION BY {key} ORDER BY {order}) FROM {from}");
+                (format!("SELECT * FROM ({ranked}) r WHERE rank <= 2"), 3)
+            }
+            23 => (format!("SELECT k, g, max(at) FROM {from} GROUP BY {key}, g"), 3),
             _ => {
                 let counts = format!("SELECT k, count(*) AS n FROM {from} GROUP BY {key}");
                 (format!("{counts} ORDER BY 2 DESC, 1 LIMIT {limit}"), 2)
@@ -260,11 +286,12 @@ impl<'a> Queries<'a> {
     /// A condition on the rows of `alias`, which compares with `now()` in so many percent of the cases.
     fn condition(&self, alias: &str, timed_percent: usize) -> String {
         let dice = self.dice;
-        let span = self.span(dice.within(1..=4) as u64);
+        let brief = format!("interval '{} ms'", self.schema.unit_ms / 4);
+        let span = if dice.percent(25) { brief } else { self.span(dice.within(1..=4) as u64) };
         let condition = match (dice.percent(timed_percent), dice.roll(6)) {
             (true, 0 | 1) => "$due < now()".into(),
             (true, 2) => format!("$due > now() AND $due - {span} <= now()"),
-            (true, 3) => format!("$at + {span} > now()"),
+            (true, 3) => dice.pick(&[format!("$at + {span} > now()"), format!("$at > now() - {span}")]),
             (true, 4) => format!("$at + {span} < now()"),
             (true, _) => "$due >= now()".into(),
             (false, 0) => "$t <> 'delivered'".into(),

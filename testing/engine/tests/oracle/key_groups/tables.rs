@@ -106,7 +106,7 @@ impl Schema {
                 retention: None,
             },
         ];
-        let (groups, values) = (dice.pick(&[2, 3, 5, 12]), dice.pick(&[3, 12, 1000]));
+        let (groups, values) = (dice.pick(&[2, 2, 3, 5, 12]), dice.pick(&[3, 12, 1000, 1000]));
         Self { tables, key, unit_ms, groups, values, key_text, has_null_keys }
     }
 }
@@ -129,7 +129,7 @@ pub(super) struct Traffic<'a> {
 
 impl<'a> Traffic<'a> {
     pub(super) fn new(dice: &'a Dice, schema: &'a Schema) -> Self {
-        let keys = if dice.percent(4) { dice.pick(&[150, 400]) } else { dice.pick(&[4, 8, 12, 12, 24, 24, 24, 60]) };
+        let keys = if dice.percent(4) { dice.pick(&[150, 400]) } else { dice.pick(&[4, 12, 12, 24, 24, 40, 40, 80]) };
         let drifts = (dice.pick(&[0, 1, keys / 8, keys / 3]), dice.pick(&[0, 0, 1, -1]) * schema.values as i64 / 3);
         let (tables, hot_percent) = (schema.tables.clone(), dice.pick(&[0, 0, 5, 25]));
         Self { dice, schema, tables, keys, drifts, hot_percent, ticks: 0, written: BTreeMap::new() }
