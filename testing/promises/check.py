@@ -1,7 +1,7 @@
 """Judges a history. Each check has a name, and PROMISES.md says which promises it covers."""
 import bisect, collections, itertools, json, os, random, re, tempfile
 import numpy as np, pyarrow as pa
-import facts, oracle, passing_time, rig, whole_requests
+import facts, imports, moments, oracle, passing_time, rig, whole_requests
 from oracle import NEVER, Definition, Limit, Model, digest
 from record import NO_ANSWER, NOT_SENT, UNKNOWN, History, error_code
 from schema import *
@@ -284,6 +284,7 @@ class Judge:
         """The events that have a check named after them: (check, relation, from, until)."""
         events = [(f"after-{d.op}", d.target, d.latest, d.latest + AFTERMATH_MS) for d in self.definitions if d.op in (*REBUILDS, "add-column", "rename", "index", "lateness", "update", "delete")]
         events += [("after-backlog", "scans", batch["stamp"], batch["stamp"] + AFTERMATH_MS) for batch in self.applied if batch["client"] == "backlog"]
+        events += [("after-import", batch["table"], batch["stamp"], batch["stamp"] + AFTERMATH_MS) for batch in self.applied if batch["client"].startswith("import-")]
         names = dict(kill="kill", restart="kill", kill_role="kill", pause="pause", pause_all="pause", slow="slow", cut="cut", cut_one_way="cut", partition="cut", cut_link="cut", lossy="cut", no_files="slow", old_machine="old-machine",
                      ambush="kill", long_outage="long-outage", kill_all="kill-all", reshard="reshard", replace_store="replace-store", upgrade="upgrade", rolling_restart="rolling-restart", resize="resize", rescale="rescale", set_zones="set-zones",
                      wrong_clock="wrong-clock", slow_disk="slow", full_disk="bad-disk", bad_syncs="bad-disk", pause_bucket="pause")
@@ -488,7 +489,8 @@ def judge(history, seconds, jobs):
     self.read_streams(); self.find_order(); self.find_definitions()
     self.check_batches(); self.check_seals(); self.check_reads(); self.check_streams()
     self.check_transactions(); self.check_scenarios(); self.check_access(); self.check_backups(); self.check_nodes()
-    passing_time.check(self); whole_requests.check(self); facts.check(self)
+    passing_time.check(self); whole_requests.check(self); facts.check(self); moments.check(self)
+    self.definitions += [Definition("doubt", table, None, first, last, first, last) for table, first, last in imports.check(self)]
     self.check_claims(seconds, jobs)
     self.notes["batches applied"] = len(self.applied)
     return self

@@ -240,6 +240,13 @@ def wrong_in_statuses(facts, rows, _, time):
     return differences(rows, state, facts.parts_in_doubt(time, time))
 
 
+def wrong_at_moment(facts, rows, _, time):
+    """A moment of the continuous backup lacks the keys that have been purged since."""
+    _, state = next(facts.statuses(time, time))
+    purged = facts.purged_parts("statuses", time, NEVER)
+    return differences(rows, {parcel: row for parcel, row in state.items() if parcel % PARTS not in purged}, ())
+
+
 def wrong_in_mirror(facts, rows, complete, time):
     """It equals the table at one time since `complete`, except that a later purge has taken rows out of it."""
     candidates = []
@@ -293,7 +300,7 @@ def check_read(judge, facts, event):
     time = event.get("restored") or event["answer"]["time"]
     if time >= facts.known_before:
         return
-    name, find_wrong = CHECKS[event["name"]]
+    name, find_wrong = ("versions", wrong_at_moment) if event.get("lacks_later_purges") else CHECKS[event["name"]]
     wrong = find_wrong(facts, event["answer"]["rows"], event["complete"], time)
     where = f"{event['name']}, read by {event['client']} at {judge.when(time)} and complete at {event['complete']}"
     checks = [f"restored-{name}"] if event.get("restored") else [name]

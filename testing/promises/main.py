@@ -3,7 +3,7 @@ import argparse, glob, json, multiprocessing, os, re, shutil, subprocess, sys, t
 import pyarrow as pa
 import rig
 from rig import say
-import clients, facts, faults, journeys, passing_time, state_forms, surroundings, triggers, whole_requests, zones
+import clients, facts, faults, imports, journeys, moments, passing_time, state_forms, surroundings, triggers, whole_requests, zones
 from record import History, Recorder, call, now
 from schema import *
 
@@ -35,6 +35,8 @@ def arguments():
     option("--self-test", action="store_true", help="falsifies the history in many ways, and fails unless each is noticed")
     option("--light", action="store_true", help="for a busy machine: builds fewer new views at a time, and makes the costly rows cheaper")
     option("--facts", action="store_true", help="adds a table with a version column, and sinks into tables")
+    option("--imports", action="store_true", help="adds clients that import rows into three of the tables")
+    option("--moments", type=int, default=0, help="turns continuous backup on, and restores so many of its moments after the run")
     option("--tls", action="store_true", help="has a cluster's clients use TLS too, as its nodes always do")
     option("--bucket", action="store_true", help="keeps a cluster's log in a bucket, which is paused at times")
     option("--ignore", default="", help="checks whose violations are printed but do not fail the run, such as memory")
@@ -47,10 +49,10 @@ def arguments():
 def start(run):
     run.token = "history-checker-token"
     if run.shape == "serve":
-        engine = rig.Serve(memory=run.memory, token=run.token)
+        engine = rig.Serve(*moments.flags() * bool(run.moments), memory=run.memory, token=run.token)
         run.gateways, run.dsns = [engine.addr], [engine.dsn]
         return faults.ServeNemesis(run, engine)
-    flags, env = list(SHAPES[run.shape]), {}
+    flags, env = SHAPES[run.shape] + moments.flags() * bool(run.moments), {}
     if run.tls: surroundings.with_tls(flags)
     if set(faults.chosen(run.faults)) & set(faults.HARDWARE_FAULTS): surroundings.with_shim(env)
     if run.bucket: run.bucket_server = surroundings.with_bucket(flags, env)
@@ -125,7 +127,7 @@ def record(run):
         for _ in range(batches): loader.send(*loader.make(rows))
     journeys.load(run)
     nemesis.log("settings", t0=now(), **{key: getattr(run, key) for key in ("seed", "seconds", "shape", "memory", "faults", "ddl", "rate")})
-    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run), *([facts.group(run)] if run.facts else [])]]
+    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run), *(module.group(run) for module, is_on in ((facts, run.facts), (imports, run.imports)) if is_on)]]
     for process in processes: process.start()
     dealer = rig.background(nemesis.guarded, nemesis.main)
     time.sleep(run.seconds)
@@ -146,6 +148,7 @@ def record(run):
         lines = open(path, errors="replace").readlines()
         nemesis.log("node-log", node=os.path.basename(path), panics=["".join(lines[i:i + 2])[:500] for i, line in enumerate(lines) if "panicked at" in line][:5])
     restore(run)
+    if run.moments: moments.restore(run)
     nemesis.end(*nemesis.pids())
 
 

@@ -66,10 +66,12 @@ class Model:
         db.register("sent", pa.concat_tables(parts).combine_chunks())
         died = f"coalesce(lead(born) OVER (PARTITION BY {table['key']} ORDER BY position), {NEVER})" if "key" in table else str(NEVER)
         db.execute(f"CREATE OR REPLACE TABLE versions AS SELECT {', '.join(columns)}, born, died FROM (SELECT *, {died}::bigint AS died FROM sent) WHERE NOT deleted")
+        db.execute(f"CREATE TABLE purged_{name} (gone bigint, stamp bigint)")  # The keys that each purge has removed.
         for d in sorted((d for d in removals if d.latest != NEVER), key=lambda d: d.latest):
             before = d.latest - (d.op in ("delete", "update"))
             found = f"born <= {before} AND died > {before} AND ({d.value or 'true'})"
             if d.op == "update": db.execute(f"INSERT INTO versions SELECT * REPLACE ('{UPDATED_STATUS}' AS status, {d.latest} AS born) FROM versions WHERE {found}")
+            if d.op == "purge" and "key" in table: db.execute(f"INSERT INTO purged_{name} SELECT {table['key']}, {d.latest} FROM versions WHERE {found}")
             db.execute(f"UPDATE versions SET died = {d.latest} WHERE {found}")
         db.execute(f"CREATE TABLE all_{name} AS FROM versions ORDER BY born")
 

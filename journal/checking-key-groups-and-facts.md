@@ -1,0 +1,21 @@
+# Checking key groups, versions, sinks into tables, imports and moments
+
+**The problem.** Key groups and swept top-k's change how state under one key is stored, and the oracle's random queries rarely put several operators under one key.
+The history checker knew nothing of version columns, sinks into tables, imports or restores to a moment. An earlier attempt, which was not kept, had wrong answers in all but the imports.
+
+## The oracle's `key_groups`
+
+Every table has the same seven columns, and so has every subquery, so any relation can be built on any other. A script draws a few relations that most of its views share.
+It has keys of eight kinds, with one column or two, and retentions on both sides of the five minutes at which the planner changes its mind. Besides rows it has purges, shorter retentions,
+new columns, runs of ticks that nobody waits for, crashes, and a view that overflows and then stands still while the others go on.
+
+| what was tried | result |
+| --- | --- |
+| Up to 400 keys at a time, often | A seed took 16 s of CPU in the `dev` profile, of which PostgreSQL had 4%. |
+| Up to 60 or 80 keys, and more in one script in 25 | A seed takes about 4.5 s. This was kept, since rare orders of events matter more than sizes: the rig makes blocks and pieces tiny. |
+| Dropping views and creating others as separate changes of the catalog between two ticks | On 46cab0f3, 3 of about 180 scripts gave wrong answers, and some hung, all on shards. |
+| The same in one change | No failure in 330 scripts on 46cab0f3. |
+| A lookup at the very tick after which a column was added | The rig probes the table's former snapshot, and panics. A tick now follows each `ADD COLUMN`. The history checker's probers cover this on the real program. |
+
+A log makes at most one change of the catalog for each tick, and `Install` says that shards cannot drop a view and then install one at the same time. The rig delays the drop of a view to the next tick for that reason,
+but it lets go at once of the nodes of a view that is still backfilling. That is the likely cause of the wrong answers above. It was inferred from the three scripts, and not proved by shortening one.
