@@ -17,7 +17,7 @@ use crate::checkpoint::CheckpointFolder;
 use crate::stats::{MemoryUse, Usage};
 use crate::threads::blocking;
 
-/// The interval between checkpoints. A restart replays about this much of the log, which is most of its cost.
+/// The shortest interval between checkpoints. Costly ones are put off for as long as a restart could soon replay the log.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// The most log that a late view may keep from being trimmed, however large the worker's disk is. The stores' disks may
 /// be smaller, and a restart replays it all. It is about a quarter of an hour of 400,000 narrow rows a second.
@@ -117,7 +117,7 @@ impl Host {
         let crash_record = CrashRecord::open(&self.crash_record, SystemClock.now().unwrap_or_default())
             .inspect_err(|error| tracing::warn!("cannot use {}: {error}", self.crash_record.display()))
             .ok();
-        // A slice takes a second at the usual interval between checkpoints. The ticks between two slices then idle a
+        // A slice takes a second at the shortest interval between checkpoints. The ticks between two slices then idle a
         // backfill for about a fifth of the time, which is slack for a slower replica.
         let slice_work = self.checkpoint_every / 5;
         Shape {

@@ -15,7 +15,7 @@ use crate::replica::trouble::Condition;
 /// A replica is caught up while it has completed all that the log held this long ago. That is more than the lag at
 /// which input is held back, so that overload alone doesn't make a replica unready.
 pub(crate) const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
-/// A checkpoint is overdue once a process has gone this long without one, which is four of the usual intervals.
+/// A checkpoint is overdue once a process has gone this long without one, which is the longest interval.
 const CHECKPOINT_OVERDUE_AFTER: Duration = Duration::from_secs(20);
 
 /// The statistics of one worker process, for `/metrics`.
@@ -171,6 +171,8 @@ pub(crate) struct HealthReadings {
     /// The time that the replica's tables and all its named views that have begun have reached.
     pub(crate) slowest_time: Option<CommitTime>,
     pub(crate) other_checkpoint: Option<OtherCheckpoint>,
+    /// Whether another replica of the shard is behind, and so may want to start from this one's next checkpoint.
+    pub(crate) is_other_behind: bool,
     pub(crate) backfilling: Vec<(ViewId, u64)>,
     pub(crate) tick_stages: TickStages,
     /// In a leader, the names of the views that administrators had created at the driver's last periodic check.
@@ -219,6 +221,12 @@ impl HealthReadings {
             tick_stages: self.tick_stages,
             spare_disk_bytes: disk.map(|disk| disk.free_bytes.saturating_sub(disk.reserve_bytes())),
         }
+    }
+
+    /// The time for which the running operators of one of this process's worker threads have worked, on average.
+    pub(crate) fn operator_time(&self) -> Duration {
+        let busy: Duration = self.workers.iter().flat_map(|worker| &worker.nodes).map(|node| node.busy).sum();
+        busy / self.workers.len().max(1) as u32
     }
 
     /// Why this process could not be relied on to restart from its own disk, as the predicate of a sentence.

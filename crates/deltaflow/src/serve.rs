@@ -11,8 +11,8 @@ use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_cluster::{Host, LOCAL_NODE, Replicas, memory_budget};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Neighbours, NodeProbe, Tls};
-use deltaflow_launcher::{CertificateWatch, Certificates, Security, USUAL_VALIDITY};
-use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer, local};
+use deltaflow_launcher::{CertificateWatch, Certificates, FRESHNESS_MS, Security, USUAL_VALIDITY};
+use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, TickPolicy, USUAL_FRESHNESS, Writer, local};
 use deltaflow_model::NodeLiveness;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -48,6 +48,9 @@ pub struct ServeOptions {
     /// How much memory to use, such as 4GiB. State that doesn't fit goes to disk [default: half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
+    /// How soon 99 rows in 100 should be in the views. A shorter time takes more CPU [default: 250].
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(FRESHNESS_MS))]
+    pub freshness_ms: Option<u64>,
     /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
     /// Given a surviving store's folder or a log's bucket instead, it salvages all that is whole there.
     #[arg(long, value_name = "PLACE")]
@@ -136,6 +139,7 @@ impl ServeOptions {
             token_file: None,
             workers,
             memory: None,
+            freshness_ms: None,
             restore: None,
             keep_tokens: false,
             security: Security::default(),
@@ -179,7 +183,8 @@ impl Server {
                 }
             }
         });
-        let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, sequencers_log, clock, 0);
+        let policy = TickPolicy::Freshness(options.freshness_ms.map_or(USUAL_FRESHNESS, Duration::from_millis));
+        let sequencer = Sequencer::configured(policy, budget_bytes, sequencers_log, clock, 0);
         let host = Host::within(log.clone(), sequencer.link(), &options.data, memory);
         let replicas = Replicas::local(host, options.workers);
         let writer = Writer::start(log.clone(), sequencer.link());

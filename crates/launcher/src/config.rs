@@ -71,7 +71,10 @@ pub struct ClusterConfig {
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "in_bytes")]
     pub memory: Option<ByteSize>,
-    /// The time between ticks. Each costs every worker something, however few rows it brings [default: 50].
+    /// How soon 99 rows in 100 should be in the views. A shorter time takes more CPU [default: 250].
+    #[arg(long, value_name = "MS")]
+    pub freshness_ms: Option<u64>,
+    /// A fixed time between ticks, for a cluster with too many workers for its cores. It overrides the freshness.
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<u64>,
     /// A zone and its machines, which may all be lost at once. Give it for each of three or more zones, or not at all.
@@ -150,6 +153,10 @@ impl ClusterConfig {
                 "two workers have the same name; give the `standby` pool another `first-worker`"
             );
         }
+        ensure!(
+            self.freshness_ms.is_none_or(|it| FRESHNESS_MS.contains(&it)),
+            "`freshness-ms` must be in {FRESHNESS_MS:?}"
+        );
         ensure!(self.tick_ms.is_none_or(|tick| TICKS_MS.contains(&tick)), "`tick-ms` must be in {TICKS_MS:?}");
         ensure!(self.nodes().map(|(_, address)| address).all_unique(), "two nodes have the same address");
         self.check_zones()
@@ -331,6 +338,8 @@ pub(crate) const MAX_PROCESSES_PER_REPLICA: usize = 16;
 /// The allowed tick intervals. A batch must be admitted within a few seconds, and a replica that is silent for two
 /// seconds counts as stuck.
 pub(crate) const TICKS_MS: RangeInclusive<u64> = 10..=1000;
+/// The freshness that may be asked for. The syncs and the hops of a row's way take much of the least.
+pub const FRESHNESS_MS: RangeInclusive<u64> = 50..=60_000;
 
 /// Writes a size as an exact number of bytes, since its default form is rounded.
 pub(crate) fn in_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {

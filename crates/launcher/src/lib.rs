@@ -28,7 +28,7 @@ mod zones;
 
 pub use certificate_watch::CertificateWatch;
 pub use certificates::{Certificates, USUAL_VALIDITY};
-pub use config::{ClusterConfig, WITNESS_FOLDER, layout_on_disk};
+pub use config::{ClusterConfig, FRESHNESS_MS, WITNESS_FOLDER, layout_on_disk};
 pub use listing::{ClusterListing, ListedNode};
 pub use local::LocalCluster;
 pub use machine::{cores, usual_memory};

@@ -64,7 +64,10 @@ pub struct ClusterShape {
     /// How much memory each worker, gateway and sequencer uses. State that doesn't fit goes to disk [default: so that the replicas have half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// The time between ticks [default: 50, or more if the workers are too many for the cores].
+    /// How soon 99 rows in 100 should be in the views. A shorter time takes more CPU [default: 250].
+    #[arg(long, value_name = "MS", conflicts_with = "tick_ms")]
+    pub freshness_ms: Option<u64>,
+    /// A fixed time between ticks [default: none, unless the workers are too many for the cores].
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<u64>,
     /// The client URLs of an etcd that you run yourself, in place of three nodes.
@@ -227,7 +230,10 @@ impl ClusterShape {
             processes_per_replica: Some(per_replica),
             threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, active, machines, shards))),
             memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / active as u64))),
-            tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, active, shards)),
+            freshness_ms: self.freshness_ms,
+            tick_ms: self
+                .tick_ms
+                .or_else(|| sizing::tick_ms(cores, active, shards).filter(|_| self.freshness_ms.is_none())),
             ..zoned
         };
         config.check().map(|()| config)

@@ -173,7 +173,7 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
-    use crate::TICK;
+    use crate::TickPolicy;
     use crate::ledger::Ledger;
     use crate::sequencer::proposer::Proposer;
 
@@ -184,8 +184,8 @@ mod tests {
             let former = position.clone();
             for id in [author, 9] {
                 let ledger = Ledger { position: position.clone(), ..Ledger::default() };
-                let tick =
-                    Proposer::new(id, 0, TICK, ledger, Instant::now()).propose(Some(position.time), Instant::now());
+                let tick = Proposer::new(id, 0, TickPolicy::default(), ledger, Instant::now())
+                    .propose(Some(position.time), Instant::now());
                 position.advance(&tick.unwrap(), None);
             }
             assert_eq!(position.history_id(), author);

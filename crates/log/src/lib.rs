@@ -56,6 +56,7 @@ pub use compaction::{Base, Inventory, LogRemains, NeededBlobs, Salvaged, holds_b
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use entry::time_of_tick;
 pub use expiry_holds::{ExpiryHold, SinkOffset};
+pub use flow_control::pace::{LONGEST_TICK, TICK, TickPolicy, USUAL_FRESHNESS};
 pub use history::{LogHistory, QueryOutline};
 pub use ledger::{LoadNote, RememberedLoad};
 pub use link::SequencerLink;
@@ -66,7 +67,7 @@ pub use progress::{ABSENCE_TIMEOUT, AppliedTicks, Progress, RESTART_TIMEOUT};
 pub use reader::{LogReader, Tick};
 pub use replay::Replay;
 pub use segment::{Origin, Shares, Write};
-pub use sequencer::{Sequencer, TICK};
+pub use sequencer::Sequencer;
 pub use tasks::{offload, simulate_on_this_thread};
 pub use tick_store::{Appended, TickIndex, TickStore};
 pub use view_names::ViewNames;

@@ -36,7 +36,7 @@ pub(crate) struct Report {
     pub keep_from: Option<TickIndex>,
 }
 
-/// The first tick that a replica has not applied, by three measures.
+/// The first tick that a replica has not applied, by four measures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppliedTicks {
     /// Counts only the tables, which even light input waits for.
@@ -45,12 +45,14 @@ pub struct AppliedTicks {
     pub by_most_views: TickIndex,
     /// Also counts the slow views that only a bulk load waits for.
     pub by_slow_views: TickIndex,
+    /// Counts every view and live query that has a content. No input waits for that, but an early tick does.
+    pub by_all_views: TickIndex,
 }
 
 impl AppliedTicks {
     /// The progress of a reader that has applied every tick before `next` in full.
     pub fn before(next: TickIndex) -> Self {
-        Self { by_tables: next, by_most_views: next, by_slow_views: next }
+        Self { by_tables: next, by_most_views: next, by_slow_views: next, by_all_views: next }
     }
 }
 

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::{Duration, Instant};
 
 use deltaflow_state::FileId;
 use itertools::Itertools;
@@ -20,8 +21,9 @@ use rustix::fs::{FallocateFlags, fallocate};
 use super::PartId;
 use super::folder::CheckpointFolder;
 
-/// Holes cost the file system transactions, so they are made only after every so many saves, which is half a minute.
+/// Holes cost the file system transactions, so they are made only after every so many saves, or after this long.
 pub(super) const SAVES_PER_ERASURE: usize = 6;
+const ERASE_EVERY: Duration = Duration::from_secs(30);
 
 /// Decides when a folder's dead pieces are erased.
 #[derive(Default)]
@@ -31,6 +33,7 @@ pub(crate) struct FolderErasure {
     /// The saves since a replica last began to load a part. The first of them may be its predecessor's, which does not know
     /// what the new one will reuse.
     saves: AtomicUsize,
+    erased_at: Mutex<Option<Instant>>,
     /// Whoever reads a part holds a clone, since a sweep may delete that part's manifest meanwhile.
     pub(super) readers: Arc<()>,
     /// The gaps between the live pieces at the last erasure.
@@ -48,12 +51,14 @@ impl CheckpointFolder {
     /// Erases the dead pieces if that is due. Call it after each save and its sweep, which has `kept` these
     /// files, with the folder locked.
     pub(super) fn erase_if_due(&self, kept: &HashSet<&String>) {
-        let FolderErasure { is_wanted, saves, readers, .. } = &self.erasure;
-        if saves.fetch_add(1, SeqCst) + 1 >= SAVES_PER_ERASURE
+        let FolderErasure { is_wanted, saves, erased_at, readers, .. } = &self.erasure;
+        let is_late = erased_at.lock().get_or_insert_with(Instant::now).elapsed() >= ERASE_EVERY;
+        if saves.fetch_add(1, SeqCst) + 1 >= if is_late { 2 } else { SAVES_PER_ERASURE }
             && is_wanted.load(SeqCst)
             && Arc::strong_count(readers) == 1
         {
             saves.store(0, SeqCst);
+            *erased_at.lock() = Some(Instant::now());
             if let Err(error) = self.erase_dead_pieces(kept) {
                 tracing::warn!("cannot erase the remains of old checkpoints yet: {error}");
             }

@@ -1,4 +1,4 @@
-//! Takes periodic checkpoints concurrently with the driver, without blocking it.
+//! Takes checkpoints concurrently with the driver, without blocking it.
 //!
 //! Invariant: no view loses a time that it has declared complete. So a checkpoint holds each view with a history that
 //! reaches the checkpoint's time, however long that takes.
@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 
 use super::build::stopped;
 use super::caught_up::views_reach;
+use super::checkpoint_pace::SinceCheckpoint;
 use super::handle::Replica;
 use super::process::{PartOutcome, Saver};
 use super::queries::UNCLAIMED_QUERY_TIMEOUT;
@@ -34,6 +35,8 @@ const MAX_LOG_RETENTION: Duration = Duration::from_secs(600);
 const PAUSE_QUERIES_AFTER_INTERVALS: u32 = 12;
 /// The pause lasts for this many intervals unless it is renewed, so it ends even if the replica that wanted it has died.
 const PAUSE_QUERIES_FOR_INTERVALS: u32 = 3;
+/// Checkpoints are put off only while the disk has this many times its reserve free, which is 2 GiB or all of a small one.
+const AMPLE_DISK_RESERVES: u64 = 8;
 /// Another replica's word that it saves checkpoints holds for this long, which outlasts a few unanswered questions.
 const OTHER_SAVES_FOR: Duration = Duration::from_secs(30);
 
@@ -52,18 +55,24 @@ pub(super) async fn keep_saving(
     let mut abandoned_since = None;
     let mut pausing = JoinSet::new();
     let mut last_complete = last_saved.clone();
+    let mut last_began = None;
     loop {
         tokio::time::sleep(rest).await;
+        while last_began.is_some_and(|began| can_wait(replica, &saver, began, &last_saved, writer)) {
+            tokio::time::sleep(saver.every / 10).await;
+        }
         // During a checkpoint the workers retain their runs until the slowest view reaches it, so let the views catch
         // up first.
         views_reach(&replica.feed, writer, replica.feed.listing().time).await;
         let began = Instant::now();
+        let worked = replica.health.lock().operator_time();
         let Some((position, outcome)) = take_one(replica, &mut saver, other_parts, last_complete.time).await else {
             return stopped();
         };
         // If the save was slow, wait about as long again, so that the disk is not kept busy all the time.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
         let saved = outcome == PartOutcome::Saved;
+        last_began = saved.then_some((began, worked));
         let pause_after = PAUSE_QUERIES_AFTER_INTERVALS * saver.every;
         if saved {
             let mut health = replica.health.lock();
@@ -93,6 +102,26 @@ pub(super) async fn keep_saving(
             replica.exchange.note_saved(older.time);
         }
     }
+}
+
+/// Whether the checkpoint after the `last` can be put off. That one `began` when the operators had `worked` for this long.
+///
+/// It cannot once the catalog has changed, since a restart would repeat a backfill, and what was dropped or purged would
+/// stay on the disk. Nor can it while room is short, since only a checkpoint frees the files of the one before last.
+fn can_wait(
+    replica: &Replica,
+    saver: &Saver,
+    (began, worked): (Instant, Duration),
+    last: &Position,
+    writer: &Writer,
+) -> bool {
+    let is_catalog_same = writer.latest().catalog.version() == last.catalog.version();
+    let health = replica.health.lock();
+    let disk = health.memory.as_ref().and_then(|memory| memory.disk_space());
+    let has_room = disk.is_none_or(|disk| disk.free_bytes >= AMPLE_DISK_RESERVES * disk.reserve_bytes());
+    let work = health.operator_time().saturating_sub(worked);
+    let since = SinceCheckpoint { elapsed: began.elapsed(), save_cost: saver.cost, work };
+    is_catalog_same && has_room && !health.is_other_behind && !since.is_due(saver.every)
 }
 
 /// Whether the log holds ad-hoc queries of roles other than administrators, as it does only with several shards.

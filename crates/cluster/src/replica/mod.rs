@@ -12,6 +12,7 @@
 mod amend;
 mod build;
 mod caught_up;
+mod checkpoint_pace;
 mod checkpoints;
 mod driver;
 pub(crate) mod failed_starts;

@@ -39,7 +39,7 @@ use crate::feed::{History, ViewFeed, ViewListing};
 
 /// A view keeps up if it is no further behind the last tick than this, which is what answers may lag.
 const KEEPS_UP_WITHIN: Duration = Duration::from_secs(1);
-/// Partial checkpoints are taken once the last whole one is this many intervals old. It is one or two if no view lags.
+/// Partial checkpoints are taken once the last whole one is this many intervals old, and a view lags by as much.
 const OVERDUE_AFTER_INTERVALS: u32 = 2;
 
 /// The views that a replay leaves out until `position`, and what they are restored from then.

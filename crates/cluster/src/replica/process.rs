@@ -10,6 +10,7 @@ use deltaflow_dataflow::{Command, Engine, EngineReport, Inbox, Shape, WorkerStat
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 
 use crate::Host;
@@ -66,6 +67,8 @@ pub(crate) struct Saver {
     process: usize,
     health: SharedHealth,
     pub(super) every: Duration,
+    /// The CPU time that the last save took.
+    pub(super) cost: Duration,
 }
 
 /// Collects and saves partial checkpoints, while the [`Saver`] waits for a whole one.
@@ -132,6 +135,7 @@ impl Process {
             process,
             health: health.clone(),
             every,
+            cost: Duration::ZERO,
         };
         (Self { engine: Some(engine), failure, health: health.clone() }, saver)
     }
@@ -253,10 +257,13 @@ impl Saver {
         let fallback = self.fallback;
         let save = move || {
             let mut ledger = ledger.lock();
+            let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+            let began = cpu_time();
             ledger.note_complete(fallback);
-            ledger.save(&folder, id, CheckpointPart { workers, head })
+            (ledger.save(&folder, id, CheckpointPart { workers, head }), cpu_time().saturating_sub(began))
         };
-        let outcome = blocking(save).await;
+        let (outcome, cost) = blocking(save).await;
+        self.cost = cost;
         self.health.lock().checkpoint_failure = outcome.as_ref().err().map(ToString::to_string);
         match &outcome {
             Ok(()) => {

@@ -50,6 +50,8 @@ pub(super) async fn keep_reviewing(
             health.lock().other_saves_as_of = others.iter().any(|other| other.has_recent_checkpoint).then(Instant::now);
         }
         health.lock().other_checkpoint = others.iter().flatten().filter_map(OtherCheckpoint::of).max();
+        health.lock().is_other_behind =
+            others.iter().flatten().any(|other| !other.is_current || !other.troubles.is_empty());
         let own = health.lock().condition();
         let latest = writer.latest();
         let catalog = &latest.catalog;

@@ -14,7 +14,7 @@ use deltaflow_launcher::{
     Address, CertificateWatch, Certificates, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER, check_reach,
 };
 use deltaflow_log::local::{Folder, await_clock_after_boot, keep_recording_time, recorded_time};
-use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
+use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TickPolicy, USUAL_FRESHNESS, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, ClusterLayout, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
@@ -148,7 +148,9 @@ impl NodeProcess {
             tokio::spawn(async move { etcd.keep_small(&witnesses).await });
         }
         let clock = Arc::new(MedianClock::start(Arc::new(SystemClock), &self.witnesses()));
-        let tick = self.cluster_config.tick_ms.map_or(TICK, Duration::from_millis);
+        let freshness = self.cluster_config.freshness_ms.map_or(USUAL_FRESHNESS, Duration::from_millis);
+        let fixed = self.cluster_config.tick_ms.map(Duration::from_millis);
+        let policy = fixed.map_or(TickPolicy::Freshness(freshness), TickPolicy::Fixed);
         if let Some(backup) = self.cluster_config.restore.as_ref().filter(|_| self.name.number == 0) {
             let log = self.reach_log().await?;
             // The backup is read only while the log is uninitialised, because it may have been deleted since the
@@ -162,7 +164,7 @@ impl NodeProcess {
         let log = Log { ticks: ticks.clone(), ..self.log().await? };
         let proposal = self.keep_proposing(ticks);
         let sequencer = Arc::new(Sequencer::configured(
-            tick,
+            policy,
             memory_bytes(self.cluster_config.memory),
             log,
             clock,

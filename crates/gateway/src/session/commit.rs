@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
-use deltaflow_log::{Origin, TICK, TableLease};
+use deltaflow_log::{LONGEST_TICK, Origin, TableLease};
 use deltaflow_model::{Code, Error, Result, Table, TableId};
 use deltaflow_sql::Invocation;
 use futures::FutureExt;
@@ -123,7 +123,7 @@ impl SqlSession {
             let length = Duration::from_millis(lease_ms).max(2 * lead.unwrap_or_default()).min(MAX_TABLE_LEASE);
             let table_lease = self.lease_tables(length).await?;
             // Without the tick that grants a lease, the head of the log may be an idle tick behind the clock.
-            let lead = lead.map(|lead| if table_lease.is_some() { lead } else { lead + 2 * TICK });
+            let lead = lead.map(|lead| if table_lease.is_some() { lead } else { lead + LONGEST_TICK });
             let began = Instant::now();
             let last = self.rerun(self.transaction.checked_tables(), lead).await?;
             if self.transaction.commit(table_lease).await? {

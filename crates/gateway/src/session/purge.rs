@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, Edit, Purge, PurgeMethod, View};
+use deltaflow_log::TICK;
 use deltaflow_model::{Code, Error, Op, Result};
 use tokio::time::timeout;
 
@@ -19,7 +20,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that a rebuild waits for the log's base. Without it, the workers only take longer.
 const BASE_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_EVERY: Duration = Duration::from_millis(20);
-/// This many ticks must lack a shard, which gives a sequencer that has just started or stalled a second to hear of it.
+/// This many ticks, each at least a [`TICK`] after the last, must lack a shard. That gives a sequencer that has
+/// just started or stalled a second to hear of it.
 const CONFIRMING_TICKS: u64 = 15;
 
 impl Gateway {
@@ -48,10 +50,12 @@ impl Gateway {
             return Ok(method);
         }
         // That this gateway hears no replica says little. The sequencer knows which of them follow the log.
-        let last_tick = self.writer.head().await?.next + CONFIRMING_TICKS;
-        while self.writer.latest().next < last_tick {
+        let mut next = self.writer.head().await?.next;
+        let mut confirmed = 0;
+        while confirmed < CONFIRMING_TICKS {
             self.writer.wait_until_ticking().await?;
-            tokio::time::sleep(POLL_EVERY).await;
+            tokio::time::sleep(TICK).await;
+            confirmed += u64::from(std::mem::replace(&mut next, self.writer.latest().next) < next);
             if self.are_shards_at_work() {
                 return self.check_not_cut_off().await.map(|()| PurgeMethod::Revise);
             }

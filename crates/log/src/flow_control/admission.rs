@@ -9,6 +9,7 @@
 //! The limits in rows suit replicas that apply up to about a million a second. For faster ones each limit is a span of
 //! time instead, at the speed that they have lately shown.
 //!
+//! Ticks may be 4 ms or 200 ms apart, so lags are measured in time and in rows, and not in ticks.
 //! Rows are measured by their [weight](deltaflow_model::weight), so a limit of 250,000 is that many narrow rows, or 64
 //! MB of wide ones.
 //!
@@ -22,29 +23,32 @@ use itertools::Itertools;
 use tokio::time::Instant;
 
 use super::compaction_lag::CompactionLag;
+use super::pace::{TICK, TickPace, TickPolicy};
+use super::tick_weight_within;
 use crate::TickIndex;
 use crate::entry::TickEntry;
 use crate::progress::{ABSENCE_TIMEOUT, AppliedTicks, RESTART_TIMEOUT, Report};
 use crate::segment::Header;
 
-/// Input is stopped while the replicas lag by this much time, this many ticks, or this much weight per shard.
+/// Input is stopped while the replicas lag by this much time, or this much weight per shard.
 const MAX_LAG: Duration = Duration::from_secs(2);
-const MAX_LAG_TICKS: u64 = 40;
 const MAX_LAG_WEIGHT: usize = 1_000_000;
-/// Input is light while the last [`MAX_LAG_TICKS`] ticks hold less than this weight, which is 2,500 to 10,000 narrow
-/// rows a second. Light input is admitted however far the views lag. A view that cannot keep up with so little is at
+/// How long the load of each tick is remembered.
+const REMEMBERED_FOR: Duration = Duration::from_secs(4);
+/// Input is light while the ticks that are remembered hold less than this weight, which is 4,000 narrow rows a
+/// second. Light input is admitted however far the views lag. A view that cannot keep up with so little is at
 /// fault itself, and must not stop the writers of other tables even if most views are like it.
-const LIGHT_WEIGHT: usize = 20_000;
+const LIGHT_WEIGHT: usize = 16_000;
 /// The weight of backlog, per shard, that may wait for a view which live input does not wait for. A view that applies
 /// 50,000 rows a second works it off before it counts as a straggler.
 const MAX_BACKLOG_FOR_SLOW_VIEWS: usize = 500_000;
 /// At each tick, the accumulated lag grows by one [`LAG_STEP`] for every tick of lag beyond this number. With less lag
-/// than this, it shrinks by half a step. See `journal/tick-length.md`.
+/// than this, it shrinks by half a step. This lag alone is counted in ticks, since it asks whether they queue. See `journal/tick-length.md`.
 const EASY_LAG_TICKS: u64 = 2;
 const LAG_STEP: Duration = Duration::from_millis(10);
 /// The accumulated lag that causes no tick backoff. A single stall of 250 ms accumulates no more than this.
 const TOLERATED_LAG: Duration = Duration::from_millis(100);
-/// The longest delay that is added to the interval between ticks.
+/// The longest delay that is added to the usual interval between ticks.
 const MAX_TICK_BACKOFF: Duration = Duration::from_millis(150);
 /// The weight of live rows that one tick may admit per shard. The segment that crosses the limit is still admitted.
 const LIVE_WEIGHT_PER_TICK: usize = 250_000;
@@ -53,8 +57,8 @@ const MIN_BACKLOG_WINDOW: usize = 50_000;
 const MAX_BACKLOG_WINDOW: usize = 400_000;
 /// Input is a bulk load while it has this many backlog rows per live row.
 const BULK_ROWS_TO_ONE_LIVE: usize = 5;
-/// A bulk load gets its second window while the lag stays within this many ticks.
-const BULK_LAG_TICKS: u64 = 8;
+/// A bulk load gets its second window while the lag stays within this many of the usual intervals, which is 400 ms.
+const BULK_LAG_INTERVALS: u32 = 8;
 /// Fast replicas may lag by this much work, though it weighs more than [`MAX_LAG_WEIGHT`]. That outlasts the longest
 /// interval between ticks twice over, so they do not run dry while input is stopped.
 const MAX_LAG_WORK: Duration = Duration::from_millis(500);
@@ -63,10 +67,14 @@ const LIVE_WORK_PER_TICK: Duration = Duration::from_millis(150);
 /// A bulk load may have this much work unapplied, though it is more than two windows. Rows take about two ticks to be
 /// fetched, applied and reported, and the rest covers a worker that is held up.
 const BULK_WORK: Duration = Duration::from_millis(250);
-/// Backoff adds rows of at most this weight to a tick, per shard. The fixed cost of a tick is then under a twentieth of it.
-const MAX_BACKOFF_WEIGHT: usize = 150_000;
+/// A tick is put off for rows of at most this weight, per shard. The fixed cost of a tick is then under a twentieth of it.
+const MAX_GATHERED_WEIGHT: usize = 150_000;
 /// A replica that has not reported for this long no longer counts towards the lag.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A replica that lags by more than this is catching up.
+const CATCHING_UP_LAG: Duration = Duration::from_secs(2);
+/// A shard is at work while its tables lag by less than this. Flow control keeps those of a slow one well within it.
+const AT_WORK_LAG: Duration = Duration::from_secs(7);
 /// How long a new sequencer waits for reports before it lets any of the log be trimmed.
 const STARTUP_GRACE: Duration = Duration::from_secs(10);
 
@@ -74,7 +82,8 @@ const STARTUP_GRACE: Duration = Duration::from_secs(10);
 pub(crate) struct AdmissionControl {
     started: Instant,
     replicas: BTreeMap<u64, Reporter>,
-    /// The latest ticks, oldest first.
+    pub(crate) pace: TickPace,
+    /// The ticks of the last [`REMEMBERED_FOR`], oldest first.
     loads: VecDeque<TickLoad>,
     /// The weight of backlog in each tick that has any, until the slow views have applied it too.
     backlogs: VecDeque<(TickIndex, usize)>,
@@ -101,8 +110,8 @@ struct Reporter {
 struct TickLoad {
     index: TickIndex,
     at: Instant,
-    /// How many ticks the replicas lagged when this tick was read.
-    lag: u64,
+    /// How far the replicas lagged when this tick was read.
+    lag: Duration,
     weight: usize,
     backlog_weight: usize,
 }
@@ -115,10 +124,11 @@ pub(crate) struct AdmissionBudget {
 }
 
 impl AdmissionControl {
-    pub(crate) fn new(now: Instant) -> Self {
+    pub(crate) fn new(policy: TickPolicy, now: Instant) -> Self {
         Self {
             started: now,
             replicas: BTreeMap::new(),
+            pace: TickPace::new(policy),
             loads: VecDeque::new(),
             backlogs: VecDeque::new(),
             backlog_window: MIN_BACKLOG_WINDOW,
@@ -133,6 +143,14 @@ impl AdmissionControl {
     pub(crate) fn receive(&mut self, report: Report, now: Instant) {
         let first_heard = self.replicas.get(&report.replica).map_or(now, |known| known.first_heard);
         self.replicas.insert(report.replica, Reporter { report, first_heard, last_heard: now });
+        self.time_applied_ticks(now);
+    }
+
+    fn time_applied_ticks(&mut self, now: Instant) {
+        let [most_views, all_views] = [self.applied(now), self.applied_by(now, |applied| applied.by_all_views)];
+        let ages = self.loads.iter().map(|load| (load.index, now - load.at));
+        self.pace.most_views.note_applied(most_views.unwrap_or(0), ages.clone());
+        self.pace.all_views.note_applied(all_views.unwrap_or(0), ages);
     }
 
     /// Records a tick, and adjusts the backlog window and the tick backoff. `headers` has one header for each of the
@@ -145,7 +163,8 @@ impl AdmissionControl {
             .next_backlog_window(index, now)
             .clamp(MIN_BACKLOG_WINDOW * self.shards, MAX_BACKLOG_WINDOW * self.shards);
         self.accumulated_lag = self.next_accumulated_lag(index, now).min(TOLERATED_LAG + MAX_TICK_BACKOFF);
-        let mut load = TickLoad { index, at: now, lag: self.lag(index, now), weight: 0, backlog_weight: 0 };
+        let lag = self.lag_behind(self.applied(now), index, now);
+        let mut load = TickLoad { index, at: now, lag, weight: 0, backlog_weight: 0 };
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let weight = header.applied_weight(admission);
             load.weight += weight;
@@ -155,17 +174,23 @@ impl AdmissionControl {
         let applied_by_slow_views = self.applied_by(now, |applied| applied.by_slow_views);
         self.backlogs.retain(|&(tick, _)| applied_by_slow_views.is_some_and(|next| tick >= next));
         self.loads.push_back(load);
-        self.loads.pop_front_if(|oldest| oldest.index + MAX_LAG_TICKS < index);
+        while self.loads.pop_front_if(|oldest| now - oldest.at > REMEMBERED_FOR).is_some() {}
+        // A replica's report may come before the tick itself has been read here.
+        self.time_applied_ticks(now);
         self.measure_speed(now);
         self.forget_silent_reporters(now);
     }
 
-    /// Only rows that have been applied count, and over at least [`MAX_LAG`], so a burst raises no limit.
+    /// Only rows that have been applied count, and over the whole of [`MAX_LAG`], so a burst raises no limit.
     fn measure_speed(&mut self, now: Instant) {
         let applied = self.applied(now).unwrap_or(0);
-        let weight: usize = self.loads.iter().filter(|load| load.index < applied).map(|load| load.weight).sum();
-        let span = self.loads.front().map_or(MAX_LAG, |oldest| MAX_LAG.max(now - oldest.at));
-        self.weight_per_second = weight as f64 / span.as_secs_f64();
+        let weight: usize = self.recent_loads(now).filter(|load| load.index < applied).map(|load| load.weight).sum();
+        self.weight_per_second = weight as f64 / MAX_LAG.as_secs_f64();
+    }
+
+    /// The ticks of the last [`MAX_LAG`].
+    fn recent_loads(&self, now: Instant) -> impl Iterator<Item = &TickLoad> {
+        self.loads.range(self.loads.partition_point(|load| now - load.at > MAX_LAG)..)
     }
 
     /// The weight that the replicas apply in the time of `work`.
@@ -203,12 +228,21 @@ impl AdmissionControl {
     }
 
     /// How many of the ticks before `next` are still to be applied by the slowest shard, taking the fastest replica of
-    /// each shard. The lag is zero if no replica reports.
+    /// each shard. There are none if no replica reports.
     ///
-    /// For example, if `next` is 10, the replicas of shard 0 are at 9 and 4, and those of shard 1 are at 7 and 6, the
-    /// lag is 3.
-    pub(crate) fn lag(&self, next: TickIndex, now: Instant) -> u64 {
+    /// For example, if `next` is 10, the replicas of shard 0 are at 9 and 4, and those of shard 1 are at 7 and 6,
+    /// there are 3.
+    fn queued_ticks(&self, next: TickIndex, now: Instant) -> u64 {
         self.applied(now).map_or(0, |applied| next.saturating_sub(applied))
+    }
+
+    /// How long the first tick that has not been `applied` has waited, if it is before `next`. Ticks that are not
+    /// remembered are taken to have been a [`TICK`] apart.
+    fn lag_behind(&self, applied: Option<TickIndex>, next: TickIndex, now: Instant) -> Duration {
+        let applied = applied.unwrap_or(next).min(next);
+        let oldest = self.unapplied(Some(applied)).next();
+        let (index, age) = oldest.map_or((next, Duration::ZERO), |load| (load.index, now - load.at));
+        age + TICK * u32::try_from(index - applied).unwrap_or(u32::MAX)
     }
 
     fn applied(&self, now: Instant) -> Option<TickIndex> {
@@ -226,7 +260,7 @@ impl AdmissionControl {
     pub(crate) fn shards_at_work(&self, next: TickIndex, now: Instant) -> u32 {
         let living = self.replicas.values().filter(|it| now - it.last_heard < REPORT_TIMEOUT).map(|it| it.report);
         let keeps_up = |applied: AppliedTicks| {
-            applied.by_tables == 0 || next < applied.by_tables.saturating_add(2 * MAX_LAG_TICKS)
+            applied.by_tables == 0 || self.lag_behind(Some(applied.by_tables), next, now) < AT_WORK_LAG
         };
         living.filter(|report| report.applied.is_some_and(keeps_up)).map(|report| report.shard).unique().count() as u32
     }
@@ -238,85 +272,105 @@ impl AdmissionControl {
     /// How much later than usual the next tick should come. Even an empty tick costs a replica some work, so holding
     /// back rows is not enough. All replicas must see the same ticks, so only the sequencer can make fewer of them.
     pub(crate) fn tick_backoff(&self) -> Duration {
-        let useful_s = (MAX_BACKOFF_WEIGHT * self.shards) as f64 / self.weight_per_second.max(1.0);
-        self.accumulated_lag.saturating_sub(TOLERATED_LAG).min(Duration::from_secs_f64(useful_s))
+        self.accumulated_lag.saturating_sub(TOLERATED_LAG).min(self.time_to_gather(MAX_GATHERED_WEIGHT))
+    }
+
+    /// The interval before tick `next` while the replicas keep up, if the last of its live rows were announced
+    /// `announced_after` the tick before. It is short enough for them to fit in a tick under this memory budget.
+    pub(crate) fn interval_for_live_rows(
+        &self,
+        next: TickIndex,
+        announced_after: Duration,
+        budget_bytes: usize,
+    ) -> Duration {
+        let useful = self.time_to_gather(MAX_GATHERED_WEIGHT.min(tick_weight_within(budget_bytes) / 2));
+        self.pace.for_live_rows(next, announced_after, useful)
+    }
+
+    /// How long rows of this weight for each shard take to come.
+    fn time_to_gather(&self, weight_per_shard: usize) -> Duration {
+        Duration::from_secs_f64((weight_per_shard * self.shards) as f64 / self.weight_per_second.max(1.0))
     }
 
     fn next_accumulated_lag(&self, next: TickIndex, now: Instant) -> Duration {
-        let lag = self.lag(next, now);
+        let lag = self.queued_ticks(next, now);
         match lag.checked_sub(EASY_LAG_TICKS) {
             // Backoff would otherwise shrink until the faster replica is fully busy, and the other could not gain on it.
             None if !self.tick_backoff().is_zero() && self.has_replica_catching_up(next, now) => self.accumulated_lag,
             None => self.accumulated_lag.saturating_sub(LAG_STEP / 2),
             // A window of backlog is expected to stall a replica briefly, along with the ticks that queued behind it,
             // so that lag does not accumulate.
-            Some(_) if self.unapplied(next, 2 * lag).any(TickLoad::has_backlog) => self.accumulated_lag,
-            Some(beyond) => self.accumulated_lag + LAG_STEP * beyond.min(MAX_LAG_TICKS) as u32,
+            Some(_) if self.unapplied(Some(next.saturating_sub(2 * lag))).any(TickLoad::has_backlog) => {
+                self.accumulated_lag
+            }
+            Some(beyond) => self.accumulated_lag + LAG_STEP * u32::try_from(beyond).unwrap_or(u32::MAX),
         }
     }
 
     /// Whether some replica is far behind. One that reports no tick at all is short of memory, and needs no longer ticks.
     fn has_replica_catching_up(&self, next: TickIndex, now: Instant) -> bool {
         let living = self.replicas.values().filter(|it| now - it.last_heard < REPORT_TIMEOUT);
-        let far_behind = 1..next.saturating_sub(MAX_LAG_TICKS / 2);
-        living.filter_map(|it| it.report.applied).any(|applied| far_behind.contains(&applied.by_most_views))
+        let is_far_behind = |applied| applied > 0 && self.lag_behind(Some(applied), next, now) > CATCHING_UP_LAG;
+        living.filter_map(|it| it.report.applied).any(|applied| is_far_behind(applied.by_most_views))
     }
 
     /// What tick `next` may admit. While the views or `compaction` are past a limit on lag that is only light input,
     /// and while the tables are it is nothing.
     pub(crate) fn budget(&self, next: TickIndex, compaction: &CompactionLag, now: Instant) -> AdmissionBudget {
-        let lag = self.lag(next, now);
-        let unapplied = || self.unapplied(next, lag);
-        if self.is_past_limits(next, lag, now) || compaction.is_excessive() {
-            let tables_lag = self.applied_by(now, |it| it.by_tables).map_or(0, |applied| next.saturating_sub(applied));
-            let allowed = if self.is_past_limits(next, tables_lag, now) { 0 } else { LIGHT_WEIGHT };
+        let applied = self.applied(now);
+        if self.is_past_limits(applied, next, now) || compaction.is_excessive() {
+            let applied_by_tables = self.applied_by(now, |it| it.by_tables);
+            let allowed = if self.is_past_limits(applied_by_tables, next, now) { 0 } else { LIGHT_WEIGHT };
             let recent_weight = self.loads.iter().map(|load| load.weight).sum();
             return AdmissionBudget { live_weight: allowed.saturating_sub(recent_weight), backlog_weight: 0 };
         }
-        let in_window = self.max_backlog_weight().saturating_sub(unapplied().map(|load| load.backlog_weight).sum());
+        let unapplied_backlog = self.unapplied(applied).map(|load| load.backlog_weight).sum();
+        let in_window = self.max_backlog_weight(now).saturating_sub(unapplied_backlog);
         let waiting_for_slow_views = self.backlogs.iter().map(|&(_, weight)| weight).sum();
         let backlog_weight =
             in_window.min(self.limit(MAX_BACKLOG_FOR_SLOW_VIEWS, BULK_WORK).saturating_sub(waiting_for_slow_views));
         AdmissionBudget { live_weight: self.limit(LIVE_WEIGHT_PER_TICK, LIVE_WORK_PER_TICK), backlog_weight }
     }
 
-    /// Whether the last `lag` ticks before `next` are too many, too old or too heavy to be left unapplied.
-    fn is_past_limits(&self, next: TickIndex, lag: u64, now: Instant) -> bool {
-        let is_stale = self.unapplied(next, lag).next().is_some_and(|oldest| now - oldest.at >= MAX_LAG);
-        let weight: usize = self.unapplied(next, lag).map(|load| load.weight).sum();
-        is_stale || weight >= self.limit(MAX_LAG_WEIGHT, MAX_LAG_WORK) || lag >= MAX_LAG_TICKS
+    /// Whether the ticks from `applied` to `next` are too old or too heavy to be left unapplied.
+    fn is_past_limits(&self, applied: Option<TickIndex>, next: TickIndex, now: Instant) -> bool {
+        let weight: usize = self.unapplied(applied).map(|load| load.weight).sum();
+        self.lag_behind(applied, next, now) >= MAX_LAG || weight >= self.limit(MAX_LAG_WEIGHT, MAX_LAG_WORK)
     }
 
     /// The weight of backlog that may be unapplied. That is one window, unless recent input is nearly all backlog, and
     /// has had at least three windows of it.
-    fn max_backlog_weight(&self) -> usize {
-        let live_weight: usize = self.loads.iter().map(|load| load.weight - load.backlog_weight).sum();
-        let backlog_weight: usize = self.loads.iter().map(|load| load.backlog_weight).sum();
+    fn max_backlog_weight(&self, now: Instant) -> usize {
+        let live_weight: usize = self.recent_loads(now).map(|load| load.weight - load.backlog_weight).sum();
+        let backlog_weight: usize = self.recent_loads(now).map(|load| load.backlog_weight).sum();
         if backlog_weight < (BULK_ROWS_TO_ONE_LIVE * live_weight).max(3 * self.backlog_window) {
             return self.backlog_window;
         }
-        let windows = if self.loads.iter().all(|load| load.lag <= BULK_LAG_TICKS) { 2 } else { 1 };
+        let max_lag = BULK_LAG_INTERVALS * self.pace.policy().usual();
+        let windows = if self.recent_loads(now).all(|load| load.lag <= max_lag) { 2 } else { 1 };
         self.weight_of(BULK_WORK).max(windows * self.backlog_window)
     }
 
-    /// The backlog window for tick `next`. It doubles if a full window was applied within one tick. It halves if a
-    /// backlog is still unapplied after two ticks, or if none has come recently.
+    /// The backlog window for tick `next`. It doubles if a full window was applied within about the usual interval. It
+    /// halves if a backlog is still unapplied well after that, or if none has come recently.
     fn next_backlog_window(&self, next: TickIndex, now: Instant) -> usize {
-        let lag = self.lag(next, now);
-        let is_heavy = self.unapplied(next, lag).any(|load| load.has_backlog() && load.index + 2 <= next);
-        let was_whole = self.loads.back().is_some_and(|last| last.backlog_weight >= self.backlog_window);
-        if was_whole && self.applied(now) >= Some(next) {
+        let applied = self.applied(now);
+        let is_old = |load: &TickLoad| now - load.at > self.pace.policy().usual() * 3 / 2;
+        let is_heavy = self.unapplied(applied).any(|load| load.has_backlog() && is_old(load));
+        let was_whole =
+            self.loads.back().is_some_and(|last| last.backlog_weight >= self.backlog_window && !is_old(last));
+        if was_whole && applied >= Some(next) {
             self.backlog_window * 2
-        } else if is_heavy || !self.loads.iter().any(TickLoad::has_backlog) {
+        } else if is_heavy || !self.recent_loads(now).any(TickLoad::has_backlog) {
             self.backlog_window / 2
         } else {
             self.backlog_window
         }
     }
 
-    /// The last `lag` ticks before `next`.
-    fn unapplied(&self, next: TickIndex, lag: u64) -> impl Iterator<Item = &TickLoad> {
-        self.loads.iter().filter(move |load| load.index + lag >= next)
+    /// The remembered ticks from `applied` on. There are none if no replica reports.
+    fn unapplied(&self, applied: Option<TickIndex>) -> impl Iterator<Item = &TickLoad> {
+        self.loads.range(self.loads.partition_point(|load| applied.is_none_or(|applied| load.index < applied))..)
     }
 
     /// The first tick that some replica may still need. That is tick 0 until every replica has had time to report. If one of
@@ -353,7 +407,8 @@ mod tests {
     fn pinned_after(seconds: u64, replicas: &[std::ops::Range<u64>]) -> Option<TickIndex> {
         let started = Instant::now();
         let at = |second| started + Duration::from_secs(second);
-        let mut control = AdmissionControl { remote_shards: 1, ..AdmissionControl::new(started) };
+        let mut control =
+            AdmissionControl { remote_shards: 1, ..AdmissionControl::new(TickPolicy::default(), started) };
         for second in 0..=seconds {
             for (replica, _) in (0..).zip(replicas).filter(|(_, alive)| alive.contains(&second)) {
                 let applied = Some(AppliedTicks::before(second));
@@ -368,7 +423,7 @@ mod tests {
     fn ticks_that_have_backed_off_stay_so_while_a_replica_catches_up() {
         let now = Instant::now();
         let shrinks = |backoff_ms, other_at| {
-            let mut control = AdmissionControl::new(now);
+            let mut control = AdmissionControl::new(TickPolicy::default(), now);
             control.accumulated_lag = TOLERATED_LAG + Duration::from_millis(backoff_ms);
             for (replica, next) in [(0, 1000), (1, other_at)] {
                 let applied = Some(AppliedTicks::before(next));
@@ -379,6 +434,23 @@ mod tests {
         assert!(!shrinks(50, 800));
         assert!(shrinks(50, 995));
         assert!(shrinks(0, 800), "a slow replica costs nothing beside one that has time to spare");
+    }
+
+    #[test]
+    fn input_stops_for_a_lag_of_two_seconds_however_many_ticks_that_is() {
+        let started = Instant::now();
+        for interval in [4, 50, 200].map(Duration::from_millis) {
+            let mut control = AdmissionControl::new(TickPolicy::default(), started);
+            let is_stopped = |&index: &TickIndex| {
+                let at = started + interval * index as u32;
+                let applied = Some(AppliedTicks::before(0));
+                control.receive(Report { replica: 0, shard: 0, applied, keep_from: None }, at);
+                let budget = control.budget(index, &CompactionLag::default(), at);
+                control.loads.push_back(TickLoad { index, at, lag: Duration::ZERO, weight: 0, backlog_weight: 0 });
+                budget.live_weight == 0
+            };
+            assert_eq!((0..).find(is_stopped).map(|index| interval * index as u32), Some(MAX_LAG));
+        }
     }
 
     #[test]

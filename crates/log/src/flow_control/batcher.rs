@@ -55,7 +55,7 @@ const BACKLOG_SEGMENT_WEIGHT_PER_LEAF: usize = 6_250;
 const BACKLOG_SEGMENTS_IN_FLIGHT: usize = 3;
 /// A backlog request that has been queued for this long is refused as overloaded.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(30);
-/// A notice may be lost, so it is sent again after this long, which is a little more than one tick.
+/// A notice may be lost, so it is sent again after this long, which is a little more than the usual tick.
 const REPEAT_NOTICE_AFTER: Duration = Duration::from_millis(70);
 /// The memory that unanswered requests may hold. Backlogs may use three quarters of it, which leaves room for live
 /// rows.
@@ -351,6 +351,10 @@ impl Batcher {
                 }
             }
             self.in_flight.insert(number, pending);
+        }
+        // A writer that has answered all its requests has nothing to gather, and its client may be sending them one by one.
+        if self.in_flight.is_empty() && self.queues.iter().all(VecDeque::is_empty) {
+            self.gather_until = [now; 3];
         }
         // Drop backlog requests that have waited too long. Their clients have probably resent them elsewhere, so these
         // copies would only delay other requests.

@@ -11,7 +11,7 @@ const SEGMENTS_PER_TICK: usize = 8;
 /// How many segments one writer makes per tick at most. More would save little latency, compared with the wait for the
 /// tick.
 const MAX_SEGMENTS_PER_WRITER: u32 = 4;
-/// The shortest linger, which is about a quarter of the default tick.
+/// The shortest linger, which is about a quarter of the usual tick. It keeps early ticks from multiplying a stream's segments.
 const MIN_LINGER: Duration = Duration::from_millis(12);
 /// A longer interval between ticks is an outage, and counts as only this long.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(250);

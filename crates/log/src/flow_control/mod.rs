@@ -26,6 +26,8 @@
 //! 4. The **overload watch** ([`OverloadWatch`]) brings back those that were left out only because a flood starved them.
 //!    It goes by the work that they do for a row.
 //!
+//! While the replicas keep up, the interval between ticks follows what a tick costs them (`pace.rs`).
+//!
 //! Apart from this loop, input is slowed if compaction falls minutes behind (`compaction_lag.rs`).
 //!
 //! A view's budget of work, and the suspension of a view, belong to the replica and are not decided here.
@@ -34,7 +36,7 @@
 //!
 //! A replica can apply 500,000 rows a second, and clients begin to send 1,000,000.
 //!
-//! 1. Each 50 ms tick admits 50,000 rows, which take 100 ms to apply, so the replica falls further behind at each tick.
+//! 1. Each 95 ms tick admits 95,000 rows, which take 190 ms to apply, so the replica falls further behind at each tick.
 //! 2. Once it is more than two ticks behind, lag accumulates, and the interval between ticks grows to 200 ms.
 //! 3. Once 1,000,000 rows are admitted but not applied, or the oldest of them is two seconds old, the budget is zero.
 //!    Ticks go on, but admit no rows and are marked as throttled.
@@ -50,6 +52,7 @@ pub(crate) mod compaction_lag;
 mod linger;
 mod operator_costs;
 mod overload;
+pub(crate) mod pace;
 mod views;
 
 use deltaflow_model::NARROW_ROW_BYTES;

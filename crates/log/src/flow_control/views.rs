@@ -29,7 +29,8 @@ use deltaflow_model::{CommitTime, ViewId};
 use super::tick_weight_within;
 use crate::{AppliedTicks, TickIndex};
 
-/// How far the ticks sent to the dataflow may run ahead of the tables.
+/// How far the ticks sent to the dataflow may run ahead of the tables. A window counts ticks as work that is queued, and
+/// not as time. No tick comes early while any is queued.
 const TABLES_WINDOW: LagWindow = LagWindow { ticks: 64, weight: 250_000 };
 /// How far the ticks sent to the dataflow may run ahead of a view that input waits for.
 const VIEWS_WINDOW: LagWindow = LagWindow { ticks: 1024, weight: 1_000_000 };
@@ -73,6 +74,8 @@ pub struct ViewBackpressure {
     head: CommitTime,
     /// The complete time of the slowest view that input waits for because of an overload, or the end of time.
     overloaded: CommitTime,
+    /// The complete time of the slowest live query, or the end of time.
+    slowest_live_query: CommitTime,
     /// The views that have a [costly](super::OperatorReading::is_costly_since) operator.
     costly: HashSet<ViewId>,
     tables_window: LagWindow,
@@ -143,6 +146,7 @@ impl ViewBackpressure {
             views: Vec::new(),
             head: time,
             overloaded: CommitTime::END,
+            slowest_live_query: CommitTime::END,
             costly: HashSet::new(),
             tables_window: TABLES_WINDOW,
         }
@@ -163,6 +167,11 @@ impl ViewBackpressure {
     /// not make the replica count as behind.
     pub fn note_overloaded(&mut self, complete_times: impl Iterator<Item = CommitTime>) {
         self.overloaded = complete_times.min().unwrap_or(CommitTime::END);
+    }
+
+    /// Records the complete times of the live queries, which hold back nothing but early ticks.
+    pub fn note_live_queries(&mut self, complete_times: impl Iterator<Item = CommitTime>) {
+        self.slowest_live_query = complete_times.min().unwrap_or(CommitTime::END);
     }
 
     /// Records which `views` have a [costly](super::OperatorReading::is_costly_since) operator.
@@ -228,6 +237,7 @@ impl ViewBackpressure {
         let is_flooded = self.last().weight_so_far - doubted.weight_so_far >= VIEWS_WINDOW.weight;
         let awaited = self.at(done.time.min(self.overloaded).min(if is_flooded { doubted.time } else { applied }));
         let slow = self.at(nth_slowest(0, &|view| view.is_loaded && view.complete >= overdue).min(awaited.time));
+        let slowest = self.at(nth_slowest(0, &|_| true).min(self.slowest_live_query).min(awaited.time));
 
         // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
         let mut has_room = self.is_within(applied, self.tables_window) && self.is_within(keeping_up, VIEWS_WINDOW);
@@ -241,7 +251,12 @@ impl ViewBackpressure {
         while self.sent.get(1).is_some_and(|second| second.time <= awaited.time.min(overdue)) {
             self.sent.pop_front();
         }
-        let applied = AppliedTicks { by_tables: tables.next, by_most_views: awaited.next, by_slow_views: slow.next };
+        let applied = AppliedTicks {
+            by_tables: tables.next,
+            by_most_views: awaited.next,
+            by_slow_views: slow.next,
+            by_all_views: slowest.next,
+        };
         BackpressureDecision { has_room, done: done.time, applied }
     }
 

@@ -35,7 +35,10 @@ fn input_waits_for_several_views_that_are_a_little_behind_but_not_for_one() {
 #[test]
 fn only_a_bulk_load_waits_for_views_that_have_never_caught_up() {
     let decision = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, NEW_AND_BEHIND, NEW_AND_BEHIND]);
-    assert_eq!(decision.applied, AppliedTicks { by_tables: 300, by_most_views: 300, by_slow_views: 292 });
+    assert_eq!(
+        decision.applied,
+        AppliedTicks { by_tables: 300, by_most_views: 300, by_slow_views: 292, by_all_views: 292 }
+    );
     assert_eq!(run(300, PROMPT, &[NEW_AND_BEHIND]).done, at(292));
 }
 
@@ -54,9 +57,10 @@ fn a_bulk_load_does_not_wait_for_a_view_of_other_tables() {
 }
 
 #[test]
-fn a_stuck_view_soon_holds_back_nothing() {
+fn a_stuck_view_soon_holds_back_nothing_but_early_ticks() {
     let decision = run(20, PROMPT, &[PROMPT, STUCK]);
-    assert_eq!(decision, BackpressureDecision { has_room: true, done: at(20), applied: AppliedTicks::before(20) });
+    let applied = AppliedTicks { by_all_views: 9, ..AppliedTicks::before(20) };
+    assert_eq!(decision, BackpressureDecision { has_room: true, done: at(20), applied });
 }
 
 #[test]

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use super::outage_copies::list_copies;
 use super::{TICKS, failed};
 use crate::tasks::spawn;
-use crate::{Clock, Log, Position, Sequencer, TICK, Writer};
+use crate::{Clock, Log, Position, Sequencer, TickPolicy, Writer};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CATALOGS_KEPT_FOR: Duration = Duration::from_mins(1);
@@ -108,7 +108,7 @@ async fn run(copy: &Path, purges: &PendingPurges, original: &Writer) -> Result<(
     let position = crate::sequencer::recover(&log).await?.position;
     fs::write(&marker, "").map_err(failed("create", &marker))?;
     let clock = Arc::new(CopysClock(position.time, Instant::now()));
-    let sequencer = Sequencer::configured(TICK, BUDGET_BYTES, log.clone(), clock, 0);
+    let sequencer = Sequencer::configured(TickPolicy::default(), BUDGET_BYTES, log.clone(), clock, 0);
     let writer = Writer::start(log.clone(), sequencer.link());
     let mut purged_before = position.next;
     // The files that a snapshot replaces have been deleted once the next one is published.

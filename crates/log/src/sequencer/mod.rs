@@ -22,14 +22,13 @@ use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::proposer::Proposer;
-pub use self::proposer::TICK;
 use crate::compaction::{Compactor, SnapshotOffer};
 use crate::entry::TickEntry;
 use crate::ledger::Ledger;
 use crate::link::{Message, OpenQuestion};
 use crate::segment::Header;
 use crate::tasks::{Task, spawn, unique_id};
-use crate::{Appended, Clock, Log, SequencerLink, TickIndex};
+use crate::{Appended, Clock, Log, SequencerLink, TickIndex, TickPolicy};
 
 /// How many ticks' headers are fetched at once while catching up.
 const PREFETCH_TICKS: usize = 16;
@@ -46,16 +45,16 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    /// Starts a sequencer with the default [`TICK`] and no limit on its memory. Among standbys, the one with the lowest
+    /// Starts a sequencer with the default [`TickPolicy`] and no limit on its memory. Among standbys, the one with the lowest
     /// `rank` (from 0) takes over first.
     pub fn start(log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
-        Self::configured(TICK, usize::MAX, log, clock, rank)
+        Self::configured(TickPolicy::default(), usize::MAX, log, clock, rank)
     }
 
-    /// Starts a sequencer that ticks at this interval. All the sequencers of a log should have the same `tick`, or
-    /// those with a shorter one keep taking over. It refuses new producers once it remembers as many as suit a process
+    /// Starts a sequencer that ticks by this `policy`. All the sequencers of a log should have the same, or
+    /// those with shorter ticks keep taking over. It refuses new producers once it remembers as many as suit a process
     /// with a memory budget of `budget_bytes`.
-    pub fn configured(tick: Duration, budget_bytes: usize, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
+    pub fn configured(policy: TickPolicy, budget_bytes: usize, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
         let (link, messages, questions) = SequencerLink::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
@@ -63,7 +62,7 @@ impl Sequencer {
             log: log.clone(),
             clock,
             rank,
-            tick,
+            policy,
             budget_bytes,
             messages,
             questions,
@@ -109,7 +108,7 @@ struct SequencerShell {
     log: Log,
     clock: Arc<dyn Clock>,
     rank: u32,
-    tick: Duration,
+    policy: TickPolicy,
     budget_bytes: usize,
     messages: mpsc::Receiver<Message>,
     questions: mpsc::Receiver<OpenQuestion>,
@@ -130,7 +129,7 @@ impl SequencerShell {
         let mut followed_at = Instant::now();
         let mut entries = self.log.entries(ledger.position.next).ready_chunks(PREFETCH_TICKS);
         let mut proposer =
-            Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now()).within(self.budget_bytes);
+            Proposer::new(unique_id(), self.rank, self.policy, ledger, Instant::now()).within(self.budget_bytes);
         let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();
         let mut compactor = None;
         loop {

@@ -17,18 +17,13 @@ use crate::compaction::{LeaseGrant, SequencerStatus, SnapshotOffer};
 use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
 use crate::flow_control::admission::{AdmissionBudget, AdmissionControl};
+use crate::flow_control::pace::TickPolicy;
 use crate::flow_control::tick_weight_within;
 use crate::ledger::{ConflictTracker, Ledger, Receipts, RememberedLoad};
 use crate::link::{LoadsQuestion, Message};
 use crate::segment::{BatchHeader, Header, Notice, SegmentPayload};
 use crate::{BlobName, ConnectorRecord};
 
-/// The usual time between ticks. Each costs a replica something however few rows it has: see `journal/tick-length.md`.
-pub const TICK: Duration = Duration::from_millis(50);
-/// After this many empty ticks, the interval grows to [`IDLE_TICK`], which is still ten ticks a second. The usual
-/// interval returns as soon as a segment is waiting.
-const IDLE_AFTER_TICKS: u32 = 40;
-const IDLE_TICK: Duration = Duration::from_millis(95);
 /// The interval before a tick that makes a catalog change or ends a table lease. With the usual interval, a client that
 /// creates views one by one would be slow, and other writers would wait longer for the lease.
 const PROMPT: Duration = Duration::from_millis(2);
@@ -48,7 +43,6 @@ const MAX_WAITING: usize = 4096;
 pub(crate) struct Proposer {
     id: u64,
     rank: u32,
-    tick: Duration,
     /// The process's memory budget, which limits the size of ticks and the producers that the log remembers.
     budget_bytes: usize,
     ledger: Ledger,
@@ -65,8 +59,8 @@ pub(crate) struct Proposer {
     quiet_since: Instant,
     /// The latest time that the last proposal could have had, and when it was made.
     last_clock: (CommitTime, Instant),
-    /// How many ticks in a row have admitted nothing.
-    empty_ticks: u32,
+    /// When the latest segment was announced, if any has been since the last proposal.
+    announced_at: Option<Instant>,
     /// Whether this sequencer has already proposed the next tick.
     proposed: bool,
     /// The first live segment that the leader's ticks have left waiting, and when a tick first did so.
@@ -74,12 +68,11 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
-    pub(crate) fn new(id: u64, rank: u32, tick: Duration, ledger: Ledger, now: Instant) -> Self {
-        let admission = AdmissionControl::new(now);
+    pub(crate) fn new(id: u64, rank: u32, policy: TickPolicy, ledger: Ledger, now: Instant) -> Self {
+        let admission = AdmissionControl::new(policy, now);
         Self {
             id,
             rank,
-            tick,
             budget_bytes: usize::MAX,
             last_clock: (ledger.position.time, now),
             ledger,
@@ -90,14 +83,15 @@ impl Proposer {
             candidate: CompactionCandidate::new(id),
             leading: false,
             quiet_since: now,
-            empty_ticks: 0,
+            announced_at: None,
             proposed: false,
             overlooked: None,
         }
     }
 
     /// Limits ticks, and the producers that are remembered, to what fits a process with this memory budget.
-    pub(crate) fn within(self, budget_bytes: usize) -> Self {
+    pub(crate) fn within(mut self, budget_bytes: usize) -> Self {
+        self.admission.pace.fit_to(budget_bytes);
         Self { budget_bytes, ..self }
     }
 
@@ -111,6 +105,7 @@ impl Proposer {
                 let is_new = self.header(name).is_none() && !self.ledger.dedup.admitted.contains_key(name);
                 if is_new && self.waiting.len() < MAX_WAITING {
                     self.waiting.push(notice);
+                    self.announced_at = Some(now);
                 }
             }
         }
@@ -156,31 +151,51 @@ impl Proposer {
     /// When to call [`propose`](Self::propose), if nothing happens first.
     pub(crate) fn due(&self, now: Instant) -> Instant {
         let position = &self.ledger.position;
-        let is_overlooked = self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= self.tick + OVERLOOKED);
+        let policy = self.admission.pace.policy();
+        let backoff = self.admission.tick_backoff();
+        let is_overlooked =
+            self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= policy.usual() + OVERLOOKED);
         let is_urgent = |Notice { header, .. }: &Notice| {
             let conflicts = &self.ledger.conflicts;
             (header.change().is_some() || conflicts.is_awaited(header, position.time.next()))
                 && !conflicts.holds_back(header, position.time.next())
                 && !self.definition_turn.holds_back(header, position.time.next())
         };
-        let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
         let wait = if !self.proposed && (is_overlooked || !self.leading && self.needs_tick_for_compaction()) {
             PROMPT
         } else if !self.leading {
-            longest + OVERDUE + OVERDUE_PER_RANK * self.rank
+            policy.idle() + OVERDUE + OVERDUE_PER_RANK * self.rank
         } else if !self.proposed
             && (self.ledger.unfinished.is_some() || self.admissible(position.time.next()).any(is_urgent))
         {
             PROMPT
-        } else if self.waiting.is_empty() {
-            longest
+        } else if backoff.is_zero() {
+            self.interval()
         } else {
-            self.tick
+            // The backoff counts from the usual interval, so that ticks are no further apart for having been long.
+            self.interval().saturating_sub(backoff).max(policy.usual())
         };
         let (clock, read_at) = self.last_clock;
         let awaited = self.awaited_ticks().min().filter(|_| self.leading && !self.proposed);
         let for_stamp = awaited.map(|time| (read_at + time.since(clock)).max(self.quiet_since + PROMPT));
-        for_stamp.into_iter().fold(self.quiet_since + wait, Ord::min) + self.admission.tick_backoff()
+        for_stamp.into_iter().fold(self.quiet_since + wait, Ord::min) + backoff
+    }
+
+    /// The interval before the leader's next tick, if nothing is urgent and the replicas keep up.
+    ///
+    /// Only a new segment brings a tick forward, so one that is held back causes no flood of ticks. While a backlog waits,
+    /// each tick may be the one that finds room in its window.
+    fn interval(&self) -> Duration {
+        let policy = self.admission.pace.policy();
+        let has_backlog = || self.waiting.iter().any(|notice| notice.header.is_backlog());
+        match self.announced_at {
+            _ if self.waiting.is_empty() => policy.idle(),
+            Some(at) if !self.proposed && !has_backlog() => {
+                let next = self.ledger.position.next;
+                self.admission.interval_for_live_rows(next, at - self.quiet_since, self.budget_bytes)
+            }
+            _ => policy.usual(),
+        }
     }
 
     /// The times to come at which waiting segments need a tick.
@@ -193,6 +208,7 @@ impl Proposer {
     pub(crate) fn propose(&mut self, clock: Option<CommitTime>, now: Instant) -> Option<TickEntry> {
         self.quiet_since = now;
         self.proposed = true;
+        self.announced_at = None;
         let Ledger { position, compaction, compaction_lease, .. } = &self.ledger;
         if let Some(unfinished) = &self.ledger.unfinished {
             return Some(self.finish(unfinished, now));
@@ -260,7 +276,6 @@ impl Proposer {
         self.candidate.observe(lease, entry.compaction_lease, is_published);
         self.ledger.apply(entry, headers);
         self.admission.record(entry, headers, now);
-        self.empty_ticks = if headers.is_empty() { self.empty_ticks.saturating_add(1) } else { 0 };
         let admitted = &self.ledger.dedup.admitted;
         self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
         let waiting = self.waiting.iter().map(|notice| &*notice.header);

@@ -192,6 +192,27 @@ async fn one_slow_tick_does_not_put_off_those_that_follow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_loop_of_commits_gets_a_tick_for_each_at_once_while_every_view_keeps_up() {
+    for (slowest_view_lag, max_wait_ms) in [(0, 4..=5), (1, 50..=50)] {
+        let server = Server::with(scans()).await;
+        let mut reader = server.log.read_after(server.writer.latest());
+        let progress = Progress::start(server.sequencer.link(), 0);
+        let _replica = spawn(async move {
+            while let Ok(crate::Tick { position, .. }) = reader.next().await {
+                let by_all_views = position.next - slowest_view_lag;
+                progress.applied(crate::AppliedTicks { by_all_views, ..crate::AppliedTicks::before(position.next) });
+            }
+        });
+        sleep(Duration::from_secs(1)).await;
+        let mut max_wait = Duration::ZERO;
+        for _ in 0..100 {
+            max_wait = max_wait.max(server.stamp(1, Duration::ZERO).await.unwrap());
+        }
+        assert!(max_wait_ms.contains(&max_wait.as_millis()), "{max_wait:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_steps_in_at_once_and_not_before() {
     let log = Memory::default().log();
     let clock = RuntimeClock::from(START);
@@ -203,7 +224,7 @@ async fn a_standby_steps_in_at_once_and_not_before() {
 
     let entries: Vec<_> = log.entries(0).take(30).map(Result::unwrap).collect().await;
     let steps = entries.windows(2).map(|pair| (pair[1].time.0 - pair[0].time.0, pair[1].author != pair[0].author));
-    assert_eq!(steps.filter(|&step| step != (50, false)).collect::<Vec<_>>(), [(130, true)]);
+    assert_eq!(steps.filter(|&step| step != (95, false)).collect::<Vec<_>>(), [(175, true)]);
 }
 
 #[tokio::test(start_paused = true)]

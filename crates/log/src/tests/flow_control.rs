@@ -12,7 +12,6 @@ use tokio::sync::oneshot;
 
 use self::overload::CostlyViews;
 use super::*;
-use crate::TICK;
 use crate::flow_control::batcher::{Batcher, Effect, Event, Outcome};
 use crate::flow_control::{OtherShards, OverloadWatch, STRAGGLING_AFTER, ViewBackpressure, ViewReading};
 use crate::ledger::Ledger;
@@ -21,6 +20,7 @@ use crate::progress::Report;
 use crate::request::{Request, SegmentDraft};
 use crate::segment::{BatchHeader, Header, Notice, Segment, SegmentPayload};
 use crate::sequencer::proposer::Proposer;
+use crate::{LONGEST_TICK, TICK, TickPolicy};
 
 const VIEWS: u64 = 10;
 /// How many rows the replica applies in a second.
@@ -37,6 +37,7 @@ const BACKLOG_CONNECTIONS: usize = 32;
 #[derive(Default)]
 struct FlowScenario {
     seconds: u64,
+    policy: TickPolicy,
     /// Live rows are sent on schedule whatever the answers, and are not sent again if they are refused.
     live_rows_per_second: usize,
     /// Late rows, which are sent as fast as they are answered, and are sent again if they are refused.
@@ -57,11 +58,12 @@ struct FlowScenario {
 struct FlowMeasurements {
     live_rows_accepted: usize,
     rows_refused: usize,
-    /// The longest that a live batch waited for its receipt.
+    /// The longest that a live batch waited for its receipt, once the log had begun.
     max_live_wait: Duration,
     /// The furthest that the tables, and the views that keep up with them, were behind the present.
     max_staleness: Duration,
     max_tick_interval: Duration,
+    ticks: u64,
     /// When the last batch of the backlog had its receipt.
     backlog_finished_at: Option<Duration>,
     /// The furthest that the slow views were behind the present.
@@ -166,7 +168,7 @@ impl FlowSimulation {
             awaited: Vec::new(),
             batcher: Batcher::new(head.clone(), started),
             writes: VecDeque::new(),
-            proposer: Proposer::new(1, 0, TICK, ledger, started),
+            proposer: Proposer::new(1, 0, scenario.policy, ledger, started),
             head,
             unread: VecDeque::new(),
             dataflow: ModelDataflow::new(scenario.replica_speed.unwrap_or(REPLICA_SPEED)),
@@ -221,6 +223,7 @@ impl FlowSimulation {
             let Ok(answer) = batch.answer.try_recv() else { return true };
             match answer {
                 Ok(_) if batch.is_backlog => self.backlog_rows_accepted += BACKLOG_BATCH_ROWS,
+                Ok(_) if measured.ticks == 1 => measured.live_rows_accepted += LIVE_BATCH_ROWS,
                 Ok(_) => {
                     measured.live_rows_accepted += LIVE_BATCH_ROWS;
                     measured.max_live_wait = measured.max_live_wait.max(self.elapsed - batch.sent_at);
@@ -268,6 +271,7 @@ impl FlowSimulation {
         if entry.index > 0 {
             self.measured.max_tick_interval = self.measured.max_tick_interval.max(entry.time.since(self.head.time));
         }
+        self.measured.ticks += 1;
         self.head.advance(&entry, None);
         let rows = headers.iter().flat_map(|header| header.batches()).map(|batch| batch.weight).sum();
         self.unread.push_back((self.head.clone(), rows));
@@ -326,9 +330,20 @@ fn live(seconds: u64, live_rows_per_second: usize) -> FlowScenario {
 fn a_steady_load_under_capacity_is_never_held_back() {
     let measured = FlowSimulation::run(live(20, 400_000));
     assert_eq!(measured.rows_refused, 0);
-    assert_eq!(measured.max_tick_interval, TICK);
-    assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
+    assert_eq!(measured.max_tick_interval, LONGEST_TICK);
+    assert!(measured.max_live_wait <= Duration::from_millis(125), "{measured:?}");
     assert!(measured.max_staleness <= Duration::from_millis(200), "{measured:?}");
+}
+
+#[test]
+fn ticks_lengthen_with_the_load_as_far_as_the_freshness_allows() {
+    let mean_interval_ms = |freshness_ms, rows_per_second| {
+        let policy = TickPolicy::Freshness(Duration::from_millis(freshness_ms));
+        let measured = FlowSimulation::run(FlowScenario { policy, ..live(20, rows_per_second) });
+        20_000 / measured.ticks
+    };
+    assert_eq!([40_000, 200_000].map(|rate| mean_interval_ms(250, rate)), [25, 95]);
+    assert_eq!(mean_interval_ms(125, 200_000), 55);
 }
 
 #[test]
@@ -347,7 +362,7 @@ fn a_backlog_takes_the_spare_capacity_and_does_not_delay_live_rows() {
     let measured = FlowSimulation::run(FlowScenario { backlog_rows: 3_000_000, ..live(20, 200_000) });
     assert_eq!(measured.backlog_finished_at.map(|at| at.as_secs()), Some(10), "{measured:?}");
     assert_eq!(measured.rows_refused, 0);
-    assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
+    assert!(measured.max_live_wait <= Duration::from_millis(125), "{measured:?}");
     assert!(measured.max_staleness <= Duration::from_millis(350), "{measured:?}");
 }
 
@@ -378,8 +393,8 @@ fn with_slow_views(slow_views: usize, slow_view_speed: usize, scenario: FlowScen
 fn a_slow_view_holds_back_no_live_rows_at_any_load() {
     for (speed, load) in [(5000, 10_000), (200_000, 400_000), (1000, 400_000)] {
         let measured = with_slow_views(1, speed, live(125, load));
-        assert_eq!((measured.rows_refused, measured.max_tick_interval), (0, TICK));
-        assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
+        assert_eq!((measured.rows_refused, measured.max_tick_interval), (0, LONGEST_TICK));
+        assert!(measured.max_live_wait <= Duration::from_millis(125), "{measured:?}");
     }
 }
 

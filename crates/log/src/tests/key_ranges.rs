@@ -36,7 +36,7 @@ fn parcel_rows(numbers: impl Iterator<Item = u64>, version: u64) -> Chunk {
 
 fn start_small(stores: &Memory, from: CommitTime) -> Server {
     let log = stores.log();
-    let sequencer = Sequencer::configured(crate::TICK, 256 * MIB, log.clone(), RuntimeClock::from(from), 0);
+    let sequencer = Sequencer::configured(Default::default(), 256 * MIB, log.clone(), RuntimeClock::from(from), 0);
     Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
 }
 

@@ -198,7 +198,7 @@ async fn a_receipt_counts_the_accepted_rows_that_had_expired_already() {
 #[tokio::test(start_paused = true)]
 async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothing() {
     let start = |log: Log, from| {
-        let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(from), 0);
+        let sequencer = Sequencer::configured(Default::default(), 0, log.clone(), RuntimeClock::from(from), 0);
         Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
     };
     let mut server = start(Memory::default().log(), START);
@@ -228,7 +228,7 @@ async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothi
 #[tokio::test(start_paused = true)]
 async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
     let log = Memory::default().log();
-    let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(START), 0);
+    let sequencer = Sequencer::configured(Default::default(), 0, log.clone(), RuntimeClock::from(START), 0);
     let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
     server.create(Table { lateness: None, ..scans() }).await;
     let applied = async |pattern: &str, producers: usize| {
@@ -312,7 +312,7 @@ fn half_a_gibibyte_has_room_for_a_fleet_beside_an_owner_that_has_taken_all_it_ca
 #[tokio::test(start_paused = true)]
 async fn batches_that_apply_nothing_wait_while_too_many_are_remembered() {
     let log = Memory::default().log();
-    let sequencer = Sequencer::configured(crate::TICK, 256 << 20, log.clone(), RuntimeClock::from(START), 0);
+    let sequencer = Sequencer::configured(Default::default(), 256 << 20, log.clone(), RuntimeClock::from(START), 0);
     let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
     server.create(scans()).await;
     let began = tokio::time::Instant::now();

@@ -186,7 +186,7 @@ fn nullable(name: String, ty: Type) -> Field {
 async fn start_within(budget_bytes: usize, table: Table) -> (Memory, Server) {
     let stores = Memory::default();
     let log = stores.log();
-    let sequencer = Sequencer::configured(crate::TICK, budget_bytes, log.clone(), RuntimeClock::from(START), 0);
+    let sequencer = Sequencer::configured(Default::default(), budget_bytes, log.clone(), RuntimeClock::from(START), 0);
     let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
     server.create(table).await;
     (stores, server)

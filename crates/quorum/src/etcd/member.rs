@@ -32,6 +32,8 @@ const TIMING: [&str; 4] =
     ["--heartbeat-interval=15", "--election-timeout=150", "--pre-vote=true", "--initial-election-tick-advance=false"];
 /// A member keeps this many entries of its log in memory, and a new one replays them. The default is ten times as many.
 const LOG_LENGTH: &str = "--snapshot-count=10000";
+/// A change is durable once it is in the member's log, so its database need not be synced ten times a second as well.
+const DATABASE_SYNCS: &str = "--backend-batch-interval=1s";
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the running members get to elect a leader, before this member concludes that they need its vote.
@@ -198,6 +200,8 @@ impl Member {
         let mut command = Command::new(PROGRAM);
         // Etcd would otherwise call its peers through the machine's proxy for the web.
         command.env("NO_PROXY", "*");
+        // A member handles one tick at a time, and further threads would only wake each other at every heartbeat.
+        command.env("GOMAXPROCS", "1");
         command.arg(format!("--name={}", self.name())).arg("--data-dir").arg(&self.folder).args([
             format!("--listen-client-urls={}", client_url(&self.listen_address(&own.client))),
             format!("--advertise-client-urls={}", client_url(&own.client)),
@@ -208,7 +212,7 @@ impl Member {
             format!("--initial-cluster-token={}", self.cluster_name),
         ]);
         // The strict check makes a new member wait until the others have been in touch for five seconds.
-        command.args(TIMING).args([LOG_LENGTH, "--strict-reconfig-check=false", "--logger=zap"]);
+        command.args(TIMING).args([LOG_LENGTH, DATABASE_SYNCS, "--strict-reconfig-check=false", "--logger=zap"]);
         match &self.tls {
             Some(MemberTls { authority, own }) => {
                 for side in ["--", "--peer-"] {

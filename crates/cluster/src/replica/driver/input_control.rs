@@ -102,7 +102,9 @@ impl InputControl {
         };
         self.backpressure.note_overloaded(self.overload.awaited().filter_map(complete));
         // Any role may start live queries, so input never waits for them, however many of them are slow.
-        let views = views.iter().filter(|(id, _)| !running.position.catalog.live_queries().contains_key(id));
+        let live_queries = running.position.catalog.live_queries();
+        self.backpressure.note_live_queries(live_queries.keys().filter_map(|id| views.get(id)?.complete()));
+        let views = views.iter().filter(|(id, _)| !live_queries.contains_key(id));
         let views = views.filter_map(|(&id, view)| Some((id, view.complete()?)));
         // Whether a slow view is an exception or in the majority depends on the views of all owner shards.
         let others = running.publisher.exchange.other_shards(applied);

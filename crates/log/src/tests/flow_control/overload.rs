@@ -93,7 +93,7 @@ fn a_bulk_load_does_not_outrun_views_that_need_over_ten_seconds_for_its_window()
 fn one_costly_view_slows_no_input_whatever_it_costs() {
     for costs in [&[5], &[40], &[1000]] {
         let measured = with_costly_views(costs, live(60, 200_000));
-        assert_eq!((measured.rows_refused, measured.max_tick_interval), (0, TICK), "{costs:?}: {measured:?}");
+        assert_eq!((measured.rows_refused, measured.max_tick_interval), (0, LONGEST_TICK), "{costs:?}: {measured:?}");
     }
 }
 
