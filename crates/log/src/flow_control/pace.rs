@@ -1,8 +1,8 @@
 //! Decides how far apart ticks are: as close as is cheap, and as far apart as the wanted freshness allows.
 //!
 //! A tick costs every worker something for every operator, however few rows it brings. Its cost is taken to be the time
-//! from its commit until the replicas report it as applied, and the next one comes [`INTERVAL_PER_COST`] times that long
-//! after it. So a lone commit to a small engine gets a tick at once, while a stream under many views gets long ticks.
+//! from its commit until the replicas report it as applied, and the next one comes [the later](interval_at), the higher
+//! that is. So a lone commit to a small engine gets a tick at once, while a stream under many views gets long ticks.
 //!
 //! Invariant: a tick comes sooner than [`TICK`] only if every view has completed the one before. So early ticks never
 //! queue anywhere, and a view that is slow by itself gets no more of them than it would under a fixed interval.
@@ -28,8 +28,8 @@ const SHORTEST_TICK: Duration = Duration::from_millis(4);
 /// Each view keeps a minute of changes, one for each tick. So ticks never come early under a memory budget of this size,
 /// and may come twice as often for twice as much.
 const BUDGET_FOR_USUAL_TICKS: usize = 256 << 20;
-/// Until ticks are as long as they may be, they keep the workers busy for one part in this many.
-const INTERVAL_PER_COST: u32 = 6;
+/// Ticks of this cost may follow each other without a pause. Those that cost n times as much get one part in n of the time.
+const FREE_COST: Duration = Duration::from_millis(1);
 /// Writers that have announced nothing for this long are waiting for their answers, so a longer tick would gather no more
 /// rows. A stream's segments come at least four times in each tick.
 const INPUT_PAUSE: Duration = Duration::from_millis(35);
@@ -60,6 +60,8 @@ pub(super) struct TickCosts {
     /// The first tick that has not been timed.
     next: TickIndex,
     latest: VecDeque<Duration>,
+    /// The third decile, which leaves out the ticks that waited for a core.
+    low: Duration,
     median: Duration,
     /// The ninth decile.
     high: Duration,
@@ -110,8 +112,8 @@ impl TickPace {
         let usual = self.policy.usual();
         let TickPolicy::Freshness(freshness) = self.policy else { return usual };
         let is_at_rest = self.all_views.next >= next && !self.all_views.latest.is_empty();
-        let early = if is_at_rest { (INTERVAL_PER_COST * self.all_views.median).max(self.shortest) } else { usual };
-        let long = (INTERVAL_PER_COST * self.most_views.median).min(useful).min(announced_after + INPUT_PAUSE);
+        let early = if is_at_rest { interval_at(self.all_views.low).max(self.shortest) } else { usual };
+        let long = interval_at(self.most_views.low).min(useful).min(announced_after + INPUT_PAUSE);
         let interval = if long > usual { long } else { early.min(usual) };
         interval.min(self.longest_within(freshness))
     }
@@ -125,6 +127,11 @@ impl TickPace {
         let fresh = (freshness * 3 / 4).saturating_sub(high) * 4 / 5;
         fresh.max(median * 3 / 2).max(TICK.min(freshness / 4)).min(self.policy.idle())
     }
+}
+
+/// The interval that suits ticks of this `cost`: 4 ms for 2 ms, 25 ms for 5 ms, and 100 ms for 10 ms.
+fn interval_at(cost: Duration) -> Duration {
+    cost.mul_f64(cost.div_duration_f64(FREE_COST))
 }
 
 impl TickCosts {
@@ -141,7 +148,7 @@ impl TickCosts {
         self.latest.drain(..self.latest.len().saturating_sub(SAMPLED_TICKS));
         let sorted = self.latest.iter().copied().sorted().collect_vec();
         let decile = |tenths: usize| sorted.get(sorted.len() * tenths / 10).copied().unwrap_or_default();
-        (self.median, self.high) = (decile(5), decile(9));
+        [self.low, self.median, self.high] = [3, 5, 9].map(decile);
     }
 }
 
@@ -170,7 +177,7 @@ mod tests {
 
     #[test]
     fn the_interval_follows_the_cost_and_leaves_the_replicas_time_within_the_freshness() {
-        assert_eq!([0, 2, 10, 30, 500].map(|cost| for_stream(&pace(250, &[cost]))), [4, 12, 60, 95, 95]);
+        assert_eq!([0, 3, 8, 30, 500].map(|cost| for_stream(&pace(250, &[cost]))), [4, 9, 64, 95, 95]);
         assert_eq!(for_stream(&pace(250, &[30, 30, 100])), 70, "the slow ticks must be fresh too");
         assert_eq!(for_stream(&pace(125, &[25, 25, 35])), 47);
         assert_eq!(for_stream(&pace(5000, &[30])), 95);
