@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use arrow_array::RecordBatch;
@@ -17,6 +17,8 @@ use super::hedging::HedgeBudget;
 use super::{ApiClient, Problem, exchange, is_transient, percent_encoded, problem, refusal};
 
 pub(crate) const ARROW: &str = "application/vnd.apache.arrow.stream";
+/// The further time that a gateway is given for each whole MiB of a batch, which is several times what decoding it takes.
+const TIME_PER_MIB: Duration = Duration::from_millis(100);
 
 /// Sends numbered batches, one at a time. A resend is therefore always of the latest batch, whose outcome the engine
 /// remembers.
@@ -157,7 +159,8 @@ impl BatchProducer {
     }
 
     async fn insist(&self, upload: &BatchUpload) -> Result<(StatusCode, Bytes)> {
-        self.client.send_with_retries(self.client.gateways.timeout(), |address| self.request(address, upload)).await
+        let timeout = self.client.gateways.timeout() + TIME_PER_MIB * (upload.body.len() >> 20) as u32;
+        self.client.send_with_retries(timeout, |address| self.request(address, upload)).await
     }
 
     fn request(&self, address: &str, upload: &BatchUpload) -> RequestBuilder {

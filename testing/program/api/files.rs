@@ -380,3 +380,29 @@ async fn a_file_that_was_loaded_with_again_is_not_loaded_once_more_beside_its_eq
         assert_eq!(landing.rows().await, json!([["DE", 10], ["DE", 10], ["DE", 10]]));
     }
 }
+
+#[tokio::test]
+async fn batches_that_go_together_keep_their_order_and_a_load_resumes_among_them() {
+    let landing = Landing::new("key int PRIMARY KEY, n int").await;
+    let file =
+        |bad| (0..330_000).map(move |n| if Some(n) == bad { "x,0\n".into() } else { format!("{},{n}\n", n % 30_000) });
+    landing.put("t.csv", format!("key,n\n{}", String::from_iter(file(Some(250_000)))));
+    landing.refuses(&["t.csv"], "the first 240,000 rows are loaded").await;
+    landing.put("t.csv", format!("key,n\n{}", String::from_iter(file(None))));
+    assert_eq!(landing.load(&["t.csv"]).await.unwrap(), "90,000 rows loaded, 240,000 loaded before, 0 refused\n");
+    assert_eq!(landing.engine.rows("SELECT count(*), min(n) FROM t").await, json!([[30_000, 300_000]]));
+
+    // Five batches go alone, five together, the five around the malformed row alone, and the last two together.
+    let listing = landing.engine.get("/v1/tables/t/loads").await.expect(200);
+    assert_eq!(listing["loads"][0]["sequences"], json!([[1, 12]]));
+}
+
+#[tokio::test]
+async fn batches_of_parquet_go_together_too() {
+    let landing = Landing::new("n bigint").await;
+    let rows = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from_iter_values(0..200_000)) as ArrayRef)]);
+    landing.put("t.parquet", parquet(&rows.unwrap(), Compression::SNAPPY));
+    landing.load(&["t.parquet"]).await.unwrap();
+    let totals = landing.engine.rows("SELECT count(*), count(DISTINCT n), max(n) FROM t").await;
+    assert_eq!(totals, json!([[200_000, 200_000, 199_999]]));
+}

@@ -31,7 +31,7 @@ pub(super) const NDJSON: &str = "application/x-ndjson";
 /// The most rows in a batch. One that a gateway finds too large is sent in [parts](super::parts).
 const MAX_BATCH_ROWS: usize = 20_000;
 /// A batch of text ends with the row that takes it past this size.
-const ENOUGH_BYTES: usize = 8 << 20;
+pub(super) const ENOUGH_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(super) enum FileFormat {

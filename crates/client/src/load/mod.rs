@@ -5,6 +5,7 @@
 
 mod batches;
 mod exact;
+mod groups;
 mod inputs;
 mod latest;
 mod layouts;

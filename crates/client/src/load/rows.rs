@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow_array::{ArrayRef, Int64Array, RecordBatch};
+use arrow_select::concat::concat_batches;
 use bytes::Bytes;
 use deltaflow_codec::decode::{MAX_BYTES, folded_name};
 use itertools::{Either, Itertools};
@@ -129,6 +130,22 @@ impl FileRows {
     /// The number of rows and the body of each [part](super::parts), from the row `start` on.
     pub(super) fn parts(&self, start: usize) -> impl Iterator<Item = (usize, Bytes)> {
         parts::split(self.rows - start, move |first, rows| self.body_of(start + first..start + first + rows))
+    }
+
+    /// The body of all the rows of these consecutive `batches`, unless they cannot be joined.
+    pub(super) fn joined_body(batches: &[&Self]) -> Option<Bytes> {
+        let mut texts = Vec::new();
+        let mut columns = Vec::new();
+        for batch in batches {
+            match &batch.source {
+                RowsAsRead::Text(text, ends) => texts.push(&text[if texts.is_empty() { 0 } else { ends[0] }..]),
+                RowsAsRead::Columns(rows) => columns.push(rows),
+            }
+        }
+        match columns.first().map(|rows| rows.schema()) {
+            Some(schema) => concat_batches(&schema, columns).ok().map(|rows| arrow_stream(&rows)),
+            None => Some(texts.concat().into()),
+        }
     }
 
     /// The body of just these `rows`, of which there must be some.

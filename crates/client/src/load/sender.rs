@@ -7,17 +7,17 @@ use bytes::Bytes;
 use deltaflow_model::Field;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
-use tokio::sync::mpsc;
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::task::block_in_place;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::batches::NDJSON;
+use super::groups::{BatchGroup, GroupReader, HashedRows};
 use super::inputs::LoadInput;
 use super::latest::LatestOldRows;
 use super::queries::BatchQuery;
 use super::records::{FileNote, FileOrigin, FilePlace, FileRecord, FileRecords, FileSurvey, HEAD_BYTES};
 use super::rows::{FileReading, FileRows};
-use super::summary::{KeyHash, RowsSummary, ValueHasher};
+use super::summary::{RowsSummary, ValueHasher};
 use super::tally::LoadTally;
 use crate::producer::UploadOutcome;
 use crate::{ApiClient, BatchProducer, BatchUpload, percent_encoded};
@@ -27,9 +27,6 @@ const SECRET_DIGITS: usize = 48;
 /// A note has this much of the end of its file's path.
 const TITLE_BYTES: usize = 60;
 const CHANGED: &str = "the file changed while it was read. Run this again";
-
-/// Some rows, the hash of each, and the key of each if some rows may have to be left out.
-type HashedFileRows = (FileRows, Vec<u64>, Vec<Result<KeyHash, String>>);
 
 /// Sends files to one table.
 pub(super) struct FileSender {
@@ -171,26 +168,6 @@ impl FileSender {
         }
         Ok(transfer.tally)
     }
-
-    /// Reads and hashes the next rows of `input` on another thread, while the last are sent.
-    fn read_ahead(&self, input: &LoadInput, width: usize) -> Result<mpsc::Receiver<Result<HashedFileRows>>> {
-        let hasher = self.hasher();
-        let needs_keys = !self.latest.is_empty();
-        let hashed = move |rows: FileRows| {
-            let hashes = hasher.hashes(&rows, &[width])?.concat();
-            let keys = if needs_keys { hasher.keys(&rows)? } else { Vec::new() };
-            Ok((rows, hashes, keys))
-        };
-        let mut all = block_in_place(|| self.reading.rows(input))?;
-        let (queue, received) = mpsc::channel(1);
-        spawn_blocking(move || {
-            all.all(|rows| {
-                let rows = rows.and_then(&hashed);
-                rows.is_ok() & queue.blocking_send(rows).is_ok()
-            })
-        });
-        Ok(received)
-    }
 }
 
 impl FileTransfer<'_> {
@@ -198,51 +175,84 @@ impl FileTransfer<'_> {
         let title = input.to_string();
         self.record.note.title = title[title.ceil_char_boundary(title.len().saturating_sub(TITLE_BYTES))..].into();
         let before = self.recorded.sent.clone();
-        let has_digest = self.record.sequence > 0;
+        let digest_before = (self.record.sequence > 0).then_some(before.digest);
         self.record.note.sent = RowsSummary::new(before.width);
-        let mut reading = self.sender.read_ahead(input, before.width)?;
-        while let Some(rows) = reading.recv().await {
-            let (mut rows, mut hashes, keys) = rows.with_context(|| {
-                format!("{}, and the batch from row {} cannot be read", self.tally.so_far(), self.tally.passed + 1)
-            })?;
-            self.tally.empty += rows.empty_rows as u64;
-
-            let sent = &mut self.record.note.sent;
-            // Rows that have come since the survey are left for the next run, since the last may be half written.
-            let surveyed_rows = (self.length_rows - sent.rows) as usize;
-            let is_growing = rows.rows > surveyed_rows;
-            if is_growing {
-                ensure!(block_in_place(|| has_only_grown(input, place))?, CHANGED);
-                hashes.truncate(surveyed_rows);
-                (rows.rows, rows.whole) = (surveyed_rows, None);
+        let batches = block_in_place(|| self.sender.reading.rows(input))?;
+        let mut groups =
+            GroupReader::start(batches, self.sender.hasher(), before.width, !self.sender.latest.is_empty());
+        'groups: while let Some(group) = groups.next().await? {
+            // Going batch by batch is what finds and checks the end of the rows that were sent before.
+            if self.record.note.sent.rows > before.rows && self.deliver_together(&group).await? {
+                continue;
             }
-            let first_row = sent.rows;
-            let is_replaced = |row: usize| match keys.get(row) {
-                Some(Ok(key)) => self.sender.latest.replaces(key, (self.file, first_row + row as u64)),
-                _ => false,
-            };
-            let is_sent = Vec::from_iter((0..rows.rows).map(|row| !is_replaced(row)));
-            let mut start = before.rows.saturating_sub(sent.rows).min(rows.rows as u64) as usize;
-            hashes[..start].iter().for_each(|&hash| sent.add(hash));
-            ensure!(!has_digest || sent.rows != before.rows || sent.digest == before.digest, CHANGED);
-
-            if let Some(body) = rows.whole.clone().filter(|_| start == 0 && rows.rows > 0)
-                && self.deliver_among(&rows, 0..rows.rows, body, &hashes, &is_sent).await?.is_ok()
-            {
-                start = rows.rows;
-            }
-            for (count, body) in rows.parts(start) {
-                self.deliver_among(&rows, start..start + count, body, &hashes, &is_sent).await??;
-                start += count;
-            }
-            self.bar.set_message(format!("{} rows", HumanCount(self.tally.passed)));
-            self.bar.set_position((1000.0 * rows.progress) as u64);
-            if is_growing {
-                break;
+            for batch in group.batches {
+                let mut batch = batch.with_context(|| {
+                    format!("{}, and the batch from row {} cannot be read", self.tally.so_far(), self.tally.passed + 1)
+                })?;
+                // Rows that have come since the survey are left for the next run, since the last may be half written.
+                let surveyed_rows = (self.length_rows - self.record.note.sent.rows) as usize;
+                let is_growing = batch.rows.rows > surveyed_rows;
+                if is_growing {
+                    ensure!(block_in_place(|| has_only_grown(input, place))?, CHANGED);
+                    batch.hashes.truncate(surveyed_rows);
+                    (batch.rows.rows, batch.rows.whole) = (surveyed_rows, None);
+                }
+                self.deliver_unsent(&batch, before.rows, digest_before).await?;
+                if is_growing {
+                    break 'groups;
+                }
             }
         }
         ensure!(self.record.note.sent.rows >= self.length_rows, CHANGED);
         Ok(())
+    }
+
+    /// Delivers a `group` in one request. Returns false if its batches must go one by one, and nothing has changed.
+    async fn deliver_together(&mut self, group: &BatchGroup) -> Result<bool> {
+        let batches = || group.batches.iter().flatten();
+        let Some((body, last)) = group.body.clone().zip(batches().last()) else { return Ok(false) };
+        let hashes = Vec::from_iter(batches().map(|batch| &batch.hashes[..])).concat();
+        let is_surveyed = self.record.note.sent.rows + hashes.len() as u64 <= self.length_rows;
+        let all = Vec::from_iter(0..hashes.len());
+        if !is_surveyed || all.is_empty() || self.deliver(last.rows.content_type, body, &hashes, &all).await?.is_err() {
+            return Ok(false);
+        }
+        self.tally.empty += batches().map(|batch| batch.rows.empty_rows as u64).sum::<u64>();
+        self.show_progress(&last.rows);
+        Ok(true)
+    }
+
+    /// Delivers the rows of a `batch` that follow the file's first `rows_before`, which must have this digest if one is known.
+    async fn deliver_unsent(&mut self, batch: &HashedRows, rows_before: u64, digest_before: Option<u64>) -> Result<()> {
+        let HashedRows { rows, hashes, keys } = batch;
+        self.tally.empty += rows.empty_rows as u64;
+        let sent = &mut self.record.note.sent;
+        let first_row = sent.rows;
+        let is_replaced = |row: usize| match keys.get(row) {
+            Some(Ok(key)) => self.sender.latest.replaces(key, (self.file, first_row + row as u64)),
+            _ => false,
+        };
+        let is_sent = Vec::from_iter((0..rows.rows).map(|row| !is_replaced(row)));
+        let mut start = rows_before.saturating_sub(sent.rows).min(rows.rows as u64) as usize;
+        hashes[..start].iter().for_each(|&hash| sent.add(hash));
+        ensure!(sent.rows != rows_before || digest_before.is_none_or(|digest| sent.digest == digest), CHANGED);
+
+        if let Some(body) = rows.whole.clone().filter(|_| start == 0 && rows.rows > 0)
+            && self.deliver_among(rows, 0..rows.rows, body, hashes, &is_sent).await?.is_ok()
+        {
+            start = rows.rows;
+        }
+        for (count, body) in rows.parts(start) {
+            self.deliver_among(rows, start..start + count, body, hashes, &is_sent).await??;
+            start += count;
+        }
+        self.show_progress(rows);
+        Ok(())
+    }
+
+    fn show_progress(&self, last: &FileRows) {
+        self.bar.set_message(format!("{} rows", HumanCount(self.tally.passed)));
+        self.bar.set_position((1000.0 * last.progress) as u64);
     }
 
     /// Delivers a `range` of some `rows`, which has this `body`, without the rows that are not to be sent.

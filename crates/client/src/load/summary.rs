@@ -18,7 +18,7 @@ use super::queries::BatchQuery;
 use super::rows::FileRows;
 
 /// The hash of every malformed row.
-const MALFORMED: u64 = 0;
+pub(super) const MALFORMED: u64 = 0;
 /// Two files that agree in this many first rows hardly do so by chance.
 const OPENING_ROWS: u64 = 100;
 /// If one row in a hundred is edited, a sample of this size loses its majority less than once in a million times.

@@ -1,0 +1,1 @@
+# The tick follows the load
