@@ -34,6 +34,7 @@ mod salvage;
 mod secure;
 mod servers;
 mod shards;
+mod stream_keys;
 mod table_sinks;
 mod tools;
 mod tpcds;

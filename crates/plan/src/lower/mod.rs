@@ -18,6 +18,7 @@ mod barriers;
 mod carried;
 mod computed;
 mod context;
+mod copied;
 mod demand;
 mod derive;
 mod dimensions;
@@ -28,6 +29,7 @@ mod magnitudes;
 mod partitioned;
 mod partners;
 mod placement;
+mod recent;
 mod recursion;
 mod request;
 mod sets;
@@ -49,6 +51,7 @@ pub(crate) use self::context::LoweringContext;
 pub(crate) use self::demand::{Sharing, SharingDemand};
 use self::dimensions::Reader;
 pub(crate) use self::join::is_unique_on;
+pub use self::magnitudes::may_really_fail;
 use self::request::everything;
 use self::stream::Stream;
 use crate::exprs::{conjuncts, inline_map, instance_filter, is_never_true};
@@ -134,6 +137,7 @@ impl Lowering<'_> {
         match relation.operator() {
             Operator::Table(table) => {
                 let node = self.add(Node::Table((**table).clone()));
+                let node = self.narrowed_through_copy(node, &request.filter);
                 self.apply(Stream::of(node, relation.types()), request)
             }
             Operator::View { id, types } => {
