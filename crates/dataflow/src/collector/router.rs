@@ -15,7 +15,9 @@ use foldhash::{HashMap, HashSet};
 use super::InstalledView;
 use super::output::{Completed, PartialChanges, ViewOutputs};
 use crate::buffer::BufferPool;
-use crate::shard_exchange::{ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, ReceivedPayload};
+use crate::shard_exchange::{
+    ChannelPayload, ExchangeChannel, Export, Incoming, Outgoing, ReceivedPayload, ShardImport,
+};
 use crate::worker_commands::{WorkerCommand, WorkerCommands};
 use crate::{EngineReport, ExchangeMessage, MemoryBudget, RowStore};
 
@@ -27,7 +29,7 @@ pub(super) struct Router {
     incoming: Incoming,
     outgoing: Outgoing,
     exports: HashMap<NodeId, Export>,
-    imports: HashMap<NodeId, Import>,
+    imports: HashMap<NodeId, ShardImport>,
     /// The nodes whose imports may have a batch that can be delivered to the workers.
     delivering: BTreeSet<NodeId>,
     pub(super) outputs: ViewOutputs,
@@ -97,7 +99,7 @@ impl Router {
     }
 
     pub(super) fn add_import(&mut self, node: NodeId, route: Route, senders: usize, first: CommitTime) {
-        self.imports.insert(node, Import::new(node, route, self.place));
+        self.imports.insert(node, ShardImport::new(node, route, self.place));
         self.incoming.expect(ExchangeChannel::Node(node), senders, first);
     }
 

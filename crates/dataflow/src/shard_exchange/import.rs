@@ -10,7 +10,7 @@ use super::blocks::ReceivedRows;
 use super::message::{BATCH_WEIGHT, unpack_batch};
 
 /// The receiving end of one node's exchange channel.
-pub(crate) struct Import {
+pub(crate) struct ShardImport {
     node: NodeId,
     route: Route,
     place: Place,
@@ -31,7 +31,7 @@ pub(crate) struct Arrival {
     pub(crate) batch: Option<u64>,
 }
 
-impl Import {
+impl ShardImport {
     pub(crate) fn new(node: NodeId, route: Route, place: Place) -> Self {
         Self { node, route, place, times: VecDeque::new(), unacknowledged: None }
     }

@@ -25,7 +25,7 @@ mod positions;
 
 pub(crate) use self::blocks::ReceivedRows;
 pub(crate) use self::export::Export;
-pub(crate) use self::import::{Arrival, Import};
+pub(crate) use self::import::{Arrival, ShardImport};
 pub(crate) use self::incoming::Incoming;
 pub use self::message::ExchangeMessage;
 pub(crate) use self::message::{ChannelPayload, ExchangeChannel, ReceivedPayload, unpack_batch};

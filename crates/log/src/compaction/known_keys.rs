@@ -28,10 +28,10 @@ const MAX_KEYS_PER_ROW: usize = 4;
 /// How many rows of the files may be read into the filters for each change that the table takes in meanwhile.
 const ROWS_READ_PER_CHANGE: usize = 16;
 /// Odd numbers, each of which chooses a key's bit in one word of its block.
-const SALTS: Block =
+const SALTS: BitBlock =
     [0x9E37_79B1, 0x85EB_CA77, 0xC2B2_AE3D, 0x27D4_EB2F, 0x1656_67B1, 0xD3A2_646D, 0xFD70_46C5, 0xB55A_4F09];
 
-type Block = [u32; 8];
+type BitBlock = [u32; 8];
 
 /// The keys that one table holds or has held.
 pub(super) struct KnownKeys {
@@ -53,7 +53,7 @@ struct FullFilters {
 }
 
 struct BloomFilter {
-    blocks: Vec<Block>,
+    blocks: Vec<BitBlock>,
     keys: usize,
 }
 
@@ -73,7 +73,7 @@ pub(super) struct SortedChanges {
 impl KnownKeys {
     /// Empty filters for a `table` that has this many `rows`, unless `room_bytes` is too little for them to be of use.
     pub(super) fn new(table: &Table, rows: usize, room_bytes: usize) -> Option<Self> {
-        let blocks = (2 * rows / KEYS_PER_BLOCK).max(MIN_BLOCKS).min(room_bytes / size_of::<Block>());
+        let blocks = (2 * rows / KEYS_PER_BLOCK).max(MIN_BLOCKS).min(room_bytes / size_of::<BitBlock>());
         (blocks * KEYS_PER_BLOCK > rows).then(|| Self {
             full: FullFilters { key: table.key.clone(), filters: Vec::new() },
             open: BloomFilter::new(blocks),
@@ -150,8 +150,8 @@ impl KnownKeys {
 
     /// Opens another filter, if the present one has no room for so many more `keys`, and the memory has.
     fn make_room_for(&mut self, keys: usize) {
-        let wanted_bytes = (GROWTH * self.bytes()).max(keys / KEYS_PER_BLOCK * size_of::<Block>());
-        let blocks = wanted_bytes.min(self.room_bytes.saturating_sub(self.bytes())) / size_of::<Block>();
+        let wanted_bytes = (GROWTH * self.bytes()).max(keys / KEYS_PER_BLOCK * size_of::<BitBlock>());
+        let blocks = wanted_bytes.min(self.room_bytes.saturating_sub(self.bytes())) / size_of::<BitBlock>();
         if self.open.keys + keys > self.open.capacity() && blocks >= self.open.blocks.len() / 2 {
             self.full.filters.push(std::mem::replace(&mut self.open, BloomFilter::new(blocks)).into());
         }
@@ -171,7 +171,7 @@ impl FullFilters {
         for filter in &self.filters {
             // The blocks are first only copied, so that the processor waits for many of them at once.
             let passes = unfound.chunks(PROBES_AT_ONCE).flat_map(|keys| {
-                let mut blocks = [Block::default(); PROBES_AT_ONCE];
+                let mut blocks = [BitBlock::default(); PROBES_AT_ONCE];
                 blocks
                     .iter_mut()
                     .zip(keys)
@@ -196,7 +196,7 @@ impl SoughtKeys {
 
 impl BloomFilter {
     fn new(blocks: usize) -> Self {
-        Self { blocks: vec![Block::default(); blocks], keys: 0 }
+        Self { blocks: vec![BitBlock::default(); blocks], keys: 0 }
     }
 
     fn capacity(&self) -> usize {
@@ -217,11 +217,11 @@ impl BloomFilter {
     }
 }
 
-fn bits_of(hash: u64) -> Block {
+fn bits_of(hash: u64) -> BitBlock {
     SALTS.map(|salt| 1 << ((hash as u32).wrapping_mul(salt) >> 27))
 }
 
-fn has_bits(block: &Block, hash: u64) -> bool {
+fn has_bits(block: &BitBlock, hash: u64) -> bool {
     block.iter().zip(bits_of(hash)).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
 }
 
