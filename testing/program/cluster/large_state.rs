@@ -142,7 +142,11 @@ async fn a_table_that_is_compacted_in_key_ranges_outlasts_its_compactors_and_a_s
     sql.run("CREATE TABLE manifests (id text PRIMARY KEY, n bigint, version int, note text)").await;
     let note = Vec::from_iter((0..16).map(|part| format!("md5(n || ' {part}')"))).join(" || ");
     for first in (0..MANIFESTS).step_by(8000) {
-        depot.load("manifests", &format!("md5(n::text), n, 0, {note}"), first..first + 8000).await;
+        depot.load("manifests", &format!("md5(n::text), n, -1, {note}"), first..first + 8000).await;
+    }
+    // New keys are only appended, so it takes updates to divide the table.
+    for first in (0..MANIFESTS).step_by(8000) {
+        sql.run(&format!("UPDATE manifests SET version = 0 WHERE n >= {first} AND n < {first} + 8000")).await;
     }
     depot.logs(&SEQUENCERS, "into key ranges").await;
 

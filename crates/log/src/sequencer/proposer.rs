@@ -220,14 +220,17 @@ impl Proposer {
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
         let may_run_ahead = budget.backlog_weight > 0 && time == latest && latest > position.time.next();
-        let time = time.max(self.time_for_import(time).filter(|_| may_run_ahead).unwrap_or(time));
+        let import_span = self.next_import(time).filter(|_| may_run_ahead).map_or(Duration::ZERO, |(_, span)| span);
+        let time = time.max(position.time.saturating_add(import_span));
         let throttled = budget.live_weight == 0;
         // A change whose guard has a conflict goes with the rows, where it is passed over, so that its writer is told.
         let mut conflicts = self.ledger.conflicts.clone();
         let goes_with_rows =
             |header: &Header| header.change().is_none() || conflicts.is_outdated(header, &position.catalog, time);
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| goes_with_rows(&notice.header)).collect();
-        rows.retain(|notice| notice.header.import().is_none_or(|import| import.span() <= time.since(position.time)));
+        // A tick takes one import, since the steps of two could neither share milliseconds nor all end at their stamp.
+        let import = self.next_import(time).filter(|(_, span)| *span <= time.since(position.time));
+        rows.retain(|it| it.header.import().is_none() || import.is_some_and(|(segment, _)| *segment == it.segment));
         rows.sort_by_key(|notice| precedence(&notice.header));
         // Workers purge a table before the rows of that tick, and the compactor after them. Where that matters, rows wait.
         let change = self.choose_change(time, &conflicts).and_then(|segment| self.header(&segment)?.change());
@@ -252,12 +255,12 @@ impl Proposer {
         })
     }
 
-    /// The time that leaves a millisecond for each step of the next import that a tick at `time` could admit. It may be ahead of
-    /// the clock.
-    fn time_for_import(&self, time: CommitTime) -> Option<CommitTime> {
+    /// The segment of the first import that a tick at `time` could admit, and how long after the last tick that must be. To leave
+    /// it that long, a tick may run ahead of the clock.
+    fn next_import(&self, time: CommitTime) -> Option<(&BlobName, Duration)> {
         let mut waiting =
             self.admissible(time).filter(|notice| !self.ledger.conflicts.holds_back(&notice.header, time));
-        waiting.find_map(|notice| Some(self.ledger.position.time.saturating_add(notice.header.import()?.span())))
+        waiting.find_map(|notice| Some((&notice.segment, notice.header.import()?.span())))
     }
 
     /// The tick that admits the rows of a transaction whose definitions the last tick made. Its time is the next

@@ -1,5 +1,6 @@
 //! An import is applied once and whole, is read a step at a time, and leaves no file behind.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use deltaflow_ir::Sharding;
@@ -118,6 +119,17 @@ async fn a_commit_applies_once_and_only_its_own_parts() {
     assert!(one.time == other.time && one.duplicate != other.duplicate && one.accepted == 3);
     assert_eq!(server.commit(1, &[&first]).await.unwrap_err().code, Code::SequenceConflict);
     assert_eq!(server.ids().await.unwrap(), [2, 0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn imports_that_are_committed_together_each_take_effect_at_their_own_stamp() {
+    let (_, server) = start(history()).await;
+    let [first, second] = [server.stage(1, numbers(0..1)).await, server.stage(2, numbers(1..2)).await];
+    let [first, second] = [[&first], [&second]];
+    let receipts = tokio::try_join!(server.commit(1, &first), server.commit(2, &second)).unwrap();
+    let steps = server.steps(Position::default(), Place::default()).await;
+    let times = BTreeMap::from_iter(steps.into_iter().map(|(position, ids)| (ids, position.time)));
+    assert_eq!(times, BTreeMap::from([(vec![0], receipts.0.time), (vec![1], receipts.1.time)]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -167,8 +167,9 @@ impl InputControl {
         costly
     }
 
-    /// Reports the `applied` ticks to the sequencers, or fewer if memory is short.
-    pub(super) fn report(&mut self, now: Duration, applied: AppliedTicks, host: &Host, progress: &Progress) {
+    /// Reports the `applied` ticks to the sequencers, or fewer if memory is short. Returns whether heavy input should
+    /// wait because a process is passing its budget.
+    pub(super) fn report(&mut self, now: Duration, applied: AppliedTicks, host: &Host, progress: &Progress) -> bool {
         let processes = self.members.iter().copied().chain([host.memory_use()]);
         let pressure = processes.map(pressure).fold(0.0, f64::max);
         let is_overrun = self.overrun_throttle.review(now, pressure);
@@ -184,5 +185,6 @@ impl InputControl {
         } else {
             progress.applied(applied);
         }
+        is_overrun
     }
 }

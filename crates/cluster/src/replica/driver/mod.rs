@@ -36,6 +36,7 @@ use super::opening::Opened;
 use super::process::{Process, STATS_EVERY};
 use super::publisher::Publisher;
 use super::queries::{Queries, QueryRequest};
+use super::replay_room::LOOK_EVERY;
 use super::request::DriverRequest;
 use super::resources::LastResort;
 use crate::Host;
@@ -122,13 +123,15 @@ impl Driver {
             done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done);
             self.timer.note_progress(*self.views.publisher.applied.borrow(), decision.done, self.woke);
             self.start.review(decision.done, latest, self.running, &self.survey, &self.views);
-            self.input.report(self.running, decision.applied, &self.views.host, progress);
+            let is_overrun = self.input.report(self.running, decision.applied, &self.views.host, progress);
             let takes_requests = self.views.position.time >= requests_from && self.views.takes_requests();
             if let Some((_, query)) = self.postponed.pop_front_if(|(due, _)| takes_requests && *due <= self.running) {
                 self.begin_query(query).await;
             }
+            // The sequencer cannot hold back the rest of an import, so the replica does.
+            let holds_import = is_overrun && self.views.is_importing();
             let has_room = match self.views.has_room_to_replay(&self.writer) {
-                Ok(has_room) => has_room && decision.has_room,
+                Ok(has_room) => has_room && decision.has_room && !holds_import,
                 Err(error) => return error,
             };
             tokio::select! {
@@ -158,6 +161,7 @@ impl Driver {
                     let RunningViews { slice_proposer, position, build, footprints, host, .. } = &mut self.views;
                     slice_proposer.propose(&position.catalog, *build, footprints, host);
                 }
+                () = tokio::time::sleep(LOOK_EVERY), if holds_import => {}
                 Ok(()) = views_moved.changed() => {}
                 _ = periodic_checks.tick() => if let Err(error) = self.run_periodic_checks(decision.done) {
                     return error;

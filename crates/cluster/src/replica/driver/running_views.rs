@@ -87,9 +87,19 @@ impl RunningViews {
         !is_leaving_out && !is_closed
     }
 
-    /// See [`ReplayRoom::has_room`]. Once the replay has ended, flow control holds rows back instead.
+    /// Whether the next tick is a further step of an import.
+    pub(super) fn is_importing(&self) -> bool {
+        self.position.steps_after.is_some()
+    }
+
+    /// See [`ReplayRoom::has_room`]. Once the replay has ended, flow control holds rows back instead, apart from those of an
+    /// import that has begun.
     pub(super) fn has_room_to_replay(&mut self, writer: &Writer) -> Result<bool> {
-        self.replay_room.take_if(|_| !self.lookahead.is_replaying(&self.position));
+        if self.is_importing() {
+            self.replay_room.get_or_insert_with(|| ReplayRoom::new(&self.host.memory, self.position.catalog.clone()));
+        } else {
+            self.replay_room.take_if(|_| !self.lookahead.is_replaying(&self.position));
+        }
         self.replay_room.as_mut().map_or(Ok(true), |room| room.has_room(writer, &self.process))
     }
 
