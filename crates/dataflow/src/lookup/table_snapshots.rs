@@ -19,6 +19,8 @@ use super::IndexSnapshot;
 /// How long a snapshot is kept, in commit time. A lookup's probes are all made at one time, within a few round trips or
 /// one failover. Keeping a snapshot keeps the runs that have since been merged.
 const KEPT_FOR: Duration = Duration::from_secs(1);
+/// At most this many are kept. That is more than a second of the shortest ticks, but each step of an import takes only a millisecond.
+const MAX_KEPT: usize = 128;
 /// An index that has had no snapshot for this long since it was installed is backfilling, and is not waited for. A
 /// small one takes a few ticks.
 const BACKFILL_WAIT: Duration = Duration::from_secs(2);
@@ -132,7 +134,7 @@ impl TableSnapshots {
             let snapshots = &mut published.indexes.get_mut(index).expect("the index has begun").snapshots;
             snapshots.push_back((time, snapshot));
             let expired = snapshots.partition_point(|(taken, _)| time.since(*taken) > KEPT_FOR);
-            Vec::from_iter(snapshots.drain(..expired))
+            Vec::from_iter(snapshots.drain(..expired.max(snapshots.len().saturating_sub(MAX_KEPT))))
         });
     }
 
