@@ -20,7 +20,7 @@ An earlier attempt, which was not kept, gave keys only to tables that came in th
 | what | options | choice |
 | --- | --- | --- |
 | It has no rows. | Query it, and have the log check that nothing was written since. Or have the log check that nothing ever was. | The second. The sequencer notes that a table which it saw created has had no write, so a guard "since time zero" holds until the first. A sequencer that has restarted knows no such thing, and the views are then made without the key. |
-| A first batch that is on its way has been divided among shards by the old placement. | Create the table anew, which makes that batch fail. Or treat the key as an alteration of limits. | The second. The log admits no segment that was judged before such an alteration, and the writer packs it again. |
+| A first batch that is on its way has been divided among shards by the old placement. | Create the table anew, which makes that batch fail. Or keep its id. | The second. The log passes over a batch whose table has been redefined since it was judged, and the writer packs it again. We first recorded an alteration of limits to force that, and a planted bug showed that it was not needed. |
 | No plan relies on the old placement. | Build the table's views again, as a new retention does. Or give no key. | No key. Subscribers would see their views replaced by a statement that never named them. |
 
 It is a revision of the table, so there is no new kind of edit, and workers swap one empty node for another.

@@ -54,10 +54,12 @@ impl Graph {
         }
     }
 
+    /// Whether the node is a key table, some of the rows and columns of one, or small enough to be copied to many workers.
     fn is_cheap_to_probe(&self, id: NodeId) -> bool {
         let Node::Arrange { input, .. } = self.node(id) else { return self.is_key_table(id) };
         let route = if let Route::Across { route, .. } = &input.route { route } else { &input.route };
-        matches!(route, Route::All | Route::Cover(_))
+        let copied = if let Node::Map { input, .. } = self.node(input.node) { *input } else { input.node };
+        matches!(route, Route::All | Route::Cover(_)) || *route == Route::Stay && self.is_key_table(copied)
     }
 
     /// Whether the node's stored rows are the sum of its changes at every step. State hides a row as soon as it has expired,

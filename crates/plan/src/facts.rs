@@ -317,11 +317,15 @@ fn is_small_reference(table: &Table, statistics: &Statistics) -> bool {
     const MAX_ROWS: u64 = 50_000;
     /// Each worker applies every change to its copy. At this rate that takes under 1% of its time.
     const MAX_CHANGES_PER_MINUTE: u64 = 600_000;
-    let is_keyed_state = !table.key.is_empty() && !table.append_only && table.event_time.is_none();
     let is_small = |measured: &TableStatistics| {
         (1..=MAX_ROWS).contains(&measured.rows) && measured.changes_per_minute <= MAX_CHANGES_PER_MINUTE
     };
-    is_keyed_state && statistics.get(&table.id).is_some_and(is_small)
+    is_reference(table) && statistics.get(&table.id).is_some_and(is_small)
+}
+
+/// Whether `table` is defined as reference data is, whatever its size.
+pub(crate) fn is_reference(table: &Table) -> bool {
+    !table.key.is_empty() && !table.append_only && table.event_time.is_none()
 }
 
 /// Recognizes the input of a `Temporal` that admits each row at once, and retracts it a fixed time after one of its

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit};
 use deltaflow_ir::{Graph, Node, NodeId, Route, RoutedInput, Statistics};
-use deltaflow_model::{CommitTime, Table, TableId};
+use deltaflow_model::{Table, TableId};
 
 use crate::exprs::as_column;
 use crate::{Planner, choose_plans, tables_to_measure};
@@ -28,7 +28,8 @@ struct TableCopy<'a> {
 /// catalog that the draft began as.
 ///
 /// Only a stream that is new, or that `may_be_empty`, is considered. The edits are valid only if no row has ever been
-/// written to those streams, which the caller must have the log check.
+/// written to those streams, which the caller must have the log check. A batch that is on its way is packed again, as after
+/// any change to its table.
 pub fn choose_stream_keys(
     draft: &Catalog,
     committed: &Catalog,
@@ -63,12 +64,7 @@ pub fn choose_stream_keys(
             *count += 1;
         }
         let (key, _) = keys.into_iter().filter(|(_, (has_all_rows, _))| *has_all_rows).max_by_key(|&(_, it)| it)?;
-        let mut table = Table { partition_by: key.to_vec(), revision: table.revision + 1, ..Table::clone(table) };
-        // Batches that are on their way have been divided among shards without the key. As after any change of limits, the
-        // log admits none of those, and their writers send them again.
-        if committed.table(table.id).is_some() && table.limits_since() < CommitTime::END {
-            table.former_limits.push(table.limits());
-        }
+        let table = Table { partition_by: key.to_vec(), revision: table.revision + 1, ..Table::clone(table) };
         Some(Edit::Revise(Arc::new(table)))
     };
     streams.into_iter().filter_map(with_key).collect()

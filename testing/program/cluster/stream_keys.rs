@@ -1,7 +1,10 @@
 //! A stream without `partition_by` gets its key from the first views that read it, whenever those arrive.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use arrow_array::{Int32Array, RecordBatch};
+use deltaflow_client::{BatchProducer, BatchUpload};
 use serde_json::json;
 
 use crate::engine::Sql;
@@ -80,15 +83,18 @@ async fn a_first_batch_that_races_the_first_view_is_neither_refused_nor_misplace
     let gateways = cluster.listing().http;
     let [definer, writer] = [0, gateways.len() - 1].map(|at| Sql::at(gateways[at..=at].to_vec()));
     definer.run(MANIFESTS).await;
+    let mut producer = BatchProducer::new(writer.0, "scanner".into());
     // The delay of the batch homes in on that at which it only just loses the race.
-    let mut delay_ms = 0_u64;
-    for round in 0..16 {
+    let mut delay_ms = 20_u64;
+    for round in 0..12 {
         let name = format!("scans_{round}");
         definer.run(&table(&name)).await;
-        let rows = String::from_iter((0..300).map(|row| format!("({}, {}),", row / 100, row % 100)));
+        let column = |value: fn(i32) -> i32| Arc::new(Int32Array::from_iter_values((0..300).map(value))) as _;
+        let rows = RecordBatch::try_from_iter([("hub", column(|row| row / 100)), ("parcel", column(|row| row % 100))]);
+        let upload = BatchUpload::upsert(&name, &rows.unwrap());
         let send = async {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            writer.run(&format!("INSERT INTO {name} VALUES {}", rows.trim_end_matches(','))).await;
+            producer.send(&upload).await.unwrap();
         };
         let view = view(&name);
         tokio::join!(definer.run(&view), send);

@@ -20,8 +20,8 @@ mod star;
 
 use std::collections::BTreeSet;
 
-use deltaflow_ir::{JoinType, Relation, Window};
-use deltaflow_model::SortKey;
+use deltaflow_ir::{JoinType, Node, Relation, Window};
+use deltaflow_model::{SortKey, Table};
 use deltaflow_scalar::{Expr, Map};
 use itertools::izip;
 
@@ -35,6 +35,7 @@ use super::join::JoinPart;
 use super::request::{Needed, columns_read, take_filters};
 use super::stream::Stream;
 use crate::exprs::{SELECTIVE, as_equality, columns_of, conjuncts, inline_map, selectivity};
+use crate::facts::is_reference;
 
 /// In a star with more dimensions than this, those that the query does not read are not deferred. Each foreign key
 /// multiplies the number of groups, and with three keys of a thousand values hardly two rows share a group.
@@ -272,10 +273,13 @@ impl Lowering<'_> {
     /// of its host: one by the foreign key, and another by the key that the host is already arranged by.
     ///
     /// Deferring it makes at most one, if the core joins its inputs one to one, as it does a parcel's manifest and its
-    /// latest scan. The dimension must be small, or the core's rows would have to move to it. See
-    /// `journal/no-copy-under-the-same-key.md`.
+    /// latest scan. The dimension must be small, or the core's rows would have to move to it. Reference data that
+    /// has not been measured is taken to be. See `journal/no-copy-under-the-same-key.md`.
     fn saves_copy(&self, star: &SplitStar, dimension: &Dimension) -> bool {
-        let is_small = self.facts(&star.probes[dimension.at]).small;
+        let probe = &star.probes[dimension.at];
+        let is_unmeasured = |table: &Table| is_reference(table) && !self.context.statistics.contains_key(&table.id);
+        let is_small =
+            self.facts(probe).small || matches!(self.graph.node(probe.node), Node::Table(it) if is_unmeasured(it));
         let Some(host) = star.host_of(dimension).filter(|_| is_small) else { return false };
         let filter = &star.core.pending.filter;
         let of_host = filter.iter().filter(|term| star.owners(term) == BTreeSet::from([host]));
@@ -302,7 +306,8 @@ impl Lowering<'_> {
     fn is_cheap_to_defer(&self, star: &SplitStar, dimension: &Dimension) -> bool {
         let rate = self.filtered_rate(star);
         let mut hosts = dimension.foreign_key.iter().flat_map(|part| star.owners(part));
-        self.facts(&star.probes[dimension.at]).small && hosts.all(|host| rate <= self.cost_in_place(star, host))
+        let is_small = self.facts(&star.probes[dimension.at]).small || self.saves_copy(star, dimension);
+        is_small && hosts.all(|host| rate <= self.cost_in_place(star, host))
     }
 
     /// The rows a second that are stored if a dimension is joined with its `host` first: each once for that join, and
