@@ -86,8 +86,12 @@ paths:
         - $ref: "#/components/parameters/name"
         - name: op
           in: query
-          description: To delete, rows hold the key, or for a table without one, the whole row. A mark has no body, and only uses up its sequence.
-          schema: { enum: [upsert, delete, mark], default: upsert }
+          description: To delete, rows hold the key, or for a table without one, the whole row. A mark has no body, and only uses up its sequence. An import stages each of its parts, and then commits them.
+          schema: { enum: [upsert, delete, mark, stage, commit], default: upsert }
+        - name: within
+          in: query
+          description: For how many seconds a staged part may wait for its commit. Rows that would be too late by then are refused.
+          schema: { type: integer, minimum: 1, maximum: 86400 }
         - name: on_error
           in: query
           description: Whether a malformed row fails the batch, or is refused alone.
@@ -124,24 +128,31 @@ paths:
         - { name: Deltaflow-Sequence, in: header, schema: { type: integer, format: int64 } }
       requestBody:
         required: true
-        description: Up to 100,000 rows and 64 MiB. Columns are matched by name, and one that is left out is null.
+        description: Up to 100,000 rows, or a million in a part of an import, and 64 MiB. Columns are matched by name, and one that is left out is null.
         content:
           application/x-ndjson:
             schema: { type: string, description: Each line is a JSON object. }
           text/csv:
             schema: { type: string, description: The first line is a header. }
           application/vnd.apache.arrow.stream: {}
+          application/json:
+            schema:
+              type: object
+              description: The body of a commit.
+              required: [parts]
+              properties:
+                parts: { type: array, items: { type: string } }
       responses:
         "200":
-          description: The batch is durable.
+          description: The batch is durable, or the part is staged.
           content:
             application/json:
-              schema: { $ref: "#/components/schemas/Acknowledgement" }
+              schema: { oneOf: [{ $ref: "#/components/schemas/Acknowledgement" }, { $ref: "#/components/schemas/StagedPart" }] }
         "207":
-          description: The batch is durable, except for the rows that were refused.
+          description: The same, except for the rows that were refused.
           content:
             application/json:
-              schema: { $ref: "#/components/schemas/Acknowledgement" }
+              schema: { oneOf: [{ $ref: "#/components/schemas/Acknowledgement" }, { $ref: "#/components/schemas/StagedPart" }] }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -593,7 +604,7 @@ components:
         time: { $ref: "#/components/schemas/Time" }
         columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
         notices:
-          description: Warnings about the cost of the views that the script created, about a failing source, or about rows that a purge kept. It is absent if there are none.
+          description: Warnings about the cost of the views that the script created, about a failing source, about rows that a view skips, or about rows that a purge kept. It is absent if there are none.
           type: array
           items:
             type: object
@@ -602,6 +613,7 @@ components:
         committed: { $ref: "#/components/schemas/Committed" }
         settings: { $ref: "#/components/schemas/Settings" }
         stale: { type: boolean, description: Present while a source of these rows is failing. }
+        skipped: { type: integer, description: "In a read of a view, how many rows it is computed without because they cause errors, if any." }
         next:
           description: For a read with a `limit`, the `cursor` of the next page, or null if this is the last.
           type: [string, "null"]
@@ -639,6 +651,15 @@ components:
         refused: { type: array, items: { $ref: "#/components/schemas/Refusal" } }
         duplicate: { type: boolean, description: Whether the batch had been applied already. }
         error: { $ref: "#/components/schemas/Error", description: Sums up the refusals. }
+    StagedPart:
+      type: object
+      required: [part, commit_by, accepted, refused_rows, refused]
+      properties:
+        part: { type: string, description: What the commit names the part by. }
+        commit_by: { $ref: "#/components/schemas/Time", description: The latest time at which it can be committed. }
+        accepted: { type: integer }
+        refused_rows: { type: integer }
+        refused: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Refusal" } }
     Refusal:
       type: object
       required: [row, code, message]
@@ -701,6 +722,10 @@ components:
           description: No row with this event time or an earlier one will be accepted. Null where no lateness is involved.
         position: { type: string, description: "This time in this answer, to resume after." }
         stale: { type: boolean, description: Present while a source of these rows is failing. }
+        skipped:
+          type: object
+          description: The views that are computed without rows that cause errors, each with the number of those. It is absent if there are none.
+          additionalProperties: { type: integer }
         suspended:
           type: array
           description: In the first such line of a subscription to `*`, the views that it leaves out.
@@ -729,6 +754,7 @@ components:
               name: { type: string }
               origin: { type: integer, description: The id that a table had when it was created or last truncated. }
               time_zone: { type: string, description: The time zone in which a view was made and is computed. }
+              on_error: { type: string, enum: [fail, skip], description: What a row that causes an error does to a view. }
               has_hidden_order: { type: boolean, description: Whether a view is also ordered by something that it does not select. }
               kind: { enum: [table, view, materialized view] }
               columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
@@ -770,6 +796,7 @@ components:
               name: { type: string }
               complete: { type: [integer, "null"], format: int64 }
               is_suspended: { type: boolean }
+              skipped_rows: { type: integer, description: How many rows the view is computed without because they cause errors. }
               is_broken: { type: boolean, description: Whether a row causes an error in the view. }
               changes_per_s: { type: integer }
               absorbed_rows: { type: [integer, "null"], description: The progress of a backfill in rows. }
@@ -790,6 +817,7 @@ components:
               refused_table: { type: [string, "null"], description: A source's dead-letter table. }
               archive_table: { type: [string, "null"], description: The table that an archive or a sink into a table fills. }
               refused_rows: { type: [integer, "null"], description: How many rows that table has. }
+              missed: { type: [string, "null"], description: What a sink into a table has last had to go on without. }
               lag_records: { type: [integer, "null"] }
               lag_bytes: { type: [integer, "null"] }
               lag_ms: { type: [integer, "null"] }

@@ -17,18 +17,13 @@ use crate::compaction::{LeaseGrant, SequencerStatus, SnapshotOffer};
 use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
 use crate::flow_control::admission::{AdmissionBudget, AdmissionControl};
+use crate::flow_control::pace::TickPolicy;
 use crate::flow_control::tick_weight_within;
 use crate::ledger::{ConflictTracker, Ledger, Receipts, RememberedLoad};
 use crate::link::{LoadsQuestion, Message};
 use crate::segment::{BatchHeader, Header, Notice, SegmentPayload};
 use crate::{BlobName, ConnectorRecord};
 
-/// The usual time between ticks. Each costs a replica something however few rows it has: see `journal/tick-length.md`.
-pub const TICK: Duration = Duration::from_millis(50);
-/// After this many empty ticks, the interval grows to [`IDLE_TICK`], which is still ten ticks a second. The usual
-/// interval returns as soon as a segment is waiting.
-const IDLE_AFTER_TICKS: u32 = 40;
-const IDLE_TICK: Duration = Duration::from_millis(95);
 /// The interval before a tick that makes a catalog change or ends a table lease. With the usual interval, a client that
 /// creates views one by one would be slow, and other writers would wait longer for the lease.
 const PROMPT: Duration = Duration::from_millis(2);
@@ -48,7 +43,6 @@ const MAX_WAITING: usize = 4096;
 pub(crate) struct Proposer {
     id: u64,
     rank: u32,
-    tick: Duration,
     /// The process's memory budget, which limits the size of ticks and the producers that the log remembers.
     budget_bytes: usize,
     ledger: Ledger,
@@ -65,8 +59,8 @@ pub(crate) struct Proposer {
     quiet_since: Instant,
     /// The latest time that the last proposal could have had, and when it was made.
     last_clock: (CommitTime, Instant),
-    /// How many ticks in a row have admitted nothing.
-    empty_ticks: u32,
+    /// When the latest segment was announced, if any has been since the last proposal.
+    announced_at: Option<Instant>,
     /// Whether this sequencer has already proposed the next tick.
     proposed: bool,
     /// The first live segment that the leader's ticks have left waiting, and when a tick first did so.
@@ -74,12 +68,11 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
-    pub(crate) fn new(id: u64, rank: u32, tick: Duration, ledger: Ledger, now: Instant) -> Self {
-        let admission = AdmissionControl::new(now);
+    pub(crate) fn new(id: u64, rank: u32, policy: TickPolicy, ledger: Ledger, now: Instant) -> Self {
+        let admission = AdmissionControl::new(policy, now);
         Self {
             id,
             rank,
-            tick,
             budget_bytes: usize::MAX,
             last_clock: (ledger.position.time, now),
             ledger,
@@ -90,14 +83,15 @@ impl Proposer {
             candidate: CompactionCandidate::new(id),
             leading: false,
             quiet_since: now,
-            empty_ticks: 0,
+            announced_at: None,
             proposed: false,
             overlooked: None,
         }
     }
 
     /// Limits ticks, and the producers that are remembered, to what fits a process with this memory budget.
-    pub(crate) fn within(self, budget_bytes: usize) -> Self {
+    pub(crate) fn within(mut self, budget_bytes: usize) -> Self {
+        self.admission.pace.fit_to(budget_bytes);
         Self { budget_bytes, ..self }
     }
 
@@ -111,6 +105,7 @@ impl Proposer {
                 let is_new = self.header(name).is_none() && !self.ledger.dedup.admitted.contains_key(name);
                 if is_new && self.waiting.len() < MAX_WAITING {
                     self.waiting.push(notice);
+                    self.announced_at = Some(now);
                 }
             }
         }
@@ -156,31 +151,51 @@ impl Proposer {
     /// When to call [`propose`](Self::propose), if nothing happens first.
     pub(crate) fn due(&self, now: Instant) -> Instant {
         let position = &self.ledger.position;
-        let is_overlooked = self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= self.tick + OVERLOOKED);
+        let policy = self.admission.pace.policy();
+        let backoff = self.admission.tick_backoff();
+        let is_overlooked =
+            self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= policy.usual() + OVERLOOKED);
         let is_urgent = |Notice { header, .. }: &Notice| {
             let conflicts = &self.ledger.conflicts;
             (header.change().is_some() || conflicts.is_awaited(header, position.time.next()))
                 && !conflicts.holds_back(header, position.time.next())
                 && !self.definition_turn.holds_back(header, position.time.next())
         };
-        let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
         let wait = if !self.proposed && (is_overlooked || !self.leading && self.needs_tick_for_compaction()) {
             PROMPT
         } else if !self.leading {
-            longest + OVERDUE + OVERDUE_PER_RANK * self.rank
+            policy.idle() + OVERDUE + OVERDUE_PER_RANK * self.rank
         } else if !self.proposed
             && (self.ledger.unfinished.is_some() || self.admissible(position.time.next()).any(is_urgent))
         {
             PROMPT
-        } else if self.waiting.is_empty() {
-            longest
+        } else if backoff.is_zero() {
+            self.interval()
         } else {
-            self.tick
+            // The backoff counts from the usual interval, so that ticks are no further apart for having been long.
+            self.interval().saturating_sub(backoff).max(policy.usual())
         };
         let (clock, read_at) = self.last_clock;
         let awaited = self.awaited_ticks().min().filter(|_| self.leading && !self.proposed);
         let for_stamp = awaited.map(|time| (read_at + time.since(clock)).max(self.quiet_since + PROMPT));
-        for_stamp.into_iter().fold(self.quiet_since + wait, Ord::min) + self.admission.tick_backoff()
+        for_stamp.into_iter().fold(self.quiet_since + wait, Ord::min) + backoff
+    }
+
+    /// The interval before the leader's next tick, if nothing is urgent and the replicas keep up.
+    ///
+    /// Only a new segment brings a tick forward, so one that is held back causes no flood of ticks. While a backlog waits,
+    /// each tick may be the one that finds room in its window.
+    fn interval(&self) -> Duration {
+        let policy = self.admission.pace.policy();
+        let has_backlog = || self.waiting.iter().any(|notice| notice.header.is_backlog());
+        match self.announced_at {
+            _ if self.waiting.is_empty() => policy.idle(),
+            Some(at) if !self.proposed && !has_backlog() => {
+                let next = self.ledger.position.next;
+                self.admission.interval_for_live_rows(next, at - self.quiet_since, self.budget_bytes)
+            }
+            _ => policy.usual(),
+        }
     }
 
     /// The times to come at which waiting segments need a tick.
@@ -193,6 +208,7 @@ impl Proposer {
     pub(crate) fn propose(&mut self, clock: Option<CommitTime>, now: Instant) -> Option<TickEntry> {
         self.quiet_since = now;
         self.proposed = true;
+        self.announced_at = None;
         let Ledger { position, compaction, compaction_lease, .. } = &self.ledger;
         if let Some(unfinished) = &self.ledger.unfinished {
             return Some(self.finish(unfinished, now));
@@ -203,12 +219,15 @@ impl Proposer {
         let time = self.awaited_ticks().filter(|&time| time >= earliest).fold(latest, Ord::min);
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
+        let may_run_ahead = budget.backlog_weight > 0 && time == latest && latest > position.time.next();
+        let time = time.max(self.time_for_import(time).filter(|_| may_run_ahead).unwrap_or(time));
         let throttled = budget.live_weight == 0;
         // A change whose guard has a conflict goes with the rows, where it is passed over, so that its writer is told.
         let mut conflicts = self.ledger.conflicts.clone();
         let goes_with_rows =
             |header: &Header| header.change().is_none() || conflicts.is_outdated(header, &position.catalog, time);
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| goes_with_rows(&notice.header)).collect();
+        rows.retain(|notice| notice.header.import().is_none_or(|import| import.span() <= time.since(position.time)));
         rows.sort_by_key(|notice| precedence(&notice.header));
         // Workers purge a table before the rows of that tick, and the compactor after them. Where that matters, rows wait.
         let change = self.choose_change(time, &conflicts).and_then(|segment| self.header(&segment)?.change());
@@ -233,6 +252,14 @@ impl Proposer {
         })
     }
 
+    /// The time that leaves a millisecond for each step of the next import that a tick at `time` could admit. It may be ahead of
+    /// the clock.
+    fn time_for_import(&self, time: CommitTime) -> Option<CommitTime> {
+        let mut waiting =
+            self.admissible(time).filter(|notice| !self.ledger.conflicts.holds_back(&notice.header, time));
+        waiting.find_map(|notice| Some(self.ledger.position.time.saturating_add(notice.header.import()?.span())))
+    }
+
     /// The tick that admits the rows of a transaction whose definitions the last tick made. Its time is the next
     /// millisecond whatever the clock says, so that the rows are still in time after an outage of any length.
     fn finish(&self, unfinished: &Notice, now: Instant) -> TickEntry {
@@ -241,7 +268,12 @@ impl Proposer {
             index: position.next,
             time: position.time.next(),
             author: self.id,
-            admitted: vec![Admission { segment: unfinished.segment.clone(), first_order: 0, passed_over: Vec::new() }],
+            admitted: vec![Admission {
+                segment: unfinished.segment.clone(),
+                first_order: 0,
+                passed_over: Vec::new(),
+                import: None,
+            }],
             connector_records: Vec::new(),
             change: None,
             throttled: false,
@@ -260,7 +292,6 @@ impl Proposer {
         self.candidate.observe(lease, entry.compaction_lease, is_published);
         self.ledger.apply(entry, headers);
         self.admission.record(entry, headers, now);
-        self.empty_ticks = if headers.is_empty() { self.empty_ticks.saturating_add(1) } else { 0 };
         let admitted = &self.ledger.dedup.admitted;
         self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
         let waiting = self.waiting.iter().map(|notice| &*notice.header);
@@ -391,7 +422,8 @@ impl Proposer {
             let has_no_record = |batch: &&BatchHeader| batch.record.is_none();
             let unlisted = header.batches().iter().filter(has_no_record).count().saturating_sub(passed_over.len());
             room_bytes += unlisted * PASSED_OVER_BYTES;
-            let admission = Admission { segment: segment.clone(), first_order, passed_over };
+            let import = header.import().filter(|_| passed_over.is_empty()).cloned();
+            let admission = Admission { segment: segment.clone(), first_order, passed_over, import };
             let weight = header.applied_weight(&admission);
             *left = left.saturating_sub(weight);
             *admitted_weight += weight;
@@ -428,12 +460,15 @@ impl Proposer {
     }
 }
 
-/// The order of segments within a tick. Guarded rows go before the rows that would conflict with them. A claim goes
+/// The order of segments within a tick. Imports go first, since they begin before it. Guarded rows go before the rows that would conflict with them. A claim goes
 /// last, so that the rows that the previous lease held back are admitted between the two leases.
 fn precedence(header: &Header) -> u8 {
     match &header.payload {
-        SegmentPayload::Guarded { guard, .. } | SegmentPayload::Mixed { guard, .. } => guard.ends.is_none().into(),
-        SegmentPayload::Batches { backlog, .. } => 2 + u8::from(*backlog),
-        SegmentPayload::Claim(_) | SegmentPayload::Change(_) => 4,
+        SegmentPayload::Import { .. } => 0,
+        SegmentPayload::Guarded { guard, .. } | SegmentPayload::Mixed { guard, .. } => {
+            1 + u8::from(guard.ends.is_none())
+        }
+        SegmentPayload::Batches { backlog, .. } => 3 + u8::from(*backlog),
+        SegmentPayload::Claim(_) | SegmentPayload::Change(_) => 5,
     }
 }
