@@ -26,3 +26,31 @@ A bound is carried over a join's inequality, and below the newest row of each gr
 So it applies only to bounds of up to five minutes, and not if another view ranks all the rows anyway.
 
 A final window still keeps its inner state. Dropping that needs an operator that forgets rows without retracting them, and a sum above it that expires by itself.
+
+## Measurements
+
+`deltaflow bench --barcodes --hold 12000000 --steady --live-parcels 1000000 --rate 8000 --replan busiest --lookups 100`, against a server with one worker, so that the worker's share is half of what it is on the long job.
+There was one run of each build, side by side on a crowded machine, before state under one key shared its ids. The answers were right, and no group ran dry.
+
+| bytes for a scan held | 46cab0f3 | with reserves |
+| --- | --- | --- |
+| the soonest promise on each of 12,000 routes, in both phases | 2.41 | 1.15 |
+| the 25 heaviest parcels at the hot hub | 0.90 | under 0.13 |
+| the oldest scan in each hub | 0.39 | under 0.13 |
+| three schedules of deadlines, now cut at a sixteenth | 1.13 | each under 0.13 |
+| all state | 38.2 | 35.2 |
+| bytes that operators wrote, for a scan sent | 406 | 342 |
+| CPU of the load, in µs for a scan | 12.9 | 12.7 |
+
+The load swept 21 million rows. No sweep fell in the measured minute, so that says nothing of their steady cost.
+
+**What it costs.** A first phase has a copy of each group on every worker. With four workers and two million live parcels, a route has about 40 rows on each, and the first phase took 47 MB where the single phase had taken 42.
+Half of that is shortlists, which do not grow with the table. Small top-ks of many groups grew by about 0.4 bytes a scan in the run above, for the same reason.
+
+## What is left
+
+| state | bytes a scan | why it stays |
+| --- | --- | --- |
+| A self-join's copy of the delivered scans | 1.55 | One side could read the stream in place, but only the commoner one should, and nothing measures how common a value is. |
+| Copies of parcels by route, for joins with the routes | 1.4 | Without one, adding or changing a route would wait for a sweep, which takes seconds on a large shard. |
+| A window on a stream's event time | about 0.3 with eight hours held | It would have to be read from the slabs. |

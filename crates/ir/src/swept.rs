@@ -47,9 +47,7 @@ impl Graph {
     fn is_key_table(&self, id: NodeId) -> bool {
         match self.node(id) {
             Node::Table(table) => !table.key.is_empty() && !table.is_streamed,
-            Node::Top { top, .. } => {
-                top.limit == 1 && top.ranking == Ranking::RowNumber && top.losers == Losers::Forgotten
-            }
+            Node::Top { top, .. } => top.stores_one_row_per_group(),
             _ => false,
         }
     }

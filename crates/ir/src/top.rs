@@ -66,6 +66,11 @@ impl Top {
         Self { losers, ..self.clone() }
     }
 
+    /// Whether each group has one winner and nothing else is stored, so that the state can be a key table.
+    pub fn stores_one_row_per_group(&self) -> bool {
+        self.limit == 1 && self.ranking == Ranking::RowNumber && self.losers == Losers::Forgotten
+    }
+
     /// Whether one batch of changes shows by itself which of its rows cannot matter, so that they need not be routed.
     pub fn can_prune_batches(&self) -> bool {
         self.ranking == Ranking::RowNumber && self.losers != Losers::Kept

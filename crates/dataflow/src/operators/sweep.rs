@@ -50,7 +50,7 @@ enum InputStage {
 }
 
 /// A sweep in progress. It yields the operator's input in pieces, which may be empty.
-pub(super) struct Sweep {
+pub(super) struct InputSweep {
     unread: Pieces,
     /// About how many of the scanned rows are left.
     unread_rows: Rc<Cell<usize>>,
@@ -121,7 +121,7 @@ impl SweptInput {
     }
 
     /// Begins a sweep of the input as of `time`, which the input must have completed.
-    pub(super) fn sweep(&self, time: CommitTime) -> Sweep {
+    pub(super) fn sweep(&self, time: CommitTime) -> InputSweep {
         let rows = self.rows();
         let unread_rows = Rc::new(Cell::new(rows));
         let left = Rc::clone(&unread_rows);
@@ -130,7 +130,7 @@ impl SweptInput {
             left.update(|left| left.saturating_sub(rows.len()));
         });
         let unread = self.stages.iter().fold(Box::new(scanned) as Pieces, |rows, stage| stage.apply(rows, time));
-        Sweep { unread, unread_rows, rows }
+        InputSweep { unread, unread_rows, rows }
     }
 
     /// Gives up the right to begin a sweep as of any time more than one before `frontier`.
@@ -176,7 +176,7 @@ impl InputStage {
     }
 }
 
-impl Sweep {
+impl InputSweep {
     /// Whether the sweep must go on `now` if it is to end by the `deadline` without hurrying.
     pub(super) fn is_due(&self, now: CommitTime, deadline: CommitTime) -> bool {
         SweptInput::end_of_sweep(now, self.unread_rows.get()) >= deadline
@@ -188,7 +188,7 @@ impl Sweep {
     }
 }
 
-impl Iterator for Sweep {
+impl Iterator for InputSweep {
     type Item = Chunk;
 
     fn next(&mut self) -> Option<Chunk> {

@@ -1,4 +1,4 @@
-//! A top 1 that [forgets its losers](Losers::Forgotten), such as each parcel's latest scan. A change to a group takes one
+//! A top 1 that [forgets its losers](ir::Losers::Forgotten), such as each parcel's latest scan. A change to a group takes one
 //! probe, and one comparison with its winner.
 //!
 //! Most rows that expire are losers. A key table finds the winners among them by itself, so those retractions take no probe.
@@ -9,7 +9,7 @@ mod tests;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use deltaflow_ir::{self as ir, Losers, Ranking, Route};
+use deltaflow_ir::{self as ir, Route};
 use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, diffs, positions_where};
 use deltaflow_state::{Arrangement, HeldRows, KeyRevision, StateFormat};
 
@@ -27,7 +27,7 @@ pub(super) struct TopOneOperator {
 
 /// Whether a [`TopOneOperator`] can compute `top`.
 pub(super) fn computes(top: &ir::Top) -> bool {
-    top.limit == 1 && top.ranking == Ranking::RowNumber && top.losers == Losers::Forgotten
+    top.stores_one_row_per_group()
 }
 
 impl TopOneOperator {

@@ -20,7 +20,7 @@ use deltaflow_state::{Arrangement, MergeCursor, RowMark};
 
 use super::{changes_due, visible};
 use crate::operators::schedule::Schedule;
-use crate::operators::sweep::{Sweep, SweptInput};
+use crate::operators::sweep::{InputSweep, SweptInput};
 use crate::operators::{PhysicalOperator, Pieces, Workspace};
 
 /// The schedule is cut by half when it has a change for one in this many of the table's rows. So it holds about a 64th
@@ -52,7 +52,7 @@ struct NearSchedule {
 
 /// A sweep in progress.
 struct TableSweep {
-    unread: Sweep,
+    unread: InputSweep,
     /// The changes that are due sooner than this have been scheduled already.
     first: CommitTime,
 }

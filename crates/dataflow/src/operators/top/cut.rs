@@ -7,7 +7,7 @@ use std::sync::Arc;
 use deltaflow_model::{Chunk, Diff};
 use deltaflow_state::{MergeCursor, Snapshot, StateFormat};
 
-use super::cutoffs::{Cutoffs, ROWS_PER_SPARE_ROW, WHOLE};
+use super::cutoffs::{GroupCutoffs, ROWS_PER_SPARE_ROW, WHOLE};
 
 /// One pass over the stored rows.
 pub(super) struct Cut {
@@ -29,7 +29,11 @@ struct GroupCut {
 
 impl Cut {
     /// Begins to cut each of some groups of the `stored` rows down to a number of rows.
-    pub(super) fn new(stored: &Snapshot, cutoffs: &mut Cutoffs, wanted: impl Iterator<Item = (u32, Diff)>) -> Self {
+    pub(super) fn new(
+        stored: &Snapshot,
+        cutoffs: &mut GroupCutoffs,
+        wanted: impl Iterator<Item = (u32, Diff)>,
+    ) -> Self {
         let mut groups = vec![None; cutoffs.groups.len()];
         for (id, wanted) in wanted {
             let has_more = cutoffs.groups[id as usize].cutoff != WHOLE;
@@ -40,7 +44,7 @@ impl Cut {
     }
 
     /// Reads a piece of the stored rows, and returns the retractions of those that are cut off. `None` if all are read.
-    pub(super) fn next_piece(&mut self, cutoffs: &Cutoffs) -> Option<Chunk> {
+    pub(super) fn next_piece(&mut self, cutoffs: &GroupCutoffs) -> Option<Chunk> {
         let rows = self.unread.next()?;
         if rows.is_empty() {
             return Some(rows);
@@ -62,7 +66,7 @@ impl Cut {
     }
 
     /// Moves the cutoffs, and returns the groups that were whole until now. `reserve_for` gives that of a group's size.
-    pub(super) fn finish(self, cutoffs: &mut Cutoffs, reserve_for: impl Fn(Diff) -> Diff) -> Vec<u32> {
+    pub(super) fn finish(self, cutoffs: &mut GroupCutoffs, reserve_for: impl Fn(Diff) -> Diff) -> Vec<u32> {
         let mut newly_cut = Vec::new();
         for (id, cut) in (0..).zip(self.groups).filter_map(|(id, cut)| Some((id, cut?))) {
             let group = &mut cutoffs.groups[id as usize];

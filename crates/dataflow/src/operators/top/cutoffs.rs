@@ -17,7 +17,7 @@ pub(super) const WHOLE: u64 = u64::MAX;
 pub(super) const ROWS_PER_SPARE_ROW: Diff = 8;
 
 /// The groups of one worker's share of a top-k.
-pub(super) struct Cutoffs {
+pub(super) struct GroupCutoffs {
     pub(super) limit: Diff,
     key: Vec<usize>,
     /// The first term of the order within a group.
@@ -44,7 +44,7 @@ pub(super) struct GroupCount {
     is_low: bool,
 }
 
-impl Cutoffs {
+impl GroupCutoffs {
     /// No groups of rows that have this `format`.
     pub(super) fn new(format: &StateFormat, limit: Diff) -> Self {
         let key_layouts = Vec::from_iter(format.key.iter().map(|&column| format.layouts[column]));

@@ -11,16 +11,16 @@ use std::collections::BinaryHeap;
 use deltaflow_model::{Chunk, CommitTime, Diff};
 use deltaflow_state::Arrangement;
 
-use super::cutoffs::{Cutoffs, WHOLE};
+use super::cutoffs::{GroupCutoffs, WHOLE};
 use crate::operators::Pieces;
-use crate::operators::sweep::{Sweep, SweptInput};
+use crate::operators::sweep::{InputSweep, SweptInput};
 
 /// A sweep begins when some group has half of its reserve left, and is hurried so that it ends when it has this much.
 const LAST_RESERVE: f64 = 0.125;
 
 /// A refill in progress.
 pub(super) struct Refill {
-    sweep: Sweep,
+    sweep: InputSweep,
     /// The time as of which the sweep reads, and that at which it ends unless it is hurried.
     began: CommitTime,
     deadline: CommitTime,
@@ -49,7 +49,7 @@ impl Refill {
         input: &SweptInput,
         time: CommitTime,
         found: Arrangement,
-        cutoffs: &mut Cutoffs,
+        cutoffs: &mut GroupCutoffs,
         reserve_for: impl Fn(Diff) -> Diff,
     ) -> Self {
         let takes_all = input.has_left_memory();
@@ -84,14 +84,14 @@ impl Refill {
         }
     }
 
-    /// Whether the sweep must go on `now`, given the [lowest reserve](Cutoffs::lowest_reserve).
+    /// Whether the sweep must go on `now`, given the [lowest reserve](GroupCutoffs::lowest_reserve).
     pub(super) fn is_due(&self, now: CommitTime, lowest_reserve: Option<f64>) -> bool {
         let is_pressed = |left: f64| left < LAST_RESERVE + self.sweep.unread_share() * (0.5 - LAST_RESERVE);
         self.sweep.is_due(now, self.deadline) || lowest_reserve.is_some_and(is_pressed)
     }
 
     /// Does a piece of the work, or says that the sweep has ended.
-    pub(super) fn work(&mut self, cutoffs: &mut Cutoffs) -> bool {
+    pub(super) fn work(&mut self, cutoffs: &mut GroupCutoffs) -> bool {
         if self.found.help_to_merge() {
             return true;
         }
@@ -118,8 +118,8 @@ impl Refill {
         true
     }
 
-    /// Moves the cutoffs. Returns the groups that are now whole, and the rows to [admit](Cutoffs::admit).
-    pub(super) fn finish(self, cutoffs: &mut Cutoffs) -> (Vec<u32>, Pieces) {
+    /// Moves the cutoffs. Returns the groups that are now whole, and the rows to [admit](GroupCutoffs::admit).
+    pub(super) fn finish(self, cutoffs: &mut GroupCutoffs) -> (Vec<u32>, Pieces) {
         let mut now_whole = Vec::new();
         for (id, search) in (0..).zip(self.searches) {
             let group = &mut cutoffs.groups[id as usize];

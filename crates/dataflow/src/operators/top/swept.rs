@@ -21,7 +21,7 @@ use deltaflow_model::{Chunk, CommitTime, Diff, Layout};
 use deltaflow_state::{Arrangement, BufferCharge, StateFormat};
 
 use super::cut::Cut;
-use super::cutoffs::{Cutoffs, GroupCount, ROWS_PER_SPARE_ROW, WHOLE};
+use super::cutoffs::{GroupCount, GroupCutoffs, ROWS_PER_SPARE_ROW, WHOLE};
 use super::refill::Refill;
 use super::{CachedTopOperator, TopOperator};
 use crate::operators::net_output::NettedSteps;
@@ -49,7 +49,7 @@ struct Reserves {
     /// The rows that `top` stores, and the keys of the groups that have cutoffs.
     stored: Arrangement,
     cut_keys: Arrangement,
-    cutoffs: Cutoffs,
+    cutoffs: GroupCutoffs,
     input: SweptInput,
     refill: Option<Refill>,
     /// The work that must end before any more changes are taken.
@@ -101,7 +101,7 @@ impl SweptTopOperator {
         let top = TopOperator::new(&plan, &Route::Stay, state, workspace.clone());
         let [stored, cut_keys] = [StateRole::Input, StateRole::CutKeys].map(|role| state[&role].clone());
         Self(Rc::new(RefCell::new(Reserves {
-            cutoffs: Cutoffs::new(stored.format(), top.rule.limit),
+            cutoffs: GroupCutoffs::new(stored.format(), top.rule.limit),
             top: NettedSteps::new(Box::new(CachedTopOperator::new(top, &plan)), state, &workspace),
             chore: (cut_keys.size().rows > 0).then(|| Chore::Recall(Box::new(cut_keys.latest().scan()))),
             stored,
