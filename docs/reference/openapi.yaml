@@ -120,6 +120,10 @@ paths:
           in: query
           description: For `deltaflow load`. The origin that the table must have, a colon, and a note of how far the file has got.
           schema: { type: string }
+        - name: follows
+          in: query
+          description: For `deltaflow load`. A hash of the note of the producer's previous batch, which this gateway must first see applied whole.
+          schema: { type: string }
         - { name: Deltaflow-Producer, in: header, schema: { type: string, maxLength: 256 } }
         - { name: Deltaflow-Sequence, in: header, schema: { type: integer, format: int64 } }
       requestBody:

@@ -159,8 +159,23 @@ impl BatchProducer {
     }
 
     async fn insist(&self, upload: &BatchUpload) -> Result<(StatusCode, Bytes)> {
-        let timeout = self.client.gateways.timeout() + TIME_PER_MIB * (upload.body.len() >> 20) as u32;
-        self.client.send_with_retries(timeout, |address| self.request(address, upload)).await
+        self.client.send_with_retries(self.timeout(upload), |address| self.request(address, upload)).await
+    }
+
+    /// Makes one attempt at the last batch, which may have to wait for another. Returns its receipt, if it gets one.
+    pub(crate) async fn offer_once(&self, address: &str, upload: &BatchUpload) -> Option<BatchReceipt> {
+        let answer = exchange(self.request(address, upload).timeout(2 * self.timeout(upload))).await;
+        let (status, body) = answer.inspect_err(|_| self.client.gateways.avoid(address)).ok()?;
+        status.is_success().then(|| serde_json::from_slice(&body).ok())?
+    }
+
+    /// The sequence of the last batch.
+    pub(crate) fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    fn timeout(&self, upload: &BatchUpload) -> Duration {
+        self.client.gateways.timeout() + TIME_PER_MIB * (upload.body.len() >> 20) as u32
     }
 
     fn request(&self, address: &str, upload: &BatchUpload) -> RequestBuilder {

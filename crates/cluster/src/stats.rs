@@ -15,8 +15,8 @@ use crate::replica::trouble::Condition;
 /// A replica is caught up while it has completed all that the log held this long ago. That is more than the lag at
 /// which input is held back, so that overload alone doesn't make a replica unready.
 pub(crate) const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
-/// A checkpoint is overdue once a process has gone this long without one, which is the longest interval.
-const CHECKPOINT_OVERDUE_AFTER: Duration = Duration::from_secs(20);
+/// A checkpoint is overdue once a process has gone this long without one, which is the longest interval and a slow save.
+const CHECKPOINT_OVERDUE_AFTER: Duration = Duration::from_secs(30);
 
 /// The statistics of one worker process, for `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

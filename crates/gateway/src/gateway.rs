@@ -18,6 +18,7 @@ use crate::definition_memory::DefinitionWeights;
 use crate::follow::ReplacedViews;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
+use crate::load_turns::LoadTurns;
 use crate::monitoring::ClusterMonitor;
 use crate::operations::{AuditLog, SessionRegistry};
 use crate::readiness::LatestTrial;
@@ -48,6 +49,7 @@ pub struct Parts {
     pub(crate) replaced_views: parking_lot::Mutex<ReplacedViews>,
     pub(crate) latest_trial: LatestTrial,
     pub(crate) intake: IntakeStats,
+    pub(crate) load_turns: LoadTurns,
     pub(crate) live_queries: LiveQueries,
     /// Held by the one `VERIFY` that may run at a time.
     pub(crate) verifying: tokio::sync::Mutex<()>,
@@ -162,6 +164,7 @@ impl Gateway {
             replaced_views: Default::default(),
             latest_trial: LatestTrial::default(),
             intake: IntakeStats::default(),
+            load_turns: LoadTurns::default(),
             live_queries: LiveQueries::default(),
             verifying: tokio::sync::Mutex::default(),
             definition_turn: tokio::sync::Mutex::default(),

@@ -26,6 +26,7 @@ mod intake;
 mod listener;
 mod listing;
 mod live;
+mod load_turns;
 mod local_users;
 mod lookup;
 mod monitoring;

@@ -406,3 +406,21 @@ async fn batches_of_parquet_go_together_too() {
     let totals = landing.engine.rows("SELECT count(*), count(DISTINCT n), max(n) FROM t").await;
     assert_eq!(totals, json!([[200_000, 200_000, 199_999]]));
 }
+
+#[tokio::test]
+async fn a_group_that_was_sent_early_is_not_applied_unless_all_the_rows_before_it_are() {
+    let file =
+        |null| String::from_iter((0..400_000).map(|n| if n == null { format!("{n},\n") } else { format!("{n},1\n") }));
+    // Only the engine knows that the null is malformed, so the group after it is on its way by then.
+    let landing = Landing::new("n int, one int NOT NULL").await;
+    let totals = async || landing.engine.rows("SELECT count(*), count(DISTINCT n), max(n) FROM t").await;
+    landing.put("t.csv", format!("n,one\n{}", file(250_000)));
+    landing.refuses(&["t.csv"], "the first 200,000 rows are loaded").await;
+    assert_eq!(totals().await, json!([[200_000, 200_000, 199_999]]));
+
+    landing.engine.sql("TRUNCATE t").await.expect(200);
+    let report = landing.load(&["t.csv", "--skip-bad-rows"]).await.unwrap();
+    assert!(report.contains("399,999 rows loaded, 0 loaded before, 1 refused"), "{report}");
+    assert_eq!(totals().await, json!([[399_999, 399_999, 399_999]]));
+    landing.refuses(&["t.csv"], "0 rows loaded, 399,999 loaded before, 1 refused").await;
+}

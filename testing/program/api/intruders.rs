@@ -742,7 +742,7 @@ async fn a_role_cannot_replace_a_stopped_live_query_until_an_overdue_checkpoint_
     let id = owner.rows("SHOW LIVE QUERIES").await[0][0].take();
 
     // The worker's age is at least this, and its statistics follow within moments.
-    tokio::time::sleep(Duration::from_secs(20)).await;
+    tokio::time::sleep(Duration::from_secs(30)).await;
     let running = subscribe(&wall, "SELECT 1").await;
     assert_eq!(running.status(), 200, "none of the role's queries has been stopped");
     owner.sql(&format!("CANCEL QUERY {}", id.as_str().unwrap())).await.expect(200);

@@ -20,11 +20,11 @@ use super::summary::{KeyHash, MALFORMED, ValueHasher};
 
 /// This many rows go batch by batch. A file or an option that is wrong usually shows among them.
 const UNGROUPED_ROWS: usize = 100_000;
-/// How many groups may be hashed, or wait, while one is read and one is sent. Hashing takes about as long as sending.
+/// How many groups may be hashed, or wait, while one is read and two are sent. Hashing takes about as long as sending.
 const GROUPS_AHEAD: usize = 2;
 
 /// One batch of a file.
-pub(super) struct HashedRows {
+pub(super) struct HashedBatch {
     pub rows: FileRows,
     pub hashes: Vec<u64>,
     /// The key of each row, if some rows may have to be left out.
@@ -34,9 +34,9 @@ pub(super) struct HashedRows {
 /// Consecutive batches of a file.
 pub(super) struct BatchGroup {
     /// The last may be the failure to read on.
-    pub batches: Vec<Result<HashedRows>>,
+    pub batches: Vec<Result<HashedBatch>>,
     /// The body of all their rows, if there are several batches, and no row is malformed or may have to be left out.
-    pub body: Option<Bytes>,
+    body: Option<Bytes>,
 }
 
 /// The groups of a file, in order.
@@ -97,11 +97,19 @@ fn fill(
 }
 
 impl BatchGroup {
+    /// The content type and the body of all the rows, and their hashes, if they can go together and are at most `max_rows`.
+    pub(super) fn together(&self, max_rows: u64) -> Option<(&'static str, Bytes, Vec<u64>)> {
+        let body = self.body.clone()?;
+        let batches = || self.batches.iter().flatten();
+        let hashes = Vec::from_iter(batches().map(|batch| &batch.hashes[..])).concat();
+        (1..=max_rows).contains(&(hashes.len() as u64)).then_some((batches().next()?.rows.content_type, body, hashes))
+    }
+
     fn of(batches: Vec<Result<FileRows>>, hasher: &ValueHasher, width: usize, needs_keys: bool) -> Self {
         let hashed = |rows: FileRows| {
             let hashes = hasher.hashes(&rows, &[width])?.concat();
             let keys = if needs_keys { hasher.keys(&rows)? } else { Vec::new() };
-            Ok(HashedRows { rows, hashes, keys })
+            Ok(HashedBatch { rows, hashes, keys })
         };
         let batches = Vec::from_iter(batches.into_iter().map(|rows| hashed(rows?)));
         let sound = batches.iter().flatten().filter(|batch| !batch.hashes.contains(&MALFORMED));

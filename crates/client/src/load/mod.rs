@@ -4,6 +4,7 @@
 //! sends the rows that follow.
 
 mod batches;
+mod early;
 mod exact;
 mod groups;
 mod inputs;

@@ -11,7 +11,8 @@ use tokio::task::block_in_place;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::batches::NDJSON;
-use super::groups::{BatchGroup, GroupReader, HashedRows};
+use super::early::EarlyRequests;
+use super::groups::{BatchGroup, GroupReader, HashedBatch};
 use super::inputs::LoadInput;
 use super::latest::LatestOldRows;
 use super::queries::BatchQuery;
@@ -51,6 +52,7 @@ struct FileTransfer<'a> {
     length_rows: u64,
     /// The note that the engine has.
     recorded: FileNote,
+    early: EarlyRequests,
     tally: LoadTally,
     bar: ProgressBar,
 }
@@ -68,6 +70,12 @@ impl FileSender {
     fn producer(&self, name: &str, sequence: u64) -> BatchProducer {
         let owner = self.owner().map(|owner| format!("{owner}/"));
         BatchProducer::at(self.client.clone(), owner.unwrap_or_default() + name, sequence)
+    }
+
+    /// The path for a batch that has this `note`.
+    fn path_with(&self, note: &FileNote) -> Result<String> {
+        let load = percent_encoded(&format!("{}:{}", self.table_origin, serde_json::to_string(note)?));
+        Ok(format!("{}&load={load}", self.query.path()))
     }
 
     fn hasher(&self) -> ValueHasher {
@@ -154,6 +162,7 @@ impl FileSender {
             record,
             length_rows: survey.rows,
             recorded,
+            early: EarlyRequests::default(),
             tally,
             bar: progress_bar()?,
         };
@@ -180,9 +189,11 @@ impl FileTransfer<'_> {
         let batches = block_in_place(|| self.sender.reading.rows(input))?;
         let mut groups =
             GroupReader::start(batches, self.sender.hasher(), before.width, !self.sender.latest.is_empty());
-        'groups: while let Some(group) = groups.next().await? {
+        let mut next = groups.next().await?;
+        'groups: while let Some(group) = next {
+            next = groups.next().await?;
             // Going batch by batch is what finds and checks the end of the rows that were sent before.
-            if self.record.note.sent.rows > before.rows && self.deliver_together(&group).await? {
+            if self.record.note.sent.rows > before.rows && self.deliver_together(&group, next.as_ref()).await? {
                 continue;
             }
             for batch in group.batches {
@@ -207,24 +218,55 @@ impl FileTransfer<'_> {
         Ok(())
     }
 
-    /// Delivers a `group` in one request. Returns false if its batches must go one by one, and nothing has changed.
-    async fn deliver_together(&mut self, group: &BatchGroup) -> Result<bool> {
-        let batches = || group.batches.iter().flatten();
-        let Some((body, last)) = group.body.clone().zip(batches().last()) else { return Ok(false) };
-        let hashes = Vec::from_iter(batches().map(|batch| &batch.hashes[..])).concat();
-        let is_surveyed = self.record.note.sent.rows + hashes.len() as u64 <= self.length_rows;
-        let all = Vec::from_iter(0..hashes.len());
-        if !is_surveyed || all.is_empty() || self.deliver(last.rows.content_type, body, &hashes, &all).await?.is_err() {
+    /// Delivers a `group` in one request, and sends the `next` early. Returns false if its batches must go one by one, and
+    /// nothing has changed.
+    async fn deliver_together(&mut self, group: &BatchGroup, next: Option<&BatchGroup>) -> Result<bool> {
+        let sender = self.sender;
+        let record = &self.record;
+        let rows_left = |note: &FileNote| self.length_rows - note.sent.rows;
+        let Some((content_type, body, hashes)) = group.together(rows_left(&record.note)) else { return Ok(false) };
+        let producer = |ahead| sender.producer(&record.name, record.sequence + ahead);
+        let mut note = self.note_after(&record.note, &hashes, 0);
+        let note_hash = xxh3_64(serde_json::to_string(&note)?.as_bytes());
+        let upload = BatchUpload { path: sender.path_with(&note)?, content_type, body: body.clone() };
+        note.stored += hashes.len() as u64;
+        let following = next.and_then(|next| next.together(rows_left(&note)));
+        let following = following.map(|(_, body, hashes)| (self.note_after(&note, &hashes, 0), body));
+        self.early.begin(&sender.client, producer(1), upload);
+        if let Some((note, body)) = following {
+            self.early.follow(
+                producer(2),
+                BatchUpload { path: sender.path_with(&note)?, content_type, body },
+                note_hash,
+            );
+        }
+        if self.deliver(content_type, body, &hashes, &Vec::from_iter(0..hashes.len())).await?.is_err() {
             return Ok(false);
         }
-        self.tally.empty += batches().map(|batch| batch.rows.empty_rows as u64).sum::<u64>();
-        self.show_progress(&last.rows);
+        for batch in group.batches.iter().flatten() {
+            self.tally.empty += batch.rows.empty_rows as u64;
+            self.show_progress(&batch.rows);
+        }
         Ok(true)
     }
 
+    /// The note of the batch that follows the note `before` with rows of these `hashes`, of which some are left out.
+    fn note_after(&self, before: &FileNote, hashes: &[u64], replaced_rows: u64) -> FileNote {
+        let mut note = before.clone();
+        hashes.iter().for_each(|&hash| note.sent.add(hash));
+        note.stored += replaced_rows;
+        note.is_finished = note.sent.rows >= self.length_rows;
+        note
+    }
+
     /// Delivers the rows of a `batch` that follow the file's first `rows_before`, which must have this digest if one is known.
-    async fn deliver_unsent(&mut self, batch: &HashedRows, rows_before: u64, digest_before: Option<u64>) -> Result<()> {
-        let HashedRows { rows, hashes, keys } = batch;
+    async fn deliver_unsent(
+        &mut self,
+        batch: &HashedBatch,
+        rows_before: u64,
+        digest_before: Option<u64>,
+    ) -> Result<()> {
+        let HashedBatch { rows, hashes, keys } = batch;
         self.tally.empty += rows.empty_rows as u64;
         let sent = &mut self.record.note.sent;
         let first_row = sent.rows;
@@ -283,21 +325,23 @@ impl FileTransfer<'_> {
         hashes: &[u64],
         sent: &[usize],
     ) -> Result<Result<()>> {
-        let Self { sender, record, tally, bar, .. } = self;
-        let mut note = record.note.clone();
-        hashes.iter().for_each(|&hash| note.sent.add(hash));
         let replaced_rows = (hashes.len() - sent.len()) as u64;
-        note.stored += replaced_rows;
-        note.is_finished = note.sent.rows >= self.length_rows;
-        let load = percent_encoded(&format!("{}:{}", sender.table_origin, serde_json::to_string(&note)?));
-        let path = format!("{}&load={load}{}", sender.query.path(), if sent.is_empty() { "&op=mark" } else { "" });
+        let mut note = self.note_after(&self.record.note, hashes, replaced_rows);
+        let Self { sender, record, tally, bar, early, .. } = self;
+        let path = sender.path_with(&note)? + if sent.is_empty() { "&op=mark" } else { "" };
+        let upload = BatchUpload { path, content_type, body };
         let producer = sender.producer(&record.name, record.sequence + 1);
         let sending = format!("sending the batch from row {}", tally.passed + 1);
-        let outcome = producer.offer_again(&BatchUpload { path, content_type, body }).await;
+        let early = early.outcome(record.sequence + 1, &upload).await;
+        let has_failed_early = matches!(early, Some(None));
+        let outcome = match early.flatten() {
+            Some(receipt) => Ok(UploadOutcome::Applied(receipt)),
+            None => producer.offer_again(&upload).await,
+        };
         let refused = match outcome.with_context(|| sending.clone())? {
             UploadOutcome::Applied(receipt) => {
                 // A duplicate that answers the first attempt is the work of another run.
-                if !receipt.duplicate || producer.has_resent() {
+                if !receipt.duplicate || has_failed_early || producer.has_resent() {
                     tally.loaded += receipt.accepted + replaced_rows;
                     tally.expired += receipt.expired;
                 }

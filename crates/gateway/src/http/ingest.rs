@@ -34,6 +34,7 @@ use crate::Gateway;
 use crate::access::{Principal, RateUnit};
 use crate::budget::Allowance;
 use crate::follow::PIECE_BYTES;
+use crate::load_turns::LoadTurn;
 use crate::offload::{QUICK_ROWS, offload_decoding, offload_if};
 use crate::operations::SessionActivity;
 
@@ -63,6 +64,7 @@ pub(super) struct IngestOptions {
     time_zone: Option<String>,
     defaults: Option<String>,
     load: Option<String>,
+    follows: Option<u64>,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
@@ -102,6 +104,8 @@ struct BatchHeaders {
     /// The producer's name and the batch's sequence number, which make a resend idempotent.
     identity: Option<(String, i64)>,
     note: Option<Arc<LoadNote>>,
+    /// The batch's place among those of its load, if it has a note.
+    turn: Option<LoadTurn>,
 }
 
 /// A batch as it was sent.
@@ -203,6 +207,7 @@ impl BatchHeaders {
             time_zone,
             defaults,
             load,
+            follows,
         }) = options?;
         let dialect = BatchDialect {
             null,
@@ -221,8 +226,12 @@ impl BatchHeaders {
             Operation::Delete => Op::Delete,
         };
         let note = load.as_deref().map(parse_note).transpose()?;
-        let batch_headers =
-            Self { format: format(headers)?, dialect, op, is_mark, on_error, identity: identity(headers)?, note };
+        let format = format(headers)?;
+        let identity = identity(headers)?;
+        if follows.is_some() && (is_mark || op != Op::Upsert || note.is_none() || identity.is_none()) {
+            return Err(Error::new(Code::BadRequest, "only a batch of a load can follow another").into());
+        }
+        let mut batch_headers = Self { format, dialect, op, is_mark, on_error, identity, note, turn: None };
         // The privilege may have been granted a moment ago at another gateway, so check again at the head of the log.
         if batch_headers.authorize(gateway, caller, table).is_err() {
             gateway.writer.head().await?;
@@ -230,6 +239,9 @@ impl BatchHeaders {
         }
         // A token that is ahead of its rate is refused before its batch costs anything.
         gateway.check_rate(caller, RateUnit::Rows, 0)?;
+        let noted = batch_headers.identity.as_ref().zip(batch_headers.note.as_ref());
+        batch_headers.turn =
+            noted.map(|(identity, note)| gateway.load_turns.enter(identity.clone(), &note.text, follows));
         Ok(batch_headers)
     }
 
@@ -407,6 +419,10 @@ impl Upload {
         if is_new && self.batch_headers.op == Op::Upsert {
             gateway.intake.arrived(catalog, table.id, &batch.rows);
         }
+        if let Some(turn) = &self.batch_headers.turn {
+            turn.wait().await?;
+            self.session.check_not_cancelled().and(self.batch_headers.authorize(gateway, caller, name))?;
+        }
         let receipt = if equal_rows::must_look_up(table, &batch) {
             let may_go_on =
                 || self.session.check_not_cancelled().and(self.batch_headers.authorize(gateway, caller, name));
@@ -414,6 +430,9 @@ impl Upload {
         } else {
             gateway.writer.submit(batch).await?
         };
+        if let Some(turn) = self.batch_headers.turn.as_ref().filter(|_| receipt.refused.is_empty()) {
+            turn.note_applied();
+        }
         if !receipt.duplicate {
             gateway.counters.rows.accepted.fetch_add(receipt.accepted as u64, Relaxed);
             gateway.counters.rows.refused.fetch_add(receipt.refused.len() as u64, Relaxed);

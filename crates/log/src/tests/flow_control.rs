@@ -58,7 +58,7 @@ struct FlowScenario {
 struct FlowMeasurements {
     live_rows_accepted: usize,
     rows_refused: usize,
-    /// The longest that a live batch waited for its receipt, once the log had begun.
+    /// The longest that a live batch waited for its receipt.
     max_live_wait: Duration,
     /// The furthest that the tables, and the views that keep up with them, were behind the present.
     max_staleness: Duration,
@@ -168,7 +168,8 @@ impl FlowSimulation {
             awaited: Vec::new(),
             batcher: Batcher::new(head.clone(), started),
             writes: VecDeque::new(),
-            proposer: Proposer::new(1, 0, scenario.policy, ledger, started),
+            // The sequencer has stood by for long enough to take the lead at once.
+            proposer: Proposer::new(1, 0, scenario.policy, ledger, started - 2 * LONGEST_TICK),
             head,
             unread: VecDeque::new(),
             dataflow: ModelDataflow::new(scenario.replica_speed.unwrap_or(REPLICA_SPEED)),
@@ -223,7 +224,6 @@ impl FlowSimulation {
             let Ok(answer) = batch.answer.try_recv() else { return true };
             match answer {
                 Ok(_) if batch.is_backlog => self.backlog_rows_accepted += BACKLOG_BATCH_ROWS,
-                Ok(_) if measured.ticks == 1 => measured.live_rows_accepted += LIVE_BATCH_ROWS,
                 Ok(_) => {
                     measured.live_rows_accepted += LIVE_BATCH_ROWS;
                     measured.max_live_wait = measured.max_live_wait.max(self.elapsed - batch.sent_at);
@@ -267,10 +267,7 @@ impl FlowSimulation {
         let entry = self.proposer.propose(Some(START.saturating_add(self.elapsed)), now).unwrap();
         let headers: Vec<_> = entry.segments().map(|segment| self.proposer.header(segment).unwrap().clone()).collect();
         self.proposer.apply(&entry, &headers, now);
-        // The first tick is late, since the sequencer starts as a standby.
-        if entry.index > 0 {
-            self.measured.max_tick_interval = self.measured.max_tick_interval.max(entry.time.since(self.head.time));
-        }
+        self.measured.max_tick_interval = self.measured.max_tick_interval.max(entry.time.since(self.head.time));
         self.measured.ticks += 1;
         self.head.advance(&entry, None);
         let rows = headers.iter().flat_map(|header| header.batches()).map(|batch| batch.weight).sum();
@@ -342,7 +339,7 @@ fn ticks_lengthen_with_the_load_as_far_as_the_freshness_allows() {
         let measured = FlowSimulation::run(FlowScenario { policy, ..live(20, rows_per_second) });
         20_000 / measured.ticks
     };
-    assert_eq!([40_000, 200_000].map(|rate| mean_interval_ms(250, rate)), [12, 95]);
+    assert_eq!([10_000, 200_000].map(|rate| mean_interval_ms(250, rate)), [12, 95]);
     assert_eq!(mean_interval_ms(125, 200_000), 55);
 }
 
