@@ -19,6 +19,8 @@ tests:
       - { series: 'deltaflow_checkpoint_age_seconds{node="worker-0"}', values: 5x40 20+15x60 }
       - { series: 'deltaflow_checkpoint_age_seconds{node="worker-1"}', values: Inf Inf 5x38 Inf+0x60 }
       - { series: deltaflow_snapshot_lag_seconds, values: 8x40 23+15x60 }
+      - { series: deltaflow_backup_lag_seconds, values: 0.3x20 9 0.3x18 15+15x60 }
+      - { series: deltaflow_backup_failing, values: 0x20 1 0x18 1x60 }
       - { series: 'deltaflow_connector_stalled{connector="feed"}', values: 0x20 1 0x18 1x60 }
       - { series: 'deltaflow_source_refused_rows{connector="erp"}', values: 0x40 1x60 }
     promql_expr_test:
@@ -86,6 +88,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "The log's compaction is over two minutes behind" }
+      - alertname: BackupBehind
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "The continuous backup is over five seconds behind" }
+      - alertname: BackupFailing
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "The place of the continuous backup refuses requests or is slow" }
       - alertname: CheckpointMissing
         eval_time: 16m
         exp_alerts:

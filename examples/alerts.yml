@@ -79,6 +79,16 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "The log's compaction is over two minutes behind" }
+      - alert: BackupBehind
+        expr: max(deltaflow_backup_lag_seconds) > 5
+        for: 30s
+        labels: { severity: warning }
+        annotations: { summary: "The continuous backup is over five seconds behind" }
+      - alert: BackupFailing
+        expr: max(deltaflow_backup_failing) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "The place of the continuous backup refuses requests or is slow" }
       - alert: SinkBehind
         expr: max by (connector) (deltaflow_sink_lag_seconds) > 60
         for: 1m

@@ -1,12 +1,15 @@
 """Sends rows to a cluster, has a disaster, restores what is left, and prints the seconds of input that were lost.
 
-    python3 bench/scripts/disaster.py CASE [--program PATH] [--seconds 39] [--lag 3]
+    python3 bench/scripts/disaster.py CASE [--program PATH] [--seconds 39] [--lag 3] [--continuous folder|bucket]
 
 site        Every folder is destroyed. `deltaflow backup` has run in a loop.
 bucket      The log is in a bucket, which alone survives. It needs `s3s-fs` on the path, and serves that on loopback.
 two-stores  Only the folder of one store survives. With `--lag`, that store was down for so many seconds before.
 drop        The table is dropped by mistake. There is one backup, from the start.
 delete      The same, but the table is emptied.
+
+With `--continuous`, the cluster has a continuous backup in place of any other, and that is what is restored. After a mistake, it is
+restored as of the millisecond before, and `RESTORE TABLE` must give the same rows.
 """
 
 import argparse
@@ -71,6 +74,9 @@ def suffer(options: argparse.Namespace, root: Path, stamps: list[int]) -> str:
     """Runs a cluster up to its disaster, notes the stamp of each row, and returns the place to restore from."""
     folder, place = root / "cluster", str(root / "backups")
     shape = ["--name=first", "--bucket=s3://log/site"] if options.case == "bucket" else ["--nodes=12"]
+    if options.continuous:
+        place = "s3://log/backup" if options.continuous == "bucket" else place
+        shape.append(f"--backup-to={place}")
     with ExitStack() as stack:
         stack.callback(subprocess.run, [options.program, "cluster", "down", folder], capture_output=True)
         subprocess.run([options.program, "cluster", "up", folder, "--threads=1", "--memory=512MiB", *shape], check=True)
@@ -88,9 +94,9 @@ def suffer(options: argparse.Namespace, root: Path, stamps: list[int]) -> str:
 
         with ExitStack() as load:
             repeat(load, send)
-            if options.case == "site":
+            if options.case == "site" and not options.continuous:
                 repeat(load, back_up)
-            elif options.case in MISTAKES:
+            elif options.case in MISTAKES and not options.continuous:
                 time.sleep(2)
                 back_up()
             time.sleep(options.seconds)
@@ -101,11 +107,16 @@ def suffer(options: argparse.Namespace, root: Path, stamps: list[int]) -> str:
                 for pid in pids.values():
                     os.kill(pid, signal.SIGKILL)
         if options.case in MISTAKES:
-            post(gateway, "/v1/sql", MISTAKES[options.case])
-    if options.case == "two-stores":
+            before = post(gateway, "/v1/sql", MISTAKES[options.case])["time"] - 1
+            if options.continuous:
+                post(gateway, "/v1/sql", f"RESTORE TABLE t AS OF {before} INTO former")
+                beside = {n for (n,) in post(gateway, "/v1/sql", "SELECT n FROM former")["rows"]}
+                print(f"RESTORE TABLE lacks {len(set(range(len(stamps))) - beside)} of {len(stamps)} rows")
+                place += f"@{before}"
+    if options.case == "two-stores" and not options.continuous:
         place = str((folder / "store-2").rename(root / "survivor"))
     shutil.rmtree(folder)
-    return "s3://log/site/first" if options.case == "bucket" else place
+    return "s3://log/site/first" if options.case == "bucket" and not options.continuous else place
 
 
 def restored_rows(stack: ExitStack, program: str, place: str, data: Path) -> set[int] | None:
@@ -125,11 +136,12 @@ def main() -> None:
     parser.add_argument("--program", default="target/release/deltaflow")
     parser.add_argument("--seconds", type=float, default=39)
     parser.add_argument("--lag", type=float, default=0)
+    parser.add_argument("--continuous", choices=["folder", "bucket"])
     options = parser.parse_args()
     stamps: list[int] = []
     with ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        if options.case == "bucket":
+        if "bucket" in (options.case, options.continuous):
             serve_bucket(stack, root / "s3")
         held = restored_rows(stack, options.program, suffer(options, root, stamps), root / "restored")
     if held is None:
@@ -137,7 +149,7 @@ def main() -> None:
         return
     missing = [stamp for n, stamp in enumerate(stamps) if n not in held]
     print(f"{len(missing)} of {len(stamps)} acknowledged rows are missing")
-    print(round((stamps[-1] - missing[0]) / 1000, 1) if missing else 0)
+    print(round((stamps[-1] - missing[0]) / 1000, 2) if missing else 0)
 
 
 if __name__ == "__main__":

@@ -117,6 +117,12 @@ fn a_backup_of_one_process_is_restored_into_a_cluster_amid_failures() {
 }
 
 #[test]
+fn a_cluster_is_recovered_to_the_moments_at_which_its_nodes_crashed() {
+    let faults = vec!["recover-moment".to_owned()];
+    keeps_its_promises(Options { faults, seconds: 15, rate: 1_000, ..options(Shape::Cluster, 45) });
+}
+
+#[test]
 fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
     keeps_its_promises(Options { faults: vec!["clock-jump".to_owned()], seconds: 0, ..options(Shape::Serve, 9) });
 }

@@ -204,7 +204,17 @@ impl Catalog {
 
     /// Whether rows may ever have been purged from this log, or from one that it was restored from.
     pub fn may_have_purged(&self) -> bool {
-        self.restarts + self.online_purges > 0
+        self.purge_count() > 0
+    }
+
+    /// A number that grows by one with each purge, and also with each reload and restore.
+    pub fn purge_count(&self) -> u64 {
+        self.restarts + self.online_purges
+    }
+
+    /// A copy without the purges that shadow views are being built for, and so without their conditions.
+    pub fn without_prepared_purges(&self) -> Self {
+        Self { prepared_purges: Arc::default(), ..self.clone() }
     }
 
     /// A copy that may be written to a file. A purge's condition can hold the very values that are to be erased, so only the

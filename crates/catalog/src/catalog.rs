@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_ir::Choice;
 use deltaflow_model::{Code, CommitTime, Error, Result, Table, TableId, ViewId};
@@ -35,6 +36,7 @@ pub struct Catalog {
     pub(crate) suspension_causes: Arc<BTreeMap<ViewId, SuspensionCause>>,
     pub(crate) ad_hoc_queries: Arc<BTreeMap<ViewId, Arc<AdHocQuery>>>,
     pub(crate) queries_paused_until: CommitTime,
+    pub(crate) clock_delay: Duration,
     /// The live queries. Their tables and views are among `items`, but have no entry in `ids`.
     pub(crate) live_queries: Arc<BTreeMap<ViewId, Arc<LiveQuery>>>,
     /// The tables that have a [guard](crate::TableGuard). The guards are among `items`, but have no entry in `ids`.
@@ -159,6 +161,11 @@ impl Catalog {
     /// The time until which roles' new ad-hoc queries wait, so that checkpoints can be taken without any.
     pub fn queries_paused_until(&self) -> CommitTime {
         self.queries_paused_until
+    }
+
+    /// How far commit time runs behind the clock. It is zero except after a recovery to an earlier moment.
+    pub fn clock_delay(&self) -> Duration {
+        self.clock_delay
     }
 
     /// All connectors, in the order of their names.

@@ -200,6 +200,11 @@ impl Connector {
         }
     }
 
+    /// Whether the connector talks to another system, and does not just write to the log itself.
+    pub fn is_external(&self) -> bool {
+        !matches!(self.flow, Flow::Archive(_) | Flow::TableSink(_))
+    }
+
     /// The name of the kind of system that the connector talks to.
     pub fn system(&self) -> &'static str {
         match self.flow {

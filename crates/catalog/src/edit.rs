@@ -181,6 +181,8 @@ pub enum Edit {
         /// The running time at which the lease is to lapse.
         until: Duration,
     },
+    /// Sets [how far commit time runs behind the clock](Catalog::clock_delay). Once the log has begun, that can only shrink.
+    DelayClock(Duration),
 }
 
 impl CatalogChange {
@@ -302,6 +304,11 @@ impl Catalog {
                 let Build { rebuilds, .. } = self.build(*pool);
                 Arc::make_mut(&mut self.rebuilds).insert(*pool, (rebuilds + 1, *base));
             }
+            // The other system is at the present, so a source would bring rows too early, and a sink take its target back.
+            Edit::Connect(connector) if connector.is_external() && !connector.paused && !self.clock_delay.is_zero() => {
+                let message = format!("\"{}\" cannot run while commit time is behind the clock", connector.name);
+                return Err(Error::new(Code::NotSupported, message).with_hint("Run RESUME CLOCK first."));
+            }
             Edit::Connect(connector) => {
                 self.next_id = self.next_id.max(connector.id.0 + 1);
                 let former = Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());
@@ -343,6 +350,7 @@ impl Catalog {
                 self.restart_base = base;
                 self.rebuilds = Arc::default();
             }
+            &Edit::DelayClock(delay) => self.clock_delay = delay,
             Edit::Access(edit) => Arc::make_mut(&mut self.access).edit(edit)?,
         }
         Ok(())

@@ -11,6 +11,7 @@ mod archive;
 mod catalog;
 mod connector;
 mod edit;
+mod former_rows;
 mod guard;
 mod index;
 mod inline;
@@ -38,6 +39,7 @@ pub use connector::{
     SchemaRegistry, Secret, SinkFormat,
 };
 pub use edit::{CatalogChange, Edit};
+pub use former_rows::PurgedTable;
 pub use guard::TableGuard;
 pub use index::DeclaredIndex;
 pub use item::{AdHocQuery, Item, View};

@@ -103,6 +103,12 @@ pub fn split_name(full_name: &str) -> (&str, &str) {
     full_name.split_once('.').unwrap_or((PUBLIC, full_name))
 }
 
+/// The enum with this `definition`, or an array of it if `ty` is an array.
+fn with_enum(ty: Type, definition: &'static EnumType) -> Type {
+    let element = Type::Enum(definition);
+    ty.element().and(element.array()).unwrap_or(element)
+}
+
 impl Catalog {
     /// The schemas, types and comments.
     pub fn namespace(&self) -> &Namespace {
@@ -166,6 +172,12 @@ impl Catalog {
         Ok(())
     }
 
+    /// The latest version of a type, which may be an enum or an array of one. One that has been dropped stays as it was.
+    pub fn present_type(&self, ty: Type) -> Type {
+        let is_same = |definition: &&&EnumType| ty.enum_type().is_some_and(|old| old.id() == definition.id());
+        self.namespace.types.values().find(is_same).map_or(ty, |&definition| with_enum(ty, definition))
+    }
+
     /// Gives the columns of this type its new version. The queries of views keep the old one, since their plans never
     /// change, and since they can compare and print the new values all the same. The statement replaces the views that
     /// need the new labels.
@@ -181,8 +193,7 @@ impl Catalog {
         let is_old = |field: &Field| field.ty.enum_type().is_some_and(|old| old.id() == definition.id());
         for item in Arc::make_mut(&mut self.items).values_mut().filter(|item| item.fields().iter().any(is_old)) {
             for field in item.fields_mut().iter_mut().filter(|field| is_old(field)) {
-                let element = Type::Enum(definition);
-                field.ty = field.ty.element().and(element.array()).unwrap_or(element);
+                field.ty = with_enum(field.ty, definition);
             }
         }
     }

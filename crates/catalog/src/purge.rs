@@ -112,7 +112,7 @@ impl Catalog {
 
 impl Purge {
     /// A purge of the rows of `table` up to and including the event time `through`.
-    pub(crate) fn of_rows_through(table: &Arc<Table>, through: EventTime) -> Option<Arc<Self>> {
+    pub fn of_rows_through(table: &Arc<Table>, through: EventTime) -> Option<Arc<Self>> {
         let column = table.event_time?;
         let ty = table.fields[column].ty;
         let condition = Expr::Column(column, ty).compare(Comparison::Le, Expr::Literal(through.0.into(), ty));
@@ -212,13 +212,17 @@ impl Purge {
     }
 
     /// For each of the `rows`, whether the condition is true or its key is listed.
-    fn matches(&self, rows: &Chunk) -> Vec<bool> {
+    pub(crate) fn matches(&self, rows: &Chunk) -> Vec<bool> {
         let mut matches = self.matches_or(rows, Some(false)).expect("every row has a verdict");
         for (row, matches) in matches.iter_mut().enumerate().filter(|_| !self.keys.is_empty()) {
-            let key = Vec::from_iter(self.table.key.iter().map(|&column| rows.column(column).get(row).to_value()));
-            *matches |= self.keys.binary_search(&key).is_ok();
+            *matches |= self.lists_key_of(rows, row);
         }
         matches
+    }
+
+    pub(crate) fn lists_key_of(&self, rows: &Chunk, row: usize) -> bool {
+        let key = Vec::from_iter(self.table.key.iter().map(|&column| rows.column(column).get(row).to_value()));
+        self.keys.binary_search(&key).is_ok()
     }
 
     /// The same, with the verdict for a row that is too costly by itself. If there is none, such a row ends the work. A
@@ -274,13 +278,10 @@ impl Purge {
     ///
     /// In a table with a key, a purged row has still replaced its predecessor, so it becomes a delete. If the rows `(1, 'ok')`
     /// and then `(1, 'bad')` were written, and `'bad'` is purged, no row must be left with the key 1.
-    fn rewrite(&self, op: Op, rows: Chunk) -> Vec<(Op, Chunk)> {
+    pub(crate) fn rewrite(&self, op: Op, rows: Chunk) -> Vec<(Op, Chunk)> {
         let key = &self.table.key;
 
-        // Filtering is enough if the condition treats all writes of a row alike: without a key, or if it reads only the
-        // key.
-        if key.is_empty() || self.needs_its_turn() || self.condition.columns().iter().all(|column| key.contains(column))
-        {
+        if self.needs_its_turn() || self.judges_all_forms_alike() {
             return vec![(op, self.remove_from(&rows))];
         }
         if op == Op::Delete {

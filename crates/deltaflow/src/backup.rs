@@ -1,17 +1,20 @@
-//! `deltaflow backup`, which copies a snapshot out of a running engine.
+//! `deltaflow backup`, which copies a snapshot out of a running engine, and the places that backups go to.
 
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use deltaflow_client::{ApiClient, ConnectOptions};
-use deltaflow_log::local::{Folder, create_folder};
-use deltaflow_log::{BlobName, BlobStore, Inventory};
+use deltaflow_launcher::BackupConfig;
+use deltaflow_log::local::{Folder, SharedFolder, create_folder};
+use deltaflow_log::{BackupSettings, BlobName, BlobStore, Inventory, OpenBackupPlace};
 use deltaflow_model::{Code, CommitTime, Error};
 use deltaflow_quorum::Bucket;
+use futures::FutureExt;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::process::{explain, keep_files_private};
@@ -20,6 +23,7 @@ use crate::process::{explain, keep_files_private};
 const ATTEMPTS: usize = 5;
 /// The file that a backup to a folder locks while it runs.
 const LOCK_FILE: &str = ".lock";
+const CONTINUOUS_FOLDER: &str = "continuous";
 
 /// The arguments of `deltaflow backup`.
 #[derive(Clone, Debug, clap::Args)]
@@ -84,6 +88,40 @@ async fn open_for_writing(place: &str) -> Result<(Box<dyn BlobStore>, Option<Fil
     if is_bucket(place)? {
         return Ok((Box::new(Bucket::open(place, "").await.map_err(explain)?), None));
     }
+    let folder = check_not_of_engine(place)?;
+    create_folder(&folder).with_context(|| format!("cannot create {place}"))?;
+    let lock = File::create(folder.join(LOCK_FILE)).with_context(|| format!("cannot write to {place}"))?;
+    if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
+        eprintln!("waiting for another backup to {place} to end");
+        lock.lock().with_context(|| format!("cannot lock {place}"))?;
+    }
+    Ok((Box::new(Folder::open(&folder).map_err(explain)?), Some(lock)))
+}
+
+/// The settings of the continuous backup that `config` asks for, if any. A place that cannot be reached is no error yet.
+pub(crate) fn continuous(config: &BackupConfig) -> Result<Option<BackupSettings>> {
+    let Some(name) = config.absolute()?.to else { return Ok(None) };
+    if !is_bucket(&name)? {
+        check_not_of_engine(&name)?;
+    }
+    let place = name.clone();
+    let open: OpenBackupPlace = Arc::new(move || {
+        let place = place.clone();
+        async move { open_continuous(&place).await }.boxed()
+    });
+    Ok(Some(BackupSettings { name, open, keep: config.keep(), max_lag: config.max_lag() }))
+}
+
+/// The part of a `place` that holds its continuous backup. It has nothing to do with the other backups there.
+pub(crate) async fn open_continuous(place: &str) -> deltaflow_model::Result<Arc<dyn BlobStore>> {
+    Ok(match place.starts_with("s3://") {
+        true => Arc::new(Bucket::open(place, CONTINUOUS_FOLDER).await?),
+        false => Arc::new(SharedFolder::new(&Path::new(place).join(CONTINUOUS_FOLDER))),
+    })
+}
+
+/// Returns the absolute path of a folder, unless it is within an engine's own.
+fn check_not_of_engine(place: &str) -> Result<PathBuf> {
     // An engine deletes the files in its folder that it does not need, which would include a backup. `serve` keeps its
     // ticks there, and each node of a cluster the name of its owner.
     let folder = std::path::absolute(place)?;
@@ -93,13 +131,7 @@ async fn open_for_writing(place: &str) -> Result<(Box<dyn BlobStore>, Option<Fil
     if let Some(engine) = existing.ancestors().find(is_of_engine) {
         bail!("{} is an engine's own folder, and no place for backups", engine.display());
     }
-    create_folder(&folder).with_context(|| format!("cannot create {place}"))?;
-    let lock = File::create(folder.join(LOCK_FILE)).with_context(|| format!("cannot write to {place}"))?;
-    if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
-        eprintln!("waiting for another backup to {place} to end");
-        lock.lock().with_context(|| format!("cannot lock {place}"))?;
-    }
-    Ok((Box::new(Folder::open(&folder).map_err(explain)?), Some(lock)))
+    Ok(folder)
 }
 
 /// Fails if a cluster keeps its log at this `place` in a bucket, or keeps the folder that the place is in. Its compaction would
@@ -120,7 +152,8 @@ async fn check_not_swept(place: &str) -> Result<()> {
 /// Fails if `data`, which is to be the folder of a server, holds backups instead.
 pub(crate) fn check_holds_no_backups(data: &Path) -> Result<()> {
     ensure!(
-        !data.join("backups").is_dir() || !data.join("snapshots").is_dir() || data.join("ticks").is_dir(),
+        !(data.join("backups").is_dir() && data.join("snapshots").is_dir() || data.join(CONTINUOUS_FOLDER).is_dir())
+            || data.join("ticks").is_dir(),
         "{0} holds backups, and is no folder for a server's data\nhint: start from it with --data NEW_DIR --restore {0}.",
         data.display()
     );

@@ -148,7 +148,7 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
                 std::fs::write(restored, "")?;
                 let report = std::fs::read_to_string(dir.join("sequencer-0").join(crate::restore::REPORT_FILE));
                 println!("{}", report.as_deref().unwrap_or("the log of sequencer-0 says what has been restored"));
-                eprintln!("warning: {}", crate::restore::REVOCATIONS_ARE_LOST);
+                eprintln!("warning: {}", crate::restore::caution_about(&report.unwrap_or_default()));
             }
             Ok(())
         }

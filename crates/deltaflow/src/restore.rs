@@ -5,25 +5,27 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use deltaflow_launcher::WITNESS_FOLDER;
 use deltaflow_log::local::{Folder, surviving_ticks};
-use deltaflow_log::{BlobStore, Clock, Log, LogRemains, Salvaged};
+use deltaflow_log::{BlobStore, Clock, ContinuousBackup, Log, LogRemains, RecoveredMoment, Salvaged, parse_moment};
 use deltaflow_model::CommitTime;
 use deltaflow_quorum::{Bucket, Witness};
 
-use crate::backup::is_bucket;
+use crate::backup::{is_bucket, open_continuous};
 use crate::process::explain;
 
 /// The folder in which a store keeps its blobs.
 pub(crate) const BLOBS_FOLDER: &str = "blobs";
 /// The file in which the sequencer that has restored a cluster says what that has, for `cluster up` to print.
 pub(crate) const REPORT_FILE: &str = "restored";
-pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was purged or revoked after it was made. Its tokens \
+const RECOVERED: &str = "recovered the continuous backup";
+const GRANTS_ARE_OLD: &str = "roles and grants are as they were at that moment, so check SHOW GRANTS. Tokens that had not been \
+    revoked are kept only with --keep-tokens. SHOW SOURCES and SHOW SINKS say which of those have been paused";
+const REVOCATIONS_ARE_LOST: &str = "a backup cannot know what was purged or revoked after it was made. Its tokens \
     are kept only with --keep-tokens. Check SHOW TOKENS and SHOW GRANTS, and repeat any later PURGE";
 
 /// Initialises `log` from `source`, which is a place with an optional `@TIME`, and returns a sentence that says up to which
 /// moment. Returns `None`, and changes nothing, if the log was initialised already.
 pub(crate) async fn restore(log: &Log, source: &str, clock: &dyn Clock, keeps_tokens: bool) -> Result<Option<String>> {
-    let timed = source.rsplit_once('@').and_then(|(place, time)| Some((place, Some(CommitTime(time.parse().ok()?)))));
-    let (place, time) = timed.unwrap_or((source, None));
+    let (place, time) = place_and_time(source)?;
     let mut remains = LogRemains::default();
     let store: Box<dyn BlobStore> = if is_bucket(place)? {
         Box::new(Bucket::open(place, "").await.map_err(explain)?)
@@ -33,7 +35,17 @@ pub(crate) async fn restore(log: &Log, source: &str, clock: &dyn Clock, keeps_to
         Box::new(Folder::for_reading(place.as_ref()))
     };
     let restore = async {
-        if time.is_some() || deltaflow_log::holds_backups(&*store).await? {
+        let backups = deltaflow_log::backup_times(&*store).await?;
+        let continuous = ContinuousBackup::open(open_continuous(place).await?).await?;
+        let is_continuous = match time {
+            Some(time) => !continuous.is_empty() && !backups.contains(&time),
+            None => continuous.end().await? > backups.last().copied(),
+        };
+        if is_continuous {
+            let recovered = log.recover(&continuous, time, clock, keeps_tokens).await?;
+            return Ok(recovered.map(|recovered| describe_recovery(place, recovered)));
+        }
+        if time.is_some() || !backups.is_empty() {
             let restored = log.restore(&*store, time, clock, keeps_tokens).await?;
             return Ok(restored.map(|time| format!("restored the backup {place}@{time}")));
         }
@@ -50,9 +62,49 @@ pub(crate) async fn restore(log: &Log, source: &str, clock: &dyn Clock, keeps_to
     let report = restore.await.map_err(explain).with_context(|| format!("cannot restore {source}"))?;
     if let Some(report) = &report {
         tracing::info!("{report}");
-        tracing::warn!("{REVOCATIONS_ARE_LOST}");
+        tracing::warn!("{}", caution_about(report));
     }
     Ok(report)
+}
+
+/// Gives the gateway whose folder is `data` the audit log of the continuous backup at `source`, if there is one.
+pub(crate) async fn restore_audit_log(source: &str, data: &Path) {
+    let restore = async {
+        let place = open_continuous(place_and_time(source)?.0).await?;
+        anyhow::Ok(deltaflow_gateway::restore_audit_log(&*place, data).await?)
+    };
+    if let Err(error) = restore.await {
+        tracing::warn!("any audit log in {source} has not been restored, or not all of it: {error:#}");
+    }
+}
+
+/// What the operator must check after the restore that gave this `report`.
+pub(crate) fn caution_about(report: &str) -> &'static str {
+    if report.starts_with(RECOVERED) { GRANTS_ARE_OLD } else { REVOCATIONS_ARE_LOST }
+}
+
+fn place_and_time(source: &str) -> Result<(&str, Option<CommitTime>)> {
+    match source.rsplit_once('@').map(|(place, time)| (place, time, parse_moment(time))) {
+        Some((place, _, Ok(time))) => Ok((place, Some(time))),
+        // A place's own name may have the sign too.
+        Some((_, time, Err(error))) if time.contains(':') && !Path::new(source).is_dir() => Err(explain(error)),
+        _ => Ok((source, None)),
+    }
+}
+
+fn describe_recovery(place: &str, RecoveredMoment { moment, fault, clock_delay, .. }: RecoveredMoment) -> String {
+    let mut report = format!("{RECOVERED} {place} up to the stamp {moment}");
+    if let Some(fault) = fault {
+        report += &format!(", and nothing later: {fault}");
+    }
+    if !clock_delay.is_zero() {
+        report += &format!(
+            ". So that its rows do not expire at once, commit time goes on from then, {} s behind the clock, until you run \
+             RESUME CLOCK",
+            clock_delay.as_secs()
+        );
+    }
+    report
 }
 
 /// The ticks of a server whose `folder` this is, and the blobs and ticks of a node whose folder it is or holds.

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_cluster::{Host, LOCAL_NODE, Replicas, memory_budget};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Neighbours, NodeProbe, Tls};
-use deltaflow_launcher::{CertificateWatch, Certificates, Security, USUAL_VALIDITY};
+use deltaflow_launcher::{BackupConfig, CertificateWatch, Certificates, Security, USUAL_VALIDITY};
 use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer, local};
 use deltaflow_model::NodeLiveness;
 use tokio_util::task::AbortOnDropHandle;
@@ -48,13 +48,16 @@ pub struct ServeOptions {
     /// How much memory to use, such as 4GiB. State that doesn't fit goes to disk [default: half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
+    /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that of a stamp or a time.
     /// Given a surviving store's folder or a log's bucket instead, it salvages all that is whole there.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
     /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.
     #[arg(long, requires = "restore")]
     pub keep_tokens: bool,
+    /// The settings of the continuous backup.
+    #[command(flatten)]
+    pub backup: BackupConfig,
     /// The settings for TLS.
     #[command(flatten)]
     pub security: Security,
@@ -80,12 +83,14 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
     process::keep_files_private();
     backup::check_holds_no_backups(&options.data)?;
     check_is_no_nodes_folder(&options.data)?;
+    options.backup.check(options.restore.as_deref())?;
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;
             let is_restored = crate::restore::restore(&log, backup, &SystemClock, options.keep_tokens).await?.is_some();
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
+            crate::restore::restore_audit_log(backup, &options.data).await;
         }
         async { Log::open(&options.data)?.check_no_later_snapshot().await }.await.map_err(process::explain)?;
         let steady = Arc::new(SteadyClock::resume(&options.data).await.map_err(process::explain)?);
@@ -138,6 +143,7 @@ impl ServeOptions {
             memory: None,
             restore: None,
             keep_tokens: false,
+            backup: BackupConfig::default(),
             security: Security::default(),
         }
     }
@@ -179,12 +185,15 @@ impl Server {
                 }
             }
         });
-        let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, sequencers_log, clock, 0);
+        let backup = backup::continuous(&options.backup)?;
+        let sequencer =
+            Sequencer::with_backup(deltaflow_log::TICK, budget_bytes, sequencers_log, clock, 0, backup.clone());
         let host = Host::within(log.clone(), sequencer.link(), &options.data, memory);
         let replicas = Replicas::local(host, options.workers);
         let writer = Writer::start(log.clone(), sequencer.link());
         let gateway =
-            Gateway::new(writer.clone(), replicas.clone(), options.token.as_deref(), alone.place(&options.data));
+            Gateway::new(writer.clone(), replicas.clone(), options.token.as_deref(), alone.place(&options.data))
+                .with_backup(backup);
         Ok(Self {
             http: http.address()?,
             pg: pg.address()?,

@@ -2,12 +2,12 @@
 
 use std::ops::Deref;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use deltaflow_cluster::Replicas;
 use deltaflow_connectors::RowCounters;
-use deltaflow_log::Writer;
+use deltaflow_log::{BackupSettings, Writer};
 use deltaflow_memory::MemoryTree;
 use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 
@@ -56,6 +56,8 @@ pub struct Parts {
     pub(crate) definition_turn: tokio::sync::Mutex<()>,
     pub(crate) sessions: SessionRegistry,
     pub(crate) audit: Arc<AuditLog>,
+    /// Where the continuous backup is, if there is one.
+    pub(crate) backup: OnceLock<BackupSettings>,
     pub(crate) monitor: ClusterMonitor,
     pub(crate) neighbours: Box<dyn Neighbours>,
 }
@@ -166,7 +168,8 @@ impl Gateway {
             verifying: tokio::sync::Mutex::default(),
             definition_turn: tokio::sync::Mutex::default(),
             sessions: SessionRegistry::new(number),
-            audit: AuditLog::new(&name, &data.join("audit")),
+            audit: AuditLog::new(&name, data),
+            backup: OnceLock::new(),
             monitor: ClusterMonitor::default(),
             name,
             neighbours,

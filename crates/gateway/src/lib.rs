@@ -37,6 +37,7 @@ mod read;
 mod readiness;
 mod rebinding;
 mod recent_heads;
+mod recovery;
 mod replan;
 mod request_memory;
 mod retry;
@@ -53,4 +54,5 @@ mod violations;
 
 pub use gateway::{Gateway, GatewayPlace, Neighbours, NodeProbe, ZoneCheck};
 pub use listener::Listener;
+pub use operations::restore_audit_log;
 pub use tls::Tls;

@@ -37,6 +37,7 @@ impl Gateway {
             self.watch_access(),
             self.keep_monitoring(),
             self.audit.keep_recording_repeats(),
+            self.keep_backing_up_audit_log(),
             self.keep_declared_indexes(),
             self.tend_live_queries(),
             self.keep_retrying_views(),

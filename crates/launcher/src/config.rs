@@ -12,7 +12,7 @@ use deltaflow_wire::release::CLUSTER_VERSION;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterZone, NodeName, NodeRole, Security, WorkerPool};
+use crate::{Address, BackupConfig, ClusterZone, NodeName, NodeRole, Security, WorkerPool};
 
 const ONLY_AT_THE_END: &str = "workers can be added and removed only at the end of their list";
 
@@ -110,6 +110,10 @@ pub struct ClusterConfig {
     /// A second pool of workers, which computes the same views so that it can take over.
     #[arg(skip)]
     pub standby: Option<WorkerPool>,
+    /// The continuous backup, which sequencers and gateways write. As with `security`, each command has its own flags for it.
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "BackupConfig::is_off")]
+    pub backup: BackupConfig,
     /// The security settings. Each command has its own flags for them, so that they can be combined with a file.
     #[arg(skip)]
     pub security: Security,
@@ -152,6 +156,7 @@ impl ClusterConfig {
         }
         ensure!(self.tick_ms.is_none_or(|tick| TICKS_MS.contains(&tick)), "`tick-ms` must be in {TICKS_MS:?}");
         ensure!(self.nodes().map(|(_, address)| address).all_unique(), "two nodes have the same address");
+        self.backup.check(self.restore.as_deref())?;
         self.check_zones()
     }
 

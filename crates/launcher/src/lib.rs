@@ -5,6 +5,7 @@
 //!
 //! Invariant: nothing that keeps data safe happens here, since nodes may be run without a launcher.
 
+mod backup_config;
 mod certificate_watch;
 mod certificates;
 mod config;
@@ -26,6 +27,7 @@ mod sizing;
 mod status;
 mod zones;
 
+pub use backup_config::{BackupConfig, WrittenSpan};
 pub use certificate_watch::CertificateWatch;
 pub use certificates::{Certificates, USUAL_VALIDITY};
 pub use config::{ClusterConfig, WITNESS_FOLDER, layout_on_disk};

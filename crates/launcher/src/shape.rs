@@ -73,13 +73,16 @@ pub struct ClusterShape {
     /// An S3 bucket in place of the stores, as s3://BUCKET/PREFIX. The AWS_* variables say how to reach it.
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
-    /// Starts from a backup: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, the one of that time.
+    /// Starts from a backup: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that of a stamp or a time.
     /// Given a surviving store's folder or a log's bucket instead, it salvages all that is whole there.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
     /// Keeps the backup's tokens, although some may have been revoked since. Otherwise a restore revokes them all.
     #[arg(long, requires = "restore")]
     pub keep_tokens: bool,
+    /// The settings of its continuous backup.
+    #[command(flatten)]
+    pub backup: crate::BackupConfig,
     /// The security settings of the new cluster.
     #[command(flatten)]
     pub security: Security,
@@ -214,6 +217,7 @@ impl ClusterShape {
             bucket: self.bucket.clone(),
             restore: self.restore()?,
             keep_tokens: self.keep_tokens,
+            backup: self.backup.absolute()?,
             plain_links: self.security.insecure,
             // Isolated nodes are on a bridge that leads nowhere but to this machine.
             security: Security {

@@ -85,7 +85,7 @@ impl BlobName {
         self.number_at(1)
     }
 
-    fn number_at(&self, place: usize) -> Option<u64> {
+    pub(crate) fn number_at(&self, place: usize) -> Option<u64> {
         let stem = self.0.rsplit('/').next()?.split('.').next()?;
         stem.split('-').nth(place)?.parse().ok()
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::answer::BatchAnswer;
 use crate::compaction_lease::CompactionLease;
 use crate::segment::Header;
-use crate::{BlobName, ConnectorRecord, TickIndex};
+use crate::{BackupProgress, BlobName, ConnectorRecord, TickIndex};
 
 /// The most that a tick's admissions and connector records may take. etcd refuses a request of more than 1.5 MiB.
 pub(crate) const MAX_TICK_BYTES: usize = 1 << 20;
@@ -61,6 +61,8 @@ pub(crate) struct TickEntry {
     pub compaction_lease: CompactionLease,
     /// Whether the log takes its identity from this tick, because an earlier release has begun it without one.
     pub names_log: bool,
+    /// How far the continuous backup has got, if there is one.
+    pub backup: Option<BackupProgress>,
 }
 
 /// A segment that a tick admits.
@@ -168,6 +170,7 @@ impl TickEntry {
             compaction,
             compaction_lease: CompactionLease::default(),
             names_log: false,
+            backup: None,
         }
     }
 

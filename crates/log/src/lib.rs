@@ -52,7 +52,11 @@ mod writer;
 pub use answer::BatchFingerprint;
 pub use blob_store::{BlobName, BlobStore};
 pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
-pub use compaction::{Base, Inventory, LogRemains, NeededBlobs, Salvaged, holds_backups};
+pub use compaction::continuous::{
+    BackupProgress, BackupSettings, ContinuousBackup, LaterPurge, OpenBackupPlace, RecoveredMoment, TableOfMoment,
+    parse_moment,
+};
+pub use compaction::{Base, Inventory, LogRemains, NeededBlobs, Salvaged, backup_times};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use entry::time_of_tick;
 pub use expiry_holds::{ExpiryHold, SinkOffset};

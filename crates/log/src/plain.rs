@@ -1,9 +1,11 @@
-//! A slow and obvious model of what tables hold after some writes, against which tests check the log.
+//! A slow and obvious model of what tables hold after some writes, against which tests check the log. It also
+//! follows the few rows that a purge may have removed.
 
 use std::collections::BTreeMap;
 
 use deltaflow_catalog::{Catalog, Purge};
-use deltaflow_model::{Chunk, Op, Result, TableId, Value, ValueRef, Versioning};
+use deltaflow_model::{Chunk, Op, Result, Table, TableId, Value, ValueRef, Versioning};
+use itertools::Itertools;
 
 use crate::{Base, Position, Write};
 
@@ -33,12 +35,23 @@ impl PlainTables {
 
     /// Applies a write to a table of this `catalog`.
     pub fn apply(&mut self, (id, op, rows): &Write, catalog: &Catalog) {
-        let key = &catalog.table(*id).expect("rows are admitted only to tables that exist").key;
-        assert_eq!(rows.layouts(), catalog.table(*id).unwrap().layouts());
+        self.apply_to(catalog.table(*id).expect("rows are admitted only to tables that exist"), *op, rows);
+    }
+
+    /// The rows and the tombstones of a `table`, with their numbers of copies.
+    pub(crate) fn rows_of(&self, table: &Table) -> Chunk {
+        let held = self.rows.iter().filter(|((id, _), _)| *id == table.id);
+        let widened = |row: &Row| Vec::from_iter(row.iter().cloned().pad_using(table.fields.len(), |_| Value::Null));
+        Chunk::from_rows(&table.layouts(), held.map(|(_, (row, copies))| (widened(row), *copies as i64)))
+    }
+
+    pub(crate) fn apply_to(&mut self, table: &Table, op: Op, rows: &Chunk) {
+        let Table { id, key, .. } = table;
+        assert_eq!(rows.layouts(), table.layouts());
         for mut row in (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect::<Row>()) {
-            let mut op = *op;
+            let mut op = op;
             // A delete from a table with a version column is kept as a row with a mark.
-            if let Some(Versioning { column, mark }) = catalog.table(*id).unwrap().versioning {
+            if let Some(Versioning { column, mark }) = table.versioning {
                 let held = self.rows.get(&(*id, key.iter().map(|&column| row[column].clone()).collect()));
                 let held = held.map_or(Value::Null, |(held, _)| held[column].clone());
                 if row[column] == Value::Null {

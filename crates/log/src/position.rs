@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
 use crate::segment::{Header, Write};
-use crate::{ConnectorRecords, ExpiryHold, LogHistory, TickIndex, ViewNames};
+use crate::{BackupProgress, ConnectorRecords, ExpiryHold, LaterPurge, LogHistory, TickIndex, ViewNames};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
 const MAX_GAP: Duration = Duration::from_millis(250);
@@ -35,9 +35,18 @@ pub struct Position {
     pub expiry_holds: Arc<Vec<ExpiryHold>>,
     /// The time at which the log began again from a backup, or zero if it never did.
     pub restored_at: CommitTime,
+    /// How far the continuous backup has got, if there is one.
+    pub backup: Option<BackupProgress>,
+    /// The purges that it has yet to get. They are kept here so that it gets them even if it misses their ticks.
+    pub unshipped_purges: Arc<Vec<LaterPurge>>,
 }
 
 impl Position {
+    /// A copy for a shard's checkpoints, which lacks the tokens and the conditions of purges.
+    pub fn without_secrets(&self) -> Self {
+        Self { catalog: self.catalog.without_tokens().into(), unshipped_purges: Arc::default(), ..self.clone() }
+    }
+
     /// Widens rows to their table's current columns. The table may have gained a column since the rows were packed.
     pub(crate) fn fit(&self, (table, op, rows): Write) -> Write {
         (table, op, self.catalog.table(table).expect("only a table that exists is written to").fit(rows))
@@ -56,7 +65,12 @@ impl Position {
             self.follow_sinks(&self.catalog.clone());
         }
         if entry.index == 0 {
-            self.restored_at = self.time;
+            self.restored_at = self.time.saturating_add(self.catalog.clock_delay());
+        }
+        self.backup.clone_from(&entry.backup);
+        let is_unshipped = |purge: &LaterPurge| entry.backup.as_ref().is_some_and(|it| !it.covers(purge.time));
+        if !self.unshipped_purges.iter().all(is_unshipped) {
+            Arc::make_mut(&mut self.unshipped_purges).retain(is_unshipped);
         }
         self.lapse_holds(entry.compaction.holds_lapsed_through);
         self.note_tick(entry);
@@ -73,6 +87,9 @@ impl Position {
             catalog.apply(change).expect("a change is tried before it is admitted");
             catalog.record_commit_time(entry.time);
             self.connector_records.forget_orphans(&self.catalog);
+            if self.backup.is_some() {
+                Arc::make_mut(&mut self.unshipped_purges).extend(LaterPurge::among(change, entry.time, &self.catalog));
+            }
             if self.catalog.version() != before.version() {
                 self.note_view_names(&before, change, changing.is_some_and(Header::is_mixed));
                 self.follow_sinks(&before);

@@ -134,8 +134,7 @@ impl Log {
 
     async fn fetch_whole(self, entry: TickEntry) -> Result<Fetched> {
         let segments = try_join_all(entry.segments().map(|segment| self.fetch(segment, entry.index))).await?;
-        let bytes = segments.iter().map(Bytes::len).sum();
-        offload_unless_small(bytes, move || Fetched::decode(entry, segments)).await
+        Fetched::decode_apart(entry, segments).await
     }
 
     async fn fetch_share(self, entry: TickEntry, place: Place) -> Result<(TickEntry, Vec<Write>, Option<Arc<Header>>)> {
@@ -151,6 +150,17 @@ impl Log {
 }
 
 impl Fetched {
+    /// Like [`Self::decode`], on another thread unless the segments are small.
+    pub(crate) async fn decode_apart(entry: TickEntry, segments: Vec<Bytes>) -> Result<Self> {
+        let bytes = segments.iter().map(Bytes::len).sum();
+        offload_unless_small(bytes, move || Self::decode(entry, segments)).await
+    }
+
+    /// Whether the tick makes a transaction's definitions, whose rows come with the next.
+    pub(crate) fn is_half(&self) -> bool {
+        self.entry.change.is_some() && self.headers.last().is_some_and(|header| header.is_mixed())
+    }
+
     /// Decodes the bytes of each of a tick's `segments`.
     pub(crate) fn decode(entry: TickEntry, segments: Vec<Bytes>) -> Result<Self> {
         let decode = |(blob, bytes): (&BlobName, Bytes)| Segment::decode(&bytes).map_err(unreadable(blob));

@@ -138,6 +138,8 @@ impl Syntax {
             Syntax::Connector(_)
             | Syntax::Object(_)
             | Syntax::CancelQuery(_)
+            | Syntax::RestoreTable { .. }
+            | Syntax::ResumeClock
             | Syntax::SuspendView(_)
             | Syntax::ResumeView(_)
             | Syntax::ReplanView(_) => None,
@@ -236,6 +238,8 @@ impl Syntax {
             Syntax::Purge { least, table, condition } => {
                 binder.purge(table, condition).and_then(|purge| define::purge(catalog, purge, *least))
             }
+            Syntax::RestoreTable { table, moment, into } => define::restore_table(catalog, table, moment, into),
+            Syntax::ResumeClock => Ok(define::resume_clock()),
             &Syntax::CancelQuery(id) => define::cancel_query(catalog, id),
             Syntax::SuspendView(name) => define::suspend_view(catalog, name),
             Syntax::ResumeView(name) => define::resume_view(catalog, name),

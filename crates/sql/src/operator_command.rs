@@ -9,7 +9,7 @@ use deltaflow_model::{Field, Type};
 /// that `CANCEL QUERY` can take either.
 pub const SESSION_IDS: RangeInclusive<u32> = 1_000_000_000..=i32::MAX as u32;
 
-/// A statement about the sessions or the audit logs of all gateways.
+/// A statement about the sessions or the audit logs of all gateways, or about the continuous backup.
 #[derive(Clone, Debug)]
 pub enum OperatorCommand {
     /// `SHOW SESSIONS`.
@@ -29,6 +29,17 @@ pub enum OperatorCommand {
         session: u32,
         /// Whether the connection is closed too.
         ends_session: bool,
+    },
+    /// `SHOW BACKUP`.
+    ShowBackup,
+    /// `RESTORE TABLE table AS OF 'moment' INTO into`.
+    RestoreTable {
+        /// The full name that the table had then.
+        table: String,
+        /// A stamp or a time, as it was written.
+        moment: String,
+        /// The full name of the new table.
+        into: String,
     },
 }
 
@@ -74,7 +85,13 @@ impl OperatorCommand {
                 ("count", Type::Int8),
                 ("detail", Type::Text),
             ],
-            Self::Cancel { .. } => return None,
+            Self::ShowBackup => &[
+                ("through", Type::TimestampTz),
+                ("lag_ms", Type::Int8),
+                ("holds_input", Type::Bool),
+                ("error", Type::Text),
+            ],
+            Self::Cancel { .. } | Self::RestoreTable { .. } => return None,
         };
         Some(columns.iter().map(|&(name, ty)| Field { name: name.into(), ty, nullable: true }).collect())
     }

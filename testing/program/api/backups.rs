@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::local::{Folder, surviving_ticks};
-use deltaflow_log::{BlobStore, Log, LogRemains, Salvaged, SystemClock, holds_backups};
+use deltaflow_log::{BlobStore, Log, LogRemains, Salvaged, SystemClock, backup_times};
 use deltaflow_tests::tools;
 use futures::future::join_all;
 use serde_json::Value;
@@ -154,8 +154,8 @@ async fn a_place_beneath_another_is_none_of_its_backups() {
     let outer = TempDir::new().unwrap();
     let inner = outer.path().join("backups");
     assert!(back_up(&server, &inner).await.status.success());
-    assert!(holds_backups(&Folder::for_reading(&inner)).await.unwrap());
-    assert!(!holds_backups(&Folder::for_reading(outer.path())).await.unwrap());
+    assert!(!backup_times(&Folder::for_reading(&inner)).await.unwrap().is_empty());
+    assert!(backup_times(&Folder::for_reading(outer.path())).await.unwrap().is_empty());
 }
 
 /// Salvages the folder of an `engine`, and answers the `query` from the result.

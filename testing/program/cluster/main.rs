@@ -7,6 +7,7 @@ mod backups;
 mod changes;
 mod clients;
 mod clocks;
+mod continuous_backup;
 mod counters;
 mod drivers;
 mod engine;
@@ -36,6 +37,7 @@ mod shards;
 mod table_sinks;
 mod tools;
 mod tpcds;
+mod unreliable_bucket;
 mod versions;
 mod windows;
 

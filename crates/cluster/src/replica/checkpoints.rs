@@ -167,7 +167,7 @@ async fn take_one(
         replica.exchange.sent(time).await;
         let place = replica.exchange.place();
         let build = replica.exchange.build().await;
-        let position = Position { catalog: position.catalog.without_tokens().into(), ..position.clone() };
+        let position = position.without_secrets();
         let head =
             CheckpointHead { place, pool: replica.pool, build, position, views, messages: replica.exchange.kept() };
         outcome = saver.save(time, workers, Some(head)).await;

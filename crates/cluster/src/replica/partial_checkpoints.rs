@@ -85,7 +85,7 @@ pub(super) async fn keep_saving(host: &Host, replica: &Replica, build: Build, mu
             && let Ok(Some((position, workers, views))) =
                 tokio::time::timeout(PARTIAL_TIMEOUT, collect(replica, &mut saver, overdue)).await
         {
-            let position = Position { catalog: position.catalog.without_tokens().into(), ..position };
+            let position = position.without_secrets();
             let messages = OutboxSnapshot::default();
             let head = CheckpointHead { place: host.place, pool: replica.pool, build, position, views, messages };
             saver.save(head.position.time, workers, Some(head)).await;

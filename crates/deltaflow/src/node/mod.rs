@@ -15,7 +15,8 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{
-    Address, CertificateWatch, Certificates, ClusterConfig, LocalCluster, NodeName, NodeRole, Security, health,
+    Address, BackupConfig, CertificateWatch, Certificates, ClusterConfig, LocalCluster, NodeName, NodeRole, Security,
+    health,
 };
 
 use self::configuration::LiveConfiguration;
@@ -60,6 +61,9 @@ pub struct NodeOptions {
     /// The settings for TLS.
     #[command(flatten)]
     pub security: Security,
+    /// The settings of the continuous backup, in place of any in the file.
+    #[command(flatten)]
+    pub backup: BackupConfig,
     /// The description of the cluster, unless `--config` names a file that holds it.
     #[command(flatten, next_help_heading = "The cluster, described alike to every node")]
     pub cluster_config: ClusterConfig,
@@ -86,6 +90,9 @@ impl NodeOptions {
         cluster_config.security.tls = self.security.tls.clone().or(cluster_config.security.tls);
         cluster_config.security.insecure |= self.security.insecure;
         cluster_config.security.allow_origins.extend_from_slice(&self.security.allow_origins);
+        if !self.backup.is_off() {
+            cluster_config.backup = self.backup.clone();
+        }
         cluster_config.check()?;
         let address = cluster_config.address(self.node)?.clone();
         cluster_config.assume_identity(&address.host)?;

@@ -161,12 +161,13 @@ impl NodeProcess {
         let ticks = self.ticks();
         let log = Log { ticks: ticks.clone(), ..self.log().await? };
         let proposal = self.keep_proposing(ticks);
-        let sequencer = Arc::new(Sequencer::configured(
+        let sequencer = Arc::new(Sequencer::with_backup(
             tick,
             memory_bytes(self.cluster_config.memory),
             log,
             clock,
             self.name.number as u32,
+            crate::backup::continuous(&self.cluster_config.backup)?,
         ));
         tokio::spawn(sequencer.link().serve(listen(self.listen_address.first()).await?, self.cluster()));
         let check = {
@@ -264,7 +265,11 @@ impl NodeProcess {
             GatewayPlace { name: self.name.to_string(), number: self.name.number, data: &self.data, neighbours };
         fit_pages_to(memory_bytes(self.cluster_config.memory));
         let replicas = Replicas::remote(self.live.pools(), &self.data, memory_bytes(self.cluster_config.memory));
-        let gateway = Gateway::new(writer, replicas, token.as_deref(), place);
+        if let Some(backup) = self.cluster_config.restore.as_ref().filter(|_| self.name.number == 0) {
+            restore::restore_audit_log(backup, &self.data).await;
+        }
+        let backup = crate::backup::continuous(&self.cluster_config.backup)?;
+        let gateway = Gateway::new(writer, replicas, token.as_deref(), place).with_backup(backup);
         self.gateway.get_or_init(|| gateway.clone());
         tokio::spawn(gateway.clone().serve(http, postgres.served_by(crate::process::postgres_runtime())));
         let pools = self.live.pools();

@@ -31,7 +31,9 @@ impl Rights {
                 privileges(*verb).iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
                 self.check_source(source, catalog)
             }
-            Statement::Operate(OperatorCommand::ListAudit { .. }) => self.check_admin(),
+            Statement::Operate(
+                OperatorCommand::ListAudit { .. } | OperatorCommand::ShowBackup | OperatorCommand::RestoreTable { .. },
+            ) => self.check_admin(),
             // Other roles reach only the sessions of their own token.
             Statement::Operate(OperatorCommand::ListSessions | OperatorCommand::Cancel { .. }) => Ok(()),
             Statement::ListConnectors { .. } | Statement::ListBackfills(_) => self.check_admin(),

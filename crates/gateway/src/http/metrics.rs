@@ -199,6 +199,11 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     single("commit_time_milliseconds", "The latest time read from the log.", gateway.writer.latest().time.0);
     let lag = gateway.writer.snapshot_lag().as_secs_f64();
     page.family("snapshot_lag_seconds", "How far the log's compaction trails its head.", [(Vec::new(), lag)]);
+    let latest = gateway.writer.latest();
+    let lag = latest.backup.map(|backup| (Vec::new(), backup.lag(latest.time).as_secs_f64()));
+    page.family("backup_lag_seconds", "How far the continuous backup trails the log.", lag);
+    let is_failing = gateway.writer.latest().backup.map(|backup| (Vec::new(), f64::from(backup.trouble.is_some())));
+    page.family("backup_failing", "Whether the place of the continuous backup refuses or is slow.", is_failing);
     let ahead = SystemClock.now().map_or(0.0, |now| now.since(gateway.writer.latest().time).as_secs_f64());
     page.family("clock_ahead_seconds", "How far this machine's clock is ahead of that time.", [(Vec::new(), ahead)]);
 }

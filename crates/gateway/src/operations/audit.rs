@@ -6,7 +6,7 @@
 //! A client is answered only once the records that it has caused are on disk.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -35,6 +35,7 @@ const SUCCEEDED: &str = "ok";
 /// A gateway's audit log.
 pub(crate) struct AuditLog {
     gateway: String,
+    pub(super) folder: PathBuf,
     files: AuditFiles,
     logins: Mutex<RecentEvents>,
     refusals: Mutex<RecentEvents>,
@@ -87,11 +88,13 @@ pub(crate) struct PendingDefinitions {
 }
 
 impl AuditLog {
-    /// Opens the audit log that is kept in `folder`.
-    pub(crate) fn new(gateway: &str, folder: &Path) -> Arc<Self> {
+    /// Opens the audit log of the gateway whose folder is `data`.
+    pub(crate) fn new(gateway: &str, data: &Path) -> Arc<Self> {
+        let folder = data.join(super::audit_files::FOLDER);
         Arc::new(Self {
             gateway: gateway.into(),
-            files: AuditFiles::start(folder.into()),
+            files: AuditFiles::start(folder.clone()),
+            folder,
             logins: Mutex::default(),
             refusals: Mutex::default(),
             refusal_count: AtomicU64::default(),

@@ -15,6 +15,8 @@ use tokio::sync::oneshot;
 
 use super::audit::{AuditEvent, AuditRecord};
 
+/// The folder of these files, within a gateway's.
+pub(super) const FOLDER: &str = "audit";
 /// A file of this size replaces the previous one, and a new file is begun. It holds about 200,000 logins.
 const ROTATE_AT_BYTES: u64 = 32 << 20;
 /// How much of a file's end is read at first for each record that is asked for. Most records are shorter.
@@ -119,6 +121,10 @@ fn search(folder: &Path, kind: &str, lowercase: &str, limit: usize) -> Vec<Audit
 }
 
 fn append(folder: &Path, kind: &str, text: &[u8]) -> io::Result<()> {
+    append_unsynced(folder, kind, text)?.sync_data()
+}
+
+pub(super) fn append_unsynced(folder: &Path, kind: &str, text: &[u8]) -> io::Result<File> {
     let [current, previous] = paths(folder, kind);
     match fs::metadata(&current) {
         Ok(file) if file.len() >= ROTATE_AT_BYTES => fs::rename(&current, previous)?,
@@ -135,8 +141,7 @@ fn append(folder: &Path, kind: &str, text: &[u8]) -> io::Result<()> {
     if last != [b'\n'] {
         file.write_all(b"\n")?;
     }
-    file.write_all(text)?;
-    file.sync_data()
+    file.write_all(text).map(|()| file)
 }
 
 /// The latest records of one kind that contain `lowercase`, newest first. Whatever is not a whole record is skipped.

@@ -1,7 +1,8 @@
-//! `SHOW SESSIONS`, `SHOW AUDIT LOG`, `CANCEL SESSION`, and `CANCEL QUERY` for a session's statement.
+//! `SHOW SESSIONS`, `SHOW AUDIT LOG`, `SHOW BACKUP`, `RESTORE TABLE`, `CANCEL SESSION`, and `CANCEL QUERY` for a session's statement.
 
 use std::cmp::Reverse;
 
+use deltaflow_log::BackupProgress;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Value};
 use deltaflow_sql::OperatorCommand;
 use itertools::Itertools;
@@ -42,6 +43,15 @@ impl Gateway {
                 self.audit.action(session, &format!("{tag} {id}")).await;
                 let found = self.ask_gateways(&PeerRequest::Cancel { session: id, ends_session, token }).await;
                 return cancelled(id, found).map(|()| (StatementOutcome::Done(tag.into()), None));
+            }
+            OperatorCommand::ShowBackup => {
+                let head = self.writer.latest();
+                (Vec::from_iter(head.backup.map(|backup| backup_row(&backup, head.time))), Vec::new())
+            }
+            OperatorCommand::RestoreTable { table, moment, into } => {
+                self.audit.action(session, &format!("RESTORE TABLE {table} AS OF '{moment}' INTO {into}")).await;
+                Box::pin(self.restore_table(&table, &moment, &into)).await?;
+                return Ok((StatementOutcome::Done("RESTORE TABLE".into()), None));
             }
         };
         let fields = fields.expect("a listing has columns");
@@ -88,6 +98,15 @@ fn audit_row(AuditRecord { time_ms, gateway, event, count }: AuditRecord) -> Vec
     let AuditEvent { kind, token, address, protocol, outcome, detail, .. } = event;
     let texts = [Some(gateway), Some(kind), token, address, protocol, Some(outcome)].map(text);
     [timestamp(time_ms)].into_iter().chain(texts).chain([count.cast_signed().into(), text(detail)]).collect()
+}
+
+fn backup_row(backup: &BackupProgress, now: CommitTime) -> Vec<Value> {
+    vec![
+        if backup.has_begun() { timestamp(backup.through.0) } else { Value::Null },
+        (backup.lag(now).as_millis() as i64).into(),
+        i64::from(backup.holds_input).into(),
+        text(backup.trouble.as_deref().map(String::from)),
+    ]
 }
 
 fn text(text: Option<String>) -> Value {

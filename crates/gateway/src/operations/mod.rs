@@ -4,6 +4,7 @@
 //! those that did not answer. See `journal/operating-tools.md`.
 
 mod audit;
+mod audit_backup;
 mod audit_files;
 mod commands;
 mod interruption;
@@ -11,6 +12,7 @@ mod peers;
 mod sessions;
 
 pub(crate) use self::audit::AuditLog;
+pub use self::audit_backup::restore_audit_log;
 pub(crate) use self::peers::PeerRequest;
 pub(crate) use self::sessions::{ClientProtocol, OpenSession, SessionActivity, SessionPhase, SessionRegistry};
 

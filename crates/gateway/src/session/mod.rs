@@ -38,7 +38,9 @@ use std::sync::Arc;
 use deltaflow_catalog::{Edit, Item, Privilege};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, Value};
-use deltaflow_sql::{Control, Description, Parsed, Resuming, SelectSource, Statement, Subscribed, WriteStatement};
+use deltaflow_sql::{
+    Control, Description, OperatorCommand, Parsed, Resuming, SelectSource, Statement, Subscribed, WriteStatement,
+};
 use prometheus::HistogramTimer;
 
 use self::call::BoundCall;
@@ -160,6 +162,7 @@ impl SqlSession {
             | Statement::Write(_)
             | Statement::CopyIn(_)
             | Statement::Issue(_)
+            | Statement::Operate(OperatorCommand::RestoreTable { .. })
             | Statement::Select { locks: true, .. }
                 if self.settings.is_read_only() =>
             {
@@ -228,7 +231,17 @@ impl SqlSession {
                 Ok(StatementOutcome::Rows(Answer { time: head.time, fields, rows: rows.into() }))
             }
             Statement::Operate(command) => {
-                let (outcome, notice) = self.gateway.operate(&self.activity, command, self.time()).await?;
+                let operation = self.gateway.operate(&self.activity, command.clone(), self.time());
+                let (outcome, notice) = match command {
+                    OperatorCommand::RestoreTable { .. } if self.is_in_block() || !self.transaction.is_empty() => {
+                        return Err(Error::new(Code::NotSupported, "RESTORE TABLE cannot run inside a transaction"));
+                    }
+                    OperatorCommand::RestoreTable { .. } => {
+                        let restored = self.interruptible(operation).await?;
+                        self.refresh().await.map(|()| restored)?
+                    }
+                    _ => operation.await?,
+                };
                 self.notices.extend(notice);
                 Ok(outcome)
             }
@@ -325,12 +338,18 @@ impl SqlSession {
         let has_changes = !self.transaction.is_empty();
         let purge =
             purge_among(self.transaction.edits()).map(|it| (it.clone(), self.transaction.head().catalog.clone()));
+        let access = self.transaction.head().catalog.access();
+        let revokes = |edit: &Edit| matches!(edit, Edit::Access(edit) if access.is_narrowed_by(edit));
+        let must_last = purge.is_some() || self.transaction.edits().iter().any(revokes);
         let last = self.commit(is_early).await?;
         if has_changes {
             self.has_ever_committed = true;
             self.seen = self.seen.max(self.time());
         }
         self.settle(self.settings_on_commit.clone());
+        if must_last {
+            self.notices.extend(self.gateway.backup_notice().await);
+        }
         if let Some((purge, before)) = purge {
             let notice = Box::pin(self.purge_notice(&purge, &before)).await;
             self.notices.extend(notice);

@@ -160,6 +160,14 @@ impl LocalCluster {
             cluster.config.security.insecure = true;
             write_config(folder, &cluster.config)?;
         }
+        if !shape.backup.is_off() && shape.backup.absolute()? != cluster.config.backup {
+            cluster.config.backup = shape.backup.absolute()?;
+            cluster.config.check()?;
+            write_config(folder, &cluster.config)?;
+            tracing::warn!(
+                "sequencers and gateways that are running take up the new backup settings when they restart"
+            );
+        }
         let nodes = cluster.config.nodes().count();
         let place = folder.display();
         ensure!(

@@ -48,8 +48,8 @@ impl Log {
             let generation = self.compaction().await?.generation;
             if seen.replace(generation) != Some(generation) {
                 let manifest = self.last_manifest().await?;
-                let is_purging = manifest.tables.values().any(|files| files.is_purging());
-                if let Some(name) = manifest.name.clone().filter(|_| manifest.position.time >= time && !is_purging) {
+                let is_suitable = manifest.position.time >= time && !manifest.is_purging();
+                if let Some(name) = manifest.name.clone().filter(|_| is_suitable) {
                     let Position { time, next: tick, .. } = manifest.position;
                     return Ok(Inventory { time, tick, manifest: name, blobs: manifest.contents().cloned().collect() });
                 }
@@ -121,9 +121,9 @@ impl Inventory {
     }
 }
 
-/// Whether a `place` has the record of a backup.
-pub async fn holds_backups(place: &dyn BlobStore) -> Result<bool> {
-    Ok(!records(place).await?.is_empty())
+/// The times of the backups in a `place`.
+pub async fn backup_times(place: &dyn BlobStore) -> Result<BTreeSet<CommitTime>> {
+    Ok(records(place).await?.iter().filter_map(BlobName::number).map(CommitTime).collect())
 }
 
 /// The records of the backups in a `place`. Anything deeper is another place, whose files are all beneath it.

@@ -110,7 +110,7 @@ impl FileStore {
 }
 
 /// Decodes the `bytes` of a table's `blob`, as [`FileStore::read`] does.
-pub(super) async fn decode(table: &Arc<Table>, blob: &BlobName, bytes: Bytes) -> Result<Chunk> {
+pub(crate) async fn decode(table: &Arc<Table>, blob: &BlobName, bytes: Bytes) -> Result<Chunk> {
     let table = table.clone();
     let blob = blob.clone();
     let decode = move || {

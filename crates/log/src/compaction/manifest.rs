@@ -4,6 +4,7 @@
 //! Invariant: the latest manifest alone names every blob under `tables/` and `snapshots/` that anyone may still need.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -100,6 +101,18 @@ impl Manifest {
     /// This manifest's content, as the first snapshot of another log, which has this `script` for it.
     pub(super) fn moved_to(self, position: Position, script: BlobName) -> Self {
         Self { name: None, position, script: Some(script), earlier: Vec::new(), retired: Vec::new(), ..self }
+    }
+
+    /// This manifest's content alone, for a continuous backup. It has no purge's condition.
+    pub(super) fn into_base(self) -> Self {
+        let catalog = self.position.catalog.without_prepared_purges().into();
+        let position = Position { catalog, unshipped_purges: Arc::default(), ..self.position };
+        Self { name: None, position, script: None, earlier: Vec::new(), retired: Vec::new(), ..self }
+    }
+
+    /// Whether some of the files still hold purged rows.
+    pub(super) fn is_purging(&self) -> bool {
+        self.tables.values().any(TableFiles::is_purging)
     }
 
     /// The next generation, which is yet to be [moved](Self::moved_to) to another log.

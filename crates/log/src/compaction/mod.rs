@@ -10,6 +10,7 @@
 
 mod backup;
 mod base;
+pub(crate) mod continuous;
 mod deferred;
 mod duckdb;
 mod file_store;
@@ -24,6 +25,7 @@ mod packing;
 mod parquet;
 mod periods;
 mod read_timeout;
+mod replayed;
 mod restore;
 mod salvage;
 mod size;
@@ -45,8 +47,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 pub(crate) use self::backup::RECORDS;
-pub use self::backup::{Inventory, holds_backups};
+pub use self::backup::{Inventory, backup_times};
 pub use self::base::Base;
+#[cfg(test)]
+pub(crate) use self::file_store::decode as decode_file;
 pub(crate) use self::manifest::Manifest;
 pub use self::needed::NeededBlobs;
 use self::read_timeout::TimedReads;
@@ -185,7 +189,7 @@ impl CompactionTask {
             return Ok(());
         }
         let head = self.status.borrow().head.clone();
-        let mut next = last.repeated_at(head.running, self.status.borrow().pinned_from);
+        let mut next = last.repeated_at(head.running, self.pinned_from(&last).await);
         let holds_lapsed_through = self.log.holds_to_lapse(&last, &head).await;
         if next.oldest().next == last.oldest().next && holds_lapsed_through.is_none() {
             return Ok(());
@@ -200,6 +204,13 @@ impl CompactionTask {
             tokio::time::sleep(TICK).await;
         }
         Ok(())
+    }
+
+    /// The first tick that a replica or the continuous backup still needs, after the snapshot `last`.
+    async fn pinned_from(&self, last: &Manifest) -> Option<TickIndex> {
+        let head = self.status.borrow().head.clone();
+        let for_backup = self.log.held_for_backup(&head, last.oldest().next).await;
+        self.status.borrow().pinned_from.into_iter().chain(for_backup).min()
     }
 
     fn is_far_behind(&self, position: &Position) -> bool {
@@ -269,7 +280,7 @@ impl CompactionTask {
         let (dedup, ledger) = self.log.save_dedup_state(parent, self.grant.epoch, ledger).await?;
         let script = save(SCRIPT_EXTENSION, duckdb::script(&files, &BTreeMap::new(), &ledger.position).into()).await?;
 
-        let pinned_from = self.status.borrow().pinned_from;
+        let pinned_from = self.pinned_from(parent).await;
         // Far behind, a minute of the log may span many snapshots, and the disk may have no room for them all.
         let now = ledger.position.running.max(self.status.borrow().head.running.saturating_sub(FAR_BEHIND));
         let mut manifest = parent.succeed(ledger.position.clone(), files, dedup, script, pinned_from, now);

@@ -87,12 +87,14 @@ impl Log {
         clock: &dyn Clock,
         keeps_tokens: bool,
     ) -> Result<CommitTime> {
-        let now = read_clock(clock).await;
+        let now = read_clock(clock).await.saturating_sub(saved.position.catalog.clock_delay());
         // The lost log may have given clients any time up to now. Starting after that keeps a view from seeming to
         // continue from such a time.
         let saved_at = saved.position.time;
         let catalog = Arc::new(restarted(&saved.position.catalog, keeps_tokens)?);
-        let position = Position { next: 0, time: saved_at.max(now), catalog, ..saved.position.clone() };
+        let time = saved_at.max(now);
+        let unshipped_purges = Arc::default();
+        let position = Position { next: 0, time, catalog, backup: None, unshipped_purges, ..saved.position.clone() };
         let script = duckdb::script(&saved.tables, &BTreeMap::new(), &position);
         let script = self.put_restored(saved.generation, SCRIPT_EXTENSION, script.into()).await?;
         // A log starts at the first snapshot that its manifest lists as earlier, so two manifests are needed.
@@ -153,7 +155,7 @@ fn restarted(catalog: &Catalog, keeps_tokens: bool) -> Result<Catalog> {
     edits.try_for_each(|edit| catalog.edit(&edit)).map(|()| catalog)
 }
 
-async fn read_clock(clock: &dyn Clock) -> CommitTime {
+pub(super) async fn read_clock(clock: &dyn Clock) -> CommitTime {
     loop {
         match clock.now() {
             Some(now) => break now,

@@ -15,14 +15,11 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 
 use super::backup::{BLOBS_AT_ONCE, patiently};
-use super::tables::Tables;
 use super::{MANIFEST_EXTENSION, Manifest, SNAPSHOTS, TABLES};
-use crate::compaction_lease::CompactionLease;
 use crate::entry::TickEntry;
 use crate::log::unreadable;
 use crate::reader::Fetched;
 use crate::segment::Header;
-use crate::tasks::offload;
 use crate::{BlobName, BlobStore, Clock, Log, Position, TickIndex};
 
 /// What is left of one log. Nothing in it is changed.
@@ -104,32 +101,13 @@ impl Log {
         if ticks.is_empty() {
             return Ok((snapshot, "that is its last whole snapshot, and no later tick is there".into()));
         }
-        let epoch = CompactionLease::default().epoch;
-        let mut ledger = self.ledger(&snapshot).await?;
-        let mut tables = Tables::new(self.clone(), &snapshot, epoch, snapshot.position.clone());
-        let mut limit = "that is the last tick there".to_owned();
-        let mut ticks = stream::iter(ticks).map(|entry| remains.fetch_tick(entry)).buffered(BLOBS_AT_ONCE);
-        let mut waiting = Vec::new();
-        while let Some(tick) = ticks.next().await {
-            let tick = match tick {
-                Ok(tick) => tick,
-                Err(error) if error.code == Code::UnknownVersion => return Err(error),
-                Err(error) => {
-                    limit = format!("the next tick is not whole: {error}");
-                    break;
-                }
-            };
-            // A transaction's definitions wait for its rows, which come with the next tick.
-            let is_half = tick.entry.change.is_some() && tick.headers.last().is_some_and(|header| header.is_mixed());
-            waiting.push(tick);
-            for tick in waiting.extract_if(.., |_| !is_half) {
-                tables.apply(tick.batches, &tick.entry, &tick.headers, &mut ledger).await?;
-                crate::sequencer::check_purges_are_repeatable(&snapshot.position.catalog, &ledger.position.catalog)?;
-            }
-        }
-        let files = tables.finish(&ledger.position).await?;
-        let (dedup, ledger) = self.save_dedup_state(&snapshot, epoch, ledger).await?;
-        Ok((snapshot.advanced_to(ledger.position, files, dedup), limit))
+        let mut replay = self.replay_onto(snapshot).await?;
+        let ticks = stream::iter(ticks).map(|entry| remains.fetch_tick(entry)).buffered(BLOBS_AT_ONCE);
+        let limit = match replay.apply_whole(ticks.boxed(), |_| Vec::new()).await? {
+            Some(error) => format!("the next tick is not whole: {error}"),
+            None => "that is the last tick there".to_owned(),
+        };
+        Ok((replay.finish().await?, limit))
     }
 }
 
@@ -200,11 +178,12 @@ impl LogRemains {
 
     async fn fetch_tick(&self, entry: TickEntry) -> Result<Fetched> {
         let segments = try_join_all(entry.segments().map(|segment| self.fetch_segment(segment))).await?;
-        offload(move || Fetched::decode(entry, segments)).await
+        Fetched::decode_apart(entry, segments).await
     }
 
     async fn fetch_segment(&self, segment: &BlobName) -> Result<Bytes> {
-        let bytes = patiently(|| self.get(segment)).await?;
+        // A store that cannot be read is as good as lost.
+        let bytes = patiently(|| self.get(segment)).await.map_err(|error| Error::new(Code::Damaged, error.message))?;
         bytes.ok_or_else(|| Error::new(Code::Damaged, format!("{segment} is missing")))
     }
 }

@@ -17,6 +17,7 @@
 //! Invariant: a range holds only rows and changes of its own keys, and they are all earlier than the changes that the
 //! table itself defers. See `journal/compacting-in-key-ranges.md`.
 
+mod erasure;
 mod piecemeal;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use deltaflow_model::{Chunk, EventTime, Result};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::erasure::ErasedFiles;
 use self::piecemeal::UnfinishedPurge;
 use super::deferred::{self, ChangeFile, ChangeSummary, RewriteDecision, RewritePace};
 use super::key_bounds::KeyBounds;

@@ -144,7 +144,7 @@ impl Tables {
     }
 
     /// Applies a purge at the tick that follows `position`, after the batches of that tick.
-    async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
+    pub(super) async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
         let table = &purge.table;
         if is_dropped_by(&self.horizon, table.id) {
             return Ok(());

@@ -23,7 +23,7 @@ use crate::tasks::{offload, unique_id};
 use crate::{BlobName, BlobStore};
 
 /// The folder that holds files while they are being written.
-const SCRATCH: &str = ".partial";
+pub(super) const SCRATCH: &str = ".partial";
 
 /// A [`BlobStore`] in a folder, which nothing else may be writing blobs to. It is cheap to clone.
 #[derive(Clone)]

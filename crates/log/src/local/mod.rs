@@ -16,6 +16,7 @@ mod folder;
 mod lost_history;
 mod outage_copies;
 mod purged_copies;
+mod shared_folder;
 mod tick_files;
 
 use std::fs::{self, File, TryLockError};
@@ -32,6 +33,7 @@ pub use self::outage_copies::CopyingClock;
 #[cfg(test)]
 pub(crate) use self::outage_copies::{copy_after_outage, expire_outage_copies};
 pub use self::purged_copies::keep_purging_copies;
+pub use self::shared_folder::SharedFolder;
 use self::tick_files::TickFiles;
 pub use self::tick_files::surviving_ticks;
 use crate::Log;

@@ -106,7 +106,9 @@ pub(crate) async fn copy_after_outage(folder: &Path, now: CommitTime) -> Result<
     if log.last_tick().await?.is_none_or(|last| now.since(last.time) <= LONG_OUTAGE) {
         return Ok(());
     }
-    if may_expire_rows(&log).await? {
+    // A recovery to an earlier moment has left the log behind the clock on purpose.
+    let position = sequencer::recover(&log).await?.position;
+    if now.since(position.time) > position.catalog.clock_delay() + LONG_OUTAGE && may_expire_rows(&log).await? {
         keep_copy(folder, now).await;
     }
     Ok(())

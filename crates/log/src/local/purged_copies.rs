@@ -155,16 +155,11 @@ fn next_purge(purges: &PendingPurges) -> Option<(Arc<Purge>, Arc<Catalog>)> {
     purges.borrow().front().cloned()
 }
 
-/// The table that the catalog of a `copy` has in place of this `table` of the `original`. A `TRUNCATE` keeps only its definition.
-fn counterpart<'a>(table: &Table, original: &Catalog, copy: &'a Catalog) -> Option<&'a Arc<Table>> {
-    let has_origin_of = |id| move |other: &&Arc<Table>| copy.table_origin(other.id) == original.table_origin(id);
-    let was_truncated = |other: &&Arc<Table>| {
-        other.name == table.name
-            && other.key == table.key
-            && table.fields.starts_with(&other.fields)
-            && !original.tables().any(|present| has_origin_of(present.id)(other))
-    };
-    copy.tables().find(has_origin_of(table.id)).or_else(|| copy.tables().find(was_truncated))
+/// The table that the catalog of a `copy` has in place of this `table` of the `original`.
+fn counterpart<'a>(table: &Arc<Table>, original: &Catalog, copy: &'a Catalog) -> Option<&'a Arc<Table>> {
+    let purged = original.purged_table(table);
+    let former = copy.tables().filter(|former| purged.was(former, copy.table_origin(former.id)));
+    former.min_by_key(|former| copy.table_origin(former.id) != purged.origin)
 }
 
 /// A row may have changed since the copy was made, so that the condition of a `purge` would misjudge it. Unless rows cannot

@@ -23,13 +23,14 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::proposer::Proposer;
 pub use self::proposer::TICK;
+use crate::compaction::continuous::BackupTasks;
 use crate::compaction::{Compactor, SnapshotOffer};
 use crate::entry::TickEntry;
 use crate::ledger::Ledger;
 use crate::link::{Message, OpenQuestion};
 use crate::segment::Header;
 use crate::tasks::{Task, spawn, unique_id};
-use crate::{Appended, Clock, Log, SequencerLink, TickIndex};
+use crate::{Appended, BackupSettings, Clock, Log, SequencerLink, TickIndex};
 
 /// How many ticks' headers are fetched at once while catching up.
 const PREFETCH_TICKS: usize = 16;
@@ -56,6 +57,18 @@ impl Sequencer {
     /// those with a shorter one keep taking over. It refuses new producers once it remembers as many as suit a process
     /// with a memory budget of `budget_bytes`.
     pub fn configured(tick: Duration, budget_bytes: usize, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
+        Self::with_backup(tick, budget_bytes, log, clock, rank, None)
+    }
+
+    /// Like [`configured`](Self::configured), for a log that may have a continuous `backup`. All its sequencers should be told so.
+    pub fn with_backup(
+        tick: Duration,
+        budget_bytes: usize,
+        log: Log,
+        clock: Arc<dyn Clock>,
+        rank: u32,
+        backup: Option<BackupSettings>,
+    ) -> Self {
         let (link, messages, questions) = SequencerLink::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
@@ -69,6 +82,7 @@ impl Sequencer {
             questions,
             progress,
             compaction_failure: watch::Sender::new(None),
+            backup: backup.map(|settings| BackupTasks::new(log.clone(), link.clone(), settings)),
         };
         let report = failure.clone();
         let shell = spawn(async move {
@@ -117,6 +131,7 @@ struct SequencerShell {
     progress: watch::Sender<Option<TickIndex>>,
     /// How this sequencer's last compaction failed, unless that was a passing fault.
     compaction_failure: watch::Sender<Option<deltaflow_model::Code>>,
+    backup: Option<BackupTasks>,
 }
 
 impl SequencerShell {
@@ -125,12 +140,13 @@ impl SequencerShell {
         if ledger.position.next == 1 {
             self.log.claim_blobs().await?;
         }
-        self.clock.resume_after(ledger.position.time);
+        self.clock.resume_after(ledger.position.time.saturating_add(ledger.position.catalog.clock_delay()));
         let mut last_tick = ledger.position.time;
         let mut followed_at = Instant::now();
         let mut entries = self.log.entries(ledger.position.next).ready_chunks(PREFETCH_TICKS);
-        let mut proposer =
-            Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now()).within(self.budget_bytes);
+        let mut proposer = Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now())
+            .within(self.budget_bytes)
+            .reporting(self.backup.as_ref().map(BackupTasks::reporter));
         let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();
         let mut compactor = None;
         loop {
@@ -153,10 +169,15 @@ impl SequencerShell {
                         _ => {}
                     }
                     self.update_compactor(&mut compactor, &proposer);
+                    if let Some(backup) = &mut self.backup {
+                        backup.update(proposer.position(), proposer.is_leading(), proposer.grant());
+                    }
                 }
                 () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
                     proposer.awaited_ticks().min().inspect(|&time| self.clock.note_awaited(time));
-                    let time = self.clock.tick_time(last_tick, followed_at.elapsed());
+                    let delay = proposer.position().catalog.clock_delay();
+                    let time = self.clock.tick_time(last_tick.saturating_add(delay), followed_at.elapsed());
+                    let time = time.map(|time| time.saturating_sub(delay));
                     if let Some(entry) = proposer.propose(time, Instant::now()) {
                         let ticks = self.log.ticks.clone();
                         let tick = entry.encode();

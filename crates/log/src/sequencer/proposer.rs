@@ -13,6 +13,7 @@ use deltaflow_model::CommitTime;
 use tokio::time::Instant;
 
 use super::definition_turn::DefinitionTurn;
+use crate::compaction::continuous::BackupReporter;
 use crate::compaction::{LeaseGrant, SequencerStatus, SnapshotOffer};
 use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
@@ -71,6 +72,7 @@ pub(crate) struct Proposer {
     proposed: bool,
     /// The first live segment that the leader's ticks have left waiting, and when a tick first did so.
     overlooked: Option<(BlobName, Instant)>,
+    backup: Option<BackupReporter>,
 }
 
 impl Proposer {
@@ -93,12 +95,23 @@ impl Proposer {
             empty_ticks: 0,
             proposed: false,
             overlooked: None,
+            backup: None,
         }
     }
 
     /// Limits ticks, and the producers that are remembered, to what fits a process with this memory budget.
     pub(crate) fn within(self, budget_bytes: usize) -> Self {
         Self { budget_bytes, ..self }
+    }
+
+    /// Has each tick state the progress of a continuous `backup`, if there is one.
+    pub(crate) fn reporting(self, backup: Option<BackupReporter>) -> Self {
+        Self { backup, ..self }
+    }
+
+    /// The position after the last tick.
+    pub(crate) fn position(&self) -> &crate::Position {
+        &self.ledger.position
     }
 
     /// Records a replica's progress report or a writer's notice.
@@ -203,6 +216,8 @@ impl Proposer {
         let time = self.awaited_ticks().filter(|&time| time >= earliest).fold(latest, Ord::min);
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
+        let backup = self.backup.as_ref().map(|backup| backup.progress_after(position, time));
+        let budget = if backup.as_ref().is_some_and(|it| it.holds_input) { AdmissionBudget::default() } else { budget };
         let throttled = budget.live_weight == 0;
         // A change whose guard has a conflict goes with the rows, where it is passed over, so that its writer is told.
         let mut conflicts = self.ledger.conflicts.clone();
@@ -230,6 +245,7 @@ impl Proposer {
             compaction: self.publishable().map_or(compaction, |offer| &offer.compaction).clone(),
             compaction_lease: self.candidate.propose(*compaction_lease, time),
             names_log: position.next > 0 && position.history_id() == 0,
+            backup,
         })
     }
 
@@ -249,6 +265,7 @@ impl Proposer {
             compaction: self.ledger.compaction.clone(),
             compaction_lease: self.ledger.compaction_lease,
             names_log: false,
+            backup: position.backup.clone(),
         }
     }
 

@@ -6,6 +6,7 @@ mod backups;
 mod compaction;
 mod compaction_leases;
 mod connector_records;
+mod continuous_backup;
 mod flow_control;
 mod foreign_and_swept_blobs;
 mod former_catalogs;

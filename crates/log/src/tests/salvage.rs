@@ -60,8 +60,14 @@ async fn salvage(stores: &Memory, remains: LogRemains) -> Result<(Server, Salvag
     let salvaged = log.salvage(&remains, &*clock, false).await?.unwrap();
     let mut ticks = stores.history().read_after(Position::default());
     let mut position = Position::default();
+    let mut whole = position.clone();
     while position.time < salvaged.through {
-        position = ticks.next().await.unwrap().position;
+        let tick = ticks.next().await.unwrap();
+        let defines_other = tick.change.is_some_and(|change| change.tables().any(|table| table.id == OTHER));
+        position = tick.position;
+        if !defines_other {
+            whole = position.clone();
+        }
     }
     let mut base = log.base().await.unwrap();
     let found = PlainTables::load(&mut base).await.unwrap();
@@ -77,7 +83,8 @@ async fn salvage(stores: &Memory, remains: LogRemains) -> Result<(Server, Salvag
         }
     }
     assert_eq!(found, expected, "{salvaged:?}");
-    assert_eq!(base.position.catalog.tables().count(), position.catalog.tables().count());
+    // The last tick may have had a transaction's definitions, which are left out with its rows.
+    assert_eq!(base.position.catalog.tables().count(), whole.catalog.tables().count());
     Ok((Server::start(log, clock), salvaged))
 }
 

@@ -450,7 +450,11 @@ impl Writer {
         }
         let (caller, answer) = oneshot::channel();
         self.0.requests.send_timeout((Arc::new(request), caller), SILENCE_LIMIT).await.map_err(|_| overloaded())?;
-        timeout(ANSWER_LIMIT, answer).await.ok().and_then(Result::ok).unwrap_or_else(|| Err(in_doubt()))
+        let outcome = timeout(ANSWER_LIMIT, answer).await.ok().and_then(Result::ok).unwrap_or_else(|| Err(in_doubt()));
+        outcome.map_err(|error| match &self.0.latest.borrow().backup {
+            Some(backup) if backup.holds_input && error.code == Code::Overloaded => backup.refusal(),
+            _ => error,
+        })
     }
 }
 

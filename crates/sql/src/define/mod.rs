@@ -31,7 +31,7 @@ pub(crate) use self::index::{create_index, drop_index};
 pub(crate) use self::objects::object;
 pub(crate) use self::options::listed_names;
 pub use self::rebind::{Rebinding, rebind};
-pub(crate) use self::recovery::{cancel_query, purge};
+pub(crate) use self::recovery::{cancel_query, purge, restore_table, resume_clock};
 pub use self::replace::{bind_stored_text, follow_new_columns};
 pub(crate) use self::suspension::{check_may_inline, replan_view, resume_view, suspend_view};
 pub(crate) use self::table::create_table;

@@ -100,6 +100,14 @@ pub(crate) enum Syntax {
         table: ast::ObjectName,
         condition: Box<ast::Expr>,
     },
+    /// `RESTORE TABLE table AS OF moment INTO into`.
+    RestoreTable {
+        table: ast::ObjectName,
+        moment: String,
+        into: ast::ObjectName,
+    },
+    /// `RESUME CLOCK`.
+    ResumeClock,
     /// `CANCEL QUERY id`.
     CancelQuery(ViewId),
     /// `ALTER MATERIALIZED VIEW name SUSPEND`.
@@ -425,6 +433,10 @@ fn own_statement(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError>
         copy::parse(parser).map(Syntax::Copy)
     } else if take_words(parser, &["verify"]) {
         parser.parse_object_name(false).map(Syntax::Verify)
+    } else if take_words(parser, &["restore", "table"]) {
+        operator_command::restore_table(parser)
+    } else if take_words(parser, &["resume", "clock"]) {
+        Ok(Syntax::ResumeClock)
     } else if take_words(parser, &["purge"]) {
         let least = if take_words(parser, &["rebuild"]) {
             PurgeMethod::Rebuild

@@ -1,9 +1,11 @@
-//! Reads the statements about sessions and the audit log.
+//! Reads the statements about sessions, the audit log and the continuous backup.
 
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
 
 use super::literal::string;
-use super::take_words;
+use super::{Syntax, take_words};
 use crate::{AuditKind, OperatorCommand};
 
 const USUAL_AUDIT_RECORDS: u64 = 100;
@@ -22,6 +24,8 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<OperatorCommand>, 
             return Err(ParserError::ParserError(format!("the limit may be at most {MAX_AUDIT_RECORDS}")));
         }
         OperatorCommand::ListAudit { kind, containing, limit: limit as usize }
+    } else if take_words(parser, &["show", "backup"]) {
+        OperatorCommand::ShowBackup
     } else if take_words(parser, &["cancel", "session"]) {
         let written = parser.peek_token();
         let Ok(session) = parser.parse_literal_uint()?.try_into() else {
@@ -31,6 +35,16 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<OperatorCommand>, 
     } else {
         return Ok(None);
     }))
+}
+
+/// Parses what follows `RESTORE TABLE`.
+pub(super) fn restore_table(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
+    let table = parser.parse_object_name(false)?;
+    parser.expect_keywords(&[Keyword::AS, Keyword::OF])?;
+    let is_stamp = matches!(parser.peek_token().token, Token::Number(..));
+    let moment = if is_stamp { parser.parse_literal_uint()?.to_string() } else { string(parser)? };
+    parser.expect_keyword_is(Keyword::INTO)?;
+    Ok(Syntax::RestoreTable { table, moment, into: parser.parse_object_name(false)? })
 }
 
 fn audit_kind(parser: &mut Parser<'_>) -> Result<AuditKind, ParserError> {

@@ -1,13 +1,14 @@
-//! A backup that is taken while a node crashes, and then restored into an engine of its own.
+//! A backup, single or continuous, that is taken while a node crashes, and then restored into an engine of its own.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
 use super::{ANY_ROLE, Nemesis};
-use crate::record::{Line, Millis, Promise, Violation};
+use crate::record::{self, Line, Millis, Promise, Violation};
 use crate::system::{Stray, disk};
 use crate::{TIMEOUT, stalled, wait_until};
 
@@ -32,6 +33,26 @@ pub(super) fn restore_into_cluster(nemesis: &mut Nemesis) -> Result<()> {
     let what = "a restore into a cluster failed; see beside/launcher.log".to_owned();
     ensure!(status.success(), Violation { promise: Promise::Progress, what });
     Ok(nemesis.load.read_restored(&cluster.gateways[0], time, began_after)?)
+}
+
+/// Crashes a sequencer and another node, and restores the continuous backup as of a moment around that.
+pub(super) fn recover_moment(nemesis: &mut Nemesis) -> Result<()> {
+    let place = nemesis.system.continuous_backup.clone().expect("the engine has one for this fault");
+    let nodes = BTreeSet::from([nemesis.victim(&["sequencer"]), nemesis.victim(ANY_ROLE)]);
+    let began_after = nemesis.recorder.last_line();
+    let time = record::clock() + nemesis.rng.u64(..600);
+    std::thread::sleep(Duration::from_millis(300));
+    nemesis.crash(&Vec::from_iter(nodes))?;
+    nemesis.recover()?;
+
+    // The third number in a shipment's name is the time of its last tick, and shipments may be written out of order.
+    let shipped_through = |file: &PathBuf| file.file_name()?.to_str()?.split('-').nth(2)?.parse::<Millis>().ok();
+    let has_shipped =
+        |time| disk::files(&place.join("continuous/ticks")).iter().any(|it| shipped_through(it) > Some(time));
+    let later = record::clock().max(time) + 5_000;
+    ensure!(wait_until(TIMEOUT, || has_shipped(later)), stalled("the continuous backup to catch up"));
+    let (_restored, address) = nemesis.system.restore(&format!("{}@{time}", place.display()))?;
+    Ok(nemesis.load.read_restored(&address, time, began_after)?)
 }
 
 /// A backup that has been completed.

@@ -137,6 +137,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("no-workers", Needs::Cluster, 0, recoveries::go_without_workers),
     // This starts a whole cluster beside the server, so it is dealt only when asked for.
     fault("restore-into-cluster", Needs::OneProcess, 0, backups::restore_into_cluster),
+    // This needs an engine with a continuous backup, so it is dealt only when asked for.
+    fault("recover-moment", Needs::Nothing, 0, backups::recover_moment),
     // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
     fault("lying-disks", Needs::Drives, 0, drives::lie),

@@ -42,6 +42,8 @@ pub(crate) struct System {
     memory: String,
     pub bystander_limit: Duration,
     pub bucket: Option<String>,
+    /// The folder of the engine's continuous backup, which it has only for the fault `recover-moment`.
+    pub continuous_backup: Option<PathBuf>,
     server: Option<Child>,
     pub shape: Shape,
     pub is_isolated: bool,
@@ -71,6 +73,7 @@ impl System {
             memory: options.memory.clone(),
             bystander_limit: Duration::from_millis(options.bystander_ms),
             bucket: options.bucket.as_ref().map(|bucket| format!("{bucket}/{}", fastrand::u64(..))),
+            continuous_backup: options.faults.iter().any(|it| it == "recover-moment").then(|| folder.join("moments")),
             server: None,
             shape: options.shape,
             is_isolated: options.isolate,
@@ -262,6 +265,7 @@ impl System {
             memory: self.memory.clone(),
             bystander_limit: self.bystander_limit,
             bucket: None,
+            continuous_backup: None,
             server: None,
             shape: Shape::Shards,
             is_isolated: false,
@@ -333,7 +337,14 @@ impl System {
         arguments.extend(self.bucket.iter().map(|bucket| format!("--bucket={bucket}")));
         arguments.extend(self.is_isolated.then(|| "--isolate".to_owned()));
         arguments.extend(self.tls_argument());
+        arguments.extend(self.backup_arguments());
         arguments
+    }
+
+    /// So short a time is kept that the backup gets a base with each snapshot.
+    fn backup_arguments(&self) -> Vec<String> {
+        let flags = |place: &PathBuf| [format!("--backup-to={}", place.display()), "--backup-keep=4m".to_owned()];
+        self.continuous_backup.iter().flat_map(flags).collect()
     }
 
     fn launch_server(&mut self) -> Result<()> {
@@ -343,6 +354,7 @@ impl System {
         self.server.take().map(|mut dead| dead.wait()).transpose()?;
         let data = self.folder.join("serve");
         let (mut serve, http) = self.serve_command(&data, self.base_port)?;
+        serve.args(self.backup_arguments());
         let pid = self.server.insert(serve.spawn()?).id();
         (self.nodes, self.gateways) = (vec![Node::server(pid, data)], vec![http]);
         Ok(())

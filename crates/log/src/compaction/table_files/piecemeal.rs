@@ -250,7 +250,7 @@ async fn net_of(changes: Chunk, writer: &TableWriter) -> NetChanges {
 }
 
 /// Writes `changes` that date from this `generation`.
-async fn change_files(changes: Chunk, generation: u64, writer: &TableWriter) -> Result<Vec<ChangeFile>> {
+pub(super) async fn change_files(changes: Chunk, generation: u64, writer: &TableWriter) -> Result<Vec<ChangeFile>> {
     let mut files = Vec::new();
     let (summary, changes) = ChangeSummary::of(changes, generation, writer).await;
     deferred::push(&mut files, changes, summary, writer).await?;
