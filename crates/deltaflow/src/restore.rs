@@ -70,8 +70,8 @@ pub(crate) async fn restore(log: &Log, source: &str, clock: &dyn Clock, keeps_to
 /// Gives the gateway whose folder is `data` the audit log of the continuous backup at `source`, if there is one.
 pub(crate) async fn restore_audit_log(source: &str, data: &Path) {
     let restore = async {
-        let place = open_continuous(place_and_time(source)?.0).await?;
-        anyhow::Ok(deltaflow_gateway::restore_audit_log(&*place, data).await?)
+        let place = open_continuous(place_and_time(source)?.0);
+        anyhow::Ok(deltaflow_gateway::restore_audit_log(place, data).await?)
     };
     if let Err(error) = restore.await {
         tracing::warn!("any audit log in {source} has not been restored, or not all of it: {error:#}");

@@ -122,7 +122,8 @@ async fn mistakes_are_undone_beside_the_live_tables_and_a_purge_is_not() {
         CREATE TABLE notes (note text);
         CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM people";
     sql.run(schema).await;
-    sql.run("INSERT INTO people VALUES (1, 'Ada', 'calm', false, 1), (2, 'Zebediah', NULL, false, 1)").await;
+    let name = "Zebediah Montgomery-Featherstonehaugh the Younger";
+    sql.run(&format!("INSERT INTO people VALUES (1, 'Ada', 'calm', false, 1), (2, '{name}', NULL, false, 1)")).await;
     let before = sql.run("INSERT INTO notes VALUES ('twice'), ('twice')").await;
     engine.crash_and_restart().await;
     sql.run("ALTER TYPE mood ADD VALUE 'cross'").await;

@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_log::{BackupSettings, BlobName, BlobStore};
@@ -95,11 +96,12 @@ impl Gateway {
 
 /// Gives the gateway whose folder is `data` the audit log that the continuous backup in a `place` has of all gateways, unless it has
 /// one already.
-pub async fn restore_audit_log(place: &dyn BlobStore, data: &Path) -> Result<()> {
+pub async fn restore_audit_log(place: impl Future<Output = Result<Arc<dyn BlobStore>>>, data: &Path) -> Result<()> {
     let folder = data.join(audit_files::FOLDER);
     if folder.exists() {
         return Ok(());
     }
+    let place = place.await?;
     let mut copies =
         Vec::from_iter(place.list(FOLDER).await?.into_iter().filter_map(|it| Some((parse_name(&it)?, it))));
     copies.sort();

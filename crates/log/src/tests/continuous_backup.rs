@@ -266,10 +266,7 @@ async fn whichever_file_of_the_place_is_lost_a_recovery_is_exact_or_fails() {
     let mut failures = 0;
     for lost in whole.names("") {
         let place = copy_of(&whole, |blob| *blob != lost).await;
-        match recover(&place, Some(moment), false).await {
-            Ok(log) => history.compare(&place, &log, moment).await,
-            Err(_) => failures += 1,
-        }
+        failures += history.count_failures(&place, moment).await.min(1);
     }
     assert!((1..whole.names("").len() / 2).contains(&failures), "{failures}");
 }

@@ -40,7 +40,7 @@ pub(super) fn recover_moment(nemesis: &mut Nemesis) -> Result<()> {
     let place = nemesis.system.continuous_backup.clone().expect("the engine has one for this fault");
     let nodes = BTreeSet::from([nemesis.victim(&["sequencer"]), nemesis.victim(ANY_ROLE)]);
     let began_after = nemesis.recorder.last_line();
-    let time = record::clock() + nemesis.rng.u64(..600);
+    let time = record::clock() + nemesis.rng.i64(0..600);
     std::thread::sleep(Duration::from_millis(300));
     nemesis.crash(&Vec::from_iter(nodes))?;
     nemesis.recover()?;

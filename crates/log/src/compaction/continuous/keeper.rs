@@ -16,6 +16,7 @@ use super::place::{ContinuousBackup, TICKS_PER_FOLDER, first_folder_with};
 use super::progress::note_trouble;
 use crate::compaction::backup::BLOBS_AT_ONCE;
 use crate::compaction::{Manifest, SNAPSHOTS, TABLES};
+use crate::retry::retry_while_unavailable;
 use crate::{BlobName, Log, Progress};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -85,15 +86,17 @@ impl BackupKeeper {
         if self.context.head.borrow().time < due {
             return Ok(backup);
         }
-        let snapshot = self.context.log.last_manifest().await?;
-        if snapshot.position.time < due || snapshot.is_purging() {
+        let latest = self.context.log.last_manifest().await?;
+        if latest.position.time < due || latest.is_purging() {
             return Ok(backup);
         }
-        // A base must not get ahead of the record of a purge, or it would hide that purge from the search for its keys.
+        let held = backup.files().await?;
+        let snapshot = self.context.log.last_manifest().await?;
+        // The base may get there before the ticks that it holds, and the moments before it need their purges.
         backup.record_purges(&snapshot.position.unshipped_purges).await?;
         let pin = Progress::start(self.context.link.clone(), 0);
         pin.keep_from(snapshot.position.next);
-        backup.copy_base_from(&self.context.log, snapshot).await?;
+        backup.copy_base_from(&self.context.log, snapshot, &held).await?;
         backup.listed_again().await
     }
 
@@ -146,24 +149,23 @@ impl BackupKeeper {
 }
 
 impl ContinuousBackup {
-    /// Copies the files of a `snapshot` of the `log` that the place lacks, and then records it as a base.
-    pub(super) async fn copy_base_from(&self, log: &Log, snapshot: Manifest) -> Result<()> {
+    /// Copies the files of a `snapshot` of the `log` that are not `held`, and then records it as a base. The snapshot must be
+    /// fresh, since the log deletes its receipts with the next, so those are copied first.
+    pub(super) async fn copy_base_from(&self, log: &Log, snapshot: Manifest, held: &BTreeSet<BlobName>) -> Result<()> {
         if snapshot.is_purging() {
             return Err(Error::new(Code::DiskFull, "it waits for the log to have room to finish a purge"));
         }
-        let held = self.files().await?;
         let lacking = Vec::from_iter(snapshot.contents().filter(|blob| !held.contains(blob)).cloned());
         let copy = |blob: BlobName| async move {
-            // The receipts come first, since the log deletes them with its next snapshot.
             let gone = || Error::new(Code::HistoryGone, format!("the log no longer has {blob}"));
-            let bytes = crate::retry::retry_while_unavailable(|| log.blobs.get(&blob)).await?.ok_or_else(gone)?;
+            let bytes = retry_while_unavailable(|| log.blobs.get(&blob)).await?.ok_or_else(gone)?;
             self.store.put(&blob, bytes).await
         };
         stream::iter(lacking).map(copy).buffered(BLOBS_AT_ONCE).try_collect::<()>().await?;
         self.put_base(&snapshot.into_base(), CommitTime::default()).await
     }
 
-    async fn files(&self) -> Result<BTreeSet<BlobName>> {
+    pub(super) async fn files(&self) -> Result<BTreeSet<BlobName>> {
         Ok(self.store.list(SNAPSHOTS).await?.into_iter().chain(self.store.list(TABLES).await?).collect())
     }
 }

@@ -23,6 +23,8 @@ use crate::tasks::offload;
 use crate::{BlobName, TickIndex};
 
 const SHIPMENTS_AT_ONCE: usize = 8;
+/// Shipments are written several at a time, by one sequencer or two, so a few may be there without the one before them.
+const MAX_OVERTAKING_SHIPMENTS: usize = 16;
 
 /// A base, and the shipments that follow it without a gap.
 pub(super) struct BackupMoment {
@@ -32,6 +34,15 @@ pub(super) struct BackupMoment {
     shipments: Vec<(ShipmentName, TickIndex)>,
     /// The time that was asked for, or the last that the shipments reach if that is earlier.
     pub time: CommitTime,
+    /// Says so if that is because a shipment has been lost.
+    pub lost: Option<Error>,
+}
+
+/// Some shipments that follow each other. The fields are those of a [`BackupMoment`].
+struct ShipmentChain {
+    shipments: Vec<(ShipmentName, TickIndex)>,
+    reached: CommitTime,
+    lost: Option<Error>,
 }
 
 /// One table as it was at some moment.
@@ -46,7 +57,7 @@ impl ContinuousBackup {
     /// The last moment that can be recovered.
     pub async fn end(&self) -> Result<Option<CommitTime>> {
         let Some(last) = self.bases.last() else { return Ok(None) };
-        Ok(Some(self.shipments_after(last, CommitTime::END).await?.1))
+        Ok(Some(self.shipments_after(last, CommitTime::END).await?.reached))
     }
 
     /// The table that had this `name` at `time`, without the rows that have been purged since.
@@ -78,7 +89,7 @@ impl ContinuousBackup {
             return Err(lacks(time, first.unwrap_or_else(|| "It is empty.".into())));
         };
         let Some(time) = time else { return Ok(bases) };
-        let (shipments, reached) = self.shipments_after(best, time).await?;
+        let ShipmentChain { shipments, reached, .. } = self.shipments_after(best, time).await?;
         if reached < time {
             let next = self.bases.iter().find(|base| base.time > time);
             let resumes = next.map(|next| format!(", and goes on from {}", describe(next.time))).unwrap_or_default();
@@ -96,31 +107,31 @@ impl ContinuousBackup {
 
     /// The last moment up to `time` that can be reached from a `base`.
     pub(super) async fn moment_from(&self, base: &BaseName, time: CommitTime) -> Result<BackupMoment> {
-        let (shipments, reached) = self.shipments_after(base, time).await?;
-        Ok(BackupMoment { backup: self.clone(), base: self.read_base(base).await?, shipments, time: reached.min(time) })
+        let ShipmentChain { shipments, reached, lost } = self.shipments_after(base, time).await?;
+        let base = self.read_base(base).await?;
+        Ok(BackupMoment { backup: self.clone(), base, shipments, time: reached.min(time), lost })
     }
 
-    /// The shipments that lead from a `base` to `time`, or as far towards it as they go, and the time that they reach.
-    async fn shipments_after(
-        &self,
-        base: &BaseName,
-        time: CommitTime,
-    ) -> Result<(Vec<(ShipmentName, TickIndex)>, CommitTime)> {
-        let mut chain = Vec::new();
+    /// The shipments that lead from a `base` to `time`, or as far towards it as they go.
+    async fn shipments_after(&self, base: &BaseName, time: CommitTime) -> Result<ShipmentChain> {
+        let mut chain = ShipmentChain { shipments: Vec::new(), reached: base.time, lost: None };
         let mut next = base.next;
-        let mut reached = base.time;
+        let mut beyond_gap = 0;
         let mut folder = first_folder_with(next);
-        while reached < time && folder <= next / TICKS_PER_FOLDER {
+        while chain.reached < time && folder <= next / TICKS_PER_FOLDER + 1 {
             for shipment in self.shipments_in(folder).await?.0 {
                 let span = shipment.span;
-                if reached < time && (span.first..span.next).contains(&next) {
-                    chain.push((shipment, std::mem::replace(&mut next, span.next)));
-                    reached = span.time;
+                if chain.reached < time && (span.first..span.next).contains(&next) {
+                    chain.shipments.push((shipment, std::mem::replace(&mut next, span.next)));
+                    chain.reached = span.time;
+                } else if chain.reached < time && span.first > next {
+                    beyond_gap += 1;
                 }
             }
             folder += 1;
         }
-        Ok((chain, reached))
+        let lost = || Error::new(Code::Damaged, format!("the backup has lost the shipment with tick {next}"));
+        Ok(ShipmentChain { lost: (beyond_gap > MAX_OVERTAKING_SHIPMENTS).then(lost), ..chain })
     }
 
     /// Reads a shipment, or the one that an erasure has put in its place meanwhile.

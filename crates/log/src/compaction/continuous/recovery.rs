@@ -86,6 +86,7 @@ impl Log {
                 Ok(moment) if time.is_some_and(|time| moment.time < time) => break,
                 Ok(moment) => {
                     let fault = first_fault.filter(|&(lost, _)| moment.time < lost).map(|(_, error)| error);
+                    let fault = fault.or_else(|| moment.lost.clone());
                     return Ok((moment, fault));
                 }
                 Err(error) if error.code == Code::Damaged => {
@@ -102,8 +103,12 @@ impl Log {
 
 /// Revokes the tokens of an earlier `catalog` that the end of the `backup` lacks, or that have expired by `now`.
 async fn revoke_since(catalog: &mut Catalog, backup: &ContinuousBackup, now: CommitTime) -> Result<()> {
-    let last = backup.moment_from(backup.bases_for(None).await?[0], CommitTime::END).await;
-    let (latest, _) = async { last?.catalog().await }.await.map_err(|error| {
+    let read = async {
+        let last = backup.moment_from(backup.bases_for(None).await?[0], CommitTime::END).await?;
+        last.lost.clone().map_or(Ok(()), Err)?;
+        last.catalog().await
+    };
+    let (latest, _) = read.await.map_err(|error| {
         error.with_hint("So it is not known which tokens have been revoked. Restore without --keep-tokens.")
     })?;
     let revoked = catalog.access().tokens().iter().filter(|&(name, token)| {

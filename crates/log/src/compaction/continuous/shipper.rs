@@ -17,7 +17,7 @@ use super::place::{ContinuousBackup, ShipmentSpan, TICKS_PER_FOLDER};
 use super::progress::note_trouble;
 use super::shipment::Shipment;
 use super::{BackupContext, LaterPurge};
-use crate::compaction::backup::POLL_EVERY;
+use crate::compaction::backup::{POLL_EVERY, patiently};
 use crate::entry::TickEntry;
 use crate::log::unreadable;
 use crate::segment::Header;
@@ -87,6 +87,7 @@ impl Shipper {
     /// Copies the latest snapshot to a `backup` that is new or has fallen too far behind, and returns its position.
     async fn begin(&self, backup: &ContinuousBackup) -> Result<Position> {
         self.clear_trouble();
+        let held = backup.files().await?;
         let snapshot = self.0.log.last_manifest().await?;
         let position = snapshot.position.clone();
         if let Some(last) = backup.bases.last() {
@@ -99,7 +100,7 @@ impl Shipper {
             tracing::warn!("the continuous backup may have a gap, and goes on from {}", position.time);
             backup.record_purges(&position.unshipped_purges).await?;
         }
-        backup.copy_base_from(&self.0.log, snapshot).await.map(|()| position)
+        backup.copy_base_from(&self.0.log, snapshot, &held).await.map(|()| position)
     }
 
     /// Writes a shipment to the `place` of a `backup`, for as long as that takes.
@@ -121,7 +122,7 @@ impl Shipper {
             let outcome = self.watched(place.put(&name, bytes.clone())).await;
             outcome.inspect_err(|error| self.note_trouble(&error.message))
         };
-        crate::compaction::backup::patiently(put).await?;
+        patiently(put).await?;
         if began.elapsed() < SLOW_WRITE {
             self.clear_trouble();
         }

@@ -42,7 +42,7 @@ pub(super) fn table(id: TableId) -> Table {
 }
 
 fn flag(number: i64) -> Value {
-    Value::from(&*format!("secret{number}"))
+    Value::from(&*format!("secret{number}, which is long enough to be stored as it is"))
 }
 
 pub(super) fn chunk(id: TableId, op: Op, rows: &[Row]) -> Chunk {
@@ -68,22 +68,20 @@ fn visible(tables: &PlainTables, table: &Table) -> Vec<Row> {
 
 /// The rows of one table at a `time`, on which a recovery of the whole log and one of just that table must agree.
 pub(super) async fn rows_at(place: &Memory, id: TableId, time: CommitTime) -> Vec<Row> {
-    rows_in(place, &recover(place, Some(time), false).await.unwrap(), id, time).await
+    let rows = rows_in(&recover(place, Some(time), false).await.unwrap(), id).await;
+    assert_eq!(rows_alone(place, id, time).await.unwrap(), rows);
+    rows
 }
 
-async fn rows_in(place: &Memory, log: &Log, id: TableId, time: CommitTime) -> Vec<Row> {
-    let rows = visible(&PlainTables::load(&mut log.base().await.unwrap()).await.unwrap(), &table(id));
-    // This does not go back to an earlier base if the last has lost a file.
-    if let Ok(TableOfMoment { table, writes }) = open(place).await.table_at(&table(id).name, time).await
-        && let Ok(writes) = writes.try_collect::<Vec<_>>().await
-    {
-        let mut alone = PlainTables::default();
-        writes.iter().for_each(|(op, rows)| alone.apply_to(&table, *op, rows));
-        assert_eq!(visible(&alone, &table), rows, "{} alone at {time}", table.name);
-    } else {
-        assert!(place.names("").len() < 200 && time < START.saturating_add(60 * SECOND));
-    }
-    rows
+async fn rows_in(log: &Log, id: TableId) -> Vec<Row> {
+    visible(&PlainTables::load(&mut log.base().await.unwrap()).await.unwrap(), &table(id))
+}
+
+async fn rows_alone(place: &Memory, id: TableId, time: CommitTime) -> Result<Vec<Row>> {
+    let TableOfMoment { table, writes } = open(place).await.table_at(&table(id).name, time).await?;
+    let mut alone = PlainTables::default();
+    writes.try_collect::<Vec<_>>().await?.iter().for_each(|(op, rows)| alone.apply_to(&table, *op, rows));
+    Ok(visible(&alone, &table))
 }
 
 impl Site {
@@ -206,6 +204,10 @@ impl History {
 
     pub(super) async fn check_some_moment(&self, place: &Memory, random: &mut fastrand::Rng) {
         let end = end_of(place).await;
+        // A purge's record may be there before the ticks that lead up to it. It has not returned then, and may lack some keys.
+        if place.names("purges").iter().any(|record| record.number() > Some(end.0)) {
+            return;
+        }
         // The moments just after a purge are replayed across it.
         let (purged_at, ..) = random.choice(&self.purges).unwrap();
         let time = if random.bool() { purged_at.0 + random.u64(0..3000) } else { random.u64(START.0 + 1000..end.0) };
@@ -213,33 +215,37 @@ impl History {
     }
 
     pub(super) async fn check_moment(&self, place: &Memory, time: CommitTime) {
-        self.compare(place, &recover(place, Some(time), false).await.unwrap(), time).await;
+        assert_eq!(self.count_failures(place, time).await, 0, "at {time}");
     }
 
-    /// Checks a `log` that has been recovered from a `place` as of `time`.
-    pub(super) async fn compare(&self, place: &Memory, log: &Log, time: CommitTime) {
+    /// Recovers the whole log as of `time`, and each table alone. Each of these must give the right rows, or else counts.
+    pub(super) async fn count_failures(&self, place: &Memory, time: CommitTime) -> usize {
+        let log = recover(place, Some(time), false).await.inspect_err(|error| println!("{error}"));
+        let mut failures = usize::from(log.is_err());
         let mut tables = PlainTables::default();
         for tick in self.ticks.iter().take_while(|tick| tick.position.time <= time) {
             tick.batches.iter().for_each(|write| tables.apply(write, &tick.position.catalog));
             tick.change.iter().flat_map(|change| change.purges()).for_each(|purge| tables.purge(purge));
         }
         let known_through = place.names("purges").iter().filter_map(|record| record.number()).max().unwrap_or(0);
-        let end = end_of(place).await;
         for id in TABLES {
             let mut tables = tables.clone();
             let mut removed = Vec::new();
-            for (at, purge, keys) in self.purges.iter().filter(|(at, it, _)| *at > time && it.table.id == id) {
-                // A record may be there before the ticks that lead up to it. The keys are then known only in part.
-                if at.0 <= known_through && *at > end {
-                    return;
-                } else if at.0 <= known_through {
-                    tables.purge(purge);
-                    removed.extend(keys.iter().filter(|_| id != KEYLESS));
-                }
+            let is_later = |at: CommitTime| time < at && at.0 <= known_through;
+            for (_, purge, keys) in self.purges.iter().filter(|(at, it, _)| is_later(*at) && it.table.id == id) {
+                tables.purge(purge);
+                removed.extend(keys.iter().filter(|_| id != KEYLESS));
             }
             let mut expected = visible(&tables, &table(id));
             expected.retain(|(key, ..)| !removed.contains(key));
-            assert_eq!(rows_in(place, log, id, time).await, expected, "table {} at {time}", id.0);
+            if let Ok(log) = &log {
+                assert_eq!(rows_in(log, id).await, expected, "table {} at {time}", id.0);
+            }
+            match rows_alone(place, id, time).await {
+                Ok(rows) => assert_eq!(rows, expected, "table {} alone at {time}", id.0),
+                Err(_) => failures += 1,
+            }
         }
+        failures
     }
 }
