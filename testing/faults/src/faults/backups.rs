@@ -40,17 +40,21 @@ pub(super) fn recover_moment(nemesis: &mut Nemesis) -> Result<()> {
     let place = nemesis.system.continuous_backup.clone().expect("the engine has one for this fault");
     let nodes = BTreeSet::from([nemesis.victim(&["sequencer"]), nemesis.victim(ANY_ROLE)]);
     let began_after = nemesis.recorder.last_line();
-    let time = record::clock() + nemesis.rng.i64(0..600);
+    let around = record::clock() + nemesis.rng.i64(0..600);
     std::thread::sleep(Duration::from_millis(300));
     nemesis.crash(&Vec::from_iter(nodes))?;
     nemesis.recover()?;
 
     // The third number in a shipment's name is the time of its last tick, and shipments may be written out of order.
     let shipped_through = |file: &PathBuf| file.file_name()?.to_str()?.split('-').nth(2)?.parse::<Millis>().ok();
-    let has_shipped =
-        |time| disk::files(&place.join("continuous/ticks")).iter().any(|it| shipped_through(it) > Some(time));
-    let later = record::clock().max(time) + 5_000;
-    ensure!(wait_until(TIMEOUT, || has_shipped(later)), stalled("the continuous backup to catch up"));
+    let shipped = || Vec::from_iter(disk::files(&place.join("continuous/ticks")).iter().filter_map(shipped_through));
+    let later = record::clock().max(around) + 5_000;
+    ensure!(
+        wait_until(TIMEOUT, || shipped().iter().any(|&it| it > later)),
+        stalled("the continuous backup to catch up")
+    );
+    // The record may name only the times of ticks, since those are when views expire their rows.
+    let time = shipped().into_iter().filter(|&time| time >= around).min().unwrap_or(around);
     let (_restored, address) = nemesis.system.restore(&format!("{}@{time}", place.display()))?;
     Ok(nemesis.load.read_restored(&address, time, began_after)?)
 }
