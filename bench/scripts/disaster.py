@@ -149,7 +149,8 @@ def main() -> None:
         return
     missing = [stamp for n, stamp in enumerate(stamps) if n not in held]
     print(f"{len(missing)} of {len(stamps)} acknowledged rows are missing")
-    print(round((stamps[-1] - missing[0]) / 1000, 2) if missing else 0)
+    last_held = max((stamp for stamp in stamps if not missing or stamp < missing[0]), default=stamps[0])
+    print(round((stamps[-1] - last_held) / 1000, 2))
 
 
 if __name__ == "__main__":

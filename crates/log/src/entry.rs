@@ -62,7 +62,7 @@ pub(crate) struct TickEntry {
     /// Whether the log takes its identity from this tick, because an earlier release has begun it without one.
     pub names_log: bool,
     /// How far the continuous backup has got, if there is one.
-    pub backup: Option<BackupProgress>,
+    pub backup: Option<Arc<BackupProgress>>,
 }
 
 /// A segment that a tick admits.

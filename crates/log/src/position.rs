@@ -36,7 +36,7 @@ pub struct Position {
     /// The time at which the log began again from a backup, or zero if it never did.
     pub restored_at: CommitTime,
     /// How far the continuous backup has got, if there is one.
-    pub backup: Option<BackupProgress>,
+    pub backup: Option<Arc<BackupProgress>>,
     /// The purges that it has yet to get. They are kept here so that it gets them even if it misses their ticks.
     pub unshipped_purges: Arc<Vec<LaterPurge>>,
 }

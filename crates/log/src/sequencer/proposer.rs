@@ -216,7 +216,7 @@ impl Proposer {
         let time = self.awaited_ticks().filter(|&time| time >= earliest).fold(latest, Ord::min);
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
-        let backup = self.backup.as_ref().map(|backup| backup.progress_after(position, time));
+        let backup = self.backup.as_ref().map(|backup| Arc::new(backup.progress_after(position, time)));
         let budget = if backup.as_ref().is_some_and(|it| it.holds_input) { AdmissionBudget::default() } else { budget };
         let throttled = budget.live_weight == 0;
         // A change whose guard has a conflict goes with the rows, where it is passed over, so that its writer is told.

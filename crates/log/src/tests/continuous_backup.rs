@@ -239,7 +239,7 @@ async fn a_place_is_refused_if_it_is_another_logs_or_has_missed_a_purge() {
     let mut site = Site::start(Duration::from_hours(1), None).await;
     let trouble_of = async |server: &Server| {
         sleep(20 * SECOND).await;
-        server.writer.latest().backup.unwrap().trouble.unwrap()
+        server.writer.latest().backup.unwrap().trouble.clone().unwrap()
     };
     site.until_covered(site.write(KEYED, Op::Upsert, &[(1, 0, 7)]).await).await;
     let other = site.place.serve(Memory::default().log(), site.clock.clone(), Duration::from_hours(1), None);

@@ -113,7 +113,7 @@ impl BackupTasks {
 
 impl BackupContext {
     /// The progress that the log states, if that is of this place.
-    fn progress(&self) -> Option<BackupProgress> {
+    fn progress(&self) -> Option<Arc<BackupProgress>> {
         self.head.borrow().backup.clone().filter(|progress| progress.is_of(&self.settings.name))
     }
 
