@@ -108,6 +108,7 @@ enum Lane {
 }
 
 /// An input to the [`Batcher`].
+#[expect(clippy::large_enum_variant, reason = "an event is handled at once, and never stored")]
 pub(crate) enum Event {
     /// A caller has submitted a request.
     Arrived(Arc<Request>, Caller),

@@ -59,6 +59,28 @@ async fn a_purged_key_takes_lower_versions_afterwards_and_has_no_earlier_form() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_is_erased_from_the_changes_that_a_large_table_has_deferred() {
+    let site = Site::start(Duration::from_mins(4), None).await;
+    let mut moments = Vec::new();
+    let many = Vec::from_iter((0..30_000).map(|id| (id, 5, 0)));
+    for rows in [&many[..], &[(0, 6, 7), (9, 4, 7), (20_000, 6, 7)], &[(0, 7, 1), (29_999, 6, 7)], &[(1, 6, 2)]] {
+        site.write(KEYED, Op::Upsert, rows).await;
+        site.write(VERSIONED, Op::Upsert, rows).await;
+        sleep(25 * SECOND).await;
+        moments.push(site.server.writer.latest().time);
+    }
+    assert!(site.place.copy().await.names("tables").iter().any(|file| file.extension() == "changes"));
+    site.purge_flag(KEYED, 7).await;
+    site.purge_flag(VERSIONED, 7).await;
+    site.until_erased().await;
+    let history = History::of(&site).await;
+    let place = site.place.copy().await;
+    for &moment in &moments[..3] {
+        history.check_moment(&place, moment).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_moment_has_the_other_writes_of_a_tick_with_a_transactions_definitions() {
     let site = Site::start(Duration::from_hours(24), None).await;
     let mut shared_ticks = 0;
