@@ -102,7 +102,7 @@ impl Log {
             return Ok((snapshot, "that is its last whole snapshot, and no later tick is there".into()));
         }
         let mut replay = self.replay_onto(snapshot).await?;
-        let ticks = stream::iter(ticks).map(|entry| remains.fetch_tick(entry)).buffered(BLOBS_AT_ONCE);
+        let ticks = stream::iter(ticks).map(|entry| remains.fetch_tick(entry, self)).buffered(BLOBS_AT_ONCE);
         let limit = match replay.apply_whole(ticks.boxed(), |_| Vec::new()).await? {
             Some(error) => format!("the next tick is not whole: {error}"),
             None => "that is the last tick there".to_owned(),
@@ -176,7 +176,12 @@ impl LogRemains {
         tables
     }
 
-    async fn fetch_tick(&self, entry: TickEntry) -> Result<Fetched> {
+    /// Fetches a tick's segments, and copies its imported files to the `new` log, which reads or adopts them from there.
+    async fn fetch_tick(&self, entry: TickEntry, new: &Log) -> Result<Fetched> {
+        for file in entry.imported_files() {
+            let bytes = self.fetch_segment(file).await?;
+            patiently(|| new.blobs.put(file, bytes.clone())).await?;
+        }
         let segments = try_join_all(entry.segments().map(|segment| self.fetch_segment(segment))).await?;
         Fetched::decode_apart(entry, segments).await
     }

@@ -1,6 +1,7 @@
 //! Applies changes to the files of one table.
 //!
-//! An upsert or a delete means rewriting the file that it hits. Where that would cost far more than the changes
+//! The rows of new keys are [appended](appends). Any other upsert or delete means rewriting the file that it hits.
+//! Where that would cost far more than the changes
 //! themselves, the changes are [deferred] until there are enough of them, and meanwhile the Parquet files
 //! show the table as it was a little earlier.
 //!
@@ -17,6 +18,7 @@
 //! Invariant: a range holds only rows and changes of its own keys, and they are all earlier than the changes that the
 //! table itself defers. See `journal/compacting-in-key-ranges.md`.
 
+mod appends;
 mod erasure;
 mod piecemeal;
 
@@ -28,7 +30,7 @@ use deltaflow_model::{Chunk, EventTime, Result};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::erasure::ErasedFiles;
+pub(super) use self::erasure::{ErasedFiles, erase_changes};
 use self::piecemeal::UnfinishedPurge;
 use super::deferred::{self, ChangeFile, ChangeSummary, RewriteDecision, RewritePace};
 use super::key_bounds::KeyBounds;
@@ -67,7 +69,7 @@ struct KeyRangeFiles {
 impl TableFiles {
     /// The table's blobs, in the order in which they must be applied.
     pub(super) fn blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.row_files().chain(self.parts().flat_map(Self::own_deferred))
+        self.grouped_blobs().map(|(blob, _)| blob)
     }
 
     /// Those of the [blobs](Self::blobs) of a table with a key that may have some of these `keys`.
@@ -107,6 +109,17 @@ impl TableFiles {
         self.files.extend(appended.files);
     }
 
+    /// Adds files that an import has staged for a table that only grows.
+    pub(super) fn adopt(&mut self, files: impl Iterator<Item = RowFile>) {
+        self.files.extend(files);
+    }
+
+    /// The [blobs](Self::blobs), each with the columns by whose slots its rows are grouped.
+    pub(super) fn grouped_blobs(&self) -> impl Iterator<Item = (&BlobName, &[usize])> {
+        let rows = self.parts().flat_map(|part| &part.files).map(|file| (&file.blob, &file.grouped_by[..]));
+        rows.chain(self.parts().flat_map(Self::own_deferred).map(|blob| (blob, &[][..])))
+    }
+
     /// Drops the expired files, applies or defers `changes`, and merges small files.
     pub(super) async fn absorb(mut self, changes: Vec<Chunk>, writer: TableWriter) -> Result<Self> {
         self.leaves().for_each(|leaf| leaf.files.retain(|file| writer.periods.of(file.newest).is_some()));
@@ -126,8 +139,9 @@ impl TableFiles {
             let mut has_divided = false;
             for leaf in self.leaves() {
                 has_divided = has_divided || leaf.divide_some_files(&writer).await?;
-                leaf.merge_small_files(&writer).await?;
             }
+            let merges = self.leaves().map(|leaf| leaf.merge_small_files(&writer)).collect();
+            writer.together(merges).await?;
         }
         Ok(self)
     }

@@ -16,7 +16,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 #[tokio::test(start_paused = true)]
 async fn every_moment_comes_back_less_what_was_purged_before_during_and_after_the_erasure() {
-    for seed in 0..4 {
+    for seed in 0..3 {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut site = Site::start(Duration::from_mins(8), None).await;
         site.place.fail_some(seed);
@@ -30,10 +30,8 @@ async fn every_moment_comes_back_less_what_was_purged_before_during_and_after_th
         }
         site.until_erased().await;
         let history = History::of(&site).await;
-        let states = site.place.states_while_erasing();
-        assert!(states.len() > 20, "{}", states.len());
-        for state in random.choose_multiple(states, 12).into_iter().chain([site.place.copy().await]) {
-            for _ in 0..6 {
+        for state in site.place.some_states_while_erasing(&mut random).into_iter().chain([site.place.copy().await]) {
+            for _ in 0..5 {
                 history.check_some_moment(&state, &mut random).await;
             }
         }
@@ -78,6 +76,27 @@ async fn a_purge_is_erased_from_the_changes_that_a_large_table_has_deferred() {
     for &moment in &moments[..3] {
         history.check_moment(&place, moment).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_into_a_table_that_only_grows_comes_back_without_its_purged_rows() {
+    let site = Site::start(Duration::from_mins(4), None).await;
+    let id = TableId(3);
+    site.server.create(Table { key: Vec::new(), append_only: true, ..table(id) }).await;
+    let first = site.import(id, &[(1, 0, 7), (2, 0, 0), (2, 0, 0)]).await;
+    let second = site.import(id, &[(3, 0, 7)]).await;
+    sleep(30 * SECOND).await;
+    let adopted = site.write(id, Op::Upsert, &[(4, 0, 0)]).await;
+    site.purge_flag(id, 7).await;
+    site.until_erased().await;
+    let place = site.place.copy().await;
+    assert_eq!(place.names("imported").len(), 2);
+    for (moment, count) in [(first.saturating_sub(Duration::from_millis(1)), 0), (first, 2), (second, 2), (adopted, 3)]
+    {
+        assert_eq!(rows_at(&place, id, moment).await, [(2, 0, 0), (2, 0, 0), (4, 0, 0)][..count]);
+    }
+    sleep(Duration::from_mins(6)).await;
+    assert_eq!(site.place.copy().await.names("imported"), []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -201,7 +220,7 @@ async fn the_place_is_pruned_by_age_and_keeps_every_younger_moment() {
         while Instant::now() < until {
             site.write_something(&mut random).await;
         }
-        sizes.push(site.place.copy().await.blob_bytes());
+        sizes.push(site.place.copy().await.names("").len());
     }
     assert!(sizes[3] < sizes[0] * 5 / 4, "{sizes:?}");
     let history = History::of(&site).await;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use deltaflow_model::{Code, CommitTime, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::imported::numbered_files;
 use super::keeper::BackupKeeper;
 use super::place::{BaseName, ContinuousBackup, ShipmentName, TICKS_PER_FOLDER, first_folder_with};
 use super::purges::PurgeSet;
@@ -83,6 +84,7 @@ impl BackupKeeper {
                     concurrency: 1,
                     step_bytes: STEP_BYTES,
                     may_rewrite: false,
+                    shards: 1,
                 };
                 files.erase(&purges, &writer, erased).await?;
             }
@@ -99,6 +101,14 @@ async fn erase_shipment(
 ) -> Result<()> {
     let rewrite = async {
         let mut shipment = backup.read_shipment(&name).await?;
+        for tick in shipment.importing_ticks() {
+            let imported = backup.imported_by(&tick).await?;
+            for (number, import, _) in numbered_files(&tick) {
+                let (table, origin) = shipment.table(import.table);
+                let purges = purges.of(&table, origin, tick.time);
+                imported.erase(number, table, purges, through).await?;
+            }
+        }
         let bytes = offload(move || shipment.erase(&purges, through).map(|()| shipment.encode())).await?;
         backup.store.put(&name.span.name(through, &bytes), bytes).await
     };

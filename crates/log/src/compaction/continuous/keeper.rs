@@ -125,6 +125,7 @@ impl BackupKeeper {
         }
         store.delete(&backup.spent_bases).await?;
         self.delete_unnamed_files(&backup).await?;
+        backup.prune_imported(backup.bases.first().map_or(0, |base| base.next)).await?;
         store.delete(&done).await?;
         // The last mark stays, since it is what tells a late record of its purges from a new one.
         let oldest = backup.bases.first().map_or(CommitTime::default(), |base| base.time);

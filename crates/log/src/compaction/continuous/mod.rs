@@ -3,6 +3,7 @@
 //! ```text
 //! owner/     ID.CHECKSUM.log                               which log the place belongs to
 //! ticks/N/   FIRST-NEXT-TIME-TABLES-ERASED.CHECKSUM.ticks  a shipment: some ticks, with their segments
+//! imported/N/ TICK-NUMBER-ERASED-ROWS.CHECKSUM.parquet     a file that a tick has imported
 //! bases/     TIME-NEXT-ERASED.CHECKSUM.base                a snapshot's manifest
 //! tables/, snapshots/                                      the files that those name
 //! purges/    TIME.CHECKSUM.purge, TIME.CHECKSUM.keys       a purge whose rows are still in the place
@@ -15,6 +16,7 @@
 //! enough for a reader to ignore what a paused process has written too late. See `journal/continuous-backup.md`.
 
 mod erasure;
+mod imported;
 mod keeper;
 mod moment;
 mod place;

@@ -8,6 +8,7 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, TableId
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
+use super::imported::numbered_files;
 use super::place::{BaseName, ContinuousBackup, ShipmentName, TICKS_PER_FOLDER, TableMask, first_folder_with};
 use super::purges::{PurgeSet, mask_of};
 use super::shipment::{CATALOG_MASK, Shipment};
@@ -20,7 +21,7 @@ use crate::lateness::print;
 use crate::log::unreadable;
 use crate::reader::Fetched;
 use crate::tasks::offload;
-use crate::{BlobName, TickIndex};
+use crate::{BlobName, TickIndex, Write};
 
 const SHIPMENTS_AT_ONCE: usize = 8;
 /// Shipments are written several at a time, by one sequencer or two, so a few may be there without the one before them.
@@ -217,9 +218,14 @@ impl BackupMoment {
                 }
             }
         };
+        let of_tick = {
+            let table = table.clone();
+            let backup = self.backup.clone();
+            move |tick: Fetched| writes_of_tick(backup.clone(), table.clone(), tick)
+        };
         // A table that has been renamed since is found by its origin.
-        let ticks = self.ticks(Some(mask_of(&table, origin))).map_ok(|tick| (tick.entry.time, tick.batches));
-        let erase = move |(time, mut writes): (CommitTime, Vec<crate::Write>)| {
+        let ticks = self.ticks(Some(mask_of(&table, origin))).and_then(of_tick).try_flatten();
+        let erase = move |(time, mut writes): (CommitTime, Vec<Write>)| {
             writes.retain(|&(id, ..)| id == table.id);
             let table = table.clone();
             let purges = purges.of(&table, origin, time);
@@ -231,6 +237,27 @@ impl BackupMoment {
         };
         stream::iter(blobs).map(read).buffered(2).chain(ticks).and_then(erase).try_flatten().boxed()
     }
+}
+
+/// The batches of a `tick` with its time, after one batch or more for each file that it imports into the `table`.
+async fn writes_of_tick(
+    backup: ContinuousBackup,
+    table: Arc<Table>,
+    tick: Fetched,
+) -> Result<BoxStream<'static, Result<(CommitTime, Vec<Write>)>>> {
+    let time = tick.entry.time;
+    let imported = backup.imported_by(&tick.entry).await?;
+    let mut files = numbered_files(&tick.entry);
+    files.retain(|(_, import, _)| import.table == table.id);
+    let read = move |(number, ..): (usize, _, _)| {
+        let imported = imported.clone();
+        let table = table.clone();
+        async move {
+            let changes = imported.read(number, &table).await?;
+            Ok((time, offload(move || as_writes(&table, &table.fit(changes))).await))
+        }
+    };
+    Ok(stream::iter(files).then(read).chain(stream::iter([Ok((time, tick.batches))])).boxed())
 }
 
 /// Reads a stamp, or a date with a time of day, which is in UTC unless it names a zone.

@@ -202,7 +202,7 @@ pub(super) fn first_folder_with(tick: TickIndex) -> u64 {
     (tick / TICKS_PER_FOLDER).saturating_sub(1)
 }
 
-fn numbers_in(blob: &BlobName) -> Vec<u64> {
+pub(super) fn numbers_in(blob: &BlobName) -> Vec<u64> {
     (0..).map_while(|place| blob.number_at(place)).collect()
 }
 

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use deltaflow_catalog::{AccessEdit, Catalog, Connector, Edit};
 use deltaflow_model::{Code, CommitTime, Error, Result};
+use futures::{StreamExt, TryStreamExt};
 
 use super::moment::{BackupMoment, describe};
 use super::place::ContinuousBackup;
 use crate::compaction::Manifest;
 use crate::compaction::restore::read_clock;
+use crate::reader::Fetched;
 use crate::{Clock, Log};
 
 /// The moment that a log has been recovered to.
@@ -42,7 +44,10 @@ impl Log {
         self.check_no_foreign_blobs().await?;
         let purges = backup.unerased_purges(CommitTime::END, false).await?;
         let (moment, mut fault) = self.copy_base(backup, time).await?;
-        let ticks = moment.ticks(None);
+        let with_files = |mut tick: Fetched| async move {
+            backup.imported_by(&tick.entry).await?.copy_into(self, &mut tick.entry).await.map(|()| tick)
+        };
+        let ticks = moment.ticks(None).and_then(with_files).boxed();
         let mut replay = self.replay_onto(moment.base).await?;
         // In the midst of an erasure, a purge's own tick may lack its condition, or the rows that this would find.
         match replay.apply_whole(ticks, |time| purges.made_at(time)).await? {

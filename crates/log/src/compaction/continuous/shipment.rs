@@ -68,6 +68,16 @@ impl Shipment {
         Some(ShipmentSpan { first: ticks[0].index, next: last.index + 1, time: last.time, tables })
     }
 
+    /// The ticks that commit imports.
+    pub(super) fn importing_ticks(&self) -> Vec<TickEntry> {
+        self.outline.ticks.iter().filter(|tick| tick.imports().next().is_some()).cloned().collect()
+    }
+
+    /// The definition and the origin of a table that is written to.
+    pub(super) fn table(&self, id: TableId) -> (Arc<Table>, TableId) {
+        self.outline.tables[&id].clone()
+    }
+
     /// Each tick, with the bytes of its segments.
     pub(super) fn into_ticks(self) -> impl Iterator<Item = (TickEntry, Vec<Bytes>)> {
         self.outline.ticks.into_iter().zip(self.segments)
@@ -112,7 +122,7 @@ fn erase_rows(
 ) -> Result<Bytes, FormatError> {
     let Segment { header, shares } = Segment::decode(bytes)?;
     let purges = |id: &TableId| tables.get(id).map(|(table, origin)| purges_of(table, *origin)).unwrap_or_default();
-    if header.tables().iter().all(|id| purges(id).is_empty()) {
+    if header.import().is_some() || header.tables().iter().all(|id| purges(id).is_empty()) {
         return Ok(bytes.clone());
     }
     let place = (0..).find(|&place| admission.passed_over(place).is_none()).expect("few batches are passed over");

@@ -111,6 +111,9 @@ impl Shipper {
         (shipment, purges): (Shipment, Vec<LaterPurge>),
     ) -> Result<ShipmentSpan> {
         self.watched(backup.record_purges(&purges)).await?;
+        for tick in shipment.importing_ticks() {
+            backup.ship_imported(&tick, &self.0.log).await?;
+        }
         let span = shipment.span().expect("a shipment has a tick");
         let encode = move || {
             let bytes = shipment.encode();
@@ -183,7 +186,6 @@ impl ShipmentCutter {
     }
 }
 
-/// Fetches all that a tick refers to.
 async fn fetch_segments(log: Log, entry: Result<TickEntry>) -> Result<TickWithSegments> {
     let entry = entry?;
     let segments = try_join_all(entry.segments().map(|segment| log.fetch(segment, entry.index))).await?;

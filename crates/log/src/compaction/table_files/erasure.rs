@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::Purge;
-use deltaflow_model::{Chunk, Op, Result};
+use deltaflow_model::{Chunk, Op, Result, Table};
 
 use super::TableFiles;
 use super::piecemeal::change_files;
@@ -73,12 +73,14 @@ async fn read_erased(blob: &BlobName, purges: &[Arc<Purge>], writer: &TableWrite
     let changes = writer.read(blob).await?;
     let table = writer.table.clone();
     let purges = purges.to_vec();
-    let erase = move || {
-        purges.iter().find(|purge| !purge.find_in(&changes).is_empty())?;
-        let writes = as_writes(&table, &table.fit(changes));
-        let erased = writes.into_iter().flat_map(|(_, op, rows)| Purge::erase_from(&purges, op, rows));
-        let changes = erased.map(|(op, rows)| if op == Op::Delete { rows.negate() } else { rows });
-        Some(Chunk::concat(&Vec::from_iter([Chunk::empty(&table.layouts())].into_iter().chain(changes))))
-    };
-    Ok(offload(erase).await)
+    Ok(offload(move || erase_changes(&table, &purges, changes)).await)
+}
+
+/// The `changes` to a `table` without the rows of the `purges`, or `None` if they have no such row.
+pub(in crate::compaction) fn erase_changes(table: &Table, purges: &[Arc<Purge>], changes: Chunk) -> Option<Chunk> {
+    purges.iter().find(|purge| !purge.find_in(&changes).is_empty())?;
+    let writes = as_writes(table, &table.fit(changes));
+    let erased = writes.into_iter().flat_map(|(_, op, rows)| Purge::erase_from(purges, op, rows));
+    let changes = erased.map(|(op, rows)| if op == Op::Delete { rows.negate() } else { rows });
+    Some(Chunk::concat(&Vec::from_iter([Chunk::empty(&table.layouts())].into_iter().chain(changes))))
 }

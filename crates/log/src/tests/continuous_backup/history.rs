@@ -6,7 +6,7 @@ use deltaflow_scalar::{Comparison, Expr};
 use futures::TryStreamExt;
 
 use super::*;
-use crate::{TableOfMoment, Tick};
+use crate::{BatchFingerprint, ImportPart, TableOfMoment, Tick};
 
 pub(super) const KEYLESS: TableId = TableId(0);
 pub(super) const KEYED: TableId = TableId(1);
@@ -104,11 +104,34 @@ impl Site {
         self.server.writer.transact(vec![(id, op, chunk(id, op, rows))]).await.unwrap()
     }
 
+    pub(super) async fn import(&self, id: TableId, rows: &[Row]) -> CommitTime {
+        let writer = &self.server.writer;
+        let head = writer.head().await.unwrap();
+        let table = head.catalog.table(id).unwrap().clone();
+        let sequence = head.next as i64;
+        let part = ImportPart {
+            identity: ("importer".into(), sequence),
+            table: table.clone(),
+            rows: chunk(id, Op::Upsert, rows),
+            malformed: Vec::new(),
+            wait: None,
+            budget_bytes: 256 << 20,
+        };
+        let tickets = [writer.stage(part).await.unwrap().ticket];
+        let origin = Origin { producer: "importer".into(), sequence, digest: 0, note: None };
+        let fingerprint = BatchFingerprint { content: [0; 16], table_name: std::num::NonZeroU64::MIN };
+        writer.commit_import(table, &tickets, origin, fingerprint).await.unwrap().time
+    }
+
     pub(super) async fn write_something(&self, random: &mut fastrand::Rng) {
         for id in TABLES {
             let span = if id == KEYLESS { 2 } else { 12 };
             let rows = Vec::from_iter((0..3).map(|_| (random.i64(0..span), random.i64(0..span), random.i64(0..5))));
-            self.write(id, if random.u8(0..4) == 0 { Op::Delete } else { Op::Upsert }, &rows).await;
+            match random.u8(0..8) {
+                0 => self.import(id, &rows).await,
+                1 | 2 => self.write(id, Op::Delete, &rows).await,
+                _ => self.write(id, Op::Upsert, &rows).await,
+            };
         }
         sleep(Duration::from_millis(random.u64(0..1000))).await;
     }
@@ -155,10 +178,9 @@ impl Site {
             let mut count = 0;
             for blob in place.names("") {
                 let mut bytes = place.get(&blob).await.unwrap().unwrap().to_vec();
-                if let Some(table) = TABLES.iter().find(|id| blob.as_str().starts_with(&format!("tables/{}/", id.0))) {
+                if matches!(blob.extension(), "parquet" | "changes") {
                     let rows =
-                        crate::compaction::decode_file(&Arc::new(self::table(*table)), &blob, bytes.into()).await;
-                    let rows = rows.unwrap();
+                        crate::compaction::decode_file(&table(VERSIONED).into(), &blob, bytes.into()).await.unwrap();
                     count += usize::from(rows.column(2).iter().any(|value| value.to_value() == flag(9)));
                     bytes = Vec::new();
                 }
@@ -169,6 +191,7 @@ impl Site {
         for round in 0..3 {
             for id in TABLES {
                 self.write(id, Op::Upsert, &[(100 + round, 0, 9), (200, round, 9)]).await;
+                self.import(id, &[(300 + round, 0, 9), (400, round, 0)]).await;
             }
             sleep(30 * SECOND).await;
         }
@@ -189,7 +212,8 @@ impl History {
         let mut reader = log.read_after(Position::default());
         let mut history = Self { ticks: Vec::new(), purges: Vec::new() };
         let mut tables = PlainTables::default();
-        for _ in 0..log.head().await.unwrap() {
+        let head = log.head().await.unwrap();
+        while history.ticks.last().is_none_or(|last| last.position.next < head) {
             let tick = reader.next().await.unwrap();
             tick.batches.iter().for_each(|write| tables.apply(write, &tick.position.catalog));
             for purge in tick.change.iter().flat_map(|change| change.purges()) {

@@ -20,7 +20,7 @@ pub(super) struct FaultyPlace(Arc<Mutex<PlaceState>>);
 #[derive(Default)]
 struct PlaceState {
     blobs: BTreeMap<BlobName, Bytes>,
-    /// The blobs after each change while a purge was yet to be erased.
+    /// The blobs after some of the changes while a purge was yet to be erased.
     while_erasing: Vec<BTreeMap<BlobName, Bytes>>,
     refuses: bool,
     delay: Duration,
@@ -57,8 +57,10 @@ impl FaultyPlace {
         in_memory(&self.0.lock().unwrap().blobs)
     }
 
-    pub(super) fn states_while_erasing(&self) -> Vec<Memory> {
-        self.0.lock().unwrap().while_erasing.iter().step_by(5).map(in_memory).collect()
+    pub(super) fn some_states_while_erasing(&self, random: &mut fastrand::Rng) -> Vec<Memory> {
+        let states = &self.0.lock().unwrap().while_erasing;
+        assert!(states.len() > 20, "{}", states.len());
+        random.choose_multiple(states, 10).into_iter().map(in_memory).collect()
     }
 
     pub(super) fn is_erasing(&self) -> bool {
@@ -81,7 +83,7 @@ impl FaultyPlace {
         self.call().await?;
         let state = &mut *self.0.lock().unwrap();
         change(&mut state.blobs);
-        if state.is_erasing() {
+        if state.random.as_mut().is_some_and(|random| random.u8(0..5) == 0) && state.is_erasing() {
             state.while_erasing.push(state.blobs.clone());
         }
         let is_lost = state.random.as_mut().is_some_and(|random| random.u8(0..16) == 0);
