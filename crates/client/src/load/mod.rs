@@ -5,6 +5,7 @@
 
 mod batches;
 mod exact;
+mod groups;
 pub mod import;
 mod inputs;
 mod latest;

@@ -63,7 +63,7 @@ impl Shipper {
         let progress = loop {
             match context.progress() {
                 Some(progress) => break progress,
-                None => sleep(crate::TICK).await,
+                None => sleep(POLL_EVERY).await,
             }
         };
         let place = self.watched((context.settings.open)()).await?;

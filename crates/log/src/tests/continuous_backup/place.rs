@@ -9,7 +9,7 @@ use deltaflow_model::Error;
 use futures::FutureExt;
 
 use super::*;
-use crate::{BackupSettings, BlobName, ContinuousBackup, TICK};
+use crate::{BackupSettings, BlobName, ContinuousBackup, TickPolicy};
 
 /// The clock at every recovery.
 pub(super) const RECOVERED_AT: CommitTime = CommitTime(START.0 + 86_400_000);
@@ -36,7 +36,8 @@ impl FaultyPlace {
             async move { place.call().await.map(|()| Arc::new(place) as Arc<dyn BlobStore>) }.boxed()
         };
         let settings = BackupSettings { name: "memory".into(), open: Arc::new(open), keep, max_lag };
-        let sequencer = Sequencer::with_backup(TICK, usize::MAX, log.clone(), clock, 0, Some(settings));
+        let sequencer =
+            Sequencer::with_backup(TickPolicy::default(), usize::MAX, log.clone(), clock, 0, Some(settings));
         Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
     }
 
