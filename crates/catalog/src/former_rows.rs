@@ -7,6 +7,7 @@ use deltaflow_model::{Chunk, Op, Table, TableId};
 use deltaflow_scalar::Expr;
 use serde::{Deserialize, Serialize};
 
+use crate::spool::SPOOL_NAME;
 use crate::{Catalog, Purge};
 
 /// What it takes to recognise a purged table in an earlier catalog.
@@ -15,6 +16,8 @@ pub struct PurgedTable {
     table: Arc<Table>,
     /// The table's [origin](Catalog::table_origin).
     pub origin: TableId,
+    /// The names that a table which is gone may have had its rows under: its own, and that of a spool if a sink fills it.
+    pub names: Vec<String>,
     /// The origins of all the tables that there were at the purge.
     origins: BTreeSet<TableId>,
 }
@@ -22,15 +25,17 @@ pub struct PurgedTable {
 impl Catalog {
     /// The marks of a `table` of this catalog.
     pub fn purged_table(&self, table: &Arc<Table>) -> PurgedTable {
-        let origins = self.tables().map(|table| self.table_origin(table.id)).collect();
-        PurgedTable { table: table.clone(), origin: self.table_origin(table.id), origins }
+        let origins = self.stored_tables().map(|table| self.table_origin(table.id)).collect();
+        let spool = self.table_sinks().any(|(_, sink)| sink.table == table.name).then(|| SPOOL_NAME.into());
+        let names = [table.name.clone()].into_iter().chain(spool).collect();
+        PurgedTable { table: table.clone(), origin: self.table_origin(table.id), names, origins }
     }
 }
 
 impl PurgedTable {
     /// Whether it was this `former` table, which had this `origin`. A `TRUNCATE` keeps only a table's definition.
     pub fn was(&self, former: &Table, origin: TableId) -> bool {
-        let was_truncated = former.name == self.table.name
+        let was_truncated = self.names.contains(&former.name)
             && former.key == self.table.key
             && self.table.fields.starts_with(&former.fields)
             && !self.origins.contains(&origin);

@@ -13,6 +13,9 @@ use deltaflow_model::{Table, TableId};
 
 use crate::{Catalog, Connector, ConnectorId, Flow, Item};
 
+/// What every spool has in place of a name.
+pub(crate) const SPOOL_NAME: &str = "(spool)";
+
 impl Catalog {
     /// The spool of a sink, if it has one.
     pub fn spool(&self, sink: ConnectorId) -> Option<&Arc<Table>> {
@@ -38,7 +41,7 @@ impl Catalog {
                 key: table.key.clone(),
                 versioning: table.versioning,
                 max_row_bytes: table.max_row_bytes,
-                ..Table::new(id, "(spool)", table.fields.clone())
+                ..Table::new(id, SPOOL_NAME, table.fields.clone())
             };
             Arc::make_mut(&mut self.items).insert(id.0, Item::Table(Arc::new(spool)));
             Arc::make_mut(&mut self.spools).insert(connector.id, id);

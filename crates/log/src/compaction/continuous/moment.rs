@@ -224,7 +224,7 @@ impl BackupMoment {
             move |tick: Fetched| writes_of_tick(backup.clone(), table.clone(), tick)
         };
         // A table that has been renamed since is found by its origin.
-        let ticks = self.ticks(Some(mask_of(&table, origin))).and_then(of_tick).try_flatten();
+        let ticks = self.ticks(Some(mask_of(&table.name, origin))).and_then(of_tick).try_flatten();
         let erase = move |(time, mut writes): (CommitTime, Vec<Write>)| {
             writes.retain(|&(id, ..)| id == table.id);
             let table = table.clone();

@@ -60,7 +60,8 @@ impl PurgeSet {
 
     /// The time of the last purge, and the tables that any may concern.
     pub(super) fn reach(&self) -> Option<(CommitTime, TableMask)> {
-        let tables = self.purges.iter().fold(0, |mask, it| mask | mask_of(&it.purge.table, it.table.origin));
+        let masks = self.purges.iter().flat_map(|it| it.table.names.iter().map(|name| mask_of(name, it.table.origin)));
+        let tables = masks.fold(0, |all, mask| all | mask);
         Some((self.purges.last()?.time, tables))
     }
 
@@ -166,6 +167,6 @@ fn keys_of(table: &Table, rows: &Chunk) -> Vec<Vec<Value>> {
 }
 
 /// A table is known by its origin, and across a `TRUNCATE` by its name.
-pub(super) fn mask_of(table: &Table, origin: TableId) -> TableMask {
-    2 << (origin.0 % 31) | 1 << 32 << (xxh3_64(table.name.as_bytes()) % 32)
+pub(super) fn mask_of(name: &str, origin: TableId) -> TableMask {
+    2 << (origin.0 % 31) | 1 << 32 << (xxh3_64(name.as_bytes()) % 32)
 }

@@ -63,7 +63,7 @@ impl Shipment {
     pub(super) fn span(&self) -> Option<ShipmentSpan> {
         let ShipmentOutline { ticks, tables } = &self.outline;
         let changes = if ticks.iter().any(|tick| tick.change.is_some()) { CATALOG_MASK } else { 0 };
-        let tables = tables.values().fold(changes, |mask, (table, origin)| mask | mask_of(table, *origin));
+        let tables = tables.values().fold(changes, |mask, (table, origin)| mask | mask_of(&table.name, *origin));
         let last = ticks.last()?;
         Some(ShipmentSpan { first: ticks[0].index, next: last.index + 1, time: last.time, tables })
     }
