@@ -7,6 +7,7 @@ mod backups;
 mod changes;
 mod clients;
 mod clocks;
+mod continuous_backup;
 mod counters;
 mod drivers;
 mod engine;
@@ -38,6 +39,7 @@ mod stream_keys;
 mod table_sinks;
 mod tools;
 mod tpcds;
+mod unreliable_bucket;
 mod versions;
 mod windows;
 

@@ -19,6 +19,7 @@
 //! table itself defers. See `journal/compacting-in-key-ranges.md`.
 
 mod appends;
+mod erasure;
 mod piecemeal;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ use deltaflow_model::{Chunk, EventTime, Result};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::erasure::{ErasedFiles, erase_changes};
 use self::piecemeal::UnfinishedPurge;
 use super::deferred::{self, ChangeFile, ChangeSummary, RewriteDecision, RewritePace};
 use super::key_bounds::KeyBounds;
