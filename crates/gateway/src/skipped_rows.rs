@@ -18,11 +18,7 @@ impl Gateway {
         if !view.resolution.may_lack_rows {
             return 0;
         }
-        // The id of a subscriber's own query may be that of nothing, or of something else.
-        let is_maintained = view.materialized
-            && self.replicas.view_if_heard(view.id).is_some()
-            && catalog.view(view.id).is_none_or(|known| known.sql == view.sql);
-        let mut ids = if is_maintained { vec![view.id] } else { Vec::from_iter(view.relation.views()) };
+        let mut ids = if view.materialized { vec![view.id] } else { Vec::from_iter(view.relation.views()) };
         ids.retain(|&id| catalog.view(id).is_none_or(|read| read.resolution.may_lack_rows));
         let mut count = 0;
         for feed in ids.into_iter().filter_map(|id| self.replicas.view_if_heard(id)) {
@@ -54,7 +50,11 @@ impl Gateway {
 
 /// What a reader of the view with this `name` is told of the `count` rows that it lacks.
 pub(crate) fn skipped_notice(name: &str, count: Diff) -> crate::session::SqlNotice {
-    let rows = if count == 1 { "1 row that causes an error".into() } else { format!("{count} rows that cause errors") };
+    let lack = match count {
+        0 => "from all its rows again".into(),
+        1 => "without 1 row that causes an error".into(),
+        _ => format!("without {count} rows that cause errors"),
+    };
     let hint = "An administrator can list them with SHOW ERRORS FROM and the view's name.";
-    crate::session::SqlNotice { message: format!("\"{name}\" is computed without {rows}"), hint }
+    crate::session::SqlNotice { message: format!("\"{name}\" is computed {lack}"), hint }
 }

@@ -109,6 +109,11 @@ async fn every_reader_of_a_view_that_skips_is_told_how_many_rows_it_lacks() {
     assert!(metrics.contains("view_skipped_rows{view=\"weights\"} 3") && !metrics.contains("broken{view=\"weights\""));
     assert_eq!(engine.rows("VERIFY named").await[0][2], 0);
 
+    // A purge gives the views new ids, and starts the live query again.
+    let time = engine.sql("PURGE FROM scans WHERE scan = 9").await.time();
+    assert_eq!(skipped_at(&mut of_views, time).await, json!({"weights": 3, "named": 3}));
+    assert_eq!(skipped_at(&mut of_query, time).await, json!({"query": 3}));
+
     let time = engine.sql("UPDATE scans SET kg = '10' WHERE scan > 2").await.time();
     assert_eq!(skipped_at(&mut of_views, time).await, Value::Null);
     assert_eq!(engine.rows("SELECT * FROM plain ORDER BY 1").await, json!([["Ada", 22], ["Bo", 13]]));

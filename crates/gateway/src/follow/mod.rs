@@ -551,11 +551,10 @@ impl ViewFollower {
     }
 
     async fn complete(&mut self, time: CommitTime) -> Result<Bytes> {
-        self.skipped.clear();
-        for view in self.views.iter().filter(|view| view.resolution.may_lack_rows) {
-            let count = self.gateway.skipped_rows(&self.gateway.writer.catalog_at(time), view, time).await;
-            self.skipped.extend((count > 0).then(|| (view.name.clone(), count)));
-        }
+        let lenient = self.views.iter().zip(&self.feeds).filter(|(view, _)| view.resolution.may_lack_rows);
+        let of_query = self.live.as_ref().map(|cursor| (cursor.view(), cursor.skipped_rows(time)));
+        let counts = lenient.map(|(view, feed)| (view, feed.skipped_rows(time))).chain(of_query);
+        self.skipped = counts.filter(|(_, count)| *count > 0).map(|(view, count)| (view.name.clone(), count)).collect();
         let sealed = self.watermark.at(time).await?;
         let mut out = Vec::with_capacity(LINE_BYTES);
         let answer = self.live.as_ref().map_or(self.history_id, |cursor| cursor.answer_id());

@@ -130,6 +130,12 @@ impl LiveCursor {
         self.position
     }
 
+    /// How many rows the views behind the answer skip at `time`.
+    pub(crate) fn skipped_rows(&self, time: CommitTime) -> deltaflow_model::Diff {
+        let id = self.source.view.resolution.may_lack_rows.then_some(self.source.router.query.view.id);
+        id.and_then(|id| self.gateway.replicas.view_if_heard(id)).map_or(0, |feed| feed.skipped_rows(time))
+    }
+
     /// Waits until the answer changes or a heartbeat is due, and steps to a later complete time.
     pub(crate) async fn next(&mut self) -> Result<LiveStep> {
         self.room = None;
