@@ -27,6 +27,7 @@ pub mod flow_control;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod history;
+mod import;
 mod lateness;
 mod ledger;
 mod link;
@@ -57,7 +58,9 @@ pub use compaction::{Base, Inventory, LogRemains, NeededBlobs, Salvaged, holds_b
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use entry::time_of_tick;
 pub use expiry_holds::{ExpiryHold, SinkOffset};
+pub use flow_control::pace::{LONGEST_TICK, TICK, TickPolicy, USUAL_FRESHNESS};
 pub use history::{LogHistory, QueryOutline};
+pub use import::{CommittedImport, ImportId, ImportPart, StagedPart};
 pub use ledger::{LoadNote, RememberedLoad};
 pub use link::SequencerLink;
 pub use log::Log;
@@ -67,7 +70,7 @@ pub use progress::{ABSENCE_TIMEOUT, AppliedTicks, Progress, RESTART_TIMEOUT};
 pub use reader::{LogReader, Tick};
 pub use replay::Replay;
 pub use segment::{Origin, Shares, Write};
-pub use sequencer::{Sequencer, TICK};
+pub use sequencer::Sequencer;
 pub use span::{LogSpan, SpanReader};
 pub use tasks::{offload, simulate_on_this_thread};
 pub use tick_store::{Appended, TickIndex, TickStore};
