@@ -20,4 +20,7 @@ A spool is read by a query, whose answer may take 256 MiB, so a larger one is re
 So it is passed over at once, and the sink shows the error for as long as the view has the row. We decided against a dead-letter table, since no purge would reach the values in it.
 A row that breaks the view still stops the sink, since the view then has no answer. Once it has expired, the other rows get what a purge of it would have given them.
 
+**A wrong guess.** The replay at first left out only the rows of a table's own purges. A `TRUNCATE` makes another table, so a row that was truncated and then purged was written after the purge.
+The seeded test in `testing/program/api/kept_facts.rs` found that once its sink was slow enough. A purge now applies to the tables whose place its own has taken.
+
 **What is left.** A view that is suspended or broken for longer than the log keeps its ticks, which is at least 70 s, had no rows that a sink could follow. A restored log has no ticks before its backup. In both cases the sink says `missed`.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Purge};
-use deltaflow_model::{CommitTime, Op, Result, TableId};
+use deltaflow_model::{CommitTime, Op, Result, Table, TableId};
 
 use crate::tasks::offload;
 use crate::{Base, Log, LogReader, Progress, SequencerLink, TickIndex, Write};
@@ -30,6 +30,8 @@ pub struct SpanReader<'a> {
     span: &'a LogSpan,
     tables: Vec<TableId>,
     catalog: Arc<Catalog>,
+    /// The purges of those tables and of their successors, each with its time, as purges of the tables themselves.
+    purges: Vec<(CommitTime, Arc<Purge>)>,
     base: Base,
     /// The reader of the ticks, or `None` until the base has been read.
     ticks: Option<LogReader>,
@@ -69,7 +71,25 @@ impl LogSpan {
     pub async fn read(&self, tables: Vec<TableId>, catalog: Arc<Catalog>) -> Result<SpanReader<'_>> {
         let base = self.log.base_of_tables_at(self.base, &tables).await?;
         let earlier = base.position.catalog.clone();
-        Ok(SpanReader { span: self, tables, catalog, base, ticks: None, earlier })
+        let purges = tables.iter().filter_map(|&id| catalog.table(id)).flat_map(|it| self.purges_of(it)).collect();
+        Ok(SpanReader { span: self, tables, catalog, purges, base, ticks: None, earlier })
+    }
+
+    /// The purges of `table`, and of each table that takes its place, as one does at a `TRUNCATE`. Those have removed from a
+    /// sink's table what came of this one's rows too.
+    fn purges_of(&self, table: &Arc<Table>) -> Vec<(CommitTime, Arc<Purge>)> {
+        let mut ids = vec![table.id];
+        let mut latest = table;
+        for (_, catalog) in self.catalogs.iter().skip_while(|(_, catalog)| catalog.table(table.id).is_none()) {
+            let Some(next) = catalog.table(latest.id).or_else(|| catalog.get(&latest.name)?.as_table()) else { break };
+            ids.extend((next.id != latest.id).then_some(next.id));
+            latest = next;
+        }
+        let as_own = |(time, purge): &(CommitTime, Arc<Purge>)| {
+            let own = Table { id: table.id, key: table.key.clone(), ..Table::clone(&purge.table) };
+            (*time, Arc::new(Purge { table: own.into(), ..Purge::clone(purge) }))
+        };
+        self.purges.iter().filter(|(_, purge)| ids.contains(&purge.table.id)).map(as_own).collect()
     }
 }
 
@@ -91,7 +111,7 @@ impl SpanReader<'_> {
         if batches.is_empty() {
             return Ok((time, batches));
         }
-        let later = self.span.purges.iter().filter(|(purged_at, _)| time <= *purged_at);
+        let later = self.purges.iter().filter(|(purged_at, _)| time <= *purged_at);
         let purges = Vec::from_iter(later.map(|(_, purge)| purge.clone()));
         let catalog = self.catalog.clone();
         let prepare = move || {

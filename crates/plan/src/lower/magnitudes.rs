@@ -12,7 +12,7 @@ use crate::exprs::fails_itself;
 /// Results within this range are far from underflow and overflow, however they are rounded.
 const ORDINARY: RangeInclusive<f64> = 1e-200..=1e200;
 
-/// Like [`Expr::can_fail`], without the parts that [stay in range](stays_in_range).
+/// Like [`Expr::can_fail`], without the parts that are sure to stay in range.
 pub fn may_really_fail(expr: &Expr) -> bool {
     expr.can_fail() && (expr.children().any(may_really_fail) || fails_itself(expr) && !stays_in_range(expr))
 }
