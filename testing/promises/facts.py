@@ -144,7 +144,7 @@ def group(run):
     return [*producers, *others, Inspector(run, "inspector-1"), Inspector(run, "inspector-2")]
 
 
-Purge = collections.namedtuple("Purge", "part earliest latest is_searched")
+Purge = collections.namedtuple("Purge", "part earliest latest")
 Event = collections.namedtuple("Event", "parcel id at_ms stamp")
 
 
@@ -163,11 +163,9 @@ class Facts:
         applied = [batch for batch in settled if batch["status"] in (200, 207)]
         applied.sort(key=lambda batch: (batch["answer"]["time"], batch["answer"]["order"]))
 
-        answers = {event["t0"]: event["attempts"][-1]["answer"] for event in history["define"] if event["attempts"]}
         self.purges = collections.defaultdict(list)
         for purge in (definition for definition in judge.definitions if definition.op == "fact-purge"):
-            is_searched = purge.earliest == purge.latest and "cannot be read" not in json.dumps(answers[purge.t0])
-            self.purges[purge.value[0]].append(Purge(purge.value[1], purge.earliest, purge.latest, is_searched))
+            self.purges[purge.value[0]].append(Purge(purge.value[1], purge.earliest, purge.latest))
 
         self.events = {event.id: event for batch in applied if batch["table"] == "events" for event in events_of(batch)}
         changes = [(batch["answer"]["time"], 0, batch) for batch in applied if batch["table"] == "statuses"]
@@ -195,12 +193,9 @@ class Facts:
         return {purge.part for purge in unsure if purge.earliest <= last and first < purge.latest}
 
     def is_erased(self, event, time):
-        """Whether a purge by `time` has found the event in the sinks' views."""
-        return any(
-            purge.is_searched and event.stamp <= purge.latest <= min(time, event.at_ms + RETENTION_MS - 1)
-            for purge in self.purges["events"]
-            if purge.part == event.parcel % PARTS
-        )
+        """Whether a purge by `time` has named the event's parcel. It reaches the sinks' tables, expired rows too."""
+        purges = (purge for purge in self.purges["events"] if purge.part == event.parcel % PARTS)
+        return any(event.stamp <= purge.latest <= time for purge in purges)
 
 
 def events_of(batch):
@@ -252,8 +247,7 @@ def wrong_in_mirror(facts, rows, complete, time):
     candidates = []
     for since, state in facts.statuses(min(complete, time), time):
         purged = facts.purged_parts("statuses", since, time)
-        present = {row[0] for row in rows}
-        left = {parcel: row for parcel, row in state.items() if parcel in present or parcel % PARTS not in purged}
+        left = {parcel: row for parcel, row in state.items() if parcel % PARTS not in purged}
         candidates.append(differences(rows, left, facts.parts_in_doubt(since, time)))
         if not candidates[-1]:
             break
