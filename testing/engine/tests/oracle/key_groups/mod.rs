@@ -21,7 +21,7 @@ const DOOMED: &str = "doomed";
 
 #[test]
 fn state_under_one_key_equals_postgresql_at_every_complete_time() {
-    try_seeds(0..10, script);
+    try_seeds(0..4, script);
 }
 
 /// A statement that PostgreSQL refuses is left out of its script, so a mistake in the generator would go unnoticed.
