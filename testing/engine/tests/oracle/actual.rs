@@ -85,9 +85,13 @@ pub(crate) fn from_engine_then<'a>(
             player.take(step, index);
         }
         let rig = &mut player.rig;
+        // A view that has failed may never reach the time of a checkpoint, which a crash would then wait for.
+        let may_disturb = player.doomed.is_none();
         match (step, faults) {
             (Step::Hurry(steps), _) => hurry_until = index + steps,
-            (Step::Crash, Some(dice)) => rig.crash(dice.roll(rig.replicas()), dice.percent(40).then(|| any_size(dice))),
+            (Step::Crash, Some(dice)) if may_disturb => {
+                rig.crash(dice.roll(rig.replicas()), dice.percent(40).then(|| any_size(dice)))
+            }
             _ => {}
         }
         if index < hurry_until || matches!(step, Step::LookUp(_) | Step::CreateIndex(_)) {
@@ -95,10 +99,10 @@ pub(crate) fn from_engine_then<'a>(
         }
         match faults.map(|dice| (dice.roll(20), dice)) {
             None | Some((0..5, _)) => drop(rig.settle()),
-            Some((5..9, dice)) if player.doomed.is_none() => {
+            Some((5..9, dice)) if may_disturb => {
                 (0..rig.replicas()).filter(|_| dice.percent(80)).for_each(|replica| rig.checkpoint(replica))
             }
-            Some((9..12, dice)) if crashes < 6 && index > script.len() / 4 => {
+            Some((9..12, dice)) if may_disturb && crashes < 6 && index > script.len() / 4 => {
                 rig.crash(dice.roll(rig.replicas()), dice.percent(40).then(|| any_size(dice)));
                 crashes += 1;
             }

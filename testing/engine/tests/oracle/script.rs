@@ -43,7 +43,7 @@ pub(crate) enum Step {
     Define(String),
     /// Removes rows from the table of this name. It counts only if a tick follows at once.
     Remove(String, Removal),
-    /// The view of this name may fail from now on. No checkpoint is taken until it has been dropped.
+    /// The view of this name may fail from now on. No checkpoint is taken and no replica crashes until it has been dropped.
     Doom(String),
     /// So many of the next steps are sent without waiting, so that operators fall behind by different amounts.
     Hurry(usize),
