@@ -143,7 +143,8 @@ impl<'a> Session<'a> {
 
     fn tick(&mut self, time: CommitTime, batches: &[Batch]) {
         self.now = time;
-        let mut script = format!("SET oracle.now = '{time} ms';");
+        // The timeout is for slow queries. A busy machine can delay anything, and the rows must be there.
+        let mut script = format!("SET LOCAL statement_timeout = 0; SET oracle.now = '{time} ms';");
         for (name, table) in &mut self.tables {
             batches.iter().filter(|batch| batch.table == *name).for_each(|batch| table.apply(batch));
             let rows = table.rows.values().flatten().filter(|row| table.holds(row, time)).map(tuple).join(", ");
