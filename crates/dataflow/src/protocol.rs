@@ -423,7 +423,7 @@ pub struct NodeStats {
     pub rows: usize,
     /// The bytes of the node's arrangements that are in memory.
     pub bytes: usize,
-    /// How many of those bytes are in key tables, and not in sorted runs.
+    /// How many of those bytes are in key tables and their groups, and not in sorted runs.
     pub key_table_bytes: usize,
     /// The bytes of the node's arrangements that are only on disk.
     pub spilled_bytes: usize,
