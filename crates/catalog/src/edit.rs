@@ -115,7 +115,8 @@ pub enum Edit {
     /// Drops the live query whose view has this id, if it still exists.
     DropLiveQuery(ViewId),
     /// Gives the table that has this table's id its next revision, with another retention or event time column. The views
-    /// that depend on it get new ids, as if each had been replaced by itself.
+    /// that depend on it get new ids, as if each had been replaced by itself. Or it gives a key to a stream that has never
+    /// had a row or a running view.
     Revise(Arc<Table>),
     /// States the times at which the old and the new plans were found equal. It goes with [`Self::FinishReplan`], and
     /// the catalog keeps no record of it.
@@ -181,6 +182,8 @@ pub enum Edit {
         /// The running time at which the lease is to lapse.
         until: Duration,
     },
+    /// Drops the [spool](Catalog::spool) of a sink, whose table now has those rows.
+    DropSpool(crate::ConnectorId),
 }
 
 impl CatalogChange {
@@ -308,9 +311,12 @@ impl Catalog {
                 if let (None, Flow::TableSink(sink)) = (former, &connector.flow) {
                     self.check_table_sinks(&sink.view)?;
                 }
+                self.provide_spool(connector);
             }
+            &Edit::DropSpool(sink) => self.drop_spool(sink),
             Edit::Disconnect(name) => {
                 let connector = Arc::make_mut(&mut self.connectors).remove(name);
+                connector.iter().for_each(|it| self.drop_spool(it.id));
                 connector.iter().flat_map(|it| it.staging_tables()).try_for_each(|table| self.remove(table))?;
                 connector.iter().flat_map(|it| it.replicated_tables()).for_each(|table| self.lift_guard(&table.name));
             }

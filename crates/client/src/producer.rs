@@ -2,21 +2,22 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use arrow_array::RecordBatch;
-use arrow_ipc::writer::StreamWriter;
-use arrow_schema::ArrowError;
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize};
 
 use super::hedging::HedgeBudget;
+use super::import::joined_stream;
 use super::{ApiClient, Problem, exchange, is_transient, percent_encoded, problem, refusal};
 
 pub(crate) const ARROW: &str = "application/vnd.apache.arrow.stream";
+/// The further time that a gateway is given for each whole MiB of a batch, which is several times what decoding it takes.
+const TIME_PER_MIB: Duration = Duration::from_millis(100);
 
 /// Sends numbered batches, one at a time. A resend is therefore always of the latest batch, whose outcome the engine
 /// remembers.
@@ -157,7 +158,8 @@ impl BatchProducer {
     }
 
     async fn insist(&self, upload: &BatchUpload) -> Result<(StatusCode, Bytes)> {
-        self.client.send_with_retries(self.client.gateways.timeout(), |address| self.request(address, upload)).await
+        let timeout = self.client.gateways.timeout() + TIME_PER_MIB * (upload.body.len() >> 20) as u32;
+        self.client.send_with_retries(timeout, |address| self.request(address, upload)).await
     }
 
     fn request(&self, address: &str, upload: &BatchUpload) -> RequestBuilder {
@@ -210,10 +212,5 @@ impl BatchUpload {
 
 /// Encodes rows in Arrow's IPC stream format.
 pub fn arrow_stream(rows: &RecordBatch) -> Bytes {
-    let write = || -> Result<Vec<u8>, ArrowError> {
-        let mut writer = StreamWriter::try_new(Vec::new(), &rows.schema())?;
-        writer.write(rows)?;
-        writer.into_inner()
-    };
-    write().expect("plain columns can be written to memory").into()
+    joined_stream(std::slice::from_ref(rows))
 }

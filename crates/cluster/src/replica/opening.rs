@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{Command, HeldNodes, Install, Opening, WorkerState};
+use deltaflow_ir::{Node, Place};
 use deltaflow_log::{Base, Clock, Position, Progress, SystemClock, Writer};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::Planner;
@@ -104,13 +105,15 @@ pub(super) struct Opened {
 /// Loads what one `process` of a `replica` needs of a checkpoint. An error says why the checkpoint must be skipped.
 ///
 /// `download` starts the transfer of a part that is on another node. Unless the state must be rescaled, the process's
-/// own disk then holds all that it loaded, and `health` records that it has a checkpoint.
+/// own disk then holds all that it loaded, and `health` records that it has a checkpoint. Only the first process
+/// asks for the `writer`.
 pub(crate) async fn restore<Fetch: Future<Output = io::Result<Option<Download>>>>(
     host: &Host,
     checkpoint: CheckpointId,
     replica: Incarnation,
     process: usize,
     health: &SharedHealth,
+    writer: impl Fn() -> Writer,
     download: impl Fn(PartId) -> Fetch,
 ) -> io::Result<Restored> {
     let Incarnation { processes, threads, .. } = checkpoint.by;
@@ -119,7 +122,7 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Option<Download>>>
     // 1 and 3.
     for process in (process..processes).step_by(replica.processes) {
         let id = PartId { checkpoint, process };
-        parts.push((process, load(host, id, download(id).await?).await?));
+        parts.push((process, load(host, id, &writer, download(id).await?).await?));
     }
     if checkpoint.by.is_shaped_like(replica) {
         let age = SystemClock.now().map(|now| now.since(checkpoint.time)).unwrap_or_default();
@@ -138,12 +141,17 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Option<Download>>>
     })
 }
 
-async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result<Restored> {
+async fn load(
+    host: &Host,
+    id: PartId,
+    writer: impl Fn() -> Writer,
+    download: Option<Download>,
+) -> io::Result<Restored> {
     let loading = PartLoader::begin(&host.folder, id, download).await?;
     let progress = match loading.origin() {
         Some((place, ..)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
         Some((_, pool, ..)) if pool != host.pool() => return Err(io::Error::other("it is of another pool of workers")),
-        Some((_, _, build, position)) => Some(hold_log(host, build, position.clone()).await?),
+        Some((_, _, build, position)) => Some(hold_log(host, &writer(), build, position.clone()).await?),
         None => None,
     };
     let (part, ledger) = loading.finish(host.memory.clone()).await?;
@@ -152,8 +160,8 @@ async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result
 
 /// Checks that the checkpoint at `position` belongs to this log and its latest build, and retains the ticks that follow
 /// it.
-async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<Progress> {
-    let head = build::head(&Writer::start(host.log.clone(), host.link.clone())).await;
+async fn hold_log(host: &Host, writer: &Writer, build: Build, position: Position) -> io::Result<Progress> {
+    let head = build::head(writer).await;
     let progress =
         (head.catalog.build(host.pool()) == build).then(|| Progress::start(host.link.clone(), host.place.shard));
     progress.iter().for_each(|progress| keep_log_for(&position, progress));
@@ -191,7 +199,7 @@ pub(super) async fn open(
             progress.keep_from(base.position.next);
             publisher.exchange.open(build, process.inbox(), OutboxSnapshot::default(), base.position.time);
             let (mut opened, held) = plan(base.position.clone(), build, host, writer).await?;
-            load_tables(base, &mut opened, writer, process, publisher).await?;
+            load_tables(base, host.place, &mut opened, writer, process, publisher).await?;
             (opened, held, Vec::new())
         }
     };
@@ -244,6 +252,7 @@ async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) ->
 /// Loads the tables at artificial times near zero. No view is installed yet, so none sees those times.
 async fn load_tables(
     mut base: Base,
+    place: Place,
     opened: &mut Opened,
     writer: &Writer,
     process: &mut Process,
@@ -254,6 +263,11 @@ async fn load_tables(
         return Ok(());
     }
     tracing::info!("building the views from the log's tables as of {}", base.position.time);
+    for &node in &plans.tables {
+        if let Node::Table(table) = plans.graph.node(node) {
+            base.narrow(table, place);
+        }
+    }
     let mut time = CommitTime::default();
     let mut applied = publisher.applied.clone();
     process.send(Command::Tick { time, batches: Vec::new() });

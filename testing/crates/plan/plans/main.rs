@@ -7,3 +7,5 @@ mod long_arrays;
 mod replanning;
 mod standing;
 mod stories;
+mod stream_keys;
+mod sweeps;

@@ -16,10 +16,12 @@ mod expected;
 mod expiry;
 mod generate;
 mod in_place;
+mod key_groups;
 mod live;
 mod pieces;
 mod script;
 mod suites;
+mod swept;
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
