@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use deltaflow_marrow::MarrowSchema;
+use deltaflow_model::work::Work;
 use deltaflow_model::{CommitTime, Op};
 use deltaflow_tests::rig::{Batch, Rig, Size};
 use itertools::Itertools;
@@ -121,6 +122,45 @@ fn a_join_keeps_no_copy_of_rows_that_are_already_arranged_by_its_key() {
     ] {
         let added = rows_stored(&format!("SELECT count(*) FROM {rows}")).saturating_sub(without_join);
         assert!(added < PARCELS as usize / 10, "counting {rows} stores {added} rows");
+    }
+}
+
+#[test]
+fn a_scan_is_probed_once_for_all_the_views_by_its_key_before_and_after_a_restart() {
+    const PARCELS: u32 = 4000;
+    let mut rig = Rig::start(Size::one_process(1), NOON);
+    rig.define(
+        "CREATE TABLE scans (parcel text NOT NULL, hub int NOT NULL, at timestamptz NOT NULL)
+             WITH (append_only = true, partition_by = 'parcel', event_time = 'at', retention = '8 hours');
+         CREATE TABLE parcels (parcel text PRIMARY KEY, route int NOT NULL, weight int NOT NULL)",
+    )
+    .unwrap();
+    rig.tick(rig.time().next(), &[parcels(0..PARCELS)]);
+    for (name, query) in [
+        ("loads", "SELECT hub, sum(weight) FROM scans JOIN parcels USING (parcel) GROUP BY 1"),
+        ("strays", "SELECT * FROM scans s WHERE NOT EXISTS (SELECT FROM parcels WHERE parcel = s.parcel)"),
+        ("visitors", "SELECT hub, count(DISTINCT parcel) FROM scans GROUP BY 1"),
+        (
+            "stock",
+            "SELECT hub, sum(weight), max(at) FROM (SELECT DISTINCT ON (parcel) * FROM scans ORDER BY parcel, at DESC, hub) l
+             JOIN parcels USING (parcel) GROUP BY 1",
+        ),
+    ] {
+        rig.define(&format!("CREATE MATERIALIZED VIEW {name} AS {query}")).unwrap();
+    }
+    let mut minutes = 10..;
+    let mut probes_of_a_round = |rig: &mut Rig| {
+        let so_far = |rig: &mut Rig| rig.stats()[0].nodes.iter().map(|node| node.work[Work::KeysProbed]).sum::<u64>();
+        let before = so_far(rig);
+        rig.tick(rig.time().next(), &[scans(0..PARCELS, &format!("11:{}", minutes.next().unwrap()))]);
+        so_far(rig) - before
+    };
+    for start in ["first", "second"] {
+        // The first round after a start has the DISTINCT look its keys up, and count its groups.
+        let [_, probes] = [(); 2].map(|()| probes_of_a_round(&mut rig));
+        assert!(probes < u64::from(PARCELS) * 3 / 2, "{PARCELS} scans took {probes} probes after the {start} start");
+        rig.checkpoint(0);
+        rig.crash(0, None);
     }
 }
 

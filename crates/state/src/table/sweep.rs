@@ -16,6 +16,8 @@ impl TableSnapshot {
     pub(crate) fn sweep(&self, columns: Vec<usize>) -> impl Iterator<Item = Chunk> + use<> {
         let snapshot = self.clone();
         let mut unread = 0..self.table.store.read().held.end();
+        let position = |key: &usize| columns.iter().position(|column| column == key);
+        let key: Option<Vec<usize>> = self.format().key.iter().map(position).collect();
         let mut slots = SLOTS_AT_ONCE;
         std::iter::from_fn(move || {
             let store = snapshot.table.store.read();
@@ -29,7 +31,12 @@ impl TableSnapshot {
                 if rows.len() <= light_rows {
                     unread.start += slots;
                     slots = SLOTS_AT_ONCE.min(2 * slots);
-                    return Some(store.decode_ids(&keys, &ids, &rows, &columns));
+                    let rows = store.decode_ids(&keys, &ids, &rows, &columns);
+                    // A join of these rows with another member then reads its slots in order too.
+                    key.as_ref()
+                        .filter(|_| store.group.is_shared())
+                        .inspect(|key| keys.remember(rows.project(key.iter().copied()), ids.into()));
+                    return Some(rows);
                 }
                 slots = light_rows;
             }

@@ -65,6 +65,23 @@ fn a_member_with_few_of_its_groups_keys_takes_a_few_bytes_for_each_other() {
 }
 
 #[test]
+fn remembered_ids_follow_joined_pieces_and_are_forgotten_once_they_are_free() {
+    let table = words(TableSizes::TINY);
+    let group = table.group();
+    put(&table, 1, 0..20, 0);
+    let keys =
+        |keys: std::ops::Range<i64>| Chunk::new(vec![Vec::from_iter(keys.clone()).into()], keys.map(|_| 1).collect());
+    let [low, high] = [keys(0..10), keys(10..20)];
+    let ids = [&high, &low].map(|keys| group.ids_among(keys)).concat();
+    assert_eq!(group.known_ids(&Chunk::concat(&[high.clone(), low.clone()])).as_deref(), Some(&ids[..]));
+    assert_eq!(group.known_ids(&Chunk::concat(&[high.clone(), keys(0..1), keys(2..11)])), None);
+
+    write(&table, 2, 0..10, 0, -1);
+    put(&table, 3, 30..40, 0);
+    assert_eq!((group.key_count(), group.known_ids(&low), group.known_ids(&high).is_some()), (20, None, true));
+}
+
+#[test]
 fn the_usual_sizes_give_the_same_answers() {
     for seed in 1000..1004 {
         let mut scenario = Scenario::new(seed, TableSizes::USUAL).with_keys(20_000, 4000);

@@ -13,6 +13,8 @@ use super::light::LightKeys;
 
 /// The counts are given up if they take more than this for each row of the source. A tally takes about three bytes.
 const MAX_BYTES_PER_ROW: usize = 8;
+/// The same, once a quarter of the budget is taken by what cannot leave memory.
+const MAX_SCARCE_BYTES_PER_ROW: usize = 5;
 
 /// The counts, which an operator shares with the work that it has yet to do for a time.
 pub(super) type SharedCounts = Rc<RefCell<CountedDistinct>>;
@@ -38,7 +40,10 @@ impl CountedDistinct {
 
     /// Sets the memory that the counts may take, now that they are of this `source`.
     pub(super) fn allow_for(&mut self, source: &Snapshot) {
-        self.max_bytes = MAX_BYTES_PER_ROW * (source.stored_updates() + self.light.max_weight());
+        let memory = self.light.memory();
+        let is_scarce = memory.unspillable_bytes() > memory.budget_bytes() / 4;
+        let bytes_per_row = if is_scarce { MAX_SCARCE_BYTES_PER_ROW } else { MAX_BYTES_PER_ROW };
+        self.max_bytes = bytes_per_row * (source.stored_updates() + self.light.max_weight());
     }
 
     pub(super) fn bytes(&self) -> usize {
