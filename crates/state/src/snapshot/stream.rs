@@ -54,7 +54,7 @@ struct SoughtIds {
     owners: Vec<u32>,
 }
 
-type Pieces<T> = Box<dyn Iterator<Item = T>>;
+type StreamPieces<T> = Box<dyn Iterator<Item = T>>;
 
 impl Snapshot {
     /// The stream that has these plain rows, and those that are `numbered`.
@@ -62,7 +62,8 @@ impl Snapshot {
         if !numbered.has_unexpired_runs() {
             return self;
         }
-        let (format, expired_before) = (Arc::clone(&self.format), self.expired_before);
+        let format = Arc::clone(&self.format);
+        let expired_before = self.expired_before;
         let rows = StreamRows { plain: self, numbered, pin: Arc::new(pin()), by_rank: Arc::default() };
         Self { format, rows: SnapshotRows::Stream(Box::new(rows)), coded: None, expired_before }
     }
@@ -104,7 +105,8 @@ impl Snapshot {
     /// that is all, most pages need not be in memory.
     pub(crate) fn sweep_pages(&self, columns: Vec<usize>) -> impl Iterator<Item = Chunk> + Send + use<> {
         const PAGES_AHEAD: usize = 16;
-        let (format, expired_before) = (Arc::clone(&self.format), self.expired_before);
+        let format = Arc::clone(&self.format);
+        let expired_before = self.expired_before;
         let expiry = format.expiry.expect("a stream's rows expire");
         let pages = self.runs().iter().flat_map(|run| run.pages()).filter(|page| page.expiries.last >= expired_before);
         let pages = Vec::from_iter(pages.cloned());
@@ -189,7 +191,7 @@ impl StreamRows {
     }
 
     /// See [`Snapshot::lookup_in_pieces`].
-    pub(super) fn lookup_in_pieces(self, groups: Rc<Groups>, columns: Rc<[usize]>) -> Pieces<Found> {
+    pub(super) fn lookup_in_pieces(self, groups: Rc<Groups>, columns: Rc<[usize]>) -> StreamPieces<Found> {
         let format = Arc::clone(&self.plain.format);
         // A retraction among the plain rows may be of a numbered one, so the two must then be read together and whole.
         let may_cancel = self.plain.runs_of_rows().any(|run| run.size().retractions > 0);
@@ -211,7 +213,7 @@ impl StreamRows {
         let (memory, _) = pin.keys.group().context();
         let mut own = own.fuse();
         let mut plain = Some(plain);
-        let mut all: Pieces<Found> = Box::new(std::iter::empty());
+        let mut all: StreamPieces<Found> = Box::new(std::iter::empty());
         Box::new(std::iter::from_fn(move || {
             if let Some(found) = own.next() {
                 let plain = plain.as_mut()?;
@@ -241,7 +243,7 @@ impl StreamRows {
     }
 
     /// See [`Snapshot::sample`].
-    pub(super) fn sample(&self, places: usize, weight: usize) -> Pieces<Chunk> {
+    pub(super) fn sample(&self, places: usize, weight: usize) -> StreamPieces<Chunk> {
         let own_places = places * self.numbered.stored_updates() / self.sum(Snapshot::stored_updates).max(1);
         let this = self.clone();
         let own = self.numbered.sample(own_places.max(1), weight).map(move |rows| this.decode(&this.held_among(&rows)));
@@ -249,9 +251,9 @@ impl StreamRows {
     }
 
     /// See [`Snapshot::scan_ranks`].
-    pub(super) fn scan_ranks(&self, ranks: RangeInclusive<KeyRank>) -> Pieces<Chunk> {
+    pub(super) fn scan_ranks(&self, ranks: RangeInclusive<KeyRank>) -> StreamPieces<Chunk> {
         let this = self.clone();
-        let own: Pieces<Chunk> = if ranks == (KeyRank::MIN..=KeyRank::MAX) {
+        let own: StreamPieces<Chunk> = if ranks == (KeyRank::MIN..=KeyRank::MAX) {
             Box::new(self.numbered.scan().map(move |rows| this.decode(&rows)))
         } else if self.by_rank.lock().unread.is_some() || self.is_mostly_cold() {
             this.scan_copy(ranks.clone())
@@ -286,7 +288,7 @@ impl StreamRows {
     }
 
     /// Reads the numbered rows that have these `ranks`, by the ids of a few segments of the index at a time.
-    fn look_up_ranks(self, ranks: RangeInclusive<KeyRank>) -> Pieces<Chunk> {
+    fn look_up_ranks(self, ranks: RangeInclusive<KeyRank>) -> StreamPieces<Chunk> {
         let mut rest = Some(ranks);
         let this = self.clone();
         let batches = std::iter::from_fn(move || {
@@ -308,7 +310,7 @@ impl StreamRows {
     }
 
     /// Reads the numbered rows that have these `ranks` from their [copy](RankedCopy), and first completes that, in empty pieces.
-    fn scan_copy(self, ranks: RangeInclusive<KeyRank>) -> Pieces<Chunk> {
+    fn scan_copy(self, ranks: RangeInclusive<KeyRank>) -> StreamPieces<Chunk> {
         let format = Arc::clone(&self.plain.format);
         let by_rank = Arc::clone(&self.by_rank);
         let no_rows = Chunk::empty(&format.layouts);

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::{Probe, ProbeBound};
+use deltaflow_model::work::{self, Work};
 use deltaflow_model::{Chunk, Diff, Value};
 use itertools::Either;
 
@@ -69,11 +70,13 @@ impl TableRows {
     /// See [`Snapshot::lookup_within`].
     pub(super) fn lookup_within(&self, groups: &Groups, max_weight: usize) -> Option<Found> {
         let columns = Vec::from_iter(0..self.rows.format().layouts.len());
+        work::count(Work::KeysProbed, groups.len());
         self.whole().lookup(groups, 0..groups.len(), &columns, max_weight)
     }
 
     /// See [`Snapshot::count`].
     pub(super) fn count(&self, groups: &Groups) -> Vec<Diff> {
+        work::count(Work::KeysProbed, groups.len());
         let found = self.whole().lookup(groups, 0..groups.len(), &[], usize::MAX).expect("there is no limit");
         let mut counts = vec![0; groups.len()];
         found.groups.iter().for_each(|&group| counts[group as usize] = 1);
@@ -82,6 +85,7 @@ impl TableRows {
 
     /// See [`Snapshot::lookup_in_pieces`].
     pub(super) fn lookup_in_pieces(self, groups: Rc<Groups>, columns: Rc<[usize]>) -> impl Iterator<Item = Found> {
+        work::count(Work::KeysProbed, groups.len());
         let retracted = self.retractions.map(|retractions| retractions.count(&groups));
         // A range of groups whose rows are too heavy for one piece is halved. A single group is never refused.
         let mut waiting = vec![(0, groups.len())];

@@ -88,7 +88,8 @@ impl Scenario {
         self.now += self.rng.u64(1..longest);
         let mut changes = Vec::from_iter((0..self.rng.usize(..12)).map(|_| (self.row(), self.rng.i64(1..3))));
         if self.rng.u8(..10) == 0 {
-            let (key, now) = (self.key(), CommitTime(self.now));
+            let key = self.key();
+            let now = CommitTime(self.now);
             let is_purged =
                 |row: &Vec<Value>| row[1] == key && matches!(row[2], Value::Word(it) if EXPIRY.of(it) > now);
             changes.extend(
@@ -167,7 +168,8 @@ impl Scenario {
 
 #[test]
 fn every_held_time_and_every_image_reads_as_a_full_copy_does() {
-    let (mut numbered, mut mixed) = (0, 0);
+    let mut numbered = 0;
+    let mut mixed = 0;
     for seed in 0..40 {
         println!("seed {seed}");
         let mut scenario =
@@ -234,11 +236,14 @@ fn numbered_rows_spill_and_slices_of_them_read_the_disk_about_once() {
 
     let account = WorkAccount::default();
     let charged = account.charge();
-    let (mut first, mut rows, mut slices) = (Some(KeyRank::MIN), 0, 0);
+    let mut first = Some(KeyRank::MIN);
+    let mut rows = 0;
+    let mut slices = 0;
     while let Some(from) = first {
         let last = snapshot.rank_after(from, 20_000).unwrap_or(KeyRank::MAX);
         rows += snapshot.scan_ranks(from..=last).map(|rows| rows.len()).sum::<usize>();
-        (first, slices) = (last.checked_add(1), slices + 1);
+        first = last.checked_add(1);
+        slices += 1;
     }
     drop(charged);
     let read_bytes = account.counts()[Work::DiskReadBytes] as usize;

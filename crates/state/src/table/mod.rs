@@ -333,7 +333,7 @@ impl KeyTable {
         let writes = Vec::from_iter(rows.positions().map(|row| KeyWrite { key: row, row, is_put: true }));
         let store = &mut *self.0.store.write();
         store.changed_at = Some(time);
-        let known_ids = store.group.read().ids_of(&keys);
+        let known_ids = store.group.read().search(&keys);
         let ids = store.hold(&keys, &known_ids, &writes);
         store.write(&ids, &writes, &rows, None);
         self.upkeep(store, 0);

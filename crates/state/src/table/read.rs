@@ -110,7 +110,8 @@ impl TableStore {
 
     /// The positions of some `columns` in the key, and those of the others among the values.
     fn places_of(&self, columns: &[usize]) -> (Vec<usize>, Vec<usize>) {
-        let (mut of_key, mut of_values) = (Vec::new(), Vec::new());
+        let mut of_key = Vec::new();
+        let mut of_values = Vec::new();
         for &column in columns {
             match self.places[column] {
                 ColumnPlace::Key(at) => of_key.push(at),

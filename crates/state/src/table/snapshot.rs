@@ -34,7 +34,7 @@ impl TableSnapshot {
     /// `None` if there are several keys and their rows weigh more than `max_weight`.
     pub(crate) fn find(&self, keys: &Chunk, columns: &[usize], max_weight: usize) -> Option<Found> {
         let store = self.table.store.read();
-        let ids = store.group.read().ids_of(keys);
+        let ids = store.group.read().search(keys);
         store.decode(keys, store.read(&ids, self.before()), columns, max_weight)
     }
 
@@ -73,7 +73,8 @@ impl TableSnapshot {
         let group = store.group.read();
         let (ids, mut last) = group.list(&store.held, &ranks, weight.min(4 * PIECE_WEIGHT), backwards);
         let found = store.read(&ids, self.before());
-        let (ids, rows) = (found.ids(&ids), found.rows);
+        let ids = found.ids(&ids);
+        let rows = found.rows;
         let keys = group.decode(&ids);
         let mut order = Vec::from_iter(ranks_of(&keys).into_iter().zip(0..).filter(|(rank, _)| ranks.contains(rank)));
         // Where only a few rows are wanted, the others are not sorted.

@@ -26,7 +26,8 @@ impl TableSnapshot {
             while !unread.is_empty() {
                 let ids = Vec::from_iter(unread.clone().take(slots).map(|id| id as KeyId));
                 let found = store.read(&ids, snapshot.before());
-                let (ids, rows) = (found.ids(&ids), found.rows);
+                let ids = found.ids(&ids);
+                let rows = found.rows;
                 let light_rows = store.rows_within(&keys, (&ids, &rows), &columns, PIECE_WEIGHT).max(1);
                 if rows.len() <= light_rows {
                     unread.start += slots;

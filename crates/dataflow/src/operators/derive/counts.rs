@@ -74,7 +74,8 @@ impl GroupCounts {
             let list_at = |at: usize| Some(&self.lists[(ids[*order.get(at)? as usize] >> ID_BITS) as usize]);
             list_at(at + 2 * LOOKAHEAD).inspect(|list| prefetch(*list));
             list_at(at + LOOKAHEAD).inspect(|list| prefetch_at(list.0.as_ptr().addr(), size_of_val(&*list.0)));
-            let (code, diff) = (codes[row as usize], diffs[row as usize]);
+            let code = codes[row as usize];
+            let diff = diffs[row as usize];
             let old = self.add(ids[row as usize], code, diff);
             if (old == 0) != (old + diff == 0) {
                 let groups = self.codes.mark(code);

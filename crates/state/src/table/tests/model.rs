@@ -169,7 +169,9 @@ impl Scenario {
 
     /// Checks that the table, which is alone in its group, leaves nothing behind once it is [empty](Self::empty).
     pub(super) fn check_that_all_is_freed(self) {
-        let (memory, group, seed) = (Arc::clone(&self.memory), self.table.group(), self.traffic.seed);
+        let memory = Arc::clone(&self.memory);
+        let group = self.table.group();
+        let seed = self.traffic.seed;
         self.empty();
         assert!(group.key_count() == 0 && !group.read().codec.may_own_text(), "seed {seed}");
         assert_eq!(memory.used_bytes(), 0, "seed {seed}");
