@@ -377,7 +377,8 @@ impl GroupKeys {
         self.unheld.extend((self.holders[id as usize] == 0).then_some(id));
     }
 
-    fn free(&mut self, steps: usize) {
+    /// Frees up to `steps` of the keys that no member holds.
+    pub(super) fn free(&mut self, steps: usize) {
         if let Some(mut held) = self.abandoned.pop() {
             std::iter::from_fn(|| held.pop()).take(steps).for_each(|id| self.drop_hold(id));
             self.abandoned.extend((held.len() > 0).then_some(held));

@@ -59,7 +59,11 @@ impl TableStore {
         if !deleted.is_empty() {
             self.release(deleted);
         }
-        self.group.write().collect(2 * steps);
+        // A table that is alone frees ids at once, since no other member's next batch has any use for them.
+        match self.group.is_shared() {
+            true => self.group.write().collect(2 * steps),
+            false => self.group.write().free(2 * steps),
+        }
     }
 
     fn trim_log(&mut self, needed_from: CommitTime, steps: usize, scratch: &mut [i64]) {
