@@ -121,7 +121,10 @@ impl JoinOperator {
             keys
         });
         let is_right_unchanged = matches!(keys, ChangingKeys::Among(keys, _) if keys.is_empty());
-        let probes = if let ChangingKeys::Any = keys { 0 } else { left.iter().map(Chunk::len).sum() };
+        // Changes that come with their ids read a key table with no probe, so a mirror of it would spare nothing.
+        let is_read_by_id = group.is_some() && self.right.format().is_unique();
+        let probes =
+            if is_read_by_id || matches!(keys, ChangingKeys::Any) { 0 } else { left.iter().map(Chunk::len).sum() };
         let mirror = self.mirror.for_probes(probes, &self.read.0[1], || &right_after);
         let after = || mirror.clone().map_or_else(|| RightRows::Stored(right_after.clone()), RightRows::Mirrored);
 
