@@ -43,7 +43,23 @@ In the last column, latest scans with manifests still probed for each row, since
 
 That run takes no checkpoints, so both key tables also hold their notes of changed keys.
 
-@@REAL@@
+The whole server then ran `deltaflow bench --barcodes --hold 24000000 --steady --live-parcels 2000000 --rate 50000 --seconds 40 --replan busiest --lookups 100`, with four workers, once for each build.
+All 600 answers were right in both. The group was the only change between them, and its sweeps and its joins with small tables did not yet use ids.
+
+| | before | after |
+| --- | --- | --- |
+| state, bytes a scan | 37.2, and the tally | 33.6 |
+| - scans, with their share of the keys | 13.7 | 10.4 |
+| - manifests and latest scans | 11.8 | 8.0 |
+| - the `DISTINCT` | not counted | 3.4 |
+| operators' busy seconds | 103 | 79 |
+| - the `DISTINCT` | 34.8 | 5.5 |
+| - the three joins by parcel | 16.2 | 8.5 |
+| - scans, manifests and latest scans | 7.0 | 7.9 |
+| cores of the whole process | 1.79 | 1.66 |
+
+The two measured minutes were 26 s apart, and the machine was busier in the second: operators that had not changed took 1.2 to 1.4 times as long. So the times understate the gain, and are no headline.
+The costliest operator is now a top 1 by hub above a temporal filter, which seeks in its runs to refill its shortlists.
 
 ## Options that were not taken
 
@@ -62,12 +78,13 @@ None of these was built, so their figures are arithmetic.
 
 - A top 1 of a few filtered rows joined its table's group through a join, and took 14.6 MB for 11,000 rows. Now only a top of all of a table's rows does.
 - We first decoded keys while counting a `DISTINCT`'s first rows. A purged row and its retraction may be read on either side of their id's release, so the counts read no key, and a `DISTINCT` that computes with its key is not counted.
+- A join mirrored a small table of its own group, and so probed for rows that had their ids already. A test that counts probes found it.
 - Remembering ids by address alone missed every batch that a join had divided for its departures, which is nearly every tick once rows expire.
 
 ## What is left
 
 - There are no fewer forms of state. Coded slabs and the tally still serve copies by key, plain rows, and a derived top-k.
-- Keys, slots and counts do not leave memory.
+- Keys, slots and counts do not leave memory. Entries of three bytes would save the counts about 0.8 bytes a scan, and slots without links about 1.3.
 - A stream whose key is one number is in no group, so its `DISTINCT` still makes lookups.
 - Sums by the key and filtered copies by the key are not members.
 - Two members that both hold keys come together only at a restart.
