@@ -16,7 +16,7 @@ use crate::answer::BatchAnswer;
 use crate::compaction_lease::CompactionLease;
 use crate::import::Import;
 use crate::segment::Header;
-use crate::{BlobName, ConnectorRecord, TickIndex};
+use crate::{BackupProgress, BlobName, ConnectorRecord, TickIndex};
 
 /// The most that a tick's admissions and connector records may take. etcd refuses a request of more than 1.5 MiB.
 pub(crate) const MAX_TICK_BYTES: usize = 1 << 20;
@@ -62,6 +62,8 @@ pub(crate) struct TickEntry {
     pub compaction_lease: CompactionLease,
     /// Whether the log takes its identity from this tick, because an earlier release has begun it without one.
     pub names_log: bool,
+    /// How far the continuous backup has got, if there is one.
+    pub backup: Option<Arc<BackupProgress>>,
 }
 
 /// A segment that a tick admits.
@@ -171,6 +173,7 @@ impl TickEntry {
             compaction,
             compaction_lease: CompactionLease::default(),
             names_log: false,
+            backup: None,
         }
     }
 
