@@ -25,9 +25,14 @@ Judging at the commit would refuse every import that reaches back to the table's
 | `--hold-in-batches` | 12.3 | 7.6 |
 | imports | 8.1 | 4.9 |
 
-In a profile of the import, workers took 64%, merges 15%, the gateway and the log's readers 11%, checkpoints 5% and compaction 2%. So the views bound the rate, and the gain is from steps that are ten times a window.
+With the key group, imports took 5.4 µs a row, of which 3.3 in workers. No run had a quiet machine, so the rate of three million rows a second has not been shown.
+
+In a profile of the import before the key group, workers took 64%, merges 15%, the gateway and the log's readers 11%, checkpoints 5% and compaction 2%. So the views bound the rate, and the gain is from steps that are ten times a window.
 
 ## What failed
 
 - The benchmark first gave each part 20 s, and died on a busy machine when a commit came later. A part now waits for as long as its scans are in time, and one that misses that is sent in batches.
 - On a cluster of eight shards, workers were idle for 20 s of each round of 72, while every lane staged its first eight million rows. A lane's first import is now a fifth of that.
+- Two imports in one tick shared its steps, so the first reached subscribers a millisecond before its stamp. The checker of the promises found that. A tick now takes one import.
+- In `--memory 256MiB`, an import of 30 million rows took the process to 470 MiB, since only the sequencer slowed input. The replica now holds back steps by the same rule. 14 million rows then peaked at 263 MiB, against 265 for `load`.
+  30 million into a table with a retention still reached 323 MiB, stayed at 288 with all steps held, and had not ended after four minutes. What keeps that memory is not known. Keeping fewer snapshots for lookups was a guess at it, and made no visible difference.

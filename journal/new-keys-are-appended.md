@@ -27,6 +27,7 @@ On a cluster of 720 million scans, compaction then passed its five minutes of la
 
 The first version searched all the filters on one thread, and each was as large as those before it. On a cluster that loaded 120 million manifests, it took 0.85 million a second on 2.4 of its 4 cores,
 and the search was 23% of its samples. Each core now takes a piece through the full filters, only the open one is written by one thread, and filters grow threefold. Small files of different key ranges are merged at once too.
+With that, 80 million rows took 2.27 µs and 73 bytes each. The rise is probably from dividing the table into key ranges, which 40 million do not need. 46cab0f3 was not run at that size.
 
 ## Backlogs wait first
 
