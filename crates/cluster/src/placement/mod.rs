@@ -252,7 +252,13 @@ impl LeaderActions for WorkerNode {
     }
 
     async fn reach_log(&self) {
-        head(&self.writer()).await;
+        // The writer may be waiting for a slow blob that a new one, which begins at a later snapshot, would not need.
+        let (kept, new) = (self.writer(), Writer::start(self.host.log.clone(), self.host.link.clone()));
+        let first = tokio::select! {
+            _ = head(&kept) => &kept,
+            _ = head(&new) => &new,
+        };
+        *self.writer.lock() = Some(first.clone());
     }
 
     fn stop_following_log(&self) {

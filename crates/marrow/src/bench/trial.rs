@@ -69,6 +69,7 @@ struct StreamOutcome {
     share: ProcessShare,
     readings: Vec<EngineReading>,
     killed_at_ms: Option<u64>,
+    has_late_views: bool,
 }
 
 impl Trial<'_> {
@@ -101,8 +102,12 @@ impl Trial<'_> {
         let stream = self.measure(&mut leader, step, &measured_ms, &mut watcher);
         let Ok(outcome) = timeout(limit, try_join(stream, lookups)).await else { return Ok(None) };
         let (outcome, timed_lookups) = outcome?;
-        let StreamOutcome { share: ProcessShare { sent: streamed, watched, tracked }, readings, killed_at_ms } =
-            outcome;
+        let StreamOutcome {
+            share: ProcessShare { sent: streamed, watched, tracked },
+            readings,
+            killed_at_ms,
+            has_late_views,
+        } = outcome;
         let sightings = watcher.sightings.clone();
         let sums = watcher.finish().await?;
         let minutes = minutes::summarise(&measured_ms, &streamed, &sightings, &readings);
@@ -121,7 +126,10 @@ impl Trial<'_> {
         let check_pages = spawn_blocking(move || check::wrong_tracked_sums(&traffic, &tracked_ledger, &tracked.sums));
         let lookups = LookupFigures::of(&timed_lookups);
         let parcels = timed_lookups.into_iter().map(|lookup| lookup.answer).collect();
-        let mut answers = check::judge(&self.client, traffic, ledger, sums, load.late_views, parcels).await?;
+        let mut answers = check::judge(&self.client, traffic, ledger, sums, has_late_views, parcels).await?;
+        if load.late_views && !has_late_views {
+            answers.wrong.push("the late views did not answer in time, so they are unchecked".into());
+        }
         answers.wrong.extend(check_pages.await?);
         answers.wrong.extend(watched.wrong);
         eprintln!("checked them in {} ms", grouped(now_ms().saturating_sub(began_ms)));
@@ -163,10 +171,10 @@ impl Trial<'_> {
         leader.collect(&mut share).await?;
         let stamps = share.sent.iter().map(|sent| sent.applied.receipt.stamp);
         watcher.reach(stamps.chain(late_views_at).max().unwrap_or(0)).await?;
-        Ok(StreamOutcome { share, readings, killed_at_ms })
+        Ok(StreamOutcome { share, readings, killed_at_ms, has_late_views: late_views_at.is_some() })
     }
 
-    /// Creates the late views, if they were asked for, and returns a time at which they can be read.
+    /// Creates the late views, if they were asked for, and returns a time at which they can be read, if they answer in time.
     async fn ask_late(&self, measured_ms: &Range<u64>) -> Result<Option<u64>> {
         if !self.load.late_views {
             return Ok(None);
@@ -176,7 +184,12 @@ impl Trial<'_> {
         sleep_until(halfway_ms).await;
         eprintln!("creating the late views");
         self.client.sql(&schema.late_sql()).await?;
-        let readable_at = check::await_late_views(&self.client, &schema).await?;
+        // The other views are still checked if these take too long.
+        let limit = Duration::from_millis(measured_ms.end.saturating_sub(now_ms())) + self.grace / 2;
+        let Ok(readable_at) = timeout(limit, check::await_late_views(&self.client, &schema)).await else {
+            return Ok(None);
+        };
+        let readable_at = readable_at?;
         eprintln!("the late views answered after {} ms", grouped(now_ms().saturating_sub(halfway_ms)));
         Ok(Some(readable_at))
     }
