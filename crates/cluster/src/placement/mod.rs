@@ -253,7 +253,8 @@ impl LeaderActions for WorkerNode {
 
     async fn reach_log(&self) {
         // The writer may be waiting for a slow blob that a new one, which begins at a later snapshot, would not need.
-        let (kept, new) = (self.writer(), Writer::start(self.host.log.clone(), self.host.link.clone()));
+        let kept = self.writer();
+        let new = Writer::start(self.host.log.clone(), self.host.link.clone());
         let first = tokio::select! {
             _ = head(&kept) => &kept,
             _ = head(&new) => &new,
