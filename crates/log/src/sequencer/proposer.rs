@@ -13,6 +13,7 @@ use deltaflow_model::CommitTime;
 use tokio::time::Instant;
 
 use super::definition_turn::DefinitionTurn;
+use crate::compaction::continuous::BackupReporter;
 use crate::compaction::{LeaseGrant, SequencerStatus, SnapshotOffer};
 use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
@@ -65,6 +66,7 @@ pub(crate) struct Proposer {
     proposed: bool,
     /// The first live segment that the leader's ticks have left waiting, and when a tick first did so.
     overlooked: Option<(BlobName, Instant)>,
+    backup: Option<BackupReporter>,
 }
 
 impl Proposer {
@@ -86,6 +88,7 @@ impl Proposer {
             announced_at: None,
             proposed: false,
             overlooked: None,
+            backup: None,
         }
     }
 
@@ -93,6 +96,16 @@ impl Proposer {
     pub(crate) fn within(mut self, budget_bytes: usize) -> Self {
         self.admission.pace.fit_to(budget_bytes);
         Self { budget_bytes, ..self }
+    }
+
+    /// Has each tick state the progress of a continuous `backup`, if there is one.
+    pub(crate) fn reporting(self, backup: Option<BackupReporter>) -> Self {
+        Self { backup, ..self }
+    }
+
+    /// The position after the last tick.
+    pub(crate) fn position(&self) -> &crate::Position {
+        &self.ledger.position
     }
 
     /// Records a replica's progress report or a writer's notice.
@@ -219,6 +232,9 @@ impl Proposer {
         let time = self.awaited_ticks().filter(|&time| time >= earliest).fold(latest, Ord::min);
 
         let budget = self.admission.budget(position.next, &self.ledger.compaction_lag, now);
+        let backup = self.backup.as_ref().map(|backup| Arc::new(backup.progress_after(position, time)));
+        let awaits_backup = backup.as_ref().is_some_and(|backup| backup.holds_input);
+        let budget = if awaits_backup { AdmissionBudget::default() } else { budget };
         let may_run_ahead = budget.backlog_weight > 0 && time == latest && latest > position.time.next();
         let time = time.max(self.time_for_import(time).filter(|_| may_run_ahead).unwrap_or(time));
         let throttled = budget.live_weight == 0;
@@ -228,6 +244,9 @@ impl Proposer {
             |header: &Header| header.change().is_none() || conflicts.is_outdated(header, &position.catalog, time);
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| goes_with_rows(&notice.header)).collect();
         rows.retain(|notice| notice.header.import().is_none_or(|import| import.span() <= time.since(position.time)));
+        // No budget holds back the rows that end a table lease, or those that come with definitions.
+        let may_pass = |header: &Header| !awaits_backup || header.tables().is_empty();
+        rows.retain(|notice| may_pass(&notice.header));
         rows.sort_by_key(|notice| precedence(&notice.header));
         // Workers purge a table before the rows of that tick, and the compactor after them. Where that matters, rows wait.
         let change = self.choose_change(time, &conflicts).and_then(|segment| self.header(&segment)?.change());
@@ -243,12 +262,13 @@ impl Proposer {
             author: self.id,
             admitted: self.admit(&rows, time, budget, &mut conflicts, &mut connector_records),
             connector_records,
-            change: self.choose_change(time, &conflicts),
+            change: self.choose_change(time, &conflicts).filter(|it| self.header(it).is_some_and(|it| may_pass(it))),
             throttled,
             shards_at_work: self.admission.shards_at_work(position.next, now),
             compaction: self.publishable().map_or(compaction, |offer| &offer.compaction).clone(),
             compaction_lease: self.candidate.propose(*compaction_lease, time),
             names_log: position.next > 0 && position.history_id() == 0,
+            backup,
         })
     }
 
@@ -281,6 +301,7 @@ impl Proposer {
             compaction: self.ledger.compaction.clone(),
             compaction_lease: self.ledger.compaction_lease,
             names_log: false,
+            backup: position.backup.clone(),
         }
     }
 
