@@ -30,6 +30,23 @@ It is a revision of the table, so there is no new kind of edit, and workers swap
 A query of one parcel now joins its literal with the copy that the views' join keeps. It is still a dataflow, and in a cluster it goes through the log, but it reads one key.
 Offering that copy as an index would have made it a lookup. We did not, because an index may never lag or fail, and that copy may belong to one view that is still being backfilled.
 
+## The other hint
+
+With its key, a scan still took 52.5 bytes, because the routes were not known to be small. So each manifest was copied by route and again by parcel (9.0 bytes), and a deadline above that join was stored (4.6).
+A keyed table without an event time that has not been measured is now joined last wherever that saves those two copies, as a small one is. If it proves large, the rows of the core move to it once, which is the lesser harm.
+
+## Measurements
+
+`deltaflow bench --no-hints --barcodes --hold 12000000 --steady --live-parcels 1000000 --rate 10000 --replan busiest --lookups 100` on four workers, one run of each build on a crowded machine.
+
+| build | bytes for a scan held | lookups |
+| --- | --- | --- |
+| 72a31b1b, measured earlier | 73.1 | The views fell 23 s behind. |
+| with the key, and with [reserves](reserves.md) | 52.5 | 4 ms at the median, and the answers were right |
+| with the routes joined last too, and with state under one key sharing its ids | 36.1 | the same |
+
+The last step has two changes. Sharing ids took 3.9 of its 16.4 bytes, in the tables, the latest scans and the `DISTINCT`.
+
 ## Not built
 
 A table that has rows could get a key by a reload, if segments recorded the placement by which they were divided.

@@ -1,7 +1,7 @@
 //! Keeps count of the groups of a top-k that sweeps, and says which of their rows are stored.
 //!
 //! A group is *whole* if all its rows are stored. Otherwise it has a *cutoff*, and exactly those rows are stored whose
-//! [heads](super::shortlists::heads) are no greater. Its *spare* rows are those that it stores beyond its winners.
+//! [`heads`] are no greater. Its *spare* rows are those that it stores beyond its winners.
 //!
 //! Invariant: the count of a group that has a cutoff is exact. Those of whole groups only guide the choice of groups to cut,
 //! and may be forgotten at any time.
