@@ -2,12 +2,12 @@
 
 use std::ops::Deref;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use deltaflow_cluster::Replicas;
 use deltaflow_connectors::RowCounters;
-use deltaflow_log::Writer;
+use deltaflow_log::{BackupSettings, Writer};
 use deltaflow_memory::MemoryTree;
 use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 
@@ -18,6 +18,7 @@ use crate::definition_memory::DefinitionWeights;
 use crate::follow::ReplacedViews;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
+use crate::load_turns::LoadTurns;
 use crate::monitoring::ClusterMonitor;
 use crate::operations::{AuditLog, SessionRegistry};
 use crate::readiness::LatestTrial;
@@ -48,6 +49,7 @@ pub struct Parts {
     pub(crate) replaced_views: parking_lot::Mutex<ReplacedViews>,
     pub(crate) latest_trial: LatestTrial,
     pub(crate) intake: IntakeStats,
+    pub(crate) load_turns: LoadTurns,
     pub(crate) live_queries: LiveQueries,
     /// Held by the one `VERIFY` that may run at a time.
     pub(crate) verifying: tokio::sync::Mutex<()>,
@@ -56,6 +58,8 @@ pub struct Parts {
     pub(crate) definition_turn: tokio::sync::Mutex<()>,
     pub(crate) sessions: SessionRegistry,
     pub(crate) audit: Arc<AuditLog>,
+    /// Where the continuous backup is, if there is one.
+    pub(crate) backup: OnceLock<BackupSettings>,
     pub(crate) monitor: ClusterMonitor,
     pub(crate) neighbours: Box<dyn Neighbours>,
 }
@@ -162,11 +166,13 @@ impl Gateway {
             replaced_views: Default::default(),
             latest_trial: LatestTrial::default(),
             intake: IntakeStats::default(),
+            load_turns: LoadTurns::default(),
             live_queries: LiveQueries::default(),
             verifying: tokio::sync::Mutex::default(),
             definition_turn: tokio::sync::Mutex::default(),
             sessions: SessionRegistry::new(number),
-            audit: AuditLog::new(&name, &data.join("audit")),
+            audit: AuditLog::new(&name, data),
+            backup: OnceLock::new(),
             monitor: ClusterMonitor::default(),
             name,
             neighbours,

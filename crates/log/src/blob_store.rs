@@ -91,7 +91,7 @@ impl BlobName {
         self.number_at(1)
     }
 
-    fn number_at(&self, place: usize) -> Option<u64> {
+    pub(crate) fn number_at(&self, place: usize) -> Option<u64> {
         self.stem().split('-').nth(place)?.parse().ok()
     }
 
