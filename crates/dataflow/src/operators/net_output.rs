@@ -155,9 +155,12 @@ impl NettedSteps {
         }))
     }
 
-    /// Stages `chunks` in their order, in steps of about this `weight`.
+    /// Stages `chunks` in steps of about this `weight`. The additions go first, since the last part of a time may have a
+    /// retraction before the addition that it undoes, and is meant to be taken in one step.
     fn stage_each(&self, time: CommitTime, chunks: Vec<Chunk>, weight: usize) -> Pieces {
         let this = self.clone();
+        let of_sign = |sign| chunks.iter().map(move |rows| rows.filter(|row| rows.diffs()[row].signum() == sign));
+        let chunks = Vec::from_iter(of_sign(1).chain(of_sign(-1)).filter(|rows| !rows.is_empty()));
         let parts = ranges_within(weight, chunks.iter().map(Chunk::weight)).into_iter();
         let mut chunks = chunks.into_iter();
         Box::new(parts.flat_map(move |part| this.stage(time, chunks.by_ref().take(part.len()).collect())))
