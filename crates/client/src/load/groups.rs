@@ -115,6 +115,6 @@ impl BatchGroup {
         let sound = batches.iter().flatten().filter(|batch| !batch.hashes.contains(&MALFORMED));
         let sound = Vec::from_iter(sound.map(|batch| &batch.rows));
         let is_joinable = !needs_keys && sound.len() > 1 && sound.len() == batches.len();
-        Self { body: is_joinable.then(|| FileRows::joined_body(&sound)).flatten(), batches }
+        Self { body: is_joinable.then(|| FileRows::joined_body(sound, 0..usize::MAX)), batches }
     }
 }

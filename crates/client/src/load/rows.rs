@@ -1,10 +1,10 @@
 //! Turns the batches of a file into the rows that are sent: without a spreadsheet's empty rows, and with a frame's index.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
 use arrow_array::{ArrayRef, Int64Array, RecordBatch};
-use arrow_select::concat::concat_batches;
 use bytes::Bytes;
 use deltaflow_codec::decode::{MAX_BYTES, folded_name};
 use itertools::{Either, Itertools};
@@ -14,6 +14,7 @@ use super::batches::{self, CSV, FileBatch, FileFormat};
 use super::inputs::LoadInput;
 use super::parts;
 use crate::arrow_stream;
+use crate::import::joined_stream;
 use crate::producer::ARROW;
 
 /// Some consecutive rows of a file.
@@ -132,20 +133,26 @@ impl FileRows {
         parts::split(self.rows - start, move |first, rows| self.body_of(start + first..start + first + rows))
     }
 
-    /// The body of all the rows of these consecutive `batches`, unless they cannot be joined.
-    pub(super) fn joined_body(batches: &[&Self]) -> Option<Bytes> {
-        let mut texts = Vec::new();
+    /// The body of a `range` of the rows of some consecutive `batches` of one file, counted from the first one's start.
+    pub(super) fn joined_body<'a>(batches: impl IntoIterator<Item = &'a Self>, range: Range<usize>) -> Bytes {
+        let mut text = Vec::new();
         let mut columns = Vec::new();
+        let mut start = 0;
         for batch in batches {
+            let own = |row: usize| row.saturating_sub(start).min(batch.rows);
+            let rows = own(range.start)..own(range.end);
+            start += batch.rows;
             match &batch.source {
-                RowsAsRead::Text(text, ends) => texts.push(&text[if texts.is_empty() { 0 } else { ends[0] }..]),
-                RowsAsRead::Columns(rows) => columns.push(rows),
+                _ if rows.is_empty() => {}
+                RowsAsRead::Columns(all) if rows.len() == batch.rows => columns.push(all.clone()),
+                RowsAsRead::Columns(all) => columns.push(parts::detached(all, rows)),
+                RowsAsRead::Text(all, ends) => {
+                    text.extend_from_slice(&all[..if text.is_empty() { ends[0] } else { 0 }]);
+                    text.extend_from_slice(&all[ends[rows.start]..ends[rows.end]]);
+                }
             }
         }
-        match columns.first().map(|rows| rows.schema()) {
-            Some(schema) => concat_batches(&schema, columns).ok().map(|rows| arrow_stream(&rows)),
-            None => Some(texts.concat().into()),
-        }
+        if columns.is_empty() { text.into() } else { joined_stream(&columns) }
     }
 
     /// The body of just these `rows`, of which there must be some.
