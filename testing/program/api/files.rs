@@ -3,7 +3,8 @@
 use std::fs;
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, Int64Array, RecordBatch};
+use arrow_array::types::Int32Type;
+use arrow_array::{ArrayRef, DictionaryArray, Int64Array, RecordBatch};
 use deltaflow_client::arrow_stream;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
@@ -398,13 +399,19 @@ async fn batches_that_go_together_keep_their_order_and_a_load_resumes_among_them
 }
 
 #[tokio::test]
-async fn batches_of_parquet_go_together_too() {
-    let landing = Landing::new("n bigint").await;
-    let rows = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from_iter_values(0..200_000)) as ArrayRef)]);
-    landing.put("t.parquet", parquet(&rows.unwrap(), Compression::SNAPPY));
+async fn batches_of_parquet_go_together_too_although_each_has_its_own_dictionary() {
+    let landing = Landing::new("n bigint, label text").await;
+    let labels = Vec::from_iter((0..200_000).map(|n| (n / 1000).to_string()));
+    let labels = DictionaryArray::<Int32Type>::from_iter(labels.iter().map(String::as_str));
+    let numbers = Int64Array::from_iter_values(0..200_000);
+    let rows = RecordBatch::try_from_iter([("n", Arc::new(numbers) as ArrayRef), ("label", Arc::new(labels))]).unwrap();
+    let properties = WriterProperties::builder().set_max_row_group_row_count(Some(20_000)).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties)).unwrap();
+    writer.write(&rows).unwrap();
+    landing.put("t.parquet", writer.into_inner().unwrap());
     landing.load(&["t.parquet"]).await.unwrap();
-    let totals = landing.engine.rows("SELECT count(*), count(DISTINCT n), max(n) FROM t").await;
-    assert_eq!(totals, json!([[200_000, 200_000, 199_999]]));
+    let totals = landing.engine.rows("SELECT count(*), count(DISTINCT n) FROM t WHERE label::int = n / 1000").await;
+    assert_eq!(totals, json!([[200_000, 200_000]]));
 }
 
 #[tokio::test]
