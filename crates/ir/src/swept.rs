@@ -47,17 +47,17 @@ impl Graph {
     fn is_key_table(&self, id: NodeId) -> bool {
         match self.node(id) {
             Node::Table(table) => !table.key.is_empty() && !table.is_streamed,
-            Node::Top { top, .. } => {
-                top.limit == 1 && top.ranking == Ranking::RowNumber && top.losers == Losers::Forgotten
-            }
+            Node::Top { top, .. } => top.stores_one_row_per_group(),
             _ => false,
         }
     }
 
+    /// Whether the node is a key table, some of the rows and columns of one, or small enough to be copied to many workers.
     fn is_cheap_to_probe(&self, id: NodeId) -> bool {
         let Node::Arrange { input, .. } = self.node(id) else { return self.is_key_table(id) };
         let route = if let Route::Across { route, .. } = &input.route { route } else { &input.route };
-        matches!(route, Route::All | Route::Cover(_))
+        let copied = if let Node::Map { input, .. } = self.node(input.node) { *input } else { input.node };
+        matches!(route, Route::All | Route::Cover(_)) || *route == Route::Stay && self.is_key_table(copied)
     }
 
     /// Whether the node's stored rows are the sum of its changes at every step. State hides a row as soon as it has expired,

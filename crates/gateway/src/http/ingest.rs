@@ -66,8 +66,8 @@ pub(super) struct IngestOptions {
     time_zone: Option<String>,
     defaults: Option<String>,
     load: Option<String>,
-    follows: Option<u64>,
     within: Option<NonZeroU64>,
+    follows: Option<u64>,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
