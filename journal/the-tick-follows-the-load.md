@@ -33,7 +33,7 @@ Whatever counted ticks as time was restated, since ticks may now be 4 ms or 200 
 | Six times the median cost (`dev` profile) | 44 to 55. Waits for a core made an empty tick take 3 to 4 ms, and the rule multiplied that. |
 | **The square of the third decile, in milliseconds** | 135 |
 
-With the data on the shared disk, where a tick's syncs took 8 ms, the last rule gave 56. Eight connections got 289 there, where they had 151.
+With the data on the shared disk, where a tick's syncs took 8 ms, the last rule gave 56, and 96 at a quieter moment. Eight connections got 289 there, where they had 151.
 The writer's linger of 12 ms would cap a loop at 83 a second. To shorten it for everyone would multiply a stream's segments, so it ends only when the writer has nothing left to answer.
 
 Three guards came from asking who would lose:
@@ -94,7 +94,7 @@ It sent one batch of 20,000 rows for each tick. Batches in flight together have 
 | **That, with the next request decoded while the last is committed** | 34 | 20.1, 17.9 |
 | The sequencer checks that each batch follows another | | It was not built. It changes the log's format, and segments that overtake each other would be written again. |
 
-All three ran at once at a load of 270, so **the goal of 800,000 rows a second has not been shown**. The gateway takes about 1.3 µs of CPU for a row there, in two overlapping requests, and the command 1.2 µs on several threads.
+All three ran at once at a load of 270. Alone at a load of 90, the first took 14.6 s and the third 6.4 and 6.0 s, which is 205,000 rows a second against 490,000. So **the goal of 800,000 rows a second has not been shown**. The gateway takes about 1.3 µs of CPU for a row there, in two overlapping requests, and the command 1.2 µs on several threads.
 
 ## What was left undone
 
