@@ -34,7 +34,7 @@ const INLINE_DECODE_BYTES: usize = 32 << 10;
 
 /// One tick. Its batches apply in order, to the tables of the catalog before it; then the catalog changes.
 ///
-/// A large [import](crate::import) is read as several of these, which have times of their own. Only the last advances
+/// A large import is read as several of these, which have times of their own. Only the last advances
 /// [`Position::next`].
 pub struct Tick {
     /// The position after the tick.
