@@ -50,6 +50,15 @@ Nine faults were planted one at a time, and each failed a test: no keys, no keys
 | `drop` | bucket | 0 of 471, by `--restore` and by `RESTORE TABLE` |
 | `delete` | folder | 0 of 261, by both |
 
+The cost was measured by `deltaflow bench --rate 150000 --barcodes --lateness 15 --retention 20 --warmup 15 --seconds 20 -- --workers 4`, alternately without and with a folder to back up to, on the same build and at a load of about 100.
+
+| | CPU for a scan, µs | p99, ms |
+| --- | --- | --- |
+| without | 16.3, 14.9 | 504, 972 |
+| with | 14.4, 16.2 | 1,975, 576 |
+
+The cost in CPU is within the noise, which is about a tenth. So these runs do not prove the goal of 5%, and their times say nothing about the goal of 10 ms. Each run shipped 121 MB, which is at most 23 bytes for a scan with its manifests, before any base.
+
 ## What is left
 
 - An erasure reads and writes every shipment that has the table. For a table that takes all the input, that is the whole log of the time that is kept, and shipments are never merged.
