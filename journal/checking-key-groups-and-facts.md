@@ -19,3 +19,31 @@ new columns, runs of ticks that nobody waits for, crashes, and a view that overf
 
 A log makes at most one change of the catalog for each tick, and `Install` says that shards cannot drop a view and then install one at the same time. The rig delays the drop of a view to the next tick for that reason,
 but it lets go at once of the nodes of a view that is still backfilling. That is the likely cause of the wrong answers above. It was inferred from the three scripts, and not proved by shortening one.
+
+The first version also hung in about one script in 40: a crash waited for a checkpoint that the failed view held up, and that view's repeated reports kept the rig's timeout from ever passing.
+This looked like a busy machine for half an hour. No replica now crashes while a view is failing, so that combination is not covered.
+
+### What it found
+
+About 2,500 scripts on the key group and the sweeps gave one wrong answer, and that was in older code. `min(v)` kept a row that had come and gone within one time.
+With that script's view alone, 4 of 100 sets of sizes and faults showed it, all with times that are cut up, and two on a single shard.
+The queue hands over the rest of a time in any order, to be taken in one step, and `NettedSteps::stage_each` cut it into several. A retraction then came a step before its addition.
+With the additions put first, none of 400 failed.
+
+A build with temporary counters showed that the scripts reach the new paths. In 400 scripts, the number of worker threads that took each was:
+
+| path | threads |
+| --- | --- |
+| A stream numbers its rows, and has plain ones beside them | 10,018 and 5,324 |
+| It is restored with its ids, or into plain rows | 2,589 and 1,946 |
+| A `DISTINCT` is counted by id | 1,815 |
+| A top-k cuts its groups, runs dry, or recalls its cutoffs after a restart | 479, 198 and 112 |
+| A numbered stream gets a retraction of a row that has not expired | none |
+
+## The history checker
+
+`--facts`, `--imports` and `--moments` are off by default, and CI does not use them: they have had too few runs to be sure that they never fail by chance.
+The oracle for versions and sinks is a few dictionaries. Its purges name keys, since nothing could be said of a key after a purge by another column that may have run twice.
+
+The first run with imports on shards found a wrong answer. Three imports were committed in one tick after an outage, and their steps were laid end to end, so one of 2,000 rows showed a millisecond before its stamp.
+A tick now takes one import.
