@@ -42,7 +42,7 @@ A build with temporary counters showed that the scripts reach the new paths. In 
 
 ## The history checker
 
-`--facts`, `--imports` and `--moments` are off by default, and CI does not use them: they have had too few runs to be sure that they never fail by chance.
+`--barcodes`, `--facts`, `--imports` and `--moments` are off by default, and CI does not use them: they have had too few runs to be sure that they never fail by chance.
 The oracle for versions and sinks is a few dictionaries. Its purges name keys, since nothing could be said of a key after a purge by another column that may have run twice.
 
 The first run with imports on shards found a wrong answer. Three imports were committed in one tick after an outage, and their steps were laid end to end, so one of 2,000 rows showed a millisecond before its stamp.

@@ -352,8 +352,8 @@ class Administrator(Client):
 
     def purge(self):
         n = self.random.randrange(10)
-        table, condition = self.random.choice([("scans", f"delay % 10 = {n}"), ("parcels", f"weight % 20 = {n}"), ("trucks", f"fuel % 10 = {n}"), ("tags", f"k % 10 = {n}"),
-                                               ("legs", f"id % 10 = {n}"), ("manifests", f"grams % 50 = {n}"), ("manifests", f"consignee ~ '^consignee 1{n}.*'")])
+        table, condition = self.random.choice(PURGES)
+        condition = condition.format(n=n)
         verb = self.random.choice(["PURGE", "PURGE", "PURGE IN PLACE", "PURGE IN PLACE", "PURGE REBUILD"])
         self.define("purge", f"{verb} FROM {table} WHERE {condition}", target=table, value=condition)
         return table

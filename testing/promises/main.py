@@ -3,7 +3,7 @@ import argparse, glob, json, multiprocessing, os, re, shutil, subprocess, sys, t
 import pyarrow as pa
 import rig
 from rig import say
-import clients, facts, faults, imports, journeys, moments, passing_time, state_forms, surroundings, triggers, whole_requests, zones
+import barcodes, clients, facts, faults, imports, journeys, moments, passing_time, state_forms, surroundings, triggers, whole_requests, zones
 from record import History, Recorder, call, now
 from schema import *
 
@@ -35,6 +35,7 @@ def arguments():
     option("--self-test", action="store_true", help="falsifies the history in many ways, and fails unless each is noticed")
     option("--light", action="store_true", help="for a busy machine: builds fewer new views at a time, and makes the costly rows cheaper")
     option("--facts", action="store_true", help="adds a table with a version column, and sinks into tables")
+    option("--barcodes", action="store_true", help="adds a stream and a table that share a key group; --check needs it too")
     option("--imports", action="store_true", help="adds clients that import rows into three of the tables")
     option("--moments", type=int, default=0, help="turns continuous backup on, and restores so many of its moments after the run")
     option("--tls", action="store_true", help="has a cluster's clients use TLS too, as its nodes always do")
@@ -127,7 +128,7 @@ def record(run):
         for _ in range(batches): loader.send(*loader.make(rows))
     journeys.load(run)
     nemesis.log("settings", t0=now(), **{key: getattr(run, key) for key in ("seed", "seconds", "shape", "memory", "faults", "ddl", "rate")})
-    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run), *(module.group(run) for module, is_on in ((facts, run.facts), (imports, run.imports)) if is_on)]]
+    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run), *(module.group(run) for module, is_on in ((barcodes, run.barcodes), (facts, run.facts), (imports, run.imports)) if is_on)]]
     for process in processes: process.start()
     dealer = rig.background(nemesis.guarded, nemesis.main)
     time.sleep(run.seconds)
@@ -155,6 +156,7 @@ def record(run):
 def main():
     run = arguments()
     faults.chosen(run.faults)
+    if run.barcodes: barcodes.extend_schema()
     temporary = not run.out and not run.check
     run.out = run.check or run.out or tempfile.mkdtemp(prefix="deltaflow-history-")
     if not run.check: record(run)

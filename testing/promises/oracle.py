@@ -66,7 +66,7 @@ class Model:
         db.register("sent", pa.concat_tables(parts).combine_chunks())
         died = f"coalesce(lead(born) OVER (PARTITION BY {table['key']} ORDER BY position), {NEVER})" if "key" in table else str(NEVER)
         db.execute(f"CREATE OR REPLACE TABLE versions AS SELECT {', '.join(columns)}, born, died FROM (SELECT *, {died}::bigint AS died FROM sent) WHERE NOT deleted")
-        db.execute(f"CREATE TABLE purged_{name} (gone bigint, stamp bigint)")  # The keys that each purge has removed.
+        db.execute(f"CREATE TABLE purged_{name} (gone {'text' if table.get('key') == 'barcode' else 'bigint'}, stamp bigint)")  # The keys that each purge has removed.
         for d in sorted((d for d in removals if d.latest != NEVER), key=lambda d: d.latest):
             before = d.latest - (d.op in ("delete", "update"))
             found = f"born <= {before} AND died > {before} AND ({d.value or 'true'})"

@@ -167,6 +167,9 @@ LIVE_QUERIES = [
     ("SELECT v, count(*) AS n FROM tags WHERE k = $1 GROUP BY v", 40),
     ("SELECT grams, consignee FROM manifests WHERE waybill = $1", 20),
 ]
+# Each table with a condition, in which {n} is a digit.
+PURGES = [("scans", "delay % 10 = {n}"), ("parcels", "weight % 20 = {n}"), ("trucks", "fuel % 10 = {n}"), ("tags", "k % 10 = {n}"),
+          ("legs", "id % 10 = {n}"), ("manifests", "grams % 50 = {n}"), ("manifests", "consignee ~ '^consignee 1{n}.*'")]
 INDEXES = {"i_route": "parcels (route_id, customer)", "i_delay": "scans (delay, route_id)", "i_heavy": "v_heavy (customer)", "i_fuel": "trucks (fuel DESC)"}
 
 # The views of each lasting subscriber. Two follow the same views, so that they can be compared at every time.
