@@ -54,3 +54,9 @@ Half of that is shortlists, which do not grow with the table. Small top-ks of ma
 | A self-join's copy of the delivered scans | 1.55 | One side could read the stream in place, but only the commoner one should, and nothing measures how common a value is. |
 | Copies of parcels by route, for joins with the routes | 1.4 | Without one, adding or changing a route would wait for a sweep, which takes seconds on a large shard. |
 | A window on a stream's event time | about 0.3 with eight hours held | It would have to be read from the slabs. |
+
+## A wrong answer found on the way
+
+A `min`, a `max` or a top-k could keep a row that came and went within one wide time. The last part of a time comes in no order, and is meant for one step.
+If one group was too large for that, it was cut into steps as it came, so a retraction could be ignored and its addition then win. Those steps now take all additions first.
+A view that was wrong on 4 of 100 of the oracle's engine seeds was then right on all of 400.

@@ -49,3 +49,25 @@ fn a_group_that_is_too_large_for_one_step_shows_only_its_last_count() {
 fn a_time_that_is_too_wide_to_gather_shows_only_its_last_counts() {
     assert!(count_twice(300_000, |row| row % 700) > 0);
 }
+
+/// Fails if a step leaves it with fewer than no rows.
+struct RowCounter(i64);
+
+impl PhysicalOperator for RowCounter {
+    fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        self.0 += changes[0].iter().flat_map(Chunk::diffs).sum::<i64>();
+        assert!(self.0 >= 0, "rows were retracted before they were added");
+        Box::new(std::iter::empty())
+    }
+}
+
+#[test]
+fn a_last_part_that_is_cut_into_steps_has_its_additions_taken_first() {
+    let memory = MemoryBudget::unbounded();
+    let workspace = Workspace::new(&WorkingMemory::new(&memory), &Rc::default());
+    let output = Arrangement::new(StateFormat::multiset(&[Layout::Word], &[0]), &memory, CommitTime(0));
+    let mut operator = NetOutput::new(Box::new(RowCounter(0)), &[(StateRole::Output, output)].into(), &workspace);
+    let rows = |count: usize, diff| Chunk::new(vec![vec![0_i64; count].into()], vec![diff; count]);
+    operator.stage(CommitTime(1), vec![vec![rows(1, 1)]]).for_each(drop);
+    operator.step(CommitTime(1), vec![vec![rows(30_000, -1), rows(30_000, 1)]]).for_each(drop);
+}
