@@ -31,6 +31,7 @@ OF_NODES = {
     "arrangement_spilled_bytes",
     "checkpoint_age_seconds",
     "disk_free_bytes",
+    "node_in_order",
     "process_cpu_seconds_total",
     "replica_lag_seconds",
     "ticks_total",

@@ -280,7 +280,9 @@ def summary(reading: Record) -> str:
     state_bytes = sum(of_nodes(reading, "arrangement_bytes") + of_nodes(reading, "arrangement_spilled_bytes"))
     disks = [(it["disk_free_bytes"], node) for node, it in reading["nodes"].items() if "disk_free_bytes" in it]
     free_bytes, fullest = min(disks, default=(0, "no node"))
-    return (
+    silent = [node for node, figures in reading["nodes"].items() if figures.keys() == {"node_in_order"}]
+    silent = [node for node in silent if not reading["nodes"][node]["node_in_order"]]
+    return (f"NO ANSWER from {' '.join(silent)}; " if silent else "") + (
         f"state {state_bytes / 1e9:.1f} GB; behind by {reading['slowest_view_lag_seconds']:.1f} s (views), "
         f"{max(of_nodes(reading, 'replica_lag_seconds'), default=0):.1f} s (slowest replica) and "
         f"{reading['snapshot_lag_seconds']:.0f} s (compaction); {free_bytes / 1e9:.1f} GB free on {fullest}"
