@@ -321,3 +321,10 @@ A reviewer (a model) that wrote none of the edits read them, and tried the same 
 
 The same reviewer then changed three tests, which nobody else has read yet. The test of certificates in a home starts its nodes by hand, since `cluster up` no longer uses the home. The test of etcd's quota moved its first half into a helper.
 The package's test creates each of a unit's state folders.
+
+## A refusal for lack of memory, over either protocol
+
+Two fault tests failed amid the hostile tokens, when a subscriber over PostgreSQL's protocol got `53000` for about half a second. The slow subscribers held more than the readers' assured share, and eight sparse batches then filled the gateway.
+A subscriber over HTTP got the same error at the same moment, as status 429, which promise 7 allows and the checker has always counted as a temporary failure. The checker's translation of SQLSTATEs lacked this one, and took it for a 400.
+It now reads `53000` as 429. No seed, limit or deadline has changed, and the load must still be served after each attack. Shorter ticks probably exposed the gap, since the clients now subscribe more often.
+The weakness behind it remains: one token's slow readers can use up the share that is assured to all readers.

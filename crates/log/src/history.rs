@@ -16,6 +16,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
+use crate::import::TickStep;
 use crate::{Log, Position};
 
 /// How much running time an event is remembered for, which is more than a subscriber can resume across.
@@ -109,7 +110,8 @@ impl Position {
             let is_restored = entry.compaction.manifest.is_some();
             self.history = Some(Arc::new(LogHistory { id: entry.author, is_restored, ..LogHistory::default() }));
         } else if entry.time.since(self.time) > MIN_OUTAGE {
-            let outage = (self.running, self.time, entry.time);
+            // The steps of an import are declared complete before their tick is.
+            let outage = (self.running, self.time, TickStep::divide(entry.clone(), self.time)[0].time);
             self.recent_history().outages.push(outage);
         }
     }

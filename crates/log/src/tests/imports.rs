@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 
 use deltaflow_ir::Sharding;
 use deltaflow_model::Code;
+use futures::TryStreamExt;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -106,6 +107,17 @@ async fn a_large_import_is_one_tick_that_is_read_in_steps_and_from_any_of_them()
     let rest = server.steps(middle.clone(), Place::default()).await;
     let outline = |(position, ids): &(Position, Vec<i64>)| (position.time, position.running, ids.clone());
     assert!(rest.iter().map(outline).eq(steps[71..].iter().map(outline)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_ends_with_the_first_step_of_an_import_that_follows_it() {
+    let (_, server) = start(history()).await;
+    server.import(1, numbers(0..3 * STEP_ROWS)).await;
+    let (mut position, _) = server.steps(Position::default(), Place::default()).await.remove(0);
+    let mut entry = std::pin::pin!(server.log.entries(position.next)).try_next().await.unwrap().unwrap();
+    entry.time = entry.time.saturating_add(Duration::from_secs(60));
+    position.advance(&entry, None);
+    assert_eq!([1000, 2, 1].map(|ms| position.stood_still_at(CommitTime(entry.time.0 - ms))), [true, false, false]);
 }
 
 #[tokio::test(start_paused = true)]
