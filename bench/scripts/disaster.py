@@ -8,8 +8,8 @@ two-stores  Only the folder of one store survives. With `--lag`, that store was 
 drop        The table is dropped by mistake. There is one backup, from the start.
 delete      The same, but the table is emptied.
 
-With `--continuous`, the cluster has a continuous backup in place of any other, and that is what is restored. After a mistake, it is
-restored as of the millisecond before, and `RESTORE TABLE` must give the same rows.
+With `--continuous`, the cluster has a continuous backup in place of any other, and that is what is restored.
+After a mistake, it is restored as of the millisecond before, and `RESTORE TABLE` must give the same rows.
 """
 
 import argparse
