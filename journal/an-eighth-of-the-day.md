@@ -51,3 +51,89 @@ It published no snapshot meanwhile, so imports were held back, and the lanes gav
 By reading, a new compactor takes every key for known until it has read the table's keys again, and that way divides the whole table into key ranges. **This is not fixed.** For a day's manifests it would stop input for about half an hour.
 
 **The third try** is the second with the standby sequencer killed at the start, so that the lease cannot move, and with 11 minutes of stream. That cluster could not have lost its sequencer.
+
+**It held 1,441 million scans at the full rate for six minutes, and then failed. No answer was checked**, since the benchmark checks only at the end. The figures are of the first lane's batches. Cores are those of all nodes but etcd.
+
+| minute | what happened | p50, ms | p99 | worst | worst backlog | cores | compaction's lag, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | | 216 | 358 | 493 | 468 | 24.3 | 9 |
+| 2 | | 200 | 352 | 526 | 222 | 23.2 | 5 |
+| 3 | A worker was killed and emptied. Snapshots stopped. | 279 | 613 | 769 | 521 | 23.0 | 22 |
+| 4 | That worker had copied its state, and started again. | 433 | 1,040 | **1,206** | 542 | 27.7 | 92 |
+| 5 | Backlogs were held back. It started again. | 302 | 1,343 | **1,756** | none taken | 29.6 | 144 |
+| 6 | Four new views were begun. A backlog's sender gave up. | 923 | 3,662 | **3,857** | none taken | 37.9 | 177 |
+
+State was 29.6 bytes a scan in each replica. A worker reached 17.9 GB of memory and 15.6 GB of disk, and a store 15.0 GB of disk. With an hour of history a backlog is 50 minutes old, and with 26 GiB its pages were not cold.
+So the goals of 8 cores, 250 ms and 1 s are all missed, although the first is for one replica in one process.
+
+### Where the time went
+
+This is the third try, from `day_table.py`. It is an eighth of the main job's history at its full rate, which is the largest size that we have run.
+
+| phase | took | the limit | how the limit is counted | half had finished | 90% | the last |
+| --- | --- | --- | --- | --- | --- | --- |
+| start | 4 s | | | 2 s | 4 s | 4 s |
+| load of 1.61 billion rows | 751 s | 240 s | The spike's 4.75 µs a row, in two replicas, on 64 cores. | 802 s | 813 s | 813 s |
+| a tick of the calm stream | 264 ms | 15 ms | 40,000 scans at 4.75 µs on a replica's 32 cores, and four round trips of 2 ms. | 264 ms | 323 ms | 323 ms |
+| a live row | 208 ms | 65 ms | That, and half a tick of 100 ms. | 208 ms | 355 ms for the slowest 1% | 526 ms |
+| the emptied worker | over 247 s | 37 s | Its 11 GB, at the 294 MB a second that one machine was seen to send. | | | It never caught up. |
+| the new views | over 47 s | | | | | They had not answered. |
+
+After 751 s the load was within 39 s of the clock, and then followed it until `--load-seconds` had passed. A worker counts as finished once it holds 98% of its final rows. Of eight workers, 90% are all.
+A tick's time begins at its stamp, so it includes the error between two machines' clocks. It cannot truly exceed a live row's, so that error was at least 60 ms. Its stages were 162 ms in the log, 2 in routing, 30 in tables and 40 in views.
+
+These are shares of the machines' time, in percent, from the kernel's counters. Computing includes our processes' system time. Sending is the time of the tunnels and of interrupts.
+
+| phase | machines | cores of our processes | computing | sending | disk | withheld by the host | waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| load | workers | 37.8 | 59 | 4 | 0 | 5 | 32 |
+| | gateways | 2.3 | 19 | 9 | 0 | 12 | 60 |
+| | stores | 1.2 | 9 | 13 | 1 | 15 | 63 |
+| | sequencers | 0.5 | 5 | 3 | 0 | 4 | 88 |
+| calm stream | workers | 20.6 | 32 | 4 | 0 | 9 | 55 |
+| | gateways | 1.4 | 12 | 10 | 0 | 14 | 64 |
+| | stores | 1.3 | 9 | 12 | 2 | 13 | 65 |
+| | sequencers | 0.5 | 4 | 3 | 0 | 3 | 90 |
+| emptied worker | workers | 25.9 | 40 | 3 | 1 | 14 | 42 |
+| new views | workers | 38.4 | 60 | 3 | 1 | 9 | 28 |
+
+- **The load is bound by the workers' CPU**, at 9 µs a row in each replica, which is no better than the earlier state's on other machines. In the first try `GroupKeys::ids_of` had 16% of the samples and `TableStore::read` 8%. Workers wait between rounds and for the slowest shard, and a machine's eighth core has no worker thread.
+- **In the calm stream workers mostly wait for the next tick.** A scan costs 26 µs in each replica, which is five times the limit. No function has over 8%. Checkpoints have 11% of the samples, the collector 9% and merges 7%.
+- **The last were last because their machines were slower, and not because they had more work.** The last worker's updates were within 2% of the median in every phase, in spite of the hub with 30% of the scans. Its time for each was 1.15 times the median in the calm stream, and 1.51 times during the new views.
+  From the third minute on, the hosts withheld 6 to 29% of a worker's time. The emptied worker's host withheld 23%.
+
+### What stopped it
+
+1. **Compaction rewrites all manifests without publishing a snapshot.** From the third minute the sequencer sent 19 GB in 190 s, which is three copies of all 250 million manifests. By reading, the deferred reroutes had made it divide the table into key ranges, in one step. Nothing logs that, so it is inferred.
+   Backlogs are held from one minute of lag on, and live rows from five. A day has eight times the manifests, so this would take 25 minutes. The second try met what looks like the same rewrite by another way. **The division must go a few files at a time, between snapshots.**
+2. **The emptied worker kept starting again.** It gave up its replica after 102 s, 51 s and 81 s, each time to start from a later checkpoint of its twin, and was 54 to 68 s behind when it reported. The policy judges a replica that has only just opened 11 GB. Whether it would have gained if left alone is not known.
+3. **New views cost live rows up to 3.9 s**, while their shard had one replica and compaction was busy. These three were not run apart.
+
+## What the whole day needs
+
+**Do not start it before the first of those is mended, and an eighth has been checked.** An eighth takes 40 minutes and 75 core-hours on the machines above. All runs here took 140 core-hours. The figures below are eight times the third try's, and none has been run.
+
+| role | machines | cores each | `--memory` | why |
+| --- | --- | --- | --- | --- |
+| workers: 16 shards, `--processes-per-replica 2`, `--threads 5` | 64 | 6 | 20GiB | Each holds 360 million scans, as here. Disk and memory both set this. |
+| stores | 44 | 1 | | 840 GB, at 19 GB each. |
+| gateways | 6 | 4 | 12GiB | They encode the imports. |
+| sequencers | 2 | 8 | 28GiB | They keep the keys of 1.9 billion manifests. |
+| etcd | 3 | 1 | | |
+| loaders, with four lanes each | 3 | 8 | | One machine sent at most 330 MB a second. |
+
+```sh
+whole_day.py day --host HOST --name day-1 --data DIR --results DIR --program deltaflow \
+    --loaders HOSTS --gateways HOSTS --sequencers HOSTS --etcd HOSTS --stores HOSTS --workers HOSTS \
+    --processes-per-replica 2 --lanes 4 --load-seconds 3600 --stall-seconds 600 --cluster-flags '--threads 5 --memory SIZE'
+```
+
+That is 495 cores. The opening 960 million manifests take 18 minutes at the compactor's 0.9 million a second, and the other rows 26 minutes or more, if the workers reach 8 million a second.
+With the stream, the cluster is needed for 85 minutes, which is 700 core-hours. The check then takes about 15 minutes on the first loader, going by 0.5 µs a row in the run of 200 million.
+
+These have never been tried at that size:
+
+- While the opening manifests were imported, no snapshot came for 80 to 125 s. With eight times as many, imports will be held back for longer than the 120 s after which the lanes of d7d28c6d give up.
+- Replicas of two processes, 44 stores, and several loaders have not been run with this script on separate machines. Two loaders have been, as network namespaces.
+- The subscriber must take in 52 million rows while they change.
+- The view of all scans read 0.85 million scans a second on each worker of the earlier state, so it may need seven minutes of the fifteen that it has.
