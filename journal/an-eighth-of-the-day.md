@@ -79,7 +79,7 @@ This is the third try, from `day_table.py`. It is an eighth of the main job's hi
 | the emptied worker | over 247 s | 37 s | Its 11 GB, at the 294 MB a second that one machine was seen to send. | | | It never caught up. |
 | the new views | over 47 s | | | | | They had not answered. |
 
-After 751 s the load was within 39 s of the clock, and then followed it until `--load-seconds` had passed. A worker counts as finished once it holds 98% of its final rows. Of eight workers, 90% are all.
+After 751 s the load was within 39 s of the clock, and then followed it until `--load-seconds` had passed. A worker counts as finished once it holds 98% of its final rows. Of eight workers, 90% are all. A live row's p50 and p99 are the means of the first two minutes'.
 A tick's time begins at its stamp, so it includes the error between two machines' clocks. It cannot truly exceed a live row's, so that error was at least 60 ms. Its stages were 162 ms in the log, 2 in routing, 30 in tables and 40 in views.
 
 These are shares of the machines' time, in percent, from the kernel's counters. Computing includes our processes' system time. Sending is the time of the tunnels and of interrupts.
