@@ -25,7 +25,7 @@ This looked like a busy machine for half an hour. No replica now crashes while a
 
 ### What it found
 
-About 2,500 scripts on the key group and the sweeps gave one wrong answer, and that was in older code. `min(v)` kept a row that had come and gone within one time.
+About 3,700 runs of scripts on successive builds of the key group and the sweeps, over half of them tilted towards one of the two, gave one wrong answer, and that was in older code. `min(v)` kept a row that had come and gone within one time.
 With that script's view alone, 4 of 100 sets of sizes and faults showed it, all with times that are cut up, and two on a single shard.
 The queue hands over the rest of a time in any order, to be taken in one step, and `NettedSteps::stage_each` cut it into several. A retraction then came a step before its addition.
 With the additions put first, none of 400 failed.
@@ -46,4 +46,4 @@ A build with temporary counters showed that the scripts reach the new paths. In 
 The oracle for versions and sinks is a few dictionaries. Its purges name keys, since nothing could be said of a key after a purge by another column that may have run twice.
 
 The first run with imports on shards found a wrong answer. Three imports were committed in one tick after an outage, and their steps were laid end to end, so one of 2,000 rows showed a millisecond before its stamp.
-A tick now takes one import.
+A tick now takes one import. A later run found that the steps of an import in the first tick after an outage counted as part of that outage, so a subscriber that resumed from one got 410. That is mended too.
