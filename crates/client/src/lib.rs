@@ -29,7 +29,7 @@ pub use self::producer::{BatchProducer, BatchReceipt, BatchUpload, Refused, arro
 pub use self::subscription::{CompletedTime, ViewChanges, ViewSubscription};
 use self::trust::Trust;
 
-/// How long a request is retried before it fails.
+/// How long a request is retried before it fails, unless the client is told otherwise.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 /// The timeout of the first attempt to fetch a file.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -44,6 +44,7 @@ pub struct ApiClient {
     gateways: Arc<Gateways>,
     token: Option<String>,
     trust: Trust,
+    give_up_after: Duration,
 }
 
 /// The result of a query, or of a read of a view.
@@ -123,7 +124,13 @@ impl ApiClient {
     /// The client uses TLS if it is given an `authority`, or if any address begins with `https://`.
     pub fn trusting(addresses: Vec<String>, token: Option<String>, authority: Option<&Path>) -> Result<Self> {
         let trust = Trust::new(&addresses, authority)?;
-        Ok(Self { http: trust.connection_pool()?, gateways: Arc::new(Gateways::new(addresses)), token, trust })
+        let gateways = Arc::new(Gateways::new(addresses));
+        Ok(Self { http: trust.connection_pool()?, gateways, token, trust, give_up_after: GIVE_UP_AFTER })
+    }
+
+    /// Returns a client that retries each request for this long before it fails.
+    pub fn giving_up_after(&self, give_up_after: Duration) -> Self {
+        Self { give_up_after, ..self.clone() }
     }
 
     /// Returns a client with a connection of its own, as a separate device would have. Such clients are spread evenly
@@ -205,8 +212,9 @@ impl ApiClient {
                     error.into()
                 }
             };
-            if began.elapsed() > GIVE_UP_AFTER {
-                bail!("no gateway gave a definite answer in {GIVE_UP_AFTER:?}; the last was {address}: {failure:#}");
+            let limit = self.give_up_after;
+            if began.elapsed() > limit {
+                bail!("no gateway gave a definite answer in {limit:?}; the last was {address}: {failure:#}");
             }
             self.gateways.avoid(address);
             tokio::time::sleep(pause).await;

@@ -1,6 +1,7 @@
 //! One lane's share of the load: the batches that it sends, and the dashboards and pages that it keeps open.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
 use deltaflow_client::{ApiClient, BatchProducer};
@@ -12,6 +13,10 @@ use super::options::TrafficOptions;
 use super::trackers::{self, TrackerRecord};
 use crate::sender::{self, LOADING, STREAMING, SentBatch};
 use crate::traffic::{BatchContent, Dispatch};
+
+/// The load waits this long for the engine to take a batch. Compaction holds it back until its next snapshot, which after
+/// hundreds of millions of keyed rows is many minutes away.
+const LONGEST_HOLD: Duration = Duration::from_secs(1800);
 
 /// A part of the run that all lanes do together.
 #[derive(Serialize, Deserialize)]
@@ -72,6 +77,7 @@ pub(super) async fn perform(
             return Ok(ProcessShare { sent, watched, tracked });
         }
     };
+    let client = &client.giving_up_after(LONGEST_HOLD);
     let in_batches = async |dispatches: Vec<Dispatch>| {
         // A producer with a connection of its own waits longer before it resends, which suits an engine that is kept full.
         let producers = (0..LOADING).map(|_| Ok(sender::producer(&client.apart()?))).collect::<Result<_>>()?;
