@@ -47,3 +47,17 @@ The oracle for versions and sinks is a few dictionaries. Its purges name keys, s
 
 The first run with imports on shards found a wrong answer. Three imports were committed in one tick after an outage, and their steps were laid end to end, so one of 2,000 rows showed a millisecond before its stamp.
 A tick now takes one import. A later run found that the steps of an import in the first tick after an outage counted as part of that outage, so a subscriber that resumed from one got 410. That is mended too.
+
+## Twenty minutes on 6a668603
+
+```sh
+testing/promises/run --shape shards --barcodes --imports --facts --moments 4 --light --memory 48MiB --ignore memory \
+    --seconds 1200 --rate 3000 --check-seconds 45 --overlap 2 --ddl-every 6 --seed 11
+```
+
+This was a `dev` build at a low priority, beside a full CI. It had 124 faults, 37,962 batches and 832 definitions. Up to 103 MiB of state had spilled, and 199 key tables turned into runs.
+**No answer was wrong and no row was lost**, in 20,436 totals, 20,804 answers of views, 207 reads of versions, 265 of sinks' tables and 24 of restored moments. Only six answers were recomputed just after a purge.
+
+**The run failed the check `recover`, once in 19 recoveries.** After all nodes had been killed, the cluster was not well for the four minutes that are allowed. It committed about 90 ticks in three and a half minutes, etcd kept losing its leader, and it recovered later by itself.
+The machine's load was up to 330, and etcd's threads had waited eleven seconds for a core for each second that they ran. So starvation is the likely cause, but that is not proved.
+The budget of 48 MiB was not kept, as the contract allows. No worker or gateway passed 159 MiB.
