@@ -106,6 +106,8 @@ These are shares of the machines' time, in percent, from the kernel's counters. 
 
 1. **Compaction rewrites all manifests without publishing a snapshot.** From the third minute the sequencer sent 19 GB in 190 s, which is three copies of all 250 million manifests. By reading, the deferred reroutes had made it divide the table into key ranges, in one step. Nothing logs that, so it is inferred.
    Backlogs are held from one minute of lag on, and live rows from five. A day has eight times the manifests, so this would take 25 minutes. The second try met what looks like the same rewrite by another way. **The division must go a few files at a time, between snapshots.**
+   The appending of new keys brought this about: they used to fill the room for deferred changes, and so had the table divided while it was small. One cure, which has not been tried, is for `RewritePace::decide` to divide any files of over `MAX_BURST_BYTES` once a thousand changes are deferred.
+   The filters' false positives supply those even if nothing is updated. The cost would be many more ranges, each of which gets a small file at every snapshot.
 2. **The emptied worker kept starting again.** It gave up its replica after 102 s, 51 s and 81 s, each time to start from a later checkpoint of its twin, and was 54 to 68 s behind when it reported. The policy judges a replica that has only just opened 11 GB. Whether it would have gained if left alone is not known.
 3. **New views cost live rows up to 3.9 s**, while their shard had one replica and compaction was busy. These three were not run apart.
 
