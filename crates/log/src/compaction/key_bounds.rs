@@ -22,17 +22,18 @@ impl KeyBounds {
         Self(starts.into())
     }
 
-    /// The bounds of as many as `count` ranges, which share the different keys of these `rows` about equally.
-    pub(super) async fn among(table: &Arc<Table>, rows: Chunk, count: usize) -> Self {
+    /// Some keys of these `rows`, which are among `total_rows` that bounds are to be chosen for.
+    pub(super) async fn sample(table: &Arc<Table>, rows: Chunk, total_rows: usize) -> Vec<Prefix> {
         let table = table.clone();
-        let choose = move || {
-            let mut keys = Vec::from_iter(prefixes(&table, &rows).step_by(1 + rows.len() / SAMPLED_KEYS));
-            keys.sort_unstable();
-            keys.dedup();
-            let count = count.min(keys.len());
-            Self::new((0..count).map(|range| keys[range * keys.len() / count]).collect())
-        };
-        offload(choose).await
+        offload(move || prefixes(&table, &rows).step_by(1 + total_rows / SAMPLED_KEYS).collect()).await
+    }
+
+    /// The bounds of as many as `count` ranges, which share the different ones of these `keys` about equally.
+    pub(super) fn among(mut keys: Vec<Prefix>, count: usize) -> Self {
+        keys.sort_unstable();
+        keys.dedup();
+        let count = count.min(keys.len());
+        Self::new((0..count).map(|range| keys[range * keys.len() / count]).collect())
     }
 
     pub(super) fn starts(&self) -> &[Prefix] {

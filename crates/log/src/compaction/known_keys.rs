@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Result, Table};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::table_writer::TableWriter;
 use crate::BlobName;
@@ -25,8 +25,6 @@ const GROWTH: usize = 2;
 const PROBES_AT_ONCE: usize = 32;
 /// The filters are made again once they have this many keys for each row, since they never forget one.
 const MAX_KEYS_PER_ROW: usize = 4;
-/// How many rows of the files may be read into the filters for each change that the table takes in meanwhile.
-const ROWS_READ_PER_CHANGE: usize = 16;
 /// Odd numbers, each of which chooses a key's bit in one word of its block.
 const SALTS: BitBlock =
     [0x9E37_79B1, 0x85EB_CA77, 0xC2B2_AE3D, 0x27D4_EB2F, 0x1656_67B1, 0xD3A2_646D, 0xFD70_46C5, 0xB55A_4F09];
@@ -58,8 +56,8 @@ struct BloomFilter {
 }
 
 /// Some rows, with the hash of each key that has not been found so far.
-struct SoughtKeys {
-    rows: Chunk,
+pub(super) struct SoughtKeys {
+    pub rows: Chunk,
     unfound: Vec<(u32, u64)>,
 }
 
@@ -74,7 +72,7 @@ impl KnownKeys {
     /// Empty filters for a `table` that has this many `rows`, unless `room_bytes` is too little for them to be of use.
     pub(super) fn new(table: &Table, rows: usize, room_bytes: usize) -> Option<Self> {
         let blocks = (2 * rows / KEYS_PER_BLOCK).max(MIN_BLOCKS).min(room_bytes / size_of::<BitBlock>());
-        (blocks * KEYS_PER_BLOCK > rows).then(|| Self {
+        (blocks * KEYS_PER_BLOCK * 3 / 2 > rows).then(|| Self {
             full: FullFilters { key: table.key.clone(), filters: Vec::new() },
             open: BloomFilter::new(blocks),
             room_bytes,
@@ -102,26 +100,30 @@ impl KnownKeys {
         self.read.is_none()
     }
 
-    /// Reads the keys of as many of the table's `files` as this number of `changes` pays for.
-    pub(super) async fn read_some(
-        mut self,
-        files: Vec<BlobName>,
-        changes: usize,
-        writer: &TableWriter,
-    ) -> Result<Self> {
-        let Some(mut read) = self.read.take() else { return Ok(self) };
-        let unread = Vec::from_iter(files.into_iter().filter(|blob| !read.contains(blob)));
-        let mut rows_read = 0;
-        for blobs in unread.chunks(writer.concurrency) {
-            if rows_read > ROWS_READ_PER_CHANGE * changes {
-                return Ok(Self { read: Some(read), ..self });
-            }
-            let pieces = writer.together(blobs.iter().map(|blob| writer.read(blob)).collect()).await?;
-            rows_read += pieces.iter().map(Chunk::len).sum::<usize>();
-            self = self.insert(pieces).await.0;
-            read.extend(blobs.iter().cloned());
+    pub(super) fn has_read_nothing(&self) -> bool {
+        self.read.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    /// Those of the table's `files` whose keys have yet to be read. If there are none, the filters are ready.
+    pub(super) fn unread<'a>(&mut self, files: impl Iterator<Item = &'a BlobName>) -> Vec<BlobName> {
+        let Some(read) = &self.read else { return Vec::new() };
+        let unread = Vec::from_iter(files.filter(|blob| !read.contains(blob)).cloned());
+        self.read.take_if(|_| unread.is_empty());
+        unread
+    }
+
+    /// Records the keys of the next unread `files`, in the order in which they apply. Each takes a core.
+    pub(super) async fn read(mut self, files: &[BlobName], writer: &TableWriter) -> Result<(Self, Vec<SoughtKeys>)> {
+        self.note_read(files.iter());
+        let pieces = try_join_all(Vec::from_iter(files.iter().map(|blob| writer.read(blob)))).await?;
+        Ok(self.insert(pieces).await)
+    }
+
+    /// Notes some `files` whose keys have all been recorded.
+    pub(super) fn note_read<'a>(&mut self, files: impl Iterator<Item = &'a BlobName>) {
+        if let Some(read) = &mut self.read {
+            read.extend(files.cloned());
         }
-        Ok(self)
     }
 
     /// Records the keys of the table's next changes, and tells the new ones from the others. Each of the `pieces` takes a core.
@@ -186,7 +188,11 @@ impl FullFilters {
 }
 
 impl SoughtKeys {
-    fn into_sorted(self) -> SortedChanges {
+    pub(super) fn is_mostly_new(&self) -> bool {
+        2 * self.unfound.len() > self.rows.len()
+    }
+
+    pub(super) fn into_sorted(self) -> SortedChanges {
         let Self { rows, unfound } = self;
         let mut is_new = vec![false; rows.len()];
         unfound.into_iter().for_each(|(row, _)| is_new[row as usize] = rows.diffs()[row as usize] > 0);

@@ -22,6 +22,7 @@ mod layers;
 mod manifest;
 mod needed;
 mod net;
+mod pace;
 mod packing;
 mod parquet;
 mod periods;
@@ -177,8 +178,8 @@ impl CompactionTask {
         );
         sweep(&self.log, &published, self.grant.epoch).await;
         // What the last attempt failed on may have been dropped since, which only the head shows.
-        let goes_in_stages = last_failure.is_none() && self.is_far_behind(&published.position);
-        let horizon = if goes_in_stages { published.position.clone() } else { self.status.borrow().head.clone() };
+        let horizon =
+            if last_failure.is_none() { published.position.clone() } else { self.status.borrow().head.clone() };
         let mut tables = Tables::new(self.log.clone(), &published, self.grant.epoch, horizon);
         if lacked_room {
             tables.postpone_rewrites();

@@ -18,7 +18,8 @@ const MIN_ROW_BYTES: usize = 16;
 pub(super) const SMALL_FILE_BYTES: usize = 100_000 * MIN_ROW_BYTES;
 pub(super) const SMALL_FILES_MERGED: usize = 8;
 const _: () = assert!(SMALL_FILES_MERGED * SMALL_FILE_BYTES <= FILE_BYTES, "small files merge into one");
-const PACKING_RATIO: usize = 4;
+/// A row takes at most this many times its estimate in memory.
+pub(super) const PACKING_RATIO: usize = 4;
 /// Padding of up to this much, as every numeric of up to 38 digits has, is covered by the fixed part of the estimate.
 const ORDINARY_PADDING_BYTES: usize = 40;
 

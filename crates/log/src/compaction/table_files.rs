@@ -5,24 +5,18 @@
 //! themselves, the changes are [deferred] until there are enough of them, and meanwhile the Parquet files
 //! show the table as it was a little earlier.
 //!
-//! Changes are applied in memory, so in a large table enough of them would not fit. Such a table is divided into *key
-//! ranges*, each of which defers and applies its own changes as a small table does. The table's changes are first gathered
-//! together, so that a few of them do not make a file in every range.
-//!
-//! ```text
-//!                                    ┌─▶ deferred ─▶ files of the keys below 300
-//! changes ─▶ deferred for the table ─┼─▶ deferred ─▶ files of the keys from 300
-//!                                    └─▶ deferred ─▶ files of the keys from 700
-//! ```
-//!
-//! Invariant: a range holds only rows and changes of its own keys, and they are all earlier than the changes that the
-//! table itself defers. See `journal/compacting-in-key-ranges.md`.
+//! Changes are applied in memory, so in a large table enough of them would not fit. Such a table is divided into
+//! [key ranges](ranges), each of which defers and applies its own changes as a small table does.
 
 mod appends;
 mod erasure;
 mod piecemeal;
+mod ranges;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
+use std::fmt::{Display, Formatter};
 use std::sync::Arc;
 
 use deltaflow_catalog::Purge;
@@ -32,9 +26,9 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::erasure::{ErasedFiles, erase_changes};
 use self::piecemeal::UnfinishedPurge;
-use super::deferred::{self, ChangeFile, ChangeSummary, RewriteDecision, RewritePace};
-use super::key_bounds::KeyBounds;
+use super::deferred::{self, ChangeFile, ChangeSummary};
 use super::net::{KeySpan, NetChanges, Prefix};
+use super::pace::{RewriteDebt, RewriteDecision, RewritePace};
 use super::size::{SMALL_FILE_BYTES, SMALL_FILES_MERGED};
 use super::steps::CompactionSteps;
 use super::table_writer::{RowFile, TableWriter};
@@ -49,7 +43,7 @@ const FILES_DIVIDED_AT_ONCE: usize = 4;
 /// The files that hold one table, or one of its key ranges.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct TableFiles {
-    /// The rows, unless they are divided among `ranges`.
+    /// The rows. In a table that has `ranges`, these are the files that have yet to be divided among them.
     files: Vec<RowFile>,
     /// Changes that have yet to be applied to the files' rows or passed to the ranges, in order.
     deferred: Vec<ChangeFile>,
@@ -57,6 +51,8 @@ pub(super) struct TableFiles {
     ranges: Vec<KeyRangeFiles>,
     /// The purges that the disk has had no room to finish, oldest first. A range has none of its own.
     purges: Vec<UnfinishedPurge>,
+    #[serde(skip)]
+    debt: RewriteDebt,
 }
 
 /// The files of the keys from one bound up to that of the next range. The first range also has all lower keys.
@@ -120,37 +116,49 @@ impl TableFiles {
         rows.chain(self.parts().flat_map(Self::own_deferred).map(|blob| (blob, &[][..])))
     }
 
-    /// Drops the expired files, applies or defers `changes`, and merges small files.
-    pub(super) async fn absorb(mut self, changes: Vec<Chunk>, writer: TableWriter) -> Result<Self> {
-        self.leaves().for_each(|leaf| leaf.files.retain(|file| writer.periods.of(file.newest).is_some()));
+    /// Drops the expired files, applies or defers `changes`, and merges small files. Returns the size of the files that were
+    /// rewritten for the sake of changes.
+    pub(super) async fn absorb(&mut self, changes: Vec<Chunk>, writer: &TableWriter) -> Result<usize> {
+        let is_live = |file: &RowFile| writer.periods.of(file.newest).is_some();
+        self.files.retain(is_live);
+        self.ranges.iter_mut().for_each(|range| range.content.files.retain(is_live));
         let table_bytes = self.parts().flat_map(|part| &part.files).map(|file| file.bytes).sum();
-        let mut pace = RewritePace::new(table_bytes);
+        let mut pace = RewritePace::new(table_bytes, self.debt, writer);
 
         // The changes may have to be applied together with deferred ones, so each of the two gets half a step.
         let mut steps = CompactionSteps::new(&writer.table, writer.step_bytes / 2, Vec::new(), changes);
         let first = steps.next(&writer.file_store).await?;
-        self.take_in(first.unwrap_or_else(|| Chunk::empty(&writer.table.layouts())), &mut pace, &writer).await?;
+        self.take_in(first.unwrap_or_else(|| Chunk::empty(&writer.table.layouts())), &mut pace, writer).await?;
         while let Some(changes) = steps.next(&writer.file_store).await? {
-            self.take_in(changes, &mut pace, &writer).await?;
+            self.take_in(changes, &mut pace, writer).await?;
         }
-        // The keys of an empty range go to its neighbor.
-        self.ranges.retain(|range| range.content.blobs().next().is_some());
+        self.debt = pace.debt(writer);
+        self.drop_empty_ranges(writer);
         if writer.may_rewrite {
             let mut has_divided = false;
             for leaf in self.leaves() {
-                has_divided = has_divided || leaf.divide_some_files(&writer).await?;
+                has_divided = has_divided || leaf.divide_some_files(writer).await?;
             }
-            let merges = self.leaves().map(|leaf| leaf.merge_small_files(&writer)).collect();
+            // All ranges gain small files at the same rate, so they would merge them at the same time.
+            let mut merged_bytes = 0;
+            let is_allowed = |leaf: &&mut Self| {
+                let is_allowed = merged_bytes <= writer.burst_bytes + pace.spent_bytes();
+                merged_bytes += leaf.small_files(writer).iter().flatten().map(|file| file.bytes).sum::<usize>();
+                is_allowed
+            };
+            let merges = self.leaves().take_while(is_allowed).map(|leaf| leaf.merge_small_files(writer)).collect();
             writer.together(merges).await?;
         }
-        Ok(self)
+        Ok(pace.spent_bytes())
     }
 
     /// Reads every file, and rewrites those that hold a purged row.
     pub(super) async fn purge(mut self, purge: &Arc<Purge>, writer: &TableWriter) -> Result<Self> {
         // The changes that were deferred decide which rows the table holds, and may hold purged rows themselves.
+        self.take_in(Chunk::empty(&writer.table.layouts()), &mut RewritePace::unlimited(), writer).await?;
         if !self.ranges.is_empty() {
-            self.pass_down(Vec::new(), writer.file_store.generation(), &mut RewritePace::halted(), writer).await?;
+            let deferred = std::mem::take(&mut self.deferred);
+            self.pass_down(deferred, Vec::new(), &mut RewritePace::halted(), writer).await?;
         }
         for leaf in self.leaves() {
             leaf.apply(Vec::new(), writer).await?;
@@ -173,6 +181,11 @@ impl TableFiles {
         self.ranges.iter().map(|range| &range.content).chain([self])
     }
 
+    /// The index of the range that has this `blob`, unless it is the table's own.
+    fn range_with(&self, blob: &BlobName) -> Option<usize> {
+        self.ranges.iter().position(|range| range.content.blobs().any(|it| it == blob))
+    }
+
     /// The ranges, or the table itself if it is not divided.
     fn leaves(&mut self) -> std::vec::IntoIter<&mut Self> {
         let is_whole = self.ranges.is_empty();
@@ -181,112 +194,65 @@ impl TableFiles {
 
     /// Takes in up to half a step of the table's latest `changes`.
     async fn take_in(&mut self, changes: Chunk, pace: &mut RewritePace, writer: &TableWriter) -> Result<()> {
-        let generation = writer.file_store.generation();
-        let (latest, changes) = ChangeSummary::of(changes, generation, writer).await;
+        let (latest, changes) = ChangeSummary::of(changes, writer.file_store.generation(), writer).await;
         pace.note_changes(latest);
-        if self.ranges.is_empty() {
-            return self.apply_or_defer(changes, latest, pace, writer).await;
-        }
         let all = latest.after(&self.deferred);
-        if writer.may_rewrite && all.should_pass_down(writer) {
-            return self.pass_down(vec![changes], all.generation, pace, writer).await;
+        if self.ranges.is_empty() {
+            if let Some(count) = self.apply_or_defer(changes, latest, &[], pace, writer).await? {
+                self.divide_or_apply(None, count, writer).await?;
+            }
+        } else if writer.may_rewrite && all.should_pass_down(writer) && all.fits_step(writer) {
+            let deferred = std::mem::take(&mut self.deferred);
+            self.pass_down(deferred, vec![changes], pace, writer).await?;
+        } else {
+            deferred::push(&mut self.deferred, changes, latest, writer).await?;
         }
-        deferred::push(&mut self.deferred, changes, latest, writer).await?;
-        // A range's earlier changes may have become due.
-        self.offer_to_ranges(Chunk::empty(&writer.table.layouts()), generation, pace, writer).await
-    }
-
-    /// Passes the table's deferred changes and then the `latest` to its ranges. None of them is from before `generation`.
-    async fn pass_down(
-        &mut self,
-        latest: Vec<Chunk>,
-        generation: u64,
-        pace: &mut RewritePace,
-        writer: &TableWriter,
-    ) -> Result<()> {
-        let generation = self.deferred.first().map_or(generation, |first| first.generation.min(generation));
-        let mut steps = self.take_deferred(latest, writer.step_bytes / 2, writer);
-        while let Some(changes) = steps.next(&writer.file_store).await? {
-            self.offer_to_ranges(changes, generation, pace, writer).await?;
+        if writer.may_rewrite && !self.ranges.is_empty() {
+            self.tend_ranges(pace, writer).await?;
         }
         Ok(())
     }
 
-    /// Gives each range its own among the `changes`, which date from this `generation`, to apply or to defer.
-    async fn offer_to_ranges(
-        &mut self,
-        changes: Chunk,
-        generation: u64,
-        pace: &mut RewritePace,
-        writer: &TableWriter,
-    ) -> Result<()> {
-        let pieces = self.bounds().split(&writer.table, changes).await;
-        for (mut range, piece) in std::mem::take(&mut self.ranges).into_iter().zip(pieces) {
-            if !piece.is_empty() || !range.content.deferred.is_empty() {
-                let (latest, piece) = ChangeSummary::of(piece, generation, writer).await;
-                range.content.apply_or_defer(piece, latest, pace, writer).await?;
-            }
-            // A range that has divided itself is replaced by its own ranges.
-            match range.content.ranges.first_mut() {
-                Some(first) => {
-                    first.from = range.from;
-                    self.ranges.append(&mut range.content.ranges);
-                }
-                None => self.ranges.push(range),
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes in `changes` to files that are not divided, which may divide them. `latest` is the summary of the changes.
+    /// Takes in `changes` to files that are not divided. `latest` is their summary. They wait if they may hit any of the table's
+    /// `undivided` files. Returns into how many ranges the files should be divided, if they should.
     async fn apply_or_defer(
         &mut self,
         changes: Chunk,
         latest: ChangeSummary,
+        undivided: &[RowFile],
         pace: &mut RewritePace,
         writer: &TableWriter,
-    ) -> Result<()> {
+    ) -> Result<Option<usize>> {
         let all = latest.after(&self.deferred);
+        let mut decision = self.decide(all, undivided, pace, writer);
+        // Changes that are applied at once need no file.
+        if matches!(decision, RewriteDecision::Apply) && (all.fits_step(writer) || self.deferred.is_empty()) {
+            pace.spend(self.hit_bytes(all));
+            return self.apply(vec![changes], writer).await.map(|()| None);
+        }
+        deferred::push(&mut self.deferred, changes, latest, writer).await?;
+        while matches!(decision, RewriteDecision::Apply) && !self.deferred.is_empty() {
+            pace.spend(self.apply_oldest(writer).await?);
+            decision = self.decide(ChangeSummary::of_files(&self.deferred, writer), undivided, pace, writer);
+        }
+        Ok(if let RewriteDecision::Divide(count) = decision { Some(count) } else { None })
+    }
+
+    /// Decides about `all` the changes to these files, which include the deferred ones.
+    fn decide(
+        &self,
+        all: ChangeSummary,
+        undivided: &[RowFile],
+        pace: &RewritePace,
+        writer: &TableWriter,
+    ) -> RewriteDecision {
         let hit_bytes = self.hit_bytes(all);
-        let decision = match writer.may_rewrite {
+        match writer.may_rewrite {
+            _ if undivided.iter().any(|file| file.keys.overlaps(all.hits)) => RewriteDecision::Defer,
             true => pace.decide(all, hit_bytes, writer),
             false if hit_bytes == 0 && self.deferred.is_empty() => RewriteDecision::Apply,
             false => RewriteDecision::Defer,
-        };
-        match decision {
-            RewriteDecision::Defer => deferred::push(&mut self.deferred, changes, latest, writer).await,
-            RewriteDecision::Apply => self.apply(vec![changes], writer).await,
-            RewriteDecision::Divide(ranges) => self.divide(ranges, changes, all.generation, writer).await,
         }
-    }
-
-    /// Divides the files and their deferred changes, followed by the `latest`, into as many as `count` ranges that get equal
-    /// shares of the changed keys. If those keys cannot be told apart by their prefixes, it applies the changes instead.
-    async fn divide(&mut self, count: usize, latest: Chunk, generation: u64, writer: &TableWriter) -> Result<()> {
-        let mut steps = self.take_deferred(vec![latest], writer.step_bytes, writer);
-        let Some(first) = steps.next(&writer.file_store).await? else { return Ok(()) };
-        let bounds = KeyBounds::among(&writer.table, first.clone(), count).await;
-        if bounds.starts().len() < 2 {
-            self.apply_step(first, writer).await?;
-            return self.apply_steps(steps, writer).await;
-        }
-
-        tracing::debug!("dividing files of table {} into key ranges", writer.table.id.0);
-        self.ranges = bounds.starts().iter().map(|&from| KeyRangeFiles { from, content: Self::default() }).collect();
-        let mut next = Some(first);
-        while let Some(changes) = next {
-            for (range, piece) in self.ranges.iter_mut().zip(bounds.split(&writer.table, changes).await) {
-                let (summary, piece) = ChangeSummary::of(piece, generation, writer).await;
-                deferred::push(&mut range.content.deferred, piece, summary, writer).await?;
-            }
-            next = steps.next(&writer.file_store).await?;
-        }
-        // Only a file whose keys cross a bound is rewritten, so keys that came in order cost little.
-        let jobs = std::mem::take(&mut self.files).into_iter().map(|file| writer.divide(file, &bounds)).collect();
-        for (range, file) in writer.together(jobs).await?.into_iter().flatten() {
-            self.ranges[range].content.files.push(file);
-        }
-        Ok(())
     }
 
     /// The size of the files that these `changes` may hit.
@@ -294,20 +260,19 @@ impl TableFiles {
         self.files.iter().filter(|file| file.keys.overlaps(changes.hits)).map(|file| file.bytes).sum()
     }
 
-    fn bounds(&self) -> KeyBounds {
-        KeyBounds::new(self.ranges.iter().map(|range| range.from).collect())
-    }
-
-    /// Takes out the deferred changes, as steps of this size that go on with the `latest` changes.
-    fn take_deferred(&mut self, latest: Vec<Chunk>, step_bytes: usize, writer: &TableWriter) -> CompactionSteps {
-        let deferred = std::mem::take(&mut self.deferred).into_iter().map(|changes| changes.blob).collect();
-        CompactionSteps::new(&writer.table, step_bytes, deferred, latest)
-    }
-
     /// Applies the deferred changes and then the `latest`.
     async fn apply(&mut self, latest: Vec<Chunk>, writer: &TableWriter) -> Result<()> {
-        let steps = self.take_deferred(latest, writer.step_bytes, writer);
-        self.apply_steps(steps, writer).await
+        let deferred = std::mem::take(&mut self.deferred);
+        self.apply_steps(steps_of(deferred, latest, writer.step_bytes, writer), writer).await
+    }
+
+    /// Applies one step of the oldest deferred changes. Returns the size of those and of the files that they may have hit.
+    async fn apply_oldest(&mut self, writer: &TableWriter) -> Result<usize> {
+        let oldest = deferred::take_oldest(&mut self.deferred, writer);
+        let changes = ChangeSummary::of_files(&oldest, writer);
+        let bytes = changes.bytes + self.hit_bytes(changes);
+        self.apply_steps(steps_of(oldest, Vec::new(), writer.step_bytes, writer), writer).await?;
+        Ok(bytes)
     }
 
     async fn apply_steps(&mut self, mut steps: CompactionSteps, writer: &TableWriter) -> Result<()> {
@@ -358,18 +323,42 @@ impl TableFiles {
         Ok(!undivided.is_empty())
     }
 
-    async fn merge_small_files(&mut self, writer: &TableWriter) -> Result<()> {
-        let mut small: BTreeMap<Option<i64>, Vec<BlobName>> = BTreeMap::new();
+    /// The groups of small files that are to be merged.
+    fn small_files(&self, writer: &TableWriter) -> Vec<Vec<&RowFile>> {
+        let mut small: BTreeMap<Option<i64>, Vec<&RowFile>> = BTreeMap::new();
         for file in self.files.iter().filter(|file| file.bytes < SMALL_FILE_BYTES) {
-            small.entry(writer.periods.of(file.newest)).or_default().push(file.blob.clone());
+            small.entry(writer.periods.of(file.newest)).or_default().push(file);
         }
-        for group in small.values().flat_map(|blobs| blobs.chunks_exact(SMALL_FILES_MERGED)) {
+        small.values().flat_map(|files| files.chunks_exact(SMALL_FILES_MERGED)).map(<[_]>::to_vec).collect()
+    }
+
+    async fn merge_small_files(&mut self, writer: &TableWriter) -> Result<()> {
+        let blobs = |group: Vec<&RowFile>| Vec::from_iter(group.into_iter().map(|file| file.blob.clone()));
+        for group in Vec::from_iter(self.small_files(writer).into_iter().map(blobs)) {
             self.files.retain(|file| !group.contains(&file.blob));
-            let mut steps = CompactionSteps::new(&writer.table, writer.step_bytes, group.to_vec(), Vec::new());
+            let mut steps = CompactionSteps::new(&writer.table, writer.step_bytes, group, Vec::new());
             while let Some(rows) = steps.next(&writer.file_store).await? {
                 self.files.extend(writer.write(rows).await?);
             }
         }
         Ok(())
     }
+}
+
+impl Display for TableFiles {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> std::fmt::Result {
+        let files = || self.parts().flat_map(|part| &part.files);
+        let rows: usize = files().map(|file| file.rows).sum();
+        let changes: usize = self.parts().flat_map(|part| &part.deferred).map(|file| file.rows).sum();
+        write!(formatter, "{rows} rows in {} files, and {changes} deferred changes", files().count())?;
+        match self.ranges.len() {
+            0 => Ok(()),
+            ranges => write!(formatter, ", in {ranges} key ranges with {} files left to divide", self.files.len()),
+        }
+    }
+}
+
+/// The `deferred` changes and then the `latest`, as steps of this size.
+fn steps_of(deferred: Vec<ChangeFile>, latest: Vec<Chunk>, step_bytes: usize, writer: &TableWriter) -> CompactionSteps {
+    CompactionSteps::new(&writer.table, step_bytes, deferred.into_iter().map(|file| file.blob).collect(), latest)
 }

@@ -33,6 +33,8 @@ pub(super) struct TableWriter {
     pub concurrency: usize,
     /// The most memory that the rows which are worked on at once may take.
     pub step_bytes: usize,
+    /// How much may be rewritten for one snapshot, beyond what its changes pay for.
+    pub burst_bytes: usize,
     /// Whether files may be rewritten many at a time. Both versions of each must fit on the disk for a while.
     pub may_rewrite: bool,
     /// How many shards read the files.

@@ -12,9 +12,11 @@ use std::time::Duration;
 
 use deltaflow_catalog::Purge;
 use deltaflow_model::{Chunk, Code, Op, Result, Table, TableId};
+use tokio::time::Instant;
 
 use super::file_store::FileStore;
 use super::known_keys::KnownKeys;
+use super::pace::MAX_BURST_BYTES;
 use super::periods::Periods;
 use super::table_files::TableFiles;
 use super::table_writer::{RowFile, TableWriter};
@@ -48,6 +50,8 @@ const POSTPONED_GENERATIONS: u64 = 10;
 /// How many full buffers of tables that only grow are written out at once. With three, one can be prepared while the
 /// next is encoded and the last is sent to the stores.
 const MAX_APPENDS: usize = 3;
+/// A step that takes this long is logged. It is half of the time between snapshots.
+const LONG_STEP: Duration = Duration::from_secs(5);
 
 pub(super) struct Tables {
     file_store: FileStore,
@@ -149,11 +153,20 @@ impl Tables {
             self.files.entry(table.id).or_default().adopt(import.files.iter().map(|file| RowFile::adopt(table, file)));
             return Ok(());
         }
+        let began = Instant::now();
         for files in import.files.chunks(self.concurrency) {
             let reads = files.iter().map(|file| self.file_store.read(table, &file.blob));
             for rows in futures::future::try_join_all(Vec::from_iter(reads)).await? {
                 self.add(vec![(table.id, Op::Upsert, rows)], position).await?;
             }
+        }
+        if began.elapsed() >= LONG_STEP {
+            let rows: usize = import.files.iter().map(|file| file.rows).sum();
+            tracing::info!(
+                "compaction took {:.1?} for an import of {rows} rows into \"{}\"",
+                began.elapsed(),
+                table.name
+            );
         }
         Ok(())
     }
@@ -275,8 +288,23 @@ impl Tables {
         let taken_bytes = self.key_bytes.iter().filter(|&(&id, _)| id != table.id).map(|(_, bytes)| bytes).sum();
         let room_bytes = (KEY_ROOM_PER_STEP * self.step_bytes * self.concurrency).saturating_sub(taken_bytes);
         spawn(async move {
+            let began = Instant::now();
+            let rows: usize = held.changes.iter().map(Chunk::len).sum();
             let changes = files.append_new_keys(held.changes, &mut known_keys, room_bytes, &writer).await?;
-            Ok(WrittenTable { files: files.absorb(changes, writer).await?, known_keys })
+            let others: usize = changes.iter().map(Chunk::len).sum();
+            let appending = began.elapsed();
+            let rewritten_bytes = files.absorb(changes, &writer).await?;
+            if began.elapsed() >= LONG_STEP || rewritten_bytes >= MAX_BURST_BYTES {
+                tracing::info!(
+                    "compaction took {:.1?} for {rows} changes to \"{}\". It appended {} new keys in {appending:.1?}, and \
+                     rewrote {} MiB for the others. The table has {files}",
+                    began.elapsed(),
+                    writer.table.name,
+                    rows - others,
+                    rewritten_bytes >> 20,
+                );
+            }
+            Ok(WrittenTable { files, known_keys })
         })
     }
 
@@ -292,6 +320,7 @@ impl Tables {
             file_store: self.file_store.clone(),
             concurrency: self.concurrency,
             step_bytes: self.step_bytes,
+            burst_bytes: MAX_BURST_BYTES,
             shards: self.shards,
             may_rewrite: self.file_store.generation() >= self.rewrites_from && !files.is_purging(),
         }

@@ -61,6 +61,27 @@ async fn a_compactor_that_loses_the_lead_keeps_its_lease_and_leaves_the_lead_to_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_compactor_that_takes_over_publishes_before_it_has_reached_the_head() {
+    let stores = Memory::default();
+    let clock = RuntimeClock::from(START);
+    let server = Server::start(stores.slow_to_compact(Duration::from_hours(1)).log(), clock.clone());
+    server.create(scans()).await;
+    for id in 0..100 {
+        server.writer.submit(batch(rows([(id, server.writer.latest().time)]))).await.unwrap();
+        sleep(Duration::from_millis(800)).await;
+    }
+    let taken_over_at = server.writer.latest().time;
+    drop(server);
+    let _sequencer = Sequencer::start(stores.slow_to_compact(Duration::from_secs(1)).log(), clock, 0);
+    while generation(&stores).await == 0 {
+        sleep(Duration::from_millis(100)).await;
+    }
+    // However many rows the log has had since the last snapshot, the next must not wait for them all.
+    let reached = stores.log().last_manifest().await.unwrap().position.time;
+    assert!(taken_over_at.since(reached) > Duration::from_secs(60));
+}
+
+#[tokio::test(start_paused = true)]
 async fn abandoned_attempts_are_deleted_though_no_snapshot_is_published() {
     let clock = RuntimeClock::from(START);
     let stores = log_with_a_row(clock.clone()).await;

@@ -14,7 +14,7 @@ use crate::{Appended, BlobName, BlobStore, Log, TickIndex, TickStore};
 
 /// Both stores in memory. Deleting and trimming only hide data, so that a test can still ask what really happened.
 #[derive(Clone, Default)]
-pub(super) struct Memory {
+pub(crate) struct Memory {
     contents: Arc<Mutex<Contents>>,
     appended: Arc<Notify>,
     sees_everything: bool,
@@ -42,7 +42,7 @@ struct Contents {
 }
 
 impl Memory {
-    pub(super) fn log(&self) -> Log {
+    pub(crate) fn log(&self) -> Log {
         Log { blobs: Arc::new(self.clone()), ticks: Arc::new(self.clone()) }
     }
 
@@ -72,7 +72,7 @@ impl Memory {
     }
 
     /// Refuses from now on any table's file that would take the blobs more than `bytes` beyond their present size.
-    pub(super) fn leave_room_for(&self, bytes: usize) {
+    pub(crate) fn leave_room_for(&self, bytes: usize) {
         let capacity_bytes = self.blob_bytes() + bytes;
         self.with(|contents| contents.capacity_bytes = Some(capacity_bytes));
     }
@@ -101,7 +101,7 @@ impl Memory {
     }
 
     /// The size of all the blobs that have ever been in a folder.
-    pub(super) fn bytes_ever(&self, folder: &str) -> usize {
+    pub(crate) fn bytes_ever(&self, folder: &str) -> usize {
         self.bytes_ever_with(|name| name.as_str().starts_with(folder))
     }
 
@@ -118,7 +118,7 @@ impl Memory {
         self.with(|contents| contents.reads.get(name).copied().unwrap_or(0))
     }
 
-    pub(super) fn names(&self, folder: &str) -> Vec<BlobName> {
+    pub(crate) fn names(&self, folder: &str) -> Vec<BlobName> {
         self.with(|contents| contents.blobs.keys().filter(|name| name.as_str().starts_with(folder)).cloned().collect())
     }
 

@@ -13,7 +13,7 @@ mod former_catalogs;
 mod imports;
 mod key_ranges;
 mod local;
-mod memory;
+pub(crate) mod memory;
 mod mixed;
 mod new_keys;
 mod purged_copies;

@@ -83,6 +83,7 @@ impl BackupKeeper {
                     file_store: file_store.clone(),
                     concurrency: 1,
                     step_bytes: STEP_BYTES,
+                    burst_bytes: 0,
                     may_rewrite: false,
                     shards: 1,
                 };

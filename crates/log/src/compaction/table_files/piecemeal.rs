@@ -17,6 +17,7 @@ use crate::BlobName;
 use crate::compaction::base::as_writes;
 use crate::compaction::deferred::{self, ChangeFile, ChangeSummary};
 use crate::compaction::net::{KeySpan, NetChanges};
+use crate::compaction::pace::{RewriteDebt, RewriteDecision, RewritePace};
 use crate::compaction::table_writer::TableWriter;
 use crate::compaction::versioned::VersionedChanges;
 use crate::tasks::offload;
@@ -71,12 +72,26 @@ impl TableFiles {
         }
         // A purged upsert has become a delete, which holds its values until it is applied.
         let applies_all = self.is_purging();
-        self.apply_piecemeal(applies_all, writer).await?;
-        if !self.ranges.is_empty() && (applies_all || self.deferred_summary(writer).await.should_pass_down(writer)) {
-            while !self.deferred.is_empty() {
+        let mut pace = match applies_all {
+            true => RewritePace::unlimited(),
+            false => RewritePace::new(0, RewriteDebt::default(), writer),
+        };
+        loop {
+            self.apply_piecemeal(applies_all, writer).await?;
+            let should_pass_down =
+                applies_all || ChangeSummary::of_files(&self.deferred, writer).should_pass_down(writer);
+            let has_changes_to_pass = should_pass_down && !self.deferred.is_empty();
+            if self.ranges.is_empty() || pace.is_used_up() || self.files.is_empty() && !has_changes_to_pass {
+                break;
+            }
+            while let Some(next) = self.files.first().filter(|_| !pace.is_used_up()).cloned() {
+                pace.spend(next.bytes);
+                self.divide_files(|file| file.blob == next.blob, writer).await?;
+            }
+            while let Some(oldest) = self.deferred.first().filter(|_| should_pass_down && !pace.is_used_up()) {
+                pace.spend(oldest.bytes);
                 self.pass_down_oldest(writer).await?;
             }
-            self.apply_piecemeal(applies_all, writer).await?;
         }
         if applies_all {
             self.renew_bounds();
@@ -88,8 +103,7 @@ impl TableFiles {
     /// Replaces `blob` by files that lack the purged rows, unless it has expired.
     async fn purge_blob(&mut self, blob: &BlobName, writer: &TableWriter) -> Result<()> {
         let purges = self.purges_of(blob);
-        let range = self.ranges.iter().position(|range| range.content.blobs().any(|it| it == blob));
-        let part = if let Some(range) = range { &mut self.ranges[range].content } else { self };
+        let part = self.part(self.range_with(blob));
         if let Some(at) = part.files.iter().position(|file| file.blob == *blob) {
             let rows = writer.read(blob).await?;
             let survivors = offload(move || purges.iter().fold(rows, |rows, purge| purge.remove_from(&rows))).await;
@@ -122,13 +136,24 @@ impl TableFiles {
         Ok(())
     }
 
+    /// Applies deferred changes, until it comes to files that have too many, and begins to divide those.
     async fn apply_piecemeal(&mut self, applies_all: bool, writer: &TableWriter) -> Result<()> {
-        for leaf in self.leaves().filter(|leaf| !leaf.deferred.is_empty()).collect::<Vec<_>>() {
-            let changes = leaf.deferred_summary(writer).await;
+        let leaves = Vec::from_iter((0..self.ranges.len()).map(Some).chain(self.ranges.is_empty().then_some(None)));
+        for at in leaves {
+            let changes = ChangeSummary::of_files(&self.part(at).deferred, writer);
+            let hit_bytes = self.part(at).hit_bytes(changes);
+            let must_wait = at.is_some() && self.files.iter().any(|file| file.keys.overlaps(changes.hits));
             // Room is short, so it is worth four times the usual rewriting.
-            if !applies_all && leaf.hit_bytes(changes) > 4 * changes.paid_bytes() {
+            if must_wait || self.part(at).deferred.is_empty() || !applies_all && hit_bytes > 4 * changes.paid_bytes() {
                 continue;
             }
+            if let RewriteDecision::Divide(count) = RewritePace::unlimited().decide(changes, hit_bytes, writer)
+                && !changes.fits_step(writer)
+                && self.divide(at, count, writer).await?
+            {
+                return Ok(());
+            }
+            let leaf = self.part(at);
             match writer.table.key.is_empty() {
                 true => leaf.cancel_deleted_rows(writer).await?,
                 false if writer.table.versioning.is_some() => leaf.drop_older_versions(writer).await?,
@@ -141,7 +166,7 @@ impl TableFiles {
     /// Applies the changes of a table with a key. A row whose key is changed later can go at any time, since the change stays.
     /// Once a file of changes hits no earlier row, what is left of its upserts becomes a file of rows.
     async fn drop_replaced_rows(&mut self, writer: &TableWriter) -> Result<()> {
-        let hits = self.deferred_summary(writer).await.hits;
+        let hits = ChangeSummary::of_files(&self.deferred, writer).hits;
         // The oldest go first, or new changes could have each snapshot spend its room on the same few files.
         for file in self.files.clone().into_iter().filter(|file| file.keys.overlaps(hits)).collect::<Vec<_>>() {
             let at = self.files.iter().position(|it| it.blob == file.blob).expect("each file is replaced once");
@@ -225,11 +250,6 @@ impl TableFiles {
             writer.file_store.discard(&self.files.remove(at).blob).await;
         }
         Ok(())
-    }
-
-    async fn deferred_summary(&self, writer: &TableWriter) -> ChangeSummary {
-        let none = Chunk::empty(&writer.table.layouts());
-        ChangeSummary::of(none, writer.file_store.generation(), writer).await.0.after(&self.deferred)
     }
 }
 
