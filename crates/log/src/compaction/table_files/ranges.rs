@@ -65,7 +65,7 @@ impl TableFiles {
         } else {
             self.ranges = ranges.collect();
         }
-        tracing::info!("compaction begins to divide files of \"{}\", which has {self}", writer.table.name);
+        tracing::info!("compaction begins to divide files of \"{}\" into key ranges. It has {self}", writer.table.name);
         Ok(true)
     }
 
