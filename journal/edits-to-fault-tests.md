@@ -327,7 +327,8 @@ The package's test creates each of a unit's state folders.
 Two fault tests failed amid the hostile tokens, when a subscriber over PostgreSQL's protocol got `53000` for about half a second. The slow subscribers held more than the readers' assured share, and eight sparse batches then filled the gateway.
 A subscriber over HTTP got the same error at the same moment, as status 429, which promise 7 allows and the checker has always counted as a temporary failure. The checker's translation of SQLSTATEs lacked this one, and took it for a 400.
 It now reads `53000` as 429. No seed, limit or deadline has changed, and the load must still be served after each attack. Shorter ticks probably exposed the gap, since the clients now subscribe more often.
-The weakness behind it remains: one token's slow readers can use up the share that is assured to all readers.
+That edit was looser, as the review below found, and **it has been taken back**. The system is mended in its place. A new subscriber reserves nothing, so a full process now refuses it only if its own token holds over 128 KiB for slow readers.
+Its short lines need no room, and it waits for room for long ones, as a subscriber that has begun does. A separate assured share for each token would end that wait too, but a process could then pass its budget by another sixteenth.
 
 ## The review of what changed from 46cab0f3 to 6a668603
 

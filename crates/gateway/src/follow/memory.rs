@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_cluster::RowSet;
-use deltaflow_memory::Reservation;
+use deltaflow_memory::{NoRoom, Reservation};
 use deltaflow_model::{Code, Error, Result};
 
 use crate::budget::AccountCharge;
@@ -54,14 +54,25 @@ impl ReaderAccount {
         Self { memory, unwritten_bytes: Arc::default() }
     }
 
-    /// Reserves `bytes` for a new reader, or refuses it.
-    pub(crate) fn admit(&self, bytes: usize) -> Result<ReaderRoom> {
-        self.reserve_leaving(bytes, self.memory.limit_bytes() / SPARE_FRACTION).ok_or_else(exhausted)
+    /// Refuses a new subscriber if readers fill their class, or if the process is full and its own token reads slowly.
+    ///
+    /// Any other subscriber is let into a full process, where another token may hold all that is assured to readers. It takes
+    /// nothing yet, its short lines need no room, and it waits for room for long ones, as those do that have begun.
+    pub(crate) fn admit_subscriber(&self) -> Result<()> {
+        let of_token = self.memory.holders_other_bytes().unwrap_or(0);
+        match self.memory.sibling().grow(0, self.spare_bytes() + of_token) {
+            Ok(()) => Ok(()),
+            Err(NoRoom::InProcess) if of_token <= ANSWER_PIECE_BYTES => Ok(()),
+            Err(NoRoom::InProcess | NoRoom::InClass) => Err(exhausted()),
+        }
     }
 
     /// Reserves what a slow reader of an answer's `rows` would hold, or refuses it.
     pub(crate) fn admit_answer(&self, rows: &RowSet) -> Result<ReaderRoom> {
-        answer_bytes(rows).map_or_else(|| Ok(ReaderRoom::default()), |bytes| self.admit(bytes))
+        match answer_bytes(rows) {
+            None => Ok(ReaderRoom::default()),
+            Some(bytes) => self.reserve_leaving(bytes, self.spare_bytes()).ok_or_else(exhausted),
+        }
     }
 
     /// The same for the answer of a request that commits, which may take the spare room too. It counts in full, since the
@@ -108,8 +119,12 @@ impl ReaderAccount {
         Bytes::from_owner(CountedPiece { bytes, _reservation: reservation, _unwritten })
     }
 
+    fn spare_bytes(&self) -> usize {
+        self.memory.limit_bytes() / SPARE_FRACTION
+    }
+
     fn reserve_leaving(&self, bytes: usize, spare_bytes: usize) -> Option<ReaderRoom> {
-        self.reserve_in_full(bytes.min(self.memory.limit_bytes() / SPARE_FRACTION), spare_bytes)
+        self.reserve_in_full(bytes.min(self.spare_bytes()), spare_bytes)
     }
 
     fn reserve_in_full(&self, bytes: usize, spare_bytes: usize) -> Option<ReaderRoom> {
@@ -155,8 +170,22 @@ mod tests {
         let piece = hostile.counted(vec![0; 1 << 20].into());
         let held = Vec::from_iter(std::iter::from_fn(|| hostile.try_reserve(1 << 20)));
         assert_eq!(hostile.reserve(1 << 20).await.err().unwrap().code, Code::Overloaded);
-        assert!(hostile.admit(0).is_err() && account(None).admit(1 << 20).is_ok());
+        let other = account(None);
+        assert!(hostile.admit_subscriber().is_err() && other.admit_subscriber().is_ok());
+        assert!(other.reserve_leaving(1 << 20, other.spare_bytes()).is_some());
         drop((piece, held));
         assert_eq!(memory.held_bytes(MemoryClass::Readers), 0);
+    }
+
+    #[test]
+    fn a_full_process_refuses_only_the_subscribers_of_the_token_that_reads_slowly() {
+        let memory = MemoryTree::new(0);
+        let account = || ReaderAccount::new(memory.reservation(MemoryClass::Readers, Some(MemoryHolder::default())));
+        let slow = account();
+        let _held = Vec::from_iter((0..20).map(|_| slow.try_reserve(1 << 20).unwrap()));
+        assert!(slow.admit_subscriber().is_ok());
+        memory.note_measurement(memory.budget_bytes(), memory.budget_bytes());
+        assert!(slow.admit_subscriber().is_err());
+        assert!(account().admit_subscriber().is_ok());
     }
 }

@@ -126,7 +126,7 @@ impl ViewFollower {
         let history_id = head.history_id();
         let after = after.map(|after| time_in(history_id, after, head)).transpose()?;
         let account = gateway.reader_account(caller);
-        account.admit(0)?;
+        account.admit_subscriber()?;
         let access_changes = gateway.access_changes();
         let rights = gateway.rights(caller)?;
         rights.check_views(&views)?;
@@ -218,7 +218,7 @@ impl ViewFollower {
         let answer = answer_id(history_id, &request.query, &request.values);
         let after = after.map(|after| time_in(answer, after, head)).transpose()?;
         let account = gateway.reader_account(caller);
-        account.admit(0)?;
+        account.admit_subscriber()?;
         if let Some(time) = after.filter(|_| is_bare) {
             gateway.check_only_answer(caller, head, &request, time).await?;
         }

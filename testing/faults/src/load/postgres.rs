@@ -57,7 +57,6 @@ pub(super) fn as_http(error: &Error) -> Option<(u16, Value)> {
         "22012" => (409, "division_by_zero"),
         "42P01" => (404, "undefined_table"),
         state @ "72000" => (410, state),
-        state @ "53000" => (429, state),
         state @ "57P03" => (503, state),
         state if state.starts_with("XX") => (500, state),
         state => (400, state),
