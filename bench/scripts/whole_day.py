@@ -230,9 +230,12 @@ class Loader(Machine):
         """Returns the reason why the run cannot end well, if there is one."""
         if any(lane.poll() for lane in self.lanes[1:]):
             return "a lane has failed"
+        # In the stream the benchmark judges the views, and checks the others if a new one has stopped.
+        if self.stage not in ("start", "load"):
+            return None
         if reading and reading["lost_views"]:
             return f"these views have stopped: {' '.join(reading['lost_views'])}"
-        if self.stage in ("start", "load") and self.progress.stalled_s() > self.options.stall_seconds:
+        if self.progress.stalled_s() > self.options.stall_seconds:
             return f"the load has made no progress for {self.progress.stalled_s():.0f} s"
         return None
 

@@ -82,6 +82,22 @@ async fn the_benchmark_fails_if_the_engine_holds_one_scan_that_was_not_sent() {
     assert!(!report.contains("hub_4_activity"), "{report}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_benchmark_fails_but_checks_the_other_views_if_a_late_view_cannot_be_created() {
+    let data = tempfile::tempdir().unwrap();
+    let server = Server::start(&ServeOptions::local(data.path().into(), 2), Arc::new(SystemClock)).unwrap();
+    let address = server.http.to_string();
+    let client = ApiClient::new(vec![address.clone()], None).unwrap();
+    client.sql("CREATE TABLE scans_by_device (taken int)").await.unwrap();
+    let mut command = deltaflow(&format!("bench --http {address} --rate 1000 --warmup 0 --seconds 2 --late-views"));
+    let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
+
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(!output.status.success(), "{report}");
+    let (_, wrong) = report.split_once("WRONG\n").expect("the answers were checked");
+    assert!(wrong.contains("the late views are unchecked") && wrong.lines().count() == 1, "{report}");
+}
+
 #[test]
 fn the_demo_shows_a_correction_and_stops_when_interrupted() {
     let mut demo = deltaflow("demo --rate 500").stdout(Stdio::piped()).spawn().unwrap();

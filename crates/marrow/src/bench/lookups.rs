@@ -22,13 +22,14 @@ pub(super) struct TimedLookup {
     pub answer: ParcelAnswer,
 }
 
-/// Makes the lookups that `load` asks for during `measured_ms`. The traffic's own clock was at zero at `origin_ms`.
+/// Makes the lookups that `load` asks for during `measured_ms`, and returns the outcome of each. The traffic's own clock was
+/// at zero at `origin_ms`.
 pub(super) async fn track_parcels(
     client: ApiClient,
     load: TrafficOptions,
     origin_ms: u64,
     measured_ms: Range<u64>,
-) -> Result<Vec<TimedLookup>> {
+) -> Vec<Result<TimedLookup>> {
     let traffic = load.traffic();
     let staleness = load.lookup_staleness.map(|ms| format!("&max_staleness={ms}ms")).unwrap_or_default();
     let mut lookups = JoinSet::new();
@@ -40,7 +41,7 @@ pub(super) async fn track_parcels(
         sleep_until(due_ms).await;
         lookups.spawn(look_up(client.clone(), parcel, path, Instant::now()));
     }
-    lookups.join_all().await.into_iter().collect()
+    lookups.join_all().await
 }
 
 async fn look_up(client: ApiClient, parcel: i64, path: String, began: Instant) -> Result<TimedLookup> {

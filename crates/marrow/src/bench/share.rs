@@ -14,8 +14,8 @@ use super::trackers::{self, TrackerRecord};
 use crate::sender::{self, LOADING, STREAMING, SentBatch};
 use crate::traffic::{BatchContent, Dispatch};
 
-/// The load waits this long for the engine to take a batch. Compaction holds it back until its next snapshot, which after
-/// hundreds of millions of keyed rows is many minutes away.
+/// A lane waits this long for the engine to take a batch. A batch that is given up would be in doubt, and then no answer could be
+/// checked. In the stream, all the wait counts in its rows' delay.
 const LONGEST_HOLD: Duration = Duration::from_secs(1800);
 
 /// A part of the run that all lanes do together.
@@ -116,6 +116,7 @@ async fn stream(
 ) -> Result<Vec<SentBatch>> {
     let stretch = history_ms..history_ms + (load.warmup + load.seconds) * 1000;
     let dispatches = || load.traffic().stream(begin_ms - history_ms, stretch.clone(), load.lane);
+    let client = &client.giving_up_after(LONGEST_HOLD);
     let pool = sender::pool(client, STREAMING);
     let Some(producers) = load.producers else { return send(pool, load, dispatches(), observe).await };
 

@@ -4,9 +4,11 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use deltaflow_client::ApiClient;
+use futures::FutureExt;
 use futures::future::try_join;
+use itertools::Itertools;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -69,7 +71,8 @@ struct StreamOutcome {
     share: ProcessShare,
     readings: Vec<EngineReading>,
     killed_at_ms: Option<u64>,
-    has_late_views: bool,
+    /// The time at which the late views could be read, if they were asked for, or why they could not.
+    late_views_at: Result<Option<u64>>,
 }
 
 impl Trial<'_> {
@@ -100,13 +103,14 @@ impl Trial<'_> {
         let origin_ms = begin_ms - history.length_ms;
         let lookups = track_parcels(self.client.clone(), load.clone(), origin_ms, measured_ms.clone());
         let stream = self.measure(&mut leader, step, &measured_ms, &mut watcher);
-        let Ok(outcome) = timeout(limit, try_join(stream, lookups)).await else { return Ok(None) };
-        let (outcome, timed_lookups) = outcome?;
+        let Ok(outcome) = timeout(limit, try_join(stream, lookups.map(Ok))).await else { return Ok(None) };
+        let (outcome, lookups) = outcome?;
+        let (timed_lookups, failed_lookups): (Vec<_>, Vec<_>) = lookups.into_iter().partition_result();
         let StreamOutcome {
             share: ProcessShare { sent: streamed, watched, tracked },
             readings,
             killed_at_ms,
-            has_late_views,
+            late_views_at,
         } = outcome;
         let sightings = watcher.sightings.clone();
         let sums = watcher.finish().await?;
@@ -126,10 +130,12 @@ impl Trial<'_> {
         let check_pages = spawn_blocking(move || check::wrong_tracked_sums(&traffic, &tracked_ledger, &tracked.sums));
         let lookups = LookupFigures::of(&timed_lookups);
         let parcels = timed_lookups.into_iter().map(|lookup| lookup.answer).collect();
+        let has_late_views = matches!(late_views_at, Ok(Some(_)));
         let mut answers = check::judge(&self.client, traffic, ledger, sums, has_late_views, parcels).await?;
-        if load.late_views && !has_late_views {
-            answers.wrong.push("the late views did not answer in time, so they are unchecked".into());
-        }
+        // What failed counts as a wrong answer, so that the rest of a long run is still checked.
+        answers.wrong.extend(late_views_at.err().map(|why| format!("the late views are unchecked: {why:#}")));
+        let of_lookups = |why| format!("{} lookups failed, and the first said: {why:#}", failed_lookups.len());
+        answers.wrong.extend(failed_lookups.first().map(of_lookups));
         answers.wrong.extend(check_pages.await?);
         answers.wrong.extend(watched.wrong);
         eprintln!("checked them in {} ms", grouped(now_ms().saturating_sub(began_ms)));
@@ -162,19 +168,19 @@ impl Trial<'_> {
         let streaming = share::perform(&self.client, self.load, &step, &observe);
         let sightings = watcher.sightings.clone();
         let minutes = minutes::follow(&self.client, measured_ms, &batches, &sightings, self.load.csv.as_deref());
-        let everything =
-            async { tokio::try_join!(streaming, minutes, self.ask_late(measured_ms), self.strike(measured_ms)) };
+        let late_views = self.ask_late(measured_ms).map(Ok);
+        let everything = async { tokio::try_join!(streaming, minutes, late_views, self.strike(measured_ms)) };
         let (mut share, readings, late_views_at, killed_at_ms) = tokio::select! {
             outcome = everything => outcome?,
             Err(failure) = watcher.reach(u64::MAX) => return Err(failure),
         };
         leader.collect(&mut share).await?;
         let stamps = share.sent.iter().map(|sent| sent.applied.receipt.stamp);
-        watcher.reach(stamps.chain(late_views_at).max().unwrap_or(0)).await?;
-        Ok(StreamOutcome { share, readings, killed_at_ms, has_late_views: late_views_at.is_some() })
+        watcher.reach(stamps.chain(late_views_at.iter().flatten().copied()).max().unwrap_or(0)).await?;
+        Ok(StreamOutcome { share, readings, killed_at_ms, late_views_at })
     }
 
-    /// Creates the late views, if they were asked for, and returns a time at which they can be read, if they answer in time.
+    /// Creates the late views, if they were asked for, and returns a time at which they can be read.
     async fn ask_late(&self, measured_ms: &Range<u64>) -> Result<Option<u64>> {
         if !self.load.late_views {
             return Ok(None);
@@ -184,12 +190,10 @@ impl Trial<'_> {
         sleep_until(halfway_ms).await;
         eprintln!("creating the late views");
         self.client.sql(&schema.late_sql()).await?;
-        // The other views are still checked if these take too long.
         let limit = Duration::from_millis(measured_ms.end.saturating_sub(now_ms())) + self.grace / 2;
-        let Ok(readable_at) = timeout(limit, check::await_late_views(&self.client, &schema)).await else {
-            return Ok(None);
-        };
-        let readable_at = readable_at?;
+        let patient = self.client.giving_up_after(limit);
+        let answered = timeout(limit, check::await_late_views(&patient, &schema)).await;
+        let readable_at = answered.context("they did not answer in time")??;
         eprintln!("the late views answered after {} ms", grouped(now_ms().saturating_sub(halfway_ms)));
         Ok(Some(readable_at))
     }

@@ -11,10 +11,12 @@ mod partition;
 mod recompute;
 mod tracked;
 
+use std::cell::Cell;
+
 use anyhow::{Context, Result};
 use deltaflow_client::{ApiClient, BatchReceipt, CompletedTime};
 use foldhash::HashMap;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -54,8 +56,8 @@ pub(crate) struct CheckVerdict {
     pub wrong: Vec<String>,
 }
 
-/// The name of a view, and its content if it could be read.
-type ViewRead = (String, Option<ViewContent>);
+/// The name of a view, and its content, unless the engine no longer had its time or the read failed.
+type ViewRead = (String, Result<Option<ViewContent>>);
 
 impl Sums {
     pub(crate) fn of(views: impl IntoIterator<Item = String>) -> Self {
@@ -88,8 +90,14 @@ pub(crate) async fn judge(
     let late = if late_views { traffic.schema.late_view_names() } else { Vec::new() };
     let time = sums.complete;
     let views = stream::iter(late.into_iter().chain(traffic.schema.view_names()));
-    let reads = views.map(async |view| read(client, &view, time).await.map(|content| (view, content)));
-    let reads: Vec<ViewRead> = reads.buffer_unordered(CONCURRENT_READS).try_collect().await?;
+    // Once the engine has failed to answer, a read would only wait, so the other views are not read.
+    let has_failed = Cell::new(false);
+    let reads = views.map(async |view| {
+        let content = if has_failed.get() { Ok(None) } else { read(client, &view, time).await };
+        has_failed.update(|before| before || content.is_err());
+        (view, content)
+    });
+    let reads: Vec<ViewRead> = reads.buffer_unordered(CONCURRENT_READS).collect().await;
     let check = move || {
         let mut verdict = compare(&traffic, &ledger, &reads, &sums, recompute::PARTITION_BITS);
         verdict.wrong.extend(lookups::differences(&traffic, &ledger, &parcels));
@@ -157,12 +165,13 @@ fn compare(
         let summed = sums.views.get(view);
         verdict.rows += right.fingerprint.rows as u64;
         let of_read = match (read, summed) {
-            (Some(read), _) => read.difference(&right),
-            (None, Some(_)) => {
+            (Err(why), _) => Some(format!("failed: {why:#}")),
+            (Ok(Some(read)), _) => read.difference(&right),
+            (Ok(None), Some(_)) => {
                 verdict.unread_views += 1;
                 None
             }
-            (None, None) => Some("came too late, so the view is unchecked".into()),
+            (Ok(None), None) => Some("came too late, so the view is unchecked".into()),
         };
         let of_subscription = summed.and_then(|summed| summed.difference(right.fingerprint));
         for (source, difference) in [("a read", of_read), ("the subscription", of_subscription)] {

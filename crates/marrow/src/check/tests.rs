@@ -41,9 +41,9 @@ fn answers_after(applied: &[AppliedBatch]) -> (Vec<ViewRead>, Sums) {
     let ledger = SortedLedger::new(&traffic, applied, complete);
     let mut content = recompute::run(&ledger, answers::all(&traffic.schema), ONE_PARTITION).views.0;
     let names = traffic.schema.view_names().into_iter().chain(traffic.schema.late_view_names());
-    let reads = names.map(|view| (view.clone(), Some(content.remove(&view).unwrap_or_default()))).collect_vec();
-    let views = reads.iter().map(|(view, read)| (view.clone(), read.as_ref().unwrap().fingerprint)).collect();
-    (reads, Sums { views, complete })
+    let reads = names.map(|view| (view.clone(), content.remove(&view).unwrap_or_default())).collect_vec();
+    let views = reads.iter().map(|(view, read)| (view.clone(), read.fingerprint)).collect();
+    (reads.into_iter().map(|(view, read)| (view, Ok(Some(read)))).collect(), Sums { views, complete })
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn the_answers_do_not_depend_on_the_partitions_and_nearly_all_have_rows() {
 #[test]
 fn one_row_too_many_is_noticed_in_every_view_by_read_and_by_subscription() {
     let (mut reads, mut sums) = answers_after(&ledger());
-    reads.iter_mut().for_each(|(_, read)| read.as_mut().unwrap().add("[1]"));
+    reads.iter_mut().for_each(|(_, read)| read.as_mut().unwrap().as_mut().unwrap().add("[1]"));
     sums.views.values_mut().for_each(|fingerprint| fingerprint.add("[1]", 1));
     assert_eq!(compare(&traffic(), &ledger(), &reads, &sums, ONE_PARTITION).wrong.len(), 2 * 604);
 }
