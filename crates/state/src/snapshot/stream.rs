@@ -23,8 +23,11 @@ use crate::stream::held::KeysPin;
 use crate::stream::{NumberedImage, ids_in, numbered_column, with_keys};
 use crate::table::{GroupKeys, IdSet, KeyId, NO_ID, ranks_of};
 
-/// A read by ranks looks up about this many keys at once.
+/// A read by ranks lists about this many keys at once.
 const KEYS_AT_ONCE: usize = PIECE_WEIGHT / 2;
+/// It looks up the keys of about this many rows in one piece. They are scattered over all the pages, so each costs a microsecond
+/// or more, and a tick may wait for a piece at each of its exchanges.
+const SCATTERED_ROWS: usize = PIECE_WEIGHT / 4;
 /// A read by ranks makes a copy in their order if more than this fraction of the rows are on disk.
 const COLD_FRACTION: usize = 4;
 /// Each run of that copy has this weight. A longer sort would keep the worker for too long.
@@ -291,6 +294,7 @@ impl StreamRows {
     fn look_up_ranks(self, ranks: RangeInclusive<KeyRank>) -> StreamPieces<Chunk> {
         let mut rest = Some(ranks);
         let this = self.clone();
+        let ids_in_piece = (SCATTERED_ROWS as f64 / self.rows_per_key().max(1.0)).ceil() as usize;
         let batches = std::iter::from_fn(move || {
             let ranks = rest.take().filter(|ranks| !ranks.is_empty())?;
             let (mut ids, last) = this.pin.keys.read(|group, held| {
@@ -301,8 +305,11 @@ impl StreamRows {
             });
             rest = last.and_then(|last| Some(last.checked_add(1)?..=*ranks.end()));
             ids.sort_unstable();
-            Some(groups_of_ids(&this.numbered.format, &ids))
+            // Segments that have none of the keys still make a piece, so that the reader's turn can end.
+            let pieces = ids.chunks(ids_in_piece).pad_using(1, |_| &[]);
+            Some(Vec::from_iter(pieces.map(|ids| groups_of_ids(&this.numbered.format, ids))))
         });
+        let batches = batches.flatten();
         let columns: Rc<[usize]> = self.numbered.every_column().into();
         let numbered = self.numbered.clone();
         let found = batches.flat_map(move |ids| numbered.clone().lookup_in_pieces(Rc::new(ids), Rc::clone(&columns)));

@@ -250,6 +250,23 @@ fn numbered_rows_spill_and_slices_of_them_read_the_disk_about_once() {
     assert!(rows == 1_200_000 && slices > 40 && read_bytes < 5 * bytes, "{slices} slices read {read_bytes} of {bytes}");
 }
 
+#[test]
+fn a_slice_of_keys_that_have_many_rows_each_comes_in_small_pieces() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut scenario = Scenario::new(&MemoryBudget::new(1 << 30, folder.path().into()), TableSizes::USUAL);
+    let rows = parcels(0..10_000, 1);
+    for value in 0..12 {
+        let values = vec![value; rows.len()];
+        scenario.writer.apply(CommitTime(1001), &rows.with_columns([&[values.into()], &rows.columns()[1..]].concat()));
+    }
+    let snapshot = scenario.stream.latest();
+    let middle = snapshot.rank_after(KeyRank::MIN, 60_000).unwrap();
+    let slices = [KeyRank::MIN..=middle, middle + 1..=KeyRank::MAX].map(|ranks| snapshot.scan_ranks(ranks));
+    let pieces = Vec::from_iter(slices.into_iter().flatten().map(|rows| rows.len()));
+    assert!(snapshot.is_numbered() && pieces.iter().sum::<usize>() == 120_000);
+    assert!(pieces.iter().all(|&rows| rows <= crate::PIECE_WEIGHT / 2), "{pieces:?}");
+}
+
 fn format() -> StateFormat {
     StateFormat::stream(&LAYOUTS, &[1], EXPIRY)
 }
