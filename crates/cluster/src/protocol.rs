@@ -155,6 +155,8 @@ pub(crate) struct ReplicaConfig {
     pub(crate) start_from: Option<CheckpointChoice>,
     /// The partial checkpoint of which the members are to load their parts.
     pub(crate) partial: Option<CheckpointId>,
+    /// Whether the members are only to copy their parts of that checkpoint to their own disks, and then to leave.
+    pub(crate) only_fetches: bool,
 }
 
 /// What a member of a replica reports to its leader.
@@ -175,6 +177,8 @@ pub(crate) enum MemberReport {
     PartAbandoned,
     /// Whether the member has loaded its part of the partial checkpoint that it was asked for.
     PartialLoaded(bool),
+    /// The member has its part of the checkpoint on its own disk, which is all that it was invited for.
+    Fetched,
 }
 
 impl WorkerAddress {

@@ -168,6 +168,8 @@ pub(crate) struct HealthReadings {
     /// When another replica of the shard said that it has a recent checkpoint, unless a later answer has denied that.
     pub(crate) other_saves_as_of: Option<Instant>,
     pub(crate) lag: Option<Duration>,
+    /// In a cluster's leader, whether its replica is still reading the checkpoint that it starts from, and so must fall behind.
+    pub(crate) is_opening: bool,
     /// The time that the replica's tables and all its named views that have begun have reached.
     pub(crate) slowest_time: Option<CommitTime>,
     pub(crate) other_checkpoint: Option<OtherCheckpoint>,

@@ -34,6 +34,16 @@ pub(crate) struct Report {
     pub applied: Option<AppliedTicks>,
     /// The first tick that the sender may still read.
     pub keep_from: Option<TickIndex>,
+    /// A count that grows while the sender works towards moving `keep_from`.
+    pub headway: u64,
+}
+
+/// The first ticks that the log's readers still need.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LogPins {
+    pub by_any: Option<TickIndex>,
+    /// Counts only the readers that have lately made headway.
+    pub by_advancing: Option<TickIndex>,
 }
 
 /// The first tick that a replica has not applied, by four measures.
@@ -61,7 +71,7 @@ impl Progress {
     /// divide it.
     pub fn start(link: SequencerLink, shard: usize) -> Self {
         let (report, mut latest) =
-            watch::channel(Report { replica: unique_id(), shard, applied: None, keep_from: None });
+            watch::channel(Report { replica: unique_id(), shard, applied: None, keep_from: None, headway: 0 });
         let reporter = spawn(async move {
             while !matches!(tokio::time::timeout(REPEAT_EVERY, latest.changed()).await, Ok(Err(_dropped))) {
                 link.send(&Message::Progress(*latest.borrow_and_update()));
@@ -83,5 +93,13 @@ impl Progress {
     /// Keeps the ticks from `next` on, and the base at `next` if there is one, in place of what was kept before.
     pub fn keep_from(&self, next: TickIndex) {
         self.report.send_modify(|report| report.keep_from = Some(next));
+    }
+
+    /// Reports that the reader is getting on with its work, so that its pin lasts however old it is. The next report tells.
+    pub fn note_headway(&self) {
+        self.report.send_if_modified(|report| {
+            report.headway += 1;
+            false
+        });
     }
 }

@@ -96,6 +96,12 @@ impl PartLoader {
         let assembly = Assembly { pieces, memory, folder, ledger: CheckpointLedger::default(), update_count: 0 };
         blocking(move || assembly.part(manifest)).await
     }
+
+    /// Copies the rest of the part to this node's folder, if it is on another node.
+    pub(crate) async fn store(self) -> io::Result<()> {
+        let PieceSource::OtherNode(download) = self.source else { return Ok(()) };
+        self.folder.receive(self.manifest, download).await.map(drop)
+    }
 }
 
 impl Assembly {

@@ -8,6 +8,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Instant;
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -95,10 +96,12 @@ impl CheckpointFolder {
         mut pieces: mpsc::Receiver<io::Result<Bytes>>,
     ) -> io::Result<()> {
         let _writing = self.lock();
+        let began = Instant::now();
         let missing = missing_extents(manifest.extents(), held);
+        let bytes = missing.iter().map(|extent| extent.bytes as u64).sum();
         fs::create_dir_all(&self.path)?;
         self.delete_broken_manifests()?;
-        self.make_room(manifest, missing.iter().map(|extent| extent.bytes as u64).sum())?;
+        self.make_room(manifest, bytes)?;
         for extents in missing.chunk_by(|this, that| this.file == that.file) {
             let mut file = self.open_for_writing(extents[0].file)?;
             for extent in extents {
@@ -110,7 +113,9 @@ impl CheckpointFolder {
             }
             file.finish()?;
         }
-        self.commit(manifest)
+        self.commit(manifest)?;
+        tracing::info!("fetched {} MB of {} in {:.1?}", bytes / 1_000_000, manifest.part.checkpoint, began.elapsed());
+        Ok(())
     }
 
     /// Deletes the other checkpoints, unless the disk has room for the `incoming` part's `bytes` beside them, and for a

@@ -1,11 +1,12 @@
 //! Forms a replica out of several workers' processes, as its leader or as an invited member.
 
+use std::io;
 use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_dataflow::Shape;
 use deltaflow_log::Writer;
-use deltaflow_model::{Code, CommitTime, Error};
+use deltaflow_model::{Code, Error};
 use deltaflow_wire::Replies;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -14,8 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::mesh::MeshFailure;
 use super::recovery::{self, SkippedCheckpoints};
-use super::shortcut::ShortcutPolicy;
-use super::{LeaderActions, WorkerNode, mesh};
+use super::{LeaderActions, WorkerNode, catching_up, fetching, mesh};
 use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId, nonce};
 use crate::exchange_client::{self, MessagesLost};
@@ -32,7 +32,9 @@ const REST_AFTER_RESIGNING: Duration = Duration::from_secs(10);
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The reason why a replica ended, or never started.
-enum Ending {
+pub(super) enum Ending {
+    /// A member that was invited only to fetch its part has done so.
+    Fetched,
     CannotRestore(RestoreFailure),
     /// The process `from` cannot connect to the process `to`.
     CannotReach {
@@ -40,6 +42,16 @@ enum Ending {
         to: usize,
     },
     Failed(Error),
+}
+
+impl Ending {
+    pub(super) fn cannot_restore(
+        CheckpointChoice { checkpoint, sources }: &CheckpointChoice,
+        error: &io::Error,
+    ) -> Self {
+        let reason = format!("{checkpoint}, held by {sources:?}: {error}");
+        Self::CannotRestore(RestoreFailure { reason, obstacle: error.kind().into() })
+    }
 }
 
 /// Forms a replica of `members` and leads it. Returns the reason why it ended.
@@ -87,9 +99,13 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
         Err(error) => return error,
     };
     node.health.lock().awaits_checkpoint = false;
-    let from = start_from.as_ref().map(|choice| choice.checkpoint.time).unwrap_or_default();
-    let partial = partial_checkpoints::choose(&node.host, incarnation, from).await;
-    let config = ReplicaConfig { incarnation, shard, members, start_from, partial };
+    let mut config = ReplicaConfig { incarnation, shard, members, start_from, partial: None, only_fetches: false };
+    let fetching = match fetching::fetch_until_recent(node, &mut config, skipped).await {
+        Ok(fetching) => fetching,
+        Err(ending) => return note_ending(node, &config, skipped, ending),
+    };
+    let from = config.start_from.as_ref().map(|choice| choice.checkpoint.time);
+    config.partial = partial_checkpoints::choose(&node.host, incarnation, from.unwrap_or_default()).await;
     match &config.start_from {
         Some(CheckpointChoice { checkpoint, sources }) => {
             tracing::info!(members = ?config.members, ?sources, "forming a replica from {checkpoint}");
@@ -113,7 +129,7 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
     let ending = tokio::select! {
         ending = leading => ending,
         Some(ending) = member_streams.next() => ending,
-        time = shortcut(node, &mut skipped.shortcuts) => {
+        time = catching_up::until_shortcut(node, writer, &mut skipped.shortcuts, from, fetching) => {
             skipped.wanted_from = Some(time);
             return Error::new(Code::Cancelled, "it will catch up sooner from the other replica's checkpoint");
         }
@@ -125,8 +141,14 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
             return Error::new(Code::HistoryGone, format!("shard {shard} no longer has its exchange messages after {after}"));
         }
     };
+    note_ending(node, &config, skipped, ending)
+}
+
+/// Remembers what the next attempt must avoid, and returns the error that this one ends with.
+fn note_ending(node: &WorkerNode, config: &ReplicaConfig, skipped: &mut SkippedCheckpoints, ending: Ending) -> Error {
     match ending {
         Ending::Failed(error) => error,
+        Ending::Fetched => Error::new(Code::Unavailable, "a member has left"),
         Ending::CannotReach { from, to } => {
             // Either may be at fault, so chance decides which is left out. If the other was, the next attempt shows it.
             let reason = format!("{} cannot reach {}", config.member(from).name, config.member(to).name);
@@ -139,21 +161,6 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
         Ending::CannotRestore(RestoreFailure { reason, obstacle }) => {
             config.start_from.as_ref().inspect(|choice| skipped.note_failure(choice.checkpoint, obstacle));
             Error::new(Code::Unavailable, format!("skipping a checkpoint: {reason}"))
-        }
-    }
-}
-
-/// Resolves, with the time of another replica's checkpoint, once this replica had better start again from that.
-async fn shortcut(node: &WorkerNode, policy: &mut ShortcutPolicy) -> CommitTime {
-    policy.note_start();
-    loop {
-        sleep(STATS_EVERY).await;
-        let health = node.health.lock();
-        let Some((other, reached)) = health.other_checkpoint.zip(health.slowest_time) else { continue };
-        let nodes = health.workers.iter().flat_map(|worker| &worker.nodes);
-        let state_bytes: usize = nodes.map(|node| node.bytes + node.spilled_bytes).sum();
-        if policy.review(STATS_EVERY, other.time.since(reached), state_bytes as u64, other.can_serve) {
-            return other.time;
         }
     }
 }
@@ -176,7 +183,8 @@ pub(super) async fn conditions(node: &WorkerNode, workers: Vec<WorkerAddress>) -
 /// Runs as `process` of a replica that another worker leads, until the replica fails or the leader disconnects.
 pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usize, replies: Replies<WorkerProtocol>) {
     let Some(_slot) = node.slot_assignment.take_slot() else { return };
-    tracing::info!(members = ?config.members, process, "joining a replica");
+    let purpose = if config.only_fetches { "fetching a checkpoint for" } else { "joining" };
+    tracing::info!(members = ?config.members, process, "{purpose} a replica");
     node.stop_following_log();
     *node.health.lock() = Default::default();
     let watch_disk = async {
@@ -197,8 +205,16 @@ pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usiz
 
 async fn assist(node: &WorkerNode, config: ReplicaConfig, index: usize, replies: &Replies<WorkerProtocol>) {
     let tell = async |reports| replies.send(&WorkerResponse::MemberReport(reports)).await.is_ok();
-    let (shape, restored) = match take_place(node, &config, index).await {
+    let place = match config.only_fetches {
+        true => fetching::fetch_part(node, &config, index).await.and(Err(Ending::Fetched)),
+        false => take_place(node, &config, index).await,
+    };
+    let (shape, restored) = match place {
         Ok(place) => place,
+        Err(Ending::Fetched) => {
+            tell(MemberReport::Fetched).await;
+            return;
+        }
         Err(Ending::CannotRestore(failure)) => {
             tell(MemberReport::CannotRestore(failure)).await;
             return;
@@ -236,8 +252,8 @@ fn usage(node: &WorkerNode) -> Usage {
     node.host.usage(&node.health.lock().workers)
 }
 
-/// Invites the member that is to run `process`, and records its reports. Returns when that member is lost.
-async fn invite(
+/// Invites the member that is to run `process`, and records its reports. Returns when that member is lost, or done.
+pub(super) async fn invite(
     node: &WorkerNode,
     config: &ReplicaConfig,
     process: usize,
@@ -251,13 +267,18 @@ async fn invite(
         Ok(reports) => reports,
         Err(error) => return lost(error.to_string()),
     };
-    if config.partial.is_none() {
+    if config.partial.is_none() && !config.only_fetches {
         node.health.lock().members_partial.push(None);
     }
     loop {
         match reports.next().await {
             Ok(Some(WorkerResponse::MemberReport(MemberReport::PartialLoaded(is_loaded)))) => {
                 node.health.lock().members_partial.push(config.partial.filter(|_| is_loaded))
+            }
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::Fetched))) => {
+                // The member has freed its slot for the next invitation by the time that the stream ends.
+                while let Ok(Some(_)) = reports.next().await {}
+                return Ending::Fetched;
             }
             Ok(Some(WorkerResponse::MemberReport(MemberReport::PartSaved))) => _ = note_part.send(PartOutcome::Saved),
             Ok(Some(WorkerResponse::MemberReport(MemberReport::PartFailed))) => _ = note_part.send(PartOutcome::Failed),
@@ -293,17 +314,12 @@ async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -
             }
             empty
         }
-        Some(CheckpointChoice { checkpoint, sources }) => {
+        Some(choice @ CheckpointChoice { checkpoint, sources }) => {
             let download = |part: PartId| recovery::download(node, &config.shard[sources[part.process]], part);
             let writer = || node.writer();
             let restoring =
                 restore(&node.host, *checkpoint, config.incarnation, process, &node.health, writer, download);
-            restoring.await.map_err(|error| {
-                Ending::CannotRestore(RestoreFailure {
-                    reason: format!("{checkpoint}, held by {sources:?}: {error}"),
-                    obstacle: error.kind().into(),
-                })
-            })?
+            restoring.await.map_err(|error| Ending::cannot_restore(choice, &error))?
         }
     };
     let peers = mesh::connect(node, config, process).await.map_err(|failure| match failure {

@@ -12,6 +12,8 @@
 //! number of replicas costs only time or cores. The one requirement is that two replicas' processes never mix: a worker
 //! has one slot, and every socket and checkpoint names its incarnation. See `journal/two-replicas.md`.
 
+mod catching_up;
+mod fetching;
 mod formation;
 mod membership;
 mod mesh;
@@ -272,6 +274,7 @@ impl LeaderActions for WorkerNode {
     }
 
     fn lag(&self) -> Option<Duration> {
-        self.health.lock().lag
+        let health = self.health.lock();
+        health.lag.filter(|_| !health.is_opening)
     }
 }

@@ -16,7 +16,7 @@ use super::formation::conditions;
 use super::shortcut::ShortcutPolicy;
 use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, CheckpointId, Download, Incarnation, PartId, choose};
-use crate::protocol::{RestoreObstacle, WorkerRequest, WorkerResponse};
+use crate::protocol::{ReplicaConfig, RestoreObstacle, WorkerRequest, WorkerResponse};
 use crate::replica::{head, rebuild};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -126,6 +126,19 @@ pub(super) async fn choose_start(
         node.health.lock().awaits_checkpoint = true;
         sleep(LOOK_AGAIN_AFTER).await;
     }
+}
+
+/// Chooses a checkpoint for the replica of `config` that is later than the one that it has `fetched`, if there is any.
+pub(super) async fn choose_later(
+    node: &WorkerNode,
+    config: &ReplicaConfig,
+    fetched: CheckpointId,
+    skipped: &SkippedCheckpoints,
+) -> Option<CheckpointChoice> {
+    let mut held = parts_held(node, &config.shard, USUAL_LISTING_TIME).await.held;
+    // Only the same replica's checkpoints share their pieces.
+    held.retain(|(_, part)| part.checkpoint.by == fetched.by && part.checkpoint.time > fetched.time);
+    choose(config.incarnation, &config.members, &held, &skipped.unusable)
 }
 
 /// Whether no replica has this shard's state, by the account of its own workers and of the next shard's.

@@ -53,7 +53,7 @@ pub trait LeaderActions {
     /// Clears the worker's state once the replica that it led has ended.
     fn step_down(&self);
 
-    /// How far the replica that this worker leads is behind the log, if that is known.
+    /// How far the replica that this worker leads is behind the log, if that is known and it has opened its state.
     fn lag(&self) -> Option<Duration>;
 }
 

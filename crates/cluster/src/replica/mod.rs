@@ -48,7 +48,7 @@ pub(crate) use self::build::{head, rebuild, superseded};
 use self::driver::Driver;
 pub(crate) use self::handle::Replica;
 use self::opening::ReplicaOrigin;
-pub(crate) use self::opening::{Restored, restore};
+pub(crate) use self::opening::{Restored, fetch, restore};
 pub(crate) use self::process::{PartOutcome, Process, STATS_EVERY};
 use self::publisher::Publisher;
 use self::request::DriverRequest;

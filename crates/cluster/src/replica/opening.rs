@@ -148,14 +148,30 @@ async fn load(
     download: Option<Download>,
 ) -> io::Result<Restored> {
     let loading = PartLoader::begin(&host.folder, id, download).await?;
-    let progress = match loading.origin() {
-        Some((place, ..)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
-        Some((_, pool, ..)) if pool != host.pool() => return Err(io::Error::other("it is of another pool of workers")),
-        Some((_, _, build, position)) => Some(hold_log(host, &writer(), build, position.clone()).await?),
-        None => None,
-    };
+    let progress = check_origin(host, loading.origin(), writer).await?;
     let (part, ledger) = loading.finish(host.memory.clone()).await?;
     Ok(Restored { part, ledger, progress, ends_an_outage: false })
+}
+
+/// Copies a part to this node's disk without loading it. The log is kept for it for as long as a restart may take.
+pub(crate) async fn fetch(host: &Host, id: PartId, writer: impl Fn() -> Writer, download: Download) -> io::Result<()> {
+    let loading = PartLoader::begin(&host.folder, id, Some(download)).await?;
+    let _progress = check_origin(host, loading.origin(), writer).await?;
+    loading.store().await
+}
+
+/// Checks that this node could start from a part of this `origin`. If it is the first, the result retains the ticks that follow it.
+async fn check_origin(
+    host: &Host,
+    origin: Option<(Place, usize, Build, &Position)>,
+    writer: impl Fn() -> Writer,
+) -> io::Result<Option<Progress>> {
+    match origin {
+        Some((place, ..)) if place != host.place => Err(io::Error::other(format!("it is of {place:?}"))),
+        Some((_, pool, ..)) if pool != host.pool() => Err(io::Error::other("it is of another pool of workers")),
+        Some((_, _, build, position)) => hold_log(host, &writer(), build, position.clone()).await.map(Some),
+        None => Ok(None),
+    }
 }
 
 /// Checks that the checkpoint at `position` belongs to this log and its latest build, and retains the ticks that follow
@@ -199,7 +215,7 @@ pub(super) async fn open(
             progress.keep_from(base.position.next);
             publisher.exchange.open(build, process.inbox(), OutboxSnapshot::default(), base.position.time);
             let (mut opened, held) = plan(base.position.clone(), build, host, writer).await?;
-            load_tables(base, host.place, &mut opened, writer, process, publisher).await?;
+            load_tables(base, host.place, &mut opened, writer, progress, process, publisher).await?;
             (opened, held, Vec::new())
         }
     };
@@ -255,6 +271,7 @@ async fn load_tables(
     place: Place,
     opened: &mut Opened,
     writer: &Writer,
+    progress: &Progress,
     process: &mut Process,
     publisher: &Publisher,
 ) -> Result<()> {
@@ -279,6 +296,7 @@ async fn load_tables(
             tokio::time::sleep(LOOK_EVERY).await;
         }
         time = time.next();
+        progress.note_headway();
         let batches = opened.lookahead.without_purged_rows(&opened.position, vec![batch]).await;
         opened.replay_room.note_sent(&batches);
         process.send(Command::Tick { time, batches });

@@ -18,7 +18,7 @@ use super::table_files::TableFiles;
 use crate::entry::CompactionState;
 use crate::ledger::Ledger;
 use crate::log::unreadable;
-use crate::progress::ABSENCE_TIMEOUT;
+use crate::progress::{ABSENCE_TIMEOUT, LogPins};
 use crate::tasks::offload;
 use crate::{BlobName, Log, Position, TickIndex};
 
@@ -28,8 +28,8 @@ const FORMAT: Format = Format::tagged("manifest");
 const BASE_AGE: Duration = Duration::from_secs(60);
 /// A base is kept for one more snapshot interval, which gives a replica that has just chosen it the time to pin it.
 pub(super) const KEPT_AGE: Duration = BASE_AGE.saturating_add(SNAPSHOT_EVERY);
-/// A pin on a snapshot of this age is ignored, so that a stuck replica can't make the log grow for ever. The replica
-/// can start again from a base.
+/// A pin on a snapshot of this age is ignored unless its reader is advancing, so that a stuck replica can't make the log
+/// grow for ever. The replica can start again from a base.
 const MAX_PINNED_AGE: Duration = Duration::from_hours(2);
 
 /// The description of one snapshot. The default stands for the start of the log.
@@ -73,14 +73,15 @@ impl Manifest {
         tables: BTreeMap<TableId, TableFiles>,
         dedup: Vec<Layer>,
         script: BlobName,
-        pinned_from: Option<TickIndex>,
+        pinned_from: LogPins,
         now: Duration,
     ) -> Self {
         let mut earlier: Vec<SnapshotRef> = self.earlier.iter().cloned().chain([self.snapshot_ref()]).collect();
         let can_start_at = |&at: &usize| {
             let age = now.saturating_sub(earlier[at].running);
             let successor = earlier.get(at + 1).map_or(position.next, |it| it.next);
-            age >= KEPT_AGE && (pinned_from.is_none_or(|pin| successor <= pin) || age >= MAX_PINNED_AGE)
+            let pin = if age < MAX_PINNED_AGE { pinned_from.by_any } else { pinned_from.by_advancing };
+            age >= KEPT_AGE && pin.is_none_or(|pin| successor <= pin)
         };
         let first = (0..earlier.len()).rfind(can_start_at).unwrap_or(0);
         earlier.drain(..first);
@@ -128,11 +129,11 @@ impl Manifest {
 
     /// A manifest of the next generation with the same content.
     pub(super) fn repeated(&self) -> Self {
-        self.repeated_at(self.position.running, None)
+        self.repeated_at(self.position.running, LogPins::default())
     }
 
     /// Like [`Self::repeated`], without the earlier snapshots that are not needed at the running time `now`.
-    pub(super) fn repeated_at(&self, now: Duration, pinned_from: Option<TickIndex>) -> Self {
+    pub(super) fn repeated_at(&self, now: Duration, pinned_from: LogPins) -> Self {
         let script = self.script.clone().expect("every snapshot has a script");
         self.succeed(self.position.clone(), self.tables.clone(), self.dedup.clone(), script, pinned_from, now)
     }

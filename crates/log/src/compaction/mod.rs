@@ -66,8 +66,9 @@ use self::sweep::sweep_after;
 use self::tables::Tables;
 use crate::entry::CompactionState;
 use crate::ledger::Ledger;
+use crate::progress::LogPins;
 use crate::tasks::{Task, spawn_apart};
-use crate::{BlobName, Log, Position, TICK, TickIndex};
+use crate::{BlobName, Log, Position, TICK};
 
 pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const MANIFEST_EXTENSION: &str = "manifest";
@@ -109,8 +110,7 @@ pub(crate) struct SnapshotOffer {
 /// The sequencer's current state. The compactor itself may be far behind the head of the log.
 pub(crate) struct SequencerStatus {
     pub head: Position,
-    /// The first tick that a replica still needs.
-    pub pinned_from: Option<TickIndex>,
+    pub pinned_from: LogPins,
     pub shards: usize,
     /// The memory budget of the sequencer's process.
     pub budget_bytes: usize,
@@ -214,10 +214,11 @@ impl CompactionTask {
     }
 
     /// The first tick that a replica or the continuous backup still needs, after the snapshot `last`.
-    async fn pinned_from(&self, last: &Manifest) -> Option<TickIndex> {
+    async fn pinned_from(&self, last: &Manifest) -> LogPins {
         let head = self.status.borrow().head.clone();
         let for_backup = self.log.held_for_backup(&head, last.oldest().next).await;
-        self.status.borrow().pinned_from.into_iter().chain(for_backup).min()
+        let pins = self.status.borrow().pinned_from;
+        LogPins { by_any: pins.by_any.into_iter().chain(for_backup).min(), ..pins }
     }
 
     fn is_far_behind(&self, position: &Position) -> bool {

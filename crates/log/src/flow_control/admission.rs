@@ -27,7 +27,7 @@ use super::pace::{TICK, TickPace, TickPolicy};
 use super::tick_weight_within;
 use crate::TickIndex;
 use crate::entry::TickEntry;
-use crate::progress::{ABSENCE_TIMEOUT, AppliedTicks, RESTART_TIMEOUT, Report};
+use crate::progress::{ABSENCE_TIMEOUT, AppliedTicks, LogPins, RESTART_TIMEOUT, Report};
 use crate::segment::Header;
 
 /// Input is stopped while the replicas lag by this much time, or this much weight per shard.
@@ -75,6 +75,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const CATCHING_UP_LAG: Duration = Duration::from_secs(2);
 /// A shard is at work while its tables lag by less than this. Flow control keeps those of a slow one well within it.
 const AT_WORK_LAG: Duration = Duration::from_secs(7);
+/// A reader is stuck once it has neither moved its pin nor made headway for this long, which outlasts any one step of a rebuild.
+const STUCK_AFTER: Duration = Duration::from_mins(30);
 /// How long a new sequencer waits for reports before it lets any of the log be trimmed.
 const STARTUP_GRACE: Duration = Duration::from_secs(10);
 
@@ -104,6 +106,7 @@ struct Reporter {
     report: Report,
     first_heard: Instant,
     last_heard: Instant,
+    last_advanced: Instant,
 }
 
 /// What one tick admitted.
@@ -141,8 +144,11 @@ impl AdmissionControl {
 
     /// Records a replica's progress report.
     pub(crate) fn receive(&mut self, report: Report, now: Instant) {
-        let first_heard = self.replicas.get(&report.replica).map_or(now, |known| known.first_heard);
-        self.replicas.insert(report.replica, Reporter { report, first_heard, last_heard: now });
+        let known = self.replicas.get(&report.replica);
+        let first_heard = known.map_or(now, |known| known.first_heard);
+        let still = known.filter(|it| (it.report.keep_from, it.report.headway) == (report.keep_from, report.headway));
+        let last_advanced = still.map_or(now, |known| known.last_advanced);
+        self.replicas.insert(report.replica, Reporter { report, first_heard, last_heard: now, last_advanced });
         self.time_applied_ticks(now);
     }
 
@@ -374,15 +380,19 @@ impl AdmissionControl {
         self.loads.range(self.loads.partition_point(|load| applied.is_none_or(|applied| load.index < applied))..)
     }
 
-    /// The first tick that some replica may still need. That is tick 0 until every replica has had time to report. If one of
+    /// The first ticks that replicas may still need. That is tick 0 until every replica has had time to report. If one of
     /// the remote shards has not reported at all, its replicas were away before this sequencer started.
-    pub(crate) fn pinned_from(&self, now: Instant) -> Option<TickIndex> {
+    pub(crate) fn pinned_from(&self, now: Instant) -> LogPins {
         let heard = self.replicas.values().filter(|it| it.report.applied.is_some()).map(|it| it.report.shard);
         let misses_a_shard = || heard.filter(|&shard| shard < self.remote_shards).unique().count() < self.remote_shards;
         if now - self.started < STARTUP_GRACE || now - self.started < ABSENCE_TIMEOUT && misses_a_shard() {
-            return Some(0);
+            return LogPins { by_any: Some(0), by_advancing: Some(0) };
         }
-        self.replicas.values().filter_map(|it| it.report.keep_from).min()
+        let advancing = self.replicas.values().filter(|it| now - it.last_advanced < STUCK_AFTER);
+        LogPins {
+            by_any: self.replicas.values().filter_map(|it| it.report.keep_from).min(),
+            by_advancing: advancing.filter_map(|it| it.report.keep_from).min(),
+        }
     }
 }
 
@@ -413,11 +423,12 @@ mod tests {
         for second in 0..=seconds {
             for (replica, _) in (0..).zip(replicas).filter(|(_, alive)| alive.contains(&second)) {
                 let applied = Some(AppliedTicks::before(second));
-                control.receive(Report { replica, shard: 0, applied, keep_from: Some(replica) }, at(second));
+                control
+                    .receive(Report { replica, shard: 0, applied, keep_from: Some(replica), headway: 0 }, at(second));
             }
             control.forget_silent_reporters(at(second));
         }
-        control.pinned_from(at(seconds))
+        control.pinned_from(at(seconds)).by_any
     }
 
     #[test]
@@ -428,7 +439,7 @@ mod tests {
             control.accumulated_lag = TOLERATED_LAG + Duration::from_millis(backoff_ms);
             for (replica, next) in [(0, 1000), (1, other_at)] {
                 let applied = Some(AppliedTicks::before(next));
-                control.receive(Report { replica, shard: 0, applied, keep_from: None }, now);
+                control.receive(Report { replica, shard: 0, applied, keep_from: None, headway: 0 }, now);
             }
             control.next_accumulated_lag(1000, now) < control.accumulated_lag
         };
@@ -445,7 +456,7 @@ mod tests {
             let is_stopped = |&index: &TickIndex| {
                 let at = started + interval * index as u32;
                 let applied = Some(AppliedTicks::before(0));
-                control.receive(Report { replica: 0, shard: 0, applied, keep_from: None }, at);
+                control.receive(Report { replica: 0, shard: 0, applied, keep_from: None, headway: 0 }, at);
                 let budget = control.budget(index, &CompactionLag::default(), at);
                 control.loads.push_back(TickLoad { index, at, lag: Duration::ZERO, weight: 0, backlog_weight: 0 });
                 budget.live_weight == 0

@@ -236,6 +236,20 @@ async fn a_replica_that_is_stuck_loses_its_pin() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_that_makes_headway_keeps_its_pin_until_it_stops() {
+    let server = Server::with(scans()).await;
+    let progress = Progress::start(server.sequencer.link(), 0);
+    progress.keep_from(0);
+    for _ in 0..5 {
+        sleep(Duration::from_mins(25)).await;
+        progress.note_headway();
+    }
+    assert!(server.ids().await.is_ok());
+    sleep(Duration::from_mins(30) + UNTIL_COMPACTED).await;
+    assert_eq!(server.ids().await.unwrap_err().code, Code::HistoryGone);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dropped_table_leaves_no_files() {
     let (stores, server) = start(scans()).await;
     server.writer.submit(batch(rows([(1, START)]))).await.unwrap();

@@ -330,7 +330,13 @@ impl Writer {
 
     /// Asks that the snapshot at `tick` be kept for another half a minute.
     pub fn keep_from(&self, tick: TickIndex) {
-        self.0.link.send(&Message::Progress(Report { replica: tick, shard: 0, applied: None, keep_from: Some(tick) }));
+        self.0.link.send(&Message::Progress(Report {
+            replica: tick,
+            shard: 0,
+            applied: None,
+            keep_from: Some(tick),
+            headway: 0,
+        }));
     }
 
     /// The latest position that this process has read, which may be stale.

@@ -163,7 +163,7 @@ impl Driver {
                 }
                 () = tokio::time::sleep(LOOK_EVERY), if holds_import => {}
                 Ok(()) = views_moved.changed() => {}
-                _ = periodic_checks.tick() => if let Err(error) = self.run_periodic_checks(decision.done) {
+                _ = periodic_checks.tick() => if let Err(error) = self.run_periodic_checks(decision.done, progress) {
                     return error;
                 },
             }

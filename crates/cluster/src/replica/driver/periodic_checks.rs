@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use deltaflow_dataflow::{MORE_MEMORY_HINT, RowStore};
+use deltaflow_log::Progress;
 use deltaflow_log::flow_control::STRAGGLING_AFTER;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 
@@ -18,7 +19,7 @@ use crate::stats::{CAUGHT_UP_WITHIN, Usage};
 
 impl Driver {
     /// Fails if a disk has lost some rows. That is no reason to stop their view or query, so the replica starts again.
-    pub(super) fn run_periodic_checks(&mut self, done: CommitTime) -> Result<()> {
+    pub(super) fn run_periodic_checks(&mut self, done: CommitTime, progress: &Progress) -> Result<()> {
         self.views.process.note_stats();
         let usages: Vec<Usage> = {
             let health = self.health.lock();
@@ -26,7 +27,7 @@ impl Driver {
             health.members.values().cloned().chain([self.views.host.usage(&health.workers)]).collect()
         };
         let stalls = self.survey.survey_stalls(self.running, &usages, &self.views);
-        self.note_progress(done, &stalls);
+        self.note_progress(done, &stalls, progress);
         self.input.review_overload(self.running, &usages, &self.survey, &self.views);
         let mut troubles = self.troubles(&usages, &stalls);
         if self.failed.values().any(|reason| reason.starts_with(RowStore::READ_FAILED))
@@ -83,13 +84,19 @@ impl Driver {
         Ok(())
     }
 
-    fn note_progress(&mut self, done: CommitTime, stalls: &[(ViewId, Stall)]) {
+    fn note_progress(&mut self, done: CommitTime, stalls: &[(ViewId, Stall)], progress: &Progress) {
         // For a moment after the start, the writer knows less of the log than the checkpoint did.
         let lag = Some(self.writer.latest().time).filter(|&latest| latest >= done).map(|latest| latest.since(done));
         let backfilling = self.survey.survey_backfills(stalls);
         let named = self.survey.positions.iter().filter(|&(&view, _)| self.views.is_named_view(view));
         let slowest_time = named.filter_map(|(_, &(complete, _))| complete).fold(done, CommitTime::min);
         let mut health = self.health.lock();
+        // A replica that keeps up shows its headway by its checkpoints. One that rebuilds or replays may take none for hours.
+        let rows = |views: &[(ViewId, u64)]| views.iter().map(|&(_, rows)| rows).sum::<u64>();
+        let is_replaying = self.writer.latest().time.since(slowest_time) > STRAGGLING_AFTER;
+        if rows(&backfilling) > rows(&health.backfilling) || is_replaying && health.slowest_time < Some(slowest_time) {
+            progress.note_headway();
+        }
         health.slowest_time = Some(slowest_time);
         health.lag = lag.or(health.lag);
         health.backfilling = backfilling;

@@ -99,3 +99,52 @@ async fn a_replica_whose_peer_dies_as_it_starts_again_goes_on_from_its_own_check
     old.lock().clear();
     auditor.audit(&mut world).await;
 }
+
+/// The first transfer waits for the last member's folder, while the other replica saves later checkpoints.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_replica_whose_transfer_was_slow_fetches_a_later_checkpoint_before_it_opens() {
+    for processes in [1, 2] {
+        let mut world = TestWorld::new().await;
+        let mut cluster = Cluster::start(&world, 2 * processes, processes).await;
+        let gateway = cluster.gateway();
+        let mut auditor = Auditor::open(&world, &gateway).await;
+        let leaders = gateway.stats().await.into_iter().map(|stats| stats.members).filter(|it| !it.is_empty());
+        let [kept, mut lost]: [Vec<usize>; 2] = Vec::from_iter(leaders).try_into().unwrap();
+        lost.iter().for_each(|&index| cluster.kill(index));
+
+        // These workers save nothing for a while, so their folders keep all that they have fetched.
+        world.checkpoint_every = Duration::from_secs(10);
+        let host = world.host("slow");
+        let folder = host.folder.clone();
+        let (release, released) = mpsc::channel::<()>();
+        let (note_locked, locked) = tokio::sync::oneshot::channel();
+        let locked_folder = folder.clone();
+        std::thread::spawn(move || locked_folder.clear(|| note_locked.send(()).is_ok() && released.recv().is_ok()));
+        locked.await.unwrap();
+        let slow = lost.pop().unwrap();
+        cluster.revive_on(host, slow);
+        lost.iter().for_each(|&index| cluster.revive_without_checkpoints(&world, index));
+        let is_forming = async || gateway.stats().await.iter().filter(|stats| !stats.members.is_empty()).count() == 2;
+        until(is_forming).await;
+        tokio::time::sleep(world.checkpoint_every / 4).await;
+        let stamp = auditor.audit(&mut world).await;
+        for index in &kept {
+            world.checkpointed(&format!("worker-{index}"), stamp).await;
+        }
+        drop(release);
+
+        // The first checkpoint with those changes is the other replica's, so they are not replayed.
+        let others = world.host(&format!("worker-{}", kept[0])).folder.parts().await;
+        let other = others.iter().map(|part| part.checkpoint).max().unwrap().by;
+        let mut later = Vec::new();
+        until(async || {
+            later = Vec::from_iter(folder.parts().await.into_iter().filter(|part| part.checkpoint.time >= stamp));
+            !later.is_empty()
+        })
+        .await;
+        assert!(later.iter().any(|part| part.checkpoint.by == other));
+        auditor.check_during(&world, cluster.whole()).await;
+        kept.iter().for_each(|&index| cluster.kill(index));
+        auditor.audit(&mut world).await;
+    }
+}
