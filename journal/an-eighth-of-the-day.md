@@ -139,3 +139,8 @@ These have never been tried at that size:
 - Replicas of two processes, 44 stores, and several loaders have not been run with this script on separate machines. Two loaders have been, as network namespaces.
 - The subscriber must take in 52 million rows while they change.
 - The view of all scans read 0.85 million scans a second on each worker of the earlier state, so it may need seven minutes of the fifteen that it has.
+
+## The fourth try
+
+**The question.** With compaction's division, the emptied worker's start and the pieces of a backfill changed, does the same cluster hold an eighth through the backlogs, the hub, an emptied worker and four new views, with its standby sequencer alive and every answer checked?
+And of the 162 ms that a tick seemed to spend in the log, how much was the error between clocks? Our own machine lacks both the disk and the idle cores to say. The machines are those of the third try, with one more store, since the stream is longer.
