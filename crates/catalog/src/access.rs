@@ -12,6 +12,8 @@ use std::time::Duration;
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::Catalog;
+
 /// The built-in role that may do anything.
 pub const ADMIN: &str = "admin";
 /// The built-in role that may read the engine's metrics, but no rows.
@@ -156,6 +158,13 @@ impl Access {
         }
     }
 
+    /// Whether `edit` takes any right from a role or a token, be it to read or to write.
+    pub fn is_revoked_by(&self, edit: &AccessEdit) -> bool {
+        let AccessEdit::SetRole(name, new) = edit else { return self.is_narrowed_by(edit) };
+        let mut grants = self.roles.get(name).into_iter().flat_map(|old| &old.grants);
+        self.is_narrowed_by(edit) || grants.any(|(relation, held)| held.iter().any(|&it| !new.may(it, relation)))
+    }
+
     /// Whether a role has this name, counting the built-in ones.
     pub fn has_role(&self, name: &str) -> bool {
         [ADMIN, MONITOR].contains(&name) || self.roles.contains_key(name)
@@ -209,6 +218,24 @@ impl Role {
     /// Whether the role has `privilege` on the table or view with this name.
     pub fn may(&self, privilege: Privilege, relation: &str) -> bool {
         self.grants.get(relation).is_some_and(|held| held.contains(&privilege))
+    }
+
+    /// Takes away the role's right to read each of its own views that reads something which it could read `before` and now
+    /// cannot. Gives that right back once the role can read all of those again. Forgets the empty grants.
+    pub fn follow_in_own_views(&mut self, catalog: &Catalog, before: &Self) {
+        // Each view comes after all that it reads, so one pass reaches any depth.
+        for view in catalog.materialized_views().filter(|view| before.may(Privilege::Own, &view.name)) {
+            let rights =
+                view.dependencies.iter().map(|name| [before, &*self].map(|it| it.may(Privilege::Select, name)));
+            let rights = Vec::from_iter(rights);
+            let held = self.grants.entry(view.name.clone()).or_default();
+            if rights.contains(&[true, false]) {
+                held.remove(&Privilege::Select);
+            } else if rights.contains(&[false, true]) && !rights.contains(&[false, false]) {
+                held.insert(Privilege::Select);
+            }
+        }
+        self.grants.retain(|_, held| !held.is_empty());
     }
 }
 

@@ -355,7 +355,7 @@ impl SqlSession {
         let purge =
             purge_among(self.transaction.edits()).map(|it| (it.clone(), self.transaction.head().catalog.clone()));
         let access = self.transaction.head().catalog.access();
-        let revokes = |edit: &Edit| matches!(edit, Edit::Access(edit) if access.is_narrowed_by(edit));
+        let revokes = |edit: &Edit| matches!(edit, Edit::Access(edit) if access.is_revoked_by(edit));
         let must_last = purge.is_some() || self.transaction.edits().iter().any(revokes);
         let last = self.commit(is_early).await?;
         if has_changes {

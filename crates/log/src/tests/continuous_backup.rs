@@ -3,7 +3,7 @@
 mod history;
 mod place;
 
-use deltaflow_catalog::{AccessEdit, AccessToken, Verifier};
+use deltaflow_catalog::{AccessEdit, AccessToken, NameEdit, Privilege, Role, Verifier};
 use deltaflow_model::Code;
 use tokio::time::sleep;
 
@@ -272,6 +272,41 @@ async fn a_token_that_was_revoked_or_replaced_since_does_not_come_back() {
         let log = recover(&site.place.copy().await, Some(moment), keeps_tokens).await.unwrap();
         let catalog = log.base().await.unwrap().position.catalog;
         assert_eq!(Vec::from_iter(catalog.access().tokens().keys().map(|name| &**name)), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_that_was_revoked_since_does_not_come_back_but_one_on_a_dropped_table_does() {
+    use Privilege::{Insert, Select};
+    // With the pauses, the backup has bases between the changes.
+    for pause in [Duration::ZERO, Duration::from_mins(12)] {
+        let site = Site::start(Duration::from_hours(24), None).await;
+        let [kept, renamed, dropped] =
+            TABLES.map(|id| site.server.writer.latest().catalog.table(id).unwrap().name.clone());
+        let role = |grants: &[(&str, &[Privilege])]| {
+            let grants = grants.iter().map(|&(name, held)| (name.to_owned(), held.iter().copied().collect()));
+            Arc::new(Role { grants: grants.collect(), ..Role::default() })
+        };
+        let set = async |name: &str, role| site.server.edit(Edit::Access(AccessEdit::SetRole(name.into(), role))).await;
+        let both = &[Select, Insert][..];
+        set("clerk", role(&[(&kept, &[Select]), (&renamed, both), (&dropped, both)])).await;
+        set("leaver", role(&[(&kept, both)])).await;
+        let moment = site.write(KEYED, Op::Upsert, &[(1, 0, 0)]).await;
+
+        sleep(pause).await;
+        site.server.edit(Edit::Names(NameEdit::Rename { from: renamed.clone(), to: "later".into() })).await;
+        set("clerk", role(&[(&kept, both), ("later", both), (&dropped, &[Insert])])).await;
+        site.server.edit(Edit::Drop(dropped.clone())).await;
+        sleep(pause).await;
+        set("clerk", role(&[(&kept, both), ("later", &[Select])])).await;
+        sleep(pause).await;
+        site.server.edit(Edit::Access(AccessEdit::DropRole("leaver".into()))).await;
+        site.until_covered(site.server.writer.latest().time).await;
+
+        let log = recover(&site.place.copy().await, Some(moment), false).await.unwrap();
+        let catalog = log.base().await.unwrap().position.catalog;
+        let expected = role(&[(&kept, &[Select]), (&renamed, &[Select]), (&dropped, &[Insert])]);
+        assert_eq!(*catalog.access().roles(), [("clerk".into(), expected)].into());
     }
 }
 

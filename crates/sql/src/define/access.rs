@@ -170,27 +170,10 @@ fn regrant(
                 false => held.retain(|privilege| !asked.contains(privilege)),
             }
         }
-        follow_in_own_views(catalog, &before, &mut role);
-        role.grants.retain(|_, held| !held.is_empty());
+        role.follow_in_own_views(catalog, &before);
         Ok(AccessEdit::SetRole(name.clone(), role.into()))
     };
     roles.iter().map(edit).collect()
-}
-
-/// Takes away a role's right to read each of its own views that reads something which it could read `before` and now
-/// cannot. Gives that right back once the role can read all of those again.
-fn follow_in_own_views(catalog: &Catalog, before: &Role, role: &mut Role) {
-    // Each view comes after all that it reads, so one pass reaches any depth.
-    for view in catalog.materialized_views().filter(|view| before.may(Privilege::Own, &view.name)) {
-        let rights = view.dependencies.iter().map(|name| [before, role].map(|it| it.may(Privilege::Select, name)));
-        let rights = Vec::from_iter(rights);
-        let held = role.grants.entry(view.name.clone()).or_default();
-        if rights.contains(&[true, false]) {
-            held.remove(&Privilege::Select);
-        } else if rights.contains(&[false, true]) && !rights.contains(&[false, false]) {
-            held.insert(Privilege::Select);
-        }
-    }
 }
 
 /// The privileges that can be granted on an item. A plain view has none: it is inlined into the query that reads it,

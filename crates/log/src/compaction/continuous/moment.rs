@@ -171,8 +171,17 @@ impl BackupMoment {
 
     /// The catalog at the moment, and each clearing of expired rows since the base, with its time.
     pub(super) async fn catalog(&self) -> Result<(Catalog, Vec<(CommitTime, Arc<Purge>)>)> {
-        let mut catalog = Catalog::clone(&self.base.position.catalog);
         let mut cleared = Vec::new();
+        let note = |time, before: &Catalog, after: &Catalog| {
+            cleared.extend(after.clearings_since(before).into_iter().map(|purge| (time, purge)))
+        };
+        let catalog = self.follow_catalog(note).await?;
+        Ok((catalog, cleared))
+    }
+
+    /// The catalog at the moment. It gives `note` the time of each change since the base, and the catalogs before and after it.
+    pub(super) async fn follow_catalog(&self, mut note: impl FnMut(CommitTime, &Catalog, &Catalog)) -> Result<Catalog> {
+        let mut catalog = Catalog::clone(&self.base.position.catalog);
         let mut ticks = self.ticks(Some(CATALOG_MASK));
         while let Some(tick) = ticks.try_next().await? {
             let time = tick.entry.time;
@@ -181,10 +190,10 @@ impl BackupMoment {
                 let before = catalog.clone();
                 catalog.apply(change)?;
                 catalog.record_commit_time(time);
-                cleared.extend(catalog.clearings_since(&before).into_iter().map(|purge| (time, purge)));
+                note(time, &before, &catalog);
             }
         }
-        Ok((catalog, cleared))
+        Ok(catalog)
     }
 
     /// The writes that give a `table` its rows at the moment, without those of the `purges`.

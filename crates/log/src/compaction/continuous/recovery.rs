@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{AccessEdit, Catalog, Connector, Edit};
+use deltaflow_catalog::{AccessEdit, Catalog, Connector, Edit, LastingRights};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use futures::{StreamExt, TryStreamExt};
 
@@ -66,6 +66,10 @@ impl Log {
         if keeps_tokens && (time.is_some() || fault.is_some()) {
             revoke_since(catalog, backup, now).await?;
         }
+        if time.is_some() || fault.is_some() {
+            let rights = rights_since(catalog, position.time, backup).await?;
+            rights.revocations().iter().try_for_each(|edit| catalog.edit(edit))?;
+        }
         if let Some(time) = time {
             rewind(&mut last, time, now)?;
         }
@@ -121,6 +125,45 @@ async fn revoke_since(catalog: &mut Catalog, backup: &ContinuousBackup, now: Com
     });
     let names = revoked.map(|(name, _)| name.to_string()).collect();
     catalog.edit(&Edit::Access(AccessEdit::DropTokens(names)))
+}
+
+/// Follows the rights of the `catalog` of an earlier `time` to the end of the `backup`. A damaged part of that is passed over,
+/// since a recovery must not fail for it.
+///
+/// Ticks are read only after the last base, and between two bases where a relation with a grant has gone.
+async fn rights_since(catalog: &Catalog, time: CommitTime, backup: &ContinuousBackup) -> Result<LastingRights> {
+    let mut rights = LastingRights::of(catalog);
+    let first = backup.bases.partition_point(|base| base.time <= time).saturating_sub(1);
+    for (index, base) in backup.bases.iter().enumerate().skip(first) {
+        if !rights.has_any() {
+            break;
+        }
+        let next = backup.bases.get(index + 1);
+        let next_catalog = match next {
+            Some(next) => unless_damaged(backup.read_base(next).await)?.map(|base| base.position.catalog),
+            None => None,
+        };
+        if next_catalog.as_ref().is_none_or(|catalog| !rights.can_skip_to(catalog)) {
+            let follow = async {
+                let moment = backup.moment_from(base, next.map_or(CommitTime::END, |next| next.time)).await?;
+                moment.follow_catalog(|at, _, after| _ = (at >= time).then(|| rights.follow(after))).await?;
+                moment.lost.map_or(Ok(()), Err)
+            };
+            unless_damaged(follow.await)?;
+        }
+        next_catalog.inspect(|catalog| rights.follow(catalog));
+    }
+    Ok(rights)
+}
+
+fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.code == Code::Damaged => {
+            tracing::warn!("a grant that was revoked may be back, so check SHOW GRANTS: {error}");
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
 }
 
 /// Has a snapshot stay as it was at `time`. Its sources would read again all that came later, so they are paused. And if rows could
