@@ -35,14 +35,14 @@ pub(crate) struct Report {
     /// The first tick that the sender may still read.
     pub keep_from: Option<TickIndex>,
     /// A count that grows while the sender works towards moving `keep_from`.
-    pub headway: u64,
+    pub advances: u64,
 }
 
 /// The first ticks that the log's readers still need.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LogPins {
     pub by_any: Option<TickIndex>,
-    /// Counts only the readers that have lately made headway.
+    /// Counts only the readers that have lately advanced.
     pub by_advancing: Option<TickIndex>,
 }
 
@@ -71,7 +71,7 @@ impl Progress {
     /// divide it.
     pub fn start(link: SequencerLink, shard: usize) -> Self {
         let (report, mut latest) =
-            watch::channel(Report { replica: unique_id(), shard, applied: None, keep_from: None, headway: 0 });
+            watch::channel(Report { replica: unique_id(), shard, applied: None, keep_from: None, advances: 0 });
         let reporter = spawn(async move {
             while !matches!(tokio::time::timeout(REPEAT_EVERY, latest.changed()).await, Ok(Err(_dropped))) {
                 link.send(&Message::Progress(*latest.borrow_and_update()));
@@ -96,9 +96,9 @@ impl Progress {
     }
 
     /// Reports that the reader is getting on with its work, so that its pin lasts however old it is. The next report tells.
-    pub fn note_headway(&self) {
+    pub fn note_advance(&self) {
         self.report.send_if_modified(|report| {
-            report.headway += 1;
+            report.advances += 1;
             false
         });
     }

@@ -1,4 +1,4 @@
-"""A grant that was revoked after a backup is back once that backup is restored (K32).
+"""A grant that was revoked after a single backup is back once that backup is restored (K32).
 
 Expected: the restored server has no grant.
 """

@@ -2,7 +2,7 @@
 //!
 //! A copy is as old as the time that it took, and that much of the log would have to be replayed. So the members then fetch
 //! the other replica's latest checkpoint, which shares most of its pieces with the first, and so on while that gets quicker.
-//! See `journal/a-shortcut-to-the-other-replica.md`.
+//! See `journal/an-emptied-worker.md`.
 
 use std::time::Duration;
 

@@ -34,6 +34,13 @@ struct ObservedReplica<'a> {
     fits: bool,
 }
 
+impl ObservedReplica<'_> {
+    /// Whether the shard can count on the replica to last.
+    fn is_well(&self) -> bool {
+        self.fits && self.caught_up && !self.is_stuck
+    }
+}
+
 impl ShardMembership {
     pub(super) fn new(slots: Slots, statuses: Vec<WorkerStatus>) -> Self {
         Self { slots, statuses, of_other_version: Vec::new() }
@@ -69,7 +76,16 @@ impl ShardMembership {
         if self.slots.fit(&members) && members[0] == me && self.slots.has_room(me, leaders) {
             return Some(members);
         }
-        self.smaller_replica_beside(me).or_else(|| self.temporary_replica()).filter(|members| members[0] == me)
+        let stand_in = || (self.slots.fit(&members) && self.wants_stand_in_beside(me)).then_some(members);
+        let unusual = self.smaller_replica_beside(me).or_else(|| self.temporary_replica()).or_else(stand_in);
+        unusual.filter(|members| members[0] == me)
+    }
+
+    /// Whether a second replica should form in the zone of worker `me`, because the only replica is there and no other zone
+    /// could form one. That *stand-in* lets the shard lose a worker, and lasts until another zone has a replica again.
+    fn wants_stand_in_beside(&self, me: usize) -> bool {
+        let is_beside = |lone: ObservedReplica<'_>| lone.is_well() && self.slots.are_on_one_side(lone.leader, me);
+        self.slots.has_zones && self.replicas().exactly_one().is_ok_and(is_beside) && !self.could_form(&[])
     }
 
     /// The members of a smaller replica that should form on the side of worker `me`, because that side [is
@@ -157,10 +173,12 @@ impl ShardMembership {
     pub(super) fn is_surplus(&self, me: usize) -> bool {
         let Some(mine) = self.replica_of(me) else { return false };
         let precedence = |replica: &ObservedReplica<'_>| (!replica.fits, !replica.caught_up, replica.leader);
-        let is_better = |replica: &ObservedReplica<'_>| {
-            replica.fits && replica.caught_up && !replica.is_stuck && precedence(replica) < precedence(&mine)
-        };
-        !self.slots.has_room(me, self.replicas().filter(is_better).map(|replica| replica.leader))
+        let better = || self.replicas().filter(|replica| replica.is_well() && precedence(replica) < precedence(&mine));
+        let is_elsewhere =
+            |other: ObservedReplica<'_>| other.is_well() && !self.slots.are_on_one_side(other.leader, me);
+        let stands_in =
+            self.slots.has_zones && mine.fits && better().count() < REPLICAS && !self.replicas().any(is_elsewhere);
+        !stands_in && !self.slots.has_room(me, better().map(|replica| replica.leader))
     }
 
     /// Whether the replica that `me` leads has an old shape, and should now end so that its workers can form one of the
@@ -225,7 +243,11 @@ impl ShardMembership {
         // A leader takes some seconds to notice that a member has lost its power and started again.
         let assists = |member: &usize| self.statuses.get(*member) == Some(&WorkerStatus::Assisting);
         let intact = self.replicas().filter(|replica| !replica.is_stuck && replica.members[1..].iter().all(assists));
-        let seated = intact.filter_map(|replica| Some((self.slots.seat_of(replica.leader), replica.trails?)));
+        // A stand-in counts only while no worker of another zone is there, which would take the check to mean that it has caught up.
+        let present = self.statuses.iter().positions(|status| *status != WorkerStatus::Absent);
+        let is_one_zone_left = self.slots.has_zones && present.map(|worker| self.slots.seat_of(worker)).all_equal();
+        let seat_of = |leader| if is_one_zone_left { leader } else { self.slots.seat_of(leader) };
+        let seated = intact.filter_map(|replica| Some((seat_of(replica.leader), replica.trails?)));
         let best_of_each = seated.sorted().dedup_by(|one, next| one.0 == next.0).map(|(_, trails)| trails);
         match best_of_each.k_smallest(wanted).collect_vec()[..] {
             ref caught_up if caught_up.len() < wanted => {

@@ -238,6 +238,20 @@ fn two_of_three_zones_have_a_replica_and_the_third_replaces_one_that_is_lost() {
 }
 
 #[test]
+fn a_replica_stands_in_beside_the_other_until_another_zone_has_one_again() {
+    let story = |start| story_of(start, |drawing| in_zones(drawing, "aabbbbb", 2));
+    assert_eq!(story("--BB..."), "--BB... --BBpp. --BBPP.");
+    assert_eq!(story("--bb..."), "--bb... --BB... --BBpp. --BBPP.", "it waits for a state to copy");
+    assert_eq!(story("..BB..."), "..BB... ppBB... PPBB...");
+    assert_eq!(story("..BBCC."), "..BBCC. ppBBCC. PPBBCC. PPBB...");
+    assert_eq!(story_of("-ABC", |drawing| in_zones(drawing, "abbb", 1)), "-ABC -AB.");
+    assert_eq!(self::story("-B-.", "mnmn", 1), "-B-.", "two replicas on one machine would gain little");
+
+    let is_whole = |drawing| in_zones(drawing, "aabbbbb", 2).is_whole().is_ok();
+    assert_eq!(["--BBCC.", "--BBcc.", "-.BBCC.", "aaBBCC."].map(is_whole), [true, false, false, false]);
+}
+
+#[test]
 fn replicas_move_into_any_zones_that_a_shard_gains_and_one_always_serves() {
     for (start, size) in [("AB.", 1), ("AABB", 2), ("AABB.", 2), ("AABB..", 2), ("AAABBB.", 3)] {
         for zones in std::iter::repeat_n("abc".chars(), start.len()).multi_cartesian_product() {

@@ -1,7 +1,8 @@
 //! Decides when a replica that is behind starts again from another replica's checkpoint, in place of replaying up to it.
 //!
 //! Input is admitted as fast as the faster replica applies it. If that one is busy, the other replays little faster than
-//! the log grows, and would stay behind for as long as the load lasts. See `journal/a-shortcut-to-the-other-replica.md`.
+//! the log grows, and would stay behind for as long as the load lasts. See `journal/a-shortcut-to-the-other-replica.md`
+//! and `journal/an-emptied-worker.md`.
 //!
 //! Invariant: a replica starts again only once it has replayed for at least as long as a start takes, at a speed at which
 //! starting again would catch up sooner.
@@ -48,13 +49,13 @@ pub(super) struct ReplayReading {
 pub(super) struct ShortcutPolicy {
     recent_shortcuts: u32,
     cost: StartCost,
-    trial: Trial,
+    trial: ReplayTrial,
     without_gap_for: Duration,
 }
 
 /// The time for which a replica with a gap is watched. Only its second half counts, since a replay begins on cold state.
 #[derive(Default)]
-struct Trial {
+struct ReplayTrial {
     lasted: Duration,
     counted: Duration,
     /// How much of the log has been replayed in the time that counts.
@@ -78,7 +79,7 @@ impl ShortcutPolicy {
         let whole_start = RESTART_COST + self.cost.fetching.max(least) + opening;
         let saved = gap.saturating_sub(RESTART_COST + opening);
         if saved <= opening {
-            self.trial = Trial::default();
+            self.trial = ReplayTrial::default();
             self.without_gap_for += elapsed;
             if self.without_gap_for >= FORGOTTEN_AFTER {
                 self.recent_shortcuts = 0;
@@ -96,11 +97,11 @@ impl ShortcutPolicy {
     /// Gives a new replica a whole trial, whatever ended the last one.
     pub(super) fn note_start(&mut self, cost: StartCost) {
         self.cost = cost;
-        self.trial = Trial::default();
+        self.trial = ReplayTrial::default();
     }
 }
 
-impl Trial {
+impl ReplayTrial {
     /// Notes that the replay has `advanced` in the time that has `elapsed`. Once the trial has had its `length`, this
     /// returns the seconds that the replay has gained on the log in a second, and the next trial begins.
     fn gain(&mut self, elapsed: Duration, advanced: Duration, length: Duration) -> Option<f64> {

@@ -2,7 +2,8 @@
 //!
 //! Invariant: if the shard's machines can be split into two sides that each have enough workers for a replica, then
 //! each replica is drawn from one side. So the two replicas never share a machine, however many failures and repairs
-//! there have been. With zones, each zone is a side, and the replicas are on any two of them.
+//! there have been. With zones, each zone is a side, and the replicas are on any two of them while
+//! two can hold one.
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
@@ -26,6 +27,8 @@ pub struct Slots {
     pub(super) poll_every: Duration,
     /// The side of each worker, by rank. It is empty if any workers may be in a replica together.
     sides: Vec<usize>,
+    /// Whether the sides are zones. Only then may a replica stand in beside the other, since it can be on another machine.
+    pub(super) has_zones: bool,
 }
 
 impl Slots {
@@ -47,13 +50,13 @@ impl Slots {
         if side_of.len() == machines.len() || sizes.iter().any(|&size| size < processes_per_replica) {
             sides.clear();
         }
-        Self { processes_per_replica, staying, poll_every, sides }
+        Self { processes_per_replica, staying, poll_every, sides, has_zones: false }
     }
 
     /// Makes a side of each zone. `zones` names each worker's zone, by rank.
     pub fn in_zones(zones: &[&str], staying: usize, processes_per_replica: usize, poll_every: Duration) -> Self {
         let sides = zones.iter().filter_map(|zone| zones.iter().position(|first| first == zone)).collect();
-        Self { processes_per_replica, staying, poll_every, sides }
+        Self { processes_per_replica, staying, poll_every, sides, has_zones: true }
     }
 
     /// The slots of one `shard` of the topology.

@@ -296,7 +296,7 @@ async fn load_tables(
             tokio::time::sleep(LOOK_EVERY).await;
         }
         time = time.next();
-        progress.note_headway();
+        progress.note_advance();
         let batches = opened.lookahead.without_purged_rows(&opened.position, vec![batch]).await;
         opened.replay_room.note_sent(&batches);
         process.send(Command::Tick { time, batches });

@@ -236,6 +236,31 @@ async fn a_spare_takes_the_place_of_a_frozen_worker_and_the_two_do_not_both_stay
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_spare_beside_the_other_replica_stands_in_for_a_lost_zone_until_that_is_back() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 3, 1).await;
+    cluster.topology.send_modify(|topology| topology.zones = ["a", "b", "b"].map(String::from).into());
+    cluster.whole().await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    let other = at_work(&gateway, 2, None).await[1];
+
+    cluster.kill(0);
+    at_work(&gateway, 2, Some(0)).await;
+    auditor.check_during(&world, cluster.whole()).await;
+    cluster.kill(other);
+    auditor.audit(&mut world).await;
+    cluster.revive(&world, other);
+    auditor.check_during(&world, cluster.whole()).await;
+
+    cluster.revive_without_checkpoints(&world, 0);
+    auditor.check_during(&world, cluster.whole()).await;
+    assert!(at_work(&gateway, 2, None).await.contains(&0));
+    (1..3).for_each(|index| cluster.kill(index));
+    auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_subscription_resumes_on_a_new_gateway_after_every_worker_has_died() {
     let mut world = TestWorld::new().await;
     let mut cluster = Cluster::start(&world, 4, 2).await;

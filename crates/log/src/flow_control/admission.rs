@@ -75,7 +75,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const CATCHING_UP_LAG: Duration = Duration::from_secs(2);
 /// A shard is at work while its tables lag by less than this. Flow control keeps those of a slow one well within it.
 const AT_WORK_LAG: Duration = Duration::from_secs(7);
-/// A reader is stuck once it has neither moved its pin nor made headway for this long, which outlasts any one step of a rebuild.
+/// A reader is stuck once it has neither moved its pin nor reported an advance for this long, which outlasts any one step of a rebuild.
 const STUCK_AFTER: Duration = Duration::from_mins(30);
 /// How long a new sequencer waits for reports before it lets any of the log be trimmed.
 const STARTUP_GRACE: Duration = Duration::from_secs(10);
@@ -146,7 +146,7 @@ impl AdmissionControl {
     pub(crate) fn receive(&mut self, report: Report, now: Instant) {
         let known = self.replicas.get(&report.replica);
         let first_heard = known.map_or(now, |known| known.first_heard);
-        let still = known.filter(|it| (it.report.keep_from, it.report.headway) == (report.keep_from, report.headway));
+        let still = known.filter(|it| (it.report.keep_from, it.report.advances) == (report.keep_from, report.advances));
         let last_advanced = still.map_or(now, |known| known.last_advanced);
         self.replicas.insert(report.replica, Reporter { report, first_heard, last_heard: now, last_advanced });
         self.time_applied_ticks(now);
@@ -424,7 +424,7 @@ mod tests {
             for (replica, _) in (0..).zip(replicas).filter(|(_, alive)| alive.contains(&second)) {
                 let applied = Some(AppliedTicks::before(second));
                 control
-                    .receive(Report { replica, shard: 0, applied, keep_from: Some(replica), headway: 0 }, at(second));
+                    .receive(Report { replica, shard: 0, applied, keep_from: Some(replica), advances: 0 }, at(second));
             }
             control.forget_silent_reporters(at(second));
         }
@@ -439,7 +439,7 @@ mod tests {
             control.accumulated_lag = TOLERATED_LAG + Duration::from_millis(backoff_ms);
             for (replica, next) in [(0, 1000), (1, other_at)] {
                 let applied = Some(AppliedTicks::before(next));
-                control.receive(Report { replica, shard: 0, applied, keep_from: None, headway: 0 }, now);
+                control.receive(Report { replica, shard: 0, applied, keep_from: None, advances: 0 }, now);
             }
             control.next_accumulated_lag(1000, now) < control.accumulated_lag
         };
@@ -456,7 +456,7 @@ mod tests {
             let is_stopped = |&index: &TickIndex| {
                 let at = started + interval * index as u32;
                 let applied = Some(AppliedTicks::before(0));
-                control.receive(Report { replica: 0, shard: 0, applied, keep_from: None, headway: 0 }, at);
+                control.receive(Report { replica: 0, shard: 0, applied, keep_from: None, advances: 0 }, at);
                 let budget = control.budget(index, &CompactionLag::default(), at);
                 control.loads.push_back(TickLoad { index, at, lag: Duration::ZERO, weight: 0, backlog_weight: 0 });
                 budget.live_weight == 0

@@ -236,13 +236,13 @@ async fn a_replica_that_is_stuck_loses_its_pin() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_that_makes_headway_keeps_its_pin_until_it_stops() {
+async fn a_replica_that_advances_keeps_its_pin_until_it_stops() {
     let server = Server::with(scans()).await;
     let progress = Progress::start(server.sequencer.link(), 0);
     progress.keep_from(0);
     for _ in 0..5 {
         sleep(Duration::from_mins(25)).await;
-        progress.note_headway();
+        progress.note_advance();
     }
     assert!(server.ids().await.is_ok());
     sleep(Duration::from_mins(30) + UNTIL_COMPACTED).await;

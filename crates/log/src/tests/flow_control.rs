@@ -296,7 +296,7 @@ impl FlowSimulation {
         self.measured.max_slow_view_lag = self.measured.max_slow_view_lag.max(START.saturating_add(now).since(slow));
 
         let decision = self.backpressure.review(now, applied, views.into_iter(), |_| applied, OtherShards::NONE);
-        let report = Report { replica: 1, shard: 0, applied: Some(decision.applied), keep_from: None, headway: 0 };
+        let report = Report { replica: 1, shard: 0, applied: Some(decision.applied), keep_from: None, advances: 0 };
         self.proposer.receive(Message::Progress(report), self.now());
 
         if let Some((position, rows)) = self.unread.pop_front_if(|_| decision.has_room) {

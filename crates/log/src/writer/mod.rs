@@ -335,7 +335,7 @@ impl Writer {
             shard: 0,
             applied: None,
             keep_from: Some(tick),
-            headway: 0,
+            advances: 0,
         }));
     }
 

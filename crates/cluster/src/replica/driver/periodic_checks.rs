@@ -91,11 +91,11 @@ impl Driver {
         let named = self.survey.positions.iter().filter(|&(&view, _)| self.views.is_named_view(view));
         let slowest_time = named.filter_map(|(_, &(complete, _))| complete).fold(done, CommitTime::min);
         let mut health = self.health.lock();
-        // A replica that keeps up shows its headway by its checkpoints. One that rebuilds or replays may take none for hours.
+        // A replica that keeps up shows that it advances by its checkpoints. One that rebuilds or replays may take none for hours.
         let rows = |views: &[(ViewId, u64)]| views.iter().map(|&(_, rows)| rows).sum::<u64>();
         let is_replaying = self.writer.latest().time.since(slowest_time) > STRAGGLING_AFTER;
         if rows(&backfilling) > rows(&health.backfilling) || is_replaying && health.slowest_time < Some(slowest_time) {
-            progress.note_headway();
+            progress.note_advance();
         }
         health.slowest_time = Some(slowest_time);
         health.lag = lag.or(health.lag);
