@@ -11,3 +11,5 @@
 **Test.** `the_thread_goes_on_after_a_job_has_lost_a_page` in `crates/state/src/trace/merge_thread.rs` shows that the other half of this entry, a merge thread that ended, had been fixed.
 
 **What was weighed.** Slowing input for the slower replica would let an unhealthy node cost more than a dead one. Longer steps are work on speed. Neither was built.
+
+**What has changed since.** Much of it was the shortcut, which kept ending a replica that was gaining. With that mended, a worker with a tenth of its CPU to spare [gains on the log](../an-emptied-worker.md#a-tenth-of-the-cpu-to-spare). One with none still does not.

@@ -79,6 +79,15 @@ impl ProcessStats {
     }
 }
 
+/// The times that a replica's views have reached.
+#[derive(Clone, Copy)]
+pub(crate) struct ReachedTimes {
+    /// Counts the tables and the views that input waits for.
+    pub(crate) most_views: CommitTime,
+    /// Also counts all the other named views that have begun.
+    pub(crate) slowest_view: CommitTime,
+}
+
 /// The latest checkpoint of another replica of the same shard.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct OtherCheckpoint {
@@ -170,8 +179,7 @@ pub(crate) struct HealthReadings {
     pub(crate) lag: Option<Duration>,
     /// In a cluster's leader, whether its replica is still reading the checkpoint that it starts from, and so must fall behind.
     pub(crate) is_opening: bool,
-    /// The time that the replica's tables and all its named views that have begun have reached.
-    pub(crate) slowest_time: Option<CommitTime>,
+    pub(crate) reached: Option<ReachedTimes>,
     pub(crate) other_checkpoint: Option<OtherCheckpoint>,
     /// Whether another replica of the shard is behind, and so may want to start from this one's next checkpoint.
     pub(crate) is_other_behind: bool,

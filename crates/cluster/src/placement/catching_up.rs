@@ -8,9 +8,9 @@ use deltaflow_model::CommitTime;
 use tokio::time::{Instant, sleep};
 
 use super::WorkerNode;
-use super::shortcut::{ReplayReading, ShortcutPolicy, StartCost, longest_warm_up};
+use super::shortcut::{ReplayReading, ReplayStanding, ShortcutPolicy, StartCost, longest_warm_up};
 use crate::replica::STATS_EVERY;
-use crate::stats::CAUGHT_UP_WITHIN;
+use crate::stats::{CAUGHT_UP_WITHIN, ReachedTimes};
 
 /// A replay has begun to move once it has covered this much of the log. Its first ticks may have no rows.
 const FIRST_STRETCH: Duration = Duration::from_secs(1);
@@ -33,23 +33,23 @@ pub(super) async fn until_shortcut(
     let cost = StartCost { fetching, opening };
     policy.note_start(cost);
     tokio::select! {
-        time = review(node, policy) => time,
+        time = review(node, writer, policy) => time,
         never = async { log_replay(node, writer, cost).await; std::future::pending().await } => never,
     }
 }
 
-/// Waits until the replica has loaded the checkpoint of the time `from`, and has moved on from there or should have.
+/// Waits until the replica has loaded the checkpoint of the time `from`, and most views have moved on or should have.
 /// Returns how long that took.
 async fn until_open(node: &WorkerNode, from: CommitTime) -> Duration {
     let began = Instant::now();
-    let slowest_time = || node.health.lock().slowest_time;
+    let reached = || node.health.lock().reached.map(|reached| reached.most_views);
     node.health.lock().is_opening = true;
-    while slowest_time().is_none() {
+    while reached().is_none() {
         sleep(STATS_EVERY / 10).await;
     }
     let loading = began.elapsed();
     let deadline = Instant::now() + longest_warm_up(state_bytes(node).await);
-    while slowest_time() < Some(from.saturating_add(FIRST_STRETCH)) && Instant::now() < deadline {
+    while reached() < Some(from.saturating_add(FIRST_STRETCH)) && Instant::now() < deadline {
         sleep(STATS_EVERY / 10).await;
     }
     node.health.lock().is_opening = false;
@@ -58,16 +58,22 @@ async fn until_open(node: &WorkerNode, from: CommitTime) -> Duration {
     opening
 }
 
-async fn review(node: &WorkerNode, policy: &mut ShortcutPolicy) -> CommitTime {
+async fn review(node: &WorkerNode, writer: &Writer, policy: &mut ShortcutPolicy) -> CommitTime {
     let mut last_reached = None;
     loop {
         sleep(STATS_EVERY).await;
-        let Some(reached) = node.health.lock().slowest_time else { continue };
-        let advanced = reached.since(last_reached.replace(reached).unwrap_or(reached));
+        let Some(reached) = node.health.lock().reached else { continue };
+        let before = last_reached.replace(reached).unwrap_or(reached);
         let Some(other) = node.health.lock().other_checkpoint else { continue };
-        let gap = other.time.since(reached);
+        let standing =
+            |now: CommitTime, before| ReplayStanding { advanced: now.since(before), gap: other.time.since(now) };
+        let are_most_behind = writer.latest().time.since(reached.most_views) >= CAUGHT_UP_WITHIN;
+        let most_views = are_most_behind.then(|| standing(reached.most_views, before.most_views));
+        let slowest_view = standing(reached.slowest_view, before.slowest_view);
+        let gap = slowest_view.gap;
         let state_bytes = if gap.is_zero() { 0 } else { state_bytes(node).await };
-        if policy.review(STATS_EVERY, ReplayReading { advanced, gap, state_bytes, can_serve: other.can_serve }) {
+        let reading = ReplayReading { most_views, slowest_view, state_bytes, can_serve: other.can_serve };
+        if policy.review(STATS_EVERY, reading) {
             tracing::info!(
                 state_bytes,
                 "the other replica's checkpoint is {gap:.1?} ahead, and the replay is too slow"
@@ -80,29 +86,27 @@ async fn review(node: &WorkerNode, policy: &mut ShortcutPolicy) -> CommitTime {
 /// Logs how the replay gains on the log, until it has caught up.
 async fn log_replay(node: &WorkerNode, writer: &Writer, StartCost { fetching, opening }: StartCost) {
     let began = Instant::now();
-    let mut logged: Option<(Instant, Duration)> = None;
+    let mut logged: Option<(Instant, [Duration; 2])> = None;
     loop {
-        let reading = {
-            let health = node.health.lock();
-            health.slowest_time.zip(health.lag)
-        };
-        if let Some((reached, most_views)) = reading {
-            let behind = writer.latest().time.since(reached);
-            if behind < CAUGHT_UP_WITHIN {
-                let replaying = began.elapsed();
+        let reached = node.health.lock().reached;
+        if let Some(ReachedTimes { most_views, slowest_view }) = reached {
+            let lags = [most_views, slowest_view].map(|time| writer.latest().time.since(time));
+            if lags[1] < CAUGHT_UP_WITHIN {
+                let [fetching, opening, replaying] = [fetching, opening, began.elapsed()].map(|it| it.as_secs_f64());
                 return tracing::info!(
-                    "caught up with the log: fetching took {fetching:.1?}, opening {opening:.1?} and replaying {replaying:.1?}"
+                    "caught up with the log: fetching took {fetching:.1}s, opening {opening:.1}s and replaying {replaying:.1}s"
                 );
             }
-            let (at, behind_then) = *logged.get_or_insert((Instant::now(), behind));
+            let (at, lags_then) = *logged.get_or_insert((Instant::now(), lags));
             // A view may lag for hours, so the lines grow rarer.
             if at.elapsed() >= LOG_EVERY.max(began.elapsed() / 20) {
-                let gain = (behind_then.as_secs_f64() - behind.as_secs_f64()) / at.elapsed().as_secs_f64();
-                tracing::info!(
-                    "replaying the log: the slowest view is {behind:.1?} behind and gains {gain:.2} s a second, \
-                     and most views are {most_views:.1?} behind"
-                );
-                logged = Some((Instant::now(), behind));
+                let [most, slowest] = [0, 1].map(|which| {
+                    let gain =
+                        (lags_then[which].as_secs_f64() - lags[which].as_secs_f64()) / at.elapsed().as_secs_f64();
+                    format!("{:.1?} behind, gaining {gain:.2} s a second", lags[which])
+                });
+                tracing::info!("replaying the log: most views are {most}, and the slowest is {slowest}");
+                logged = Some((Instant::now(), lags));
             }
         }
         sleep(STATS_EVERY / 4).await;

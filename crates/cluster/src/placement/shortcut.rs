@@ -32,13 +32,21 @@ pub(super) struct StartCost {
 /// How a replica that has opened its state stands.
 #[derive(Clone, Copy)]
 pub(super) struct ReplayReading {
-    /// How much of the log its slowest view has replayed since the last reading.
-    pub(super) advanced: Duration,
-    /// How far another replica's checkpoint is ahead of that view.
-    pub(super) gap: Duration,
+    /// How its tables and the views that input waits for stand, unless they have caught up with the log.
+    pub(super) most_views: Option<ReplayStanding>,
+    pub(super) slowest_view: ReplayStanding,
     pub(super) state_bytes: u64,
-    /// Whether that other replica could serve alone.
+    /// Whether the other replica could serve alone.
     pub(super) can_serve: bool,
+}
+
+/// How far some views have got.
+#[derive(Clone, Copy)]
+pub(super) struct ReplayStanding {
+    /// How much of the log they have replayed since the last reading.
+    pub(super) advanced: Duration,
+    /// How far another replica's checkpoint is ahead of them.
+    pub(super) gap: Duration,
 }
 
 /// What one worker remembers of its replicas' gaps.
@@ -73,7 +81,9 @@ impl ShortcutPolicy {
     /// For example, fetching took 50 s and opening 60 s, and the gap is 200 s. A new start takes 115 s, and leaves the
     /// replica 135 s further on. So it is worth it if the replay gains under 1.2 s a second, and it is taken below half that.
     pub(super) fn review(&mut self, elapsed: Duration, reading: ReplayReading) -> bool {
-        let ReplayReading { advanced, gap, state_bytes, can_serve } = reading;
+        let ReplayReading { most_views, slowest_view, state_bytes, can_serve } = reading;
+        // Workers serve cheap views first, so a costly one shows its speed only once the others have caught up.
+        let ReplayStanding { advanced, gap } = most_views.unwrap_or(slowest_view);
         let least = Duration::from_secs_f64(state_bytes as f64 / FASTEST_BYTES_PER_SECOND);
         let opening = self.cost.opening.max(least);
         let whole_start = RESTART_COST + self.cost.fetching.max(least) + opening;
@@ -130,7 +140,11 @@ mod tests {
         let review = |&second: &u64| {
             let gap = gap_at(second);
             let advanced = (gap_at(second.saturating_sub(1)) + Duration::from_secs(1)).saturating_sub(gap);
-            policy.review(Duration::from_secs(1), ReplayReading { advanced, gap, state_bytes, can_serve })
+            let slowest_view = ReplayStanding { advanced, gap };
+            policy.review(
+                Duration::from_secs(1),
+                ReplayReading { most_views: None, slowest_view, state_bytes, can_serve },
+            )
         };
         (0..200).filter(review).collect()
     }
@@ -153,6 +167,21 @@ mod tests {
     fn a_start_is_not_repeated_for_the_gap_that_it_has_caused_itself() {
         assert!(shortcuts([45, 35], 0, true, |_| 680).is_empty(), "however little state the replica reports");
         assert!(shortcuts([0, 0], DAYS_EIGHTH_BYTES, true, |_| 680).is_empty(), "its state has grown since it started");
+    }
+
+    #[test]
+    fn a_view_that_stands_still_is_judged_only_once_the_others_have_caught_up() {
+        let mut policy = ShortcutPolicy::default();
+        let review = |&second: &u64| {
+            let others = ReplayStanding { advanced: Duration::from_millis(1100), gap: Duration::from_secs(4) };
+            let slowest_view = ReplayStanding { advanced: Duration::ZERO, gap: Duration::from_secs(20 + second) };
+            let most_views = (second < 60).then_some(others);
+            policy.review(
+                Duration::from_secs(1),
+                ReplayReading { most_views, slowest_view, state_bytes: 0, can_serve: true },
+            )
+        };
+        assert_eq!((0..).find(review), Some(72));
     }
 
     #[test]

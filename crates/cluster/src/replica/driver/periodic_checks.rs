@@ -15,7 +15,7 @@ use super::progress_survey::by_node;
 use crate::feed::rows_lost;
 use crate::replica::stall::Stall;
 use crate::replica::trouble::{Cause, Trouble};
-use crate::stats::{CAUGHT_UP_WITHIN, Usage};
+use crate::stats::{CAUGHT_UP_WITHIN, ReachedTimes, Usage};
 
 impl Driver {
     /// Fails if a disk has lost some rows. That is no reason to stop their view or query, so the replica starts again.
@@ -93,11 +93,13 @@ impl Driver {
         let mut health = self.health.lock();
         // A replica that keeps up shows that it advances by its checkpoints. One that rebuilds or replays may take none for hours.
         let rows = |views: &[(ViewId, u64)]| views.iter().map(|&(_, rows)| rows).sum::<u64>();
-        let is_replaying = self.writer.latest().time.since(slowest_time) > STRAGGLING_AFTER;
-        if rows(&backfilling) > rows(&health.backfilling) || is_replaying && health.slowest_time < Some(slowest_time) {
+        let replays = |before, now| before < now && self.writer.latest().time.since(now) > STRAGGLING_AFTER;
+        let is_replaying =
+            health.reached.is_some_and(|it| replays(it.most_views, done) || replays(it.slowest_view, slowest_time));
+        if rows(&backfilling) > rows(&health.backfilling) || is_replaying {
             progress.note_advance();
         }
-        health.slowest_time = Some(slowest_time);
+        health.reached = Some(ReachedTimes { most_views: done, slowest_view: slowest_time });
         health.lag = lag.or(health.lag);
         health.backfilling = backfilling;
     }
