@@ -46,7 +46,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "N", default_value_t = default_workers())]
     pub workers: usize,
     /// How much memory to use, such as 4GiB. State that doesn't fit goes to disk [default: half the machine's].
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = deltaflow_launcher::parse_memory)]
     pub memory: Option<ByteSize>,
     /// How soon 99 rows in 100 should be in the views. A shorter time takes more CPU [default: 250].
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(FRESHNESS_MS))]

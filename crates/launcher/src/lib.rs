@@ -33,7 +33,7 @@ pub use certificates::{Certificates, USUAL_VALIDITY};
 pub use config::{ClusterConfig, FRESHNESS_MS, WITNESS_FOLDER, layout_on_disk};
 pub use listing::{ClusterListing, ListedNode};
 pub use local::LocalCluster;
-pub use machine::{cores, usual_memory};
+pub use machine::{check_memory, cores, parse_memory, usual_memory};
 pub use node::{Address, NodeName, NodeRole};
 pub use pool::WorkerPool;
 pub use process::LaunchedProcess;

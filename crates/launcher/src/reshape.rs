@@ -47,7 +47,7 @@ pub struct NewWorkers {
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
     /// How much memory each new worker uses [default: as before].
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = crate::parse_memory)]
     pub memory: Option<ByteSize>,
 }
 

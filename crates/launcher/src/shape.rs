@@ -9,7 +9,7 @@ use deltaflow_quorum::Witnesses;
 use itertools::Itertools;
 
 use crate::config::MAX_PROCESSES_PER_REPLICA;
-use crate::machine::usual_memory;
+use crate::machine::{LEAST_MEMORY, usual_memory};
 use crate::sizing::{self, PAIR};
 use crate::zones::Placer;
 use crate::{Address, ClusterConfig, ClusterZone, Security, WorkerPool};
@@ -62,7 +62,7 @@ pub struct ClusterShape {
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
     /// How much memory each worker, gateway and sequencer uses. State that doesn't fit goes to disk [default: so that the replicas have half the machine's].
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = crate::parse_memory)]
     pub memory: Option<ByteSize>,
     /// How soon 99 rows in 100 should be in the views. A shorter time takes more CPU [default: 250].
     #[arg(long, value_name = "MS", conflicts_with = "tick_ms")]
@@ -233,7 +233,7 @@ impl ClusterShape {
             draining: None,
             processes_per_replica: Some(per_replica),
             threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, active, machines, shards))),
-            memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / active as u64))),
+            memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / active as u64).max(LEAST_MEMORY))),
             freshness_ms: self.freshness_ms,
             tick_ms: self
                 .tick_ms

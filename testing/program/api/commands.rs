@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use arrow_array::builder::{ListBuilder, StringViewBuilder};
 use arrow_array::types::Int32Type;
@@ -494,4 +495,32 @@ async fn load_counts_the_rows_that_are_past_the_retention() {
     let engine = Engine::with("CREATE TABLE t (at timestamptz) WITH (event_time = at, retention = '1 day')").await;
     let report = load(&engine, "t.csv", "at\n2001-01-01\n2001-01-02\n2999-01-01\n", &[]).await;
     assert!(report.contains("2 of the loaded rows were past the table's retention"), "{report}");
+}
+
+#[tokio::test]
+async fn a_memory_budget_that_cannot_be_kept_is_refused() {
+    let folder = TempDir::new().unwrap();
+    let nodes = r#"name = "small"
+        gateways = ["127.0.0.1:7070"]
+        etcd = ["127.0.0.1:7100", "127.0.0.1:7110", "127.0.0.1:7120"]
+        stores = ["127.0.0.1:7130", "127.0.0.1:7140", "127.0.0.1:7150"]
+        sequencers = ["127.0.0.1:7160"]
+        workers = ["127.0.0.1:7170"]
+        plain-links = true
+        memory = "255 MiB""#;
+    fs::write(folder.path().join("small.toml"), nodes).unwrap();
+    for arguments in [
+        "serve --data data --http 127.0.0.1:0 --pg 127.0.0.1:0 --memory 255MiB",
+        "cluster reshard data --shards 2 --memory 255MiB",
+        "node worker-0 --data data --config small.toml",
+        "cluster up data --nodes 1 --memory 255MiB",
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+        command.args(arguments.split(' ')).env_remove("DELTAFLOW_ALLOW_SMALL_MEMORY").current_dir(&folder);
+        let ended = tokio::time::timeout(Duration::from_secs(60), command.kill_on_drop(true).output()).await;
+        let output = ended.unwrap_or_else(|_| panic!("`{arguments}` was not refused")).unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("give at least 256MiB"), "`{arguments}` said: {said}");
+        assert!(!folder.path().join("data").exists(), "`{arguments}` made its folder");
+    }
 }

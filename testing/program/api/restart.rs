@@ -41,6 +41,8 @@ pub(crate) async fn launch_with_postgres(
 ) -> (Child, Client, SocketAddr) {
     command.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--data"]).arg(data).args(flags);
     command.env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG");
+    // Some tests give a small budget, so that state spills or a share of memory fills after little input.
+    command.env("DELTAFLOW_ALLOW_SMALL_MEMORY", "1");
     let mut child = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut log = BufReader::new(child.stderr.take().unwrap()).lines();
     let (http, postgres) = loop {

@@ -32,6 +32,7 @@ pub(crate) struct Cluster {
 pub(crate) fn deltaflow() -> Command {
     let mut command = Command::new(PROGRAM);
     command.env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG").kill_on_drop(true);
+    command.env("DELTAFLOW_ALLOW_SMALL_MEMORY", "1");
     command
 }
 

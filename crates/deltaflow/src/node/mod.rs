@@ -12,7 +12,7 @@ mod witnesses;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{
     Address, BackupConfig, CertificateWatch, Certificates, ClusterConfig, LocalCluster, NodeName, NodeRole, Security,
@@ -121,6 +121,8 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
         return witnesses::check_clock(&cluster_config, name, &address).await;
     };
     cluster_config.check_exposure()?;
+    let mut budgets = cluster_config.pools().filter_map(|pool| pool.memory);
+    budgets.try_for_each(deltaflow_launcher::check_memory).context("the cluster's `memory` is too small")?;
     let listen_address = listen.map_or_else(|| address.clone(), |ip| address.at(ip));
     cluster_config.security.check_node(&listen_address.host)?;
     process::keep_files_private();

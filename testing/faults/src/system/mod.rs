@@ -31,6 +31,8 @@ use crate::{Options, TIMEOUT, stalled, wait_until};
 
 /// The engine's own, if it is secured.
 pub(crate) const TOKEN: &str = "the-fault-suite-lets-itself-in";
+/// Has the engine accept the small budgets with which a run makes state spill.
+const ALLOW_SMALL_MEMORY: &str = "DELTAFLOW_ALLOW_SMALL_MEMORY";
 
 pub(crate) struct System {
     /// The program that commands are run with.
@@ -225,7 +227,7 @@ impl System {
         let mut command = Command::new("env");
         command.args(namespace).arg(&self.binary).args(["node", &node.name]).args(flags).arg("--data").arg(&node.data);
         command.arg("--config").arg(configuration_file);
-        command.envs(self.is_secure.then_some(("DELTAFLOW_TOKEN", TOKEN)));
+        command.envs(self.is_secure.then_some(("DELTAFLOW_TOKEN", TOKEN))).env(ALLOW_SMALL_MEMORY, "1");
         Ok(Stray(command.stdout(log.try_clone()?).stderr(log).spawn()?))
     }
 
@@ -385,7 +387,7 @@ impl System {
         let log = File::options().create(true).append(true).open(self.folder.join(log))?;
         let mut command = Command::new(&self.binary);
         command.envs(self.shim.environment()).env_remove("DELTAFLOW_TOKEN").stdout(log.try_clone()?).stderr(log);
-        command.envs(self.is_secure.then_some(("DELTAFLOW_TOKEN", TOKEN)));
+        command.envs(self.is_secure.then_some(("DELTAFLOW_TOKEN", TOKEN))).env(ALLOW_SMALL_MEMORY, "1");
         Ok(command)
     }
 }
