@@ -1,6 +1,6 @@
 # Every measured run, with its commit
 
-[Performance](../docs/operations/performance.md) gives the latest figure for each load. This entry keeps the full record behind that page: the earlier
+[Another entry](figures-of-earlier-builds.md) gives the latest figure for each load. This one keeps the full record behind it: the earlier
 and worse runs, the invalid ones, and the commit of each. It uses [the words of its time](words.md).
 
 ## One machine
@@ -291,7 +291,7 @@ That is the dataflow alone, in one run of 21 minutes on an 8-core VM at commit `
 | CPU, µs a new scan | 7.5 | 8.3 | 8.5 | 8.7 | 9.6 | 11.2 |
 
 The first figures are high because the traffic opens with two million parcels that have one scan each, and a parcel costs four
-times what a scan does. When scans expire as fast as they come, CPU time is about 1.6 times as much. In [a later run of `serve`](../docs/operations/performance.md),
+times what a scan does. When scans expire as fast as they come, CPU time is about 1.6 times as much. In [a later run of `serve`](figures-of-earlier-builds.md),
 520 million scans took 34 bytes each before expiry began and up to 40 after, and the whole process took 15 µs for each new one.
 
 The runs with small budgets were of `7ae0828` (50 million scans in 1 GiB) and `d33087c` (text keys in 1.5 GiB).
@@ -352,7 +352,7 @@ DeltaFlow and dbsp took turns until a time limit cut their third round short, an
 DeltaFlow at f80029c, had 1,597, 2,235 and 3,091 against dbsp's 382, 551 and 681. The server then did 1,494 on the core queries and 815 on the 600,
 which is only 9.2 times Flink: that aim is met narrowly.
 
-**At 4bcb840a** the comparison was repeated with stock differential dataflow too, and with every timed run checked. [Performance](../docs/operations/performance.md#against-other-engines) lists those runs.
+**At 4bcb840a** the comparison was repeated with stock differential dataflow too, and with every timed run checked. [Another entry](figures-of-earlier-builds.md#against-other-engines) lists those runs.
 They had 8 million scans, on 8 cores of a machine with 32. dbsp's rates hardly moved, but our dataflow's median on the core queries fell from 1,516 to 1,222 in steps of 20,000, and
 from 2,800 to 1,534 in steps of 200,000. The server's fell from 1,353 to 970, and a shorter run gives more weight to loading the manifests. The dataflow's benchmark now keeps its output, and no
 longer pauses between steps to decode, which gave the merge threads free time. We have not separated those changes from a slowdown of the engine itself.

@@ -55,7 +55,8 @@ These promises are weaker than at d3a58c7e. Most are what a fix cost.
 
 | page | what is weaker | verdict |
 | --- | --- | --- |
-| contract, 7 | A budget under 256 MiB "counts as 256 MiB". That was a listed gap in the promise. | **Open:** [found-672](bugs/bug-found-672-budgets-below-256-mib.md). Its script still expects the bug. |
+| contract, 7 | A budget under 256 MiB "counts as 256 MiB". That was a listed gap in the promise. | **Gone** in 0.5.0, which refuses such a budget ([found-672](bugs/bug-found-672-budgets-below-256-mib.md)). |
+| contract, 4 | A timely row is applied "with its batch, however late the other rows are". It used to be applied "whatever else is in its batch". | **Weaker.** The engine is unchanged: one malformed row has its batch refused, unless the sender gives `?on_error=skip`. This was first recorded only as the end of contradiction C6. |
 | contract, 7 | The program's own file can take a small process over the tenth. | **Open**, with no id of its own. |
 | contract, 7; security | A full process refuses new connections and long statements, and the shares of memory shrink. | **Unavoidable:** the shares added up to more than the budget ([stress-02](bugs/bug-stress-02-accounts-add-up.md)). |
 | contract, size limits | Definitions have a limit that follows the workers. Near it, reads wait for a replacement or a `PURGE`. A restart with more workers is not checked. | The limit is **unavoidable** ([stress-03](bugs/bug-stress-03-view-limit-ignores-workers.md)). The restart is **open**, with no id of its own. |

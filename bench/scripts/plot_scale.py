@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the picture in `docs/operations/scale.md` from that page's figures. Needs matplotlib."""
+"""Draws the picture in `journal/figures-of-earlier-builds.md` from that entry's figures. Needs matplotlib."""
 
 from pathlib import Path
 

@@ -4,7 +4,7 @@
 each row. Another token's batch of 700 kB, for another table, had no answer within 30 s. A `CHECK` of the same cost did the same.
 Release 0.1.0 answers that batch. Nothing is lost, and only an administrator can create such a table.
 
-**Cause.** The [limit on the work of decoding](../../docs/operations/security.md#limits) counts neither defaults nor the total of
+**Cause.** The [limit on the work of decoding](../../docs/reference/limits.md#decoding) counts neither defaults nor the total of
 the constraints. Since [memory-22](bug-memory-22-decoding-is-outside-the-budget.md), an input holds a part of the room for decoding
 until it is done, and under a small budget one of a few megabytes holds all of it. Inputs that are small enough to be decoded on an
 async thread need no room.
