@@ -1,27 +1,19 @@
 //! Counts the rows of each group of a `DISTINCT` under their key's [id](KeyId), so that no change needs a lookup.
 //!
-//! The columns of a group that are not of the key have a *code*, such as one for each hub and hour. Sixteen neighbouring ids
-//! share a short list, with four bytes for each of their groups:
-//!
-//! ```text
-//! | the code, 22 bits | the id's low 4 bits | the number of rows, 6 bits |
-//! ```
+//! The columns of a group that are not of the key have a *code*, such as one for each hub and hour. Neighbouring ids
+//! share a [list](super::group_list), which has the code and the count of each of their groups in about two bytes.
 //!
 //! What does not fit there is in a hash table. No checkpoint has the counts. They are taken from the source after a start, a
 //! little at each time, and prove nothing meanwhile.
 
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Diff, KeyedRecords, Layout, diffs, prefetch, prefetch_at};
+use deltaflow_model::{Chunk, Diff, KeyedRecords, Layout, diffs, prefetch};
 use deltaflow_state::{Charge, KeyId, MemoryBudget};
 use foldhash::HashMap;
 
-const ID_BITS: u32 = 4;
-const COUNT_BITS: u32 = 6;
-const MAX_COUNT: u32 = (1 << COUNT_BITS) - 1;
-const MAX_CODE: u32 = u32::MAX >> (ID_BITS + COUNT_BITS);
-/// A list has no more entries than this, since each change searches it.
-const MAX_ENTRIES: usize = 256;
+use super::group_list::{GroupEntry, GroupList, LIST_IDS, MAX_COUNT};
+
 /// How many rows ahead a list's entries are fetched into the cache. Its address is fetched twice as far ahead.
 const LOOKAHEAD: usize = 8;
 
@@ -35,10 +27,6 @@ pub(super) struct GroupCounts {
     others: HashMap<(KeyId, u32), Diff>,
     charge: Charge,
 }
-
-/// The first word is the number of these ids' groups that are in the hash table. The rest are entries, or zero where free.
-#[derive(Clone, Default)]
-struct GroupList(Box<[u32]>);
 
 impl GroupCounts {
     /// Counts for groups whose other columns have these `layouts`.
@@ -64,16 +52,16 @@ impl GroupCounts {
     pub(super) fn apply(&mut self, ids: &[KeyId], other: &Chunk) -> Vec<u32> {
         let codes = self.codes.ids(other);
         let diffs = other.diffs();
-        let list_count = ids.iter().max().map_or(0, |&id| (id >> ID_BITS) as usize + 1);
+        let list_count = ids.iter().max().map_or(0, |&id| id as usize / LIST_IDS + 1);
         self.lists.resize(self.lists.len().max(list_count), GroupList::default());
         let (mut order, retractions): (Vec<u32>, Vec<u32>) =
             other.positions().partition(|&row| diffs[row as usize] > 0);
         order.extend(retractions);
         let mut turning = Vec::with_capacity(order.len());
         for (at, &row) in order.iter().enumerate() {
-            let list_at = |at: usize| Some(&self.lists[(ids[*order.get(at)? as usize] >> ID_BITS) as usize]);
-            list_at(at + 2 * LOOKAHEAD).inspect(|list| prefetch(*list));
-            list_at(at + LOOKAHEAD).inspect(|list| prefetch_at(list.0.as_ptr().addr(), size_of_val(&*list.0)));
+            let id_at = |at: usize| Some(ids[*order.get(at)? as usize] as usize);
+            id_at(at + 2 * LOOKAHEAD).inspect(|id| prefetch(&self.lists[id / LIST_IDS]));
+            id_at(at + LOOKAHEAD).inspect(|id| self.lists[id / LIST_IDS].prefetch(id % LIST_IDS));
             let code = codes[row as usize];
             let diff = diffs[row as usize];
             let old = self.add(ids[row as usize], code, diff);
@@ -99,93 +87,43 @@ impl GroupCounts {
     /// Changes the count of one group, and returns it as it was.
     #[inline]
     fn add(&mut self, id: KeyId, code: u32, diff: Diff) -> Diff {
-        let list = &mut self.lists[(id >> ID_BITS) as usize];
-        let name = (code << ID_BITS | id & ((1 << ID_BITS) - 1)) << COUNT_BITS;
-        let place = if code <= MAX_CODE { list.find(name) } else { None };
-        let old = match place {
-            Some(at) => Diff::from(list.0[at] & MAX_COUNT),
-            None if list.0.first().is_some_and(|&others| others > 0) => {
-                self.others.remove(&(id, code)).inspect(|_| list.0[0] -= 1).unwrap_or(0)
-            }
+        let list = &mut self.lists[id as usize / LIST_IDS];
+        let slot = id as usize % LIST_IDS;
+        let found = list.find(slot, code);
+        let old = match found {
+            Some((_, count)) => count.into(),
+            None if list.others > 0 => self.others.remove(&(id, code)).inspect(|_| list.others -= 1).unwrap_or(0),
             None => 0,
         };
         let new = diffs::add(old, diff);
-        let count = u32::try_from(new).ok().filter(|&count| (1..=MAX_COUNT).contains(&count) && code <= MAX_CODE);
-        if let Some((at, count)) = place.zip(count) {
-            list.0[at] = name | count;
-            return old;
+        let entry = (1..=MAX_COUNT.into()).contains(&new).then_some(GroupEntry { code, count: new as u32 });
+        self.list_bytes -= list.heap_bytes();
+        match (found, entry) {
+            (Some((at, _)), Some(entry)) => list.set(at, entry),
+            (None, Some(entry)) if list.insert(slot, entry) => {}
+            _ => {
+                found.inspect(|&(at, _)| list.remove(slot, at));
+                if new != 0 {
+                    list.others += 1;
+                    self.others.insert((id, code), new);
+                }
+            }
         }
-        self.list_bytes -= size_of_val(&*list.0);
-        place.inspect(|&at| list.0[at] = 0);
-        if new == 0 {
-            list.shrink();
-        } else if !count.is_some_and(|count| list.insert(name | count)) {
-            list.grow_to(1);
-            list.0[0] += 1;
-            self.others.insert((id, code), new);
-        }
-        self.list_bytes += size_of_val(&*list.0);
+        self.list_bytes += list.heap_bytes();
         old
     }
 
     fn drop_unused_codes(&mut self) {
         let mut kept = 0;
         let renumber = |code: u32| {
+            let earlier = kept;
             kept += u32::from(self.codes.mark(code) > 0);
-            kept.wrapping_sub(1)
+            earlier
         };
         let new_codes = Vec::from_iter((0..self.codes.len() as u32).map(renumber));
         self.codes.retain(|groups| groups > 0);
-        const LOW_BITS: u32 = ID_BITS + COUNT_BITS;
-        for entry in self.lists.iter_mut().flat_map(|list| list.0.iter_mut().skip(1)).filter(|entry| **entry != 0) {
-            *entry = new_codes[(*entry >> LOW_BITS) as usize] << LOW_BITS | *entry & ((1 << LOW_BITS) - 1);
-        }
+        self.lists.iter_mut().for_each(|list| list.renumber(&new_codes));
         self.others = self.others.drain().map(|((id, code), count)| ((id, new_codes[code as usize]), count)).collect();
-    }
-}
-
-impl GroupList {
-    /// The position of the entry that has this `name` above its count.
-    #[inline]
-    fn find(&self, name: u32) -> Option<usize> {
-        // At most one entry matches, and a loop with no exit is vectorized.
-        let matching = |(at, &entry): (u32, &u32)| if (entry ^ name).wrapping_sub(1) < MAX_COUNT { at } else { 0 };
-        Some((1..).zip(self.0.get(1..)?).map(matching).fold(0, |all, at| all | at) as usize).filter(|&at| at > 0)
-    }
-
-    /// Adds an `entry`, unless the list is full.
-    #[inline]
-    fn insert(&mut self, entry: u32) -> bool {
-        let len = self.0.len().max(1);
-        let at = self.0.iter().skip(1).rposition(|&entry| entry == 0).map_or(len, |free| free + 1);
-        if at > MAX_ENTRIES {
-            return false;
-        } else if at == len {
-            self.grow_to((len + 1).next_multiple_of(8));
-        }
-        self.0[at] = entry;
-        true
-    }
-
-    fn grow_to(&mut self, len: usize) {
-        if len > self.0.len() {
-            self.0 = self.0.iter().copied().chain(std::iter::repeat_n(0, len - self.0.len())).collect();
-        }
-    }
-
-    /// Gives back the room of the free entries, if they are many.
-    #[inline]
-    fn shrink(&mut self) {
-        let used = self.0.iter().filter(|&&word| word != 0).count();
-        if used == 0 {
-            self.0 = Box::default();
-        } else if used + 12 < self.0.len() {
-            let mut words = Vec::with_capacity((used + 1).next_multiple_of(8));
-            words.push(self.0[0]);
-            words.extend(self.0[1..].iter().filter(|&&entry| entry != 0));
-            words.resize(words.capacity(), 0);
-            self.0 = words.into();
-        }
     }
 }
 
@@ -222,4 +160,44 @@ fn counts_equal_those_of_a_map_through_crowded_lists_large_counts_and_new_codes(
         }
         assert!(counts.codes.len() < 1000, "{} codes are kept", counts.codes.len());
     }
+}
+
+#[test]
+fn each_count_equals_that_of_a_map_whatever_the_widths_and_no_list_is_left_without_groups() {
+    for seed in 0..60 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut counts = GroupCounts::new(&[Layout::Word], &MemoryBudget::unbounded());
+        counts.lists.resize(3, GroupList::default());
+        let mut model = std::collections::BTreeMap::<(KeyId, u32), Diff>::new();
+        let last_id = random.choice([0, 2, 31, 3 * LIST_IDS as KeyId - 1]).unwrap();
+        let span = u32::MAX >> random.u32(..32);
+        let base = random.u32(..=u32::MAX - span);
+        let most = random.choice([1, 3, 100, 300]).unwrap();
+        for _ in 0..4000 {
+            let new = (random.u32(..=last_id), base + random.u32(..=span));
+            let (group, diff) = match (random.u8(..5), model.range(new..).next()) {
+                (0, Some((&group, &count))) => (group, -count),
+                (1, Some((&group, _))) => (group, random.choice([-1, 1]).unwrap()),
+                _ => (new, random.i64(1..=most)),
+            };
+            let old = model.remove(&group).unwrap_or(0);
+            model.extend((old + diff != 0).then_some((group, old + diff)));
+            assert_eq!(counts.add(group.0, group.1, diff), old, "seed {seed}");
+        }
+        assert_eq!(counts.list_bytes, counts.lists.iter().map(GroupList::heap_bytes).sum::<usize>());
+        let mut groups = Vec::from_iter(model);
+        random.shuffle(&mut groups);
+        groups.into_iter().for_each(|((id, code), count)| assert_eq!(counts.add(id, code, -count), count));
+        assert!(counts.list_bytes == 0 && counts.others.is_empty() && counts.lists.iter().all(|list| list.others == 0));
+    }
+}
+
+#[test]
+fn a_group_among_a_few_hundred_codes_takes_about_two_bytes() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut counts = GroupCounts::new(&[Layout::Word], &MemoryBudget::unbounded());
+    let ids = Vec::from_iter((0..100_000).map(|_| random.u32(..10_000)));
+    let values = Vec::from_iter(ids.iter().map(|_| random.i64(0..500)));
+    let groups = counts.apply(&ids, &Chunk::new(vec![values.into()], vec![1; ids.len()])).len();
+    assert!(counts.bytes() < 2 * groups, "{groups} groups take {} bytes", counts.bytes());
 }

@@ -14,6 +14,7 @@ mod buckets;
 mod counted;
 mod counts;
 mod function;
+mod group_list;
 mod light;
 mod storing;
 mod tally;
