@@ -172,7 +172,7 @@ impl TableStore {
     /// One word of the row that `id` has now, if it has one. The id need not be in use.
     #[inline]
     fn present_word(&self, id: KeyId, word: usize) -> Option<i64> {
-        let row = self.held.has(id).then(|| self.slots.get(id).0)?;
+        let row = self.held.has(id).then(|| self.slots.get(id))?;
         (!self.codec.shape.is_vacant(row)).then(|| row.word(word))
     }
 }

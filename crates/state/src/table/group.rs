@@ -78,7 +78,7 @@ impl KeyGroup {
         Self(Arc::new(RwLock::new(GroupKeys {
             index: KeyIndex::new(sizes.segment_keys),
             ids: IdAllocator::new(sizes.block_bits),
-            slots: SlotArray::without_links(codec.shape, sizes.block_bits),
+            slots: SlotArray::new(codec.shape, sizes.block_bits),
             codec,
             sizes,
             memory: Arc::clone(memory),
@@ -363,7 +363,7 @@ impl GroupKeys {
         let mut cells = vec![0; ids.len().min(AT_ONCE) * width];
         for (ids, picked) in ids.chunks(AT_ONCE).zip(Vec::from_iter(keys.positions()).chunks(AT_ONCE)) {
             self.codec.encode(keys, picked, &mut cells);
-            ids.iter().zip(cells.chunks_exact(width)).for_each(|(&id, key)| self.slots.set(id, key, 0));
+            ids.iter().zip(cells.chunks_exact(width)).for_each(|(&id, key)| self.slots.set(id, key));
         }
         let addresses = KeyAddresses::of(keys);
         let entries = Vec::from_iter(ids.iter().enumerate().map(|(key, &id)| addresses.entry(key, id)));
@@ -398,10 +398,10 @@ impl GroupKeys {
         let key = &mut vec![0; self.codec.shape.width][..];
         for id in ids {
             if self.codec.may_own_text() {
-                self.slots.get(id).0.unpack(key);
+                self.slots.get(id).unpack(key);
                 self.codec.free_values(key);
             }
-            self.slots.vacate(id, 0);
+            self.slots.vacate(id);
             if self.ids.give_back(id) {
                 self.slots.clear_block(id);
             }

@@ -1,10 +1,10 @@
 //! The key table: state with at most one row for a key, changed in place and readable at earlier times.
 //!
 //! ```text
-//!  key ──▶ the table's group ──▶ id ──▶ slot: link, row ──▶ long strings
-//!                                              │
-//!                                              ▼
-//!                        undo log:  ◀── old row ◀── old row ──▶ when trimmed, an old snapshot's rescued rows
+//!  key ──▶ the table's group ──▶ id ──▶ slot ──▶ long strings
+//!                                │
+//!                                ▼ a link, while the id has entries
+//!         undo log:  ◀── old row ◀── old row ──▶ when trimmed, an old snapshot's rescued rows
 //! ```
 //!
 //! A key is found with one probe however often it has changed, and nothing is ever merged. One thread writes. Any thread
@@ -23,6 +23,7 @@ mod ids;
 mod image;
 mod image_reader;
 mod index;
+mod links;
 mod pins;
 mod read;
 mod rescue;

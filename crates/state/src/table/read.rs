@@ -40,8 +40,7 @@ impl TableStore {
                 collector.rescued.inspect(|rescued| rescued.prefetch(later));
             }
             if self.held.has(id) {
-                let (row, link) = self.slots.get(id);
-                collector.push(at, id, row, link);
+                collector.push(at, id, self.slots.get(id));
             }
         }
         collector.finish()
@@ -141,13 +140,13 @@ impl<'a> RowCollector<'a> {
         }
     }
 
-    /// Adds the row of the `id` at this `position`, whose slot has this `row` and this `link`.
+    /// Adds the row of the `id` at this `position`, whose slot has this `row`.
     #[inline(always)]
-    fn push(&mut self, position: usize, id: KeyId, mut row: StoredRow<'a>, link: u32) {
+    fn push(&mut self, position: usize, id: KeyId, mut row: StoredRow<'a>) {
         if let Some(rescued) = self.rescued.and_then(|rescued| rescued.get(id)) {
             let Some(rescued) = rescued else { return };
             row = rescued;
-        } else if let Some(entry) = self.store.log.candidate(link, self.from) {
+        } else if let Some(entry) = self.store.log.candidate(id, self.from) {
             self.changed.push((self.found.rows.len(), id, entry));
         } else if self.store.codec.shape.is_vacant(row) {
             return;

@@ -69,7 +69,7 @@ impl RescuedRows {
         *place = self.len;
         row.unpack(scratch);
         codec.copy_values(scratch);
-        self.rows.set(self.len, scratch, 0);
+        self.rows.set(self.len, scratch);
         self.len += 1;
     }
 
@@ -82,14 +82,14 @@ impl RescuedRows {
     #[inline]
     pub(super) fn get(&self, id: KeyId) -> Option<Option<StoredRow<'_>>> {
         let &place = self.place(id).filter(|&&place| place != UNCHANGED)?;
-        Some((place != VACANT).then(|| self.rows.get(place).0))
+        Some((place != VACANT).then(|| self.rows.get(place)))
     }
 
     /// Frees the strings of at most `limit` rows that no one will read again, and says whether none are left.
     pub(super) fn free_text(&mut self, limit: usize, codec: &mut RowCodec, scratch: &mut [i64]) -> bool {
         let kept = if codec.may_own_text() { (self.len as usize).saturating_sub(limit) as u32 } else { return true };
         for place in kept..self.len {
-            self.rows.get(place).0.unpack(scratch);
+            self.rows.get(place).unpack(scratch);
             codec.free_values(scratch);
         }
         self.len = kept;

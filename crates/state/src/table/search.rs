@@ -38,7 +38,7 @@ impl GroupKeys {
                 let mut step = steps[key % BUCKET_AHEAD];
                 ids.push(loop {
                     match step {
-                        SearchStep::Candidate(id) if matcher.matches(key, self.slots.get(id).0) => break id,
+                        SearchStep::Candidate(id) if matcher.matches(key, self.slots.get(id)) => break id,
                         SearchStep::Candidate(_) | SearchStep::Pending => {}
                         SearchStep::Absent => break NO_ID,
                     }
@@ -47,7 +47,7 @@ impl GroupKeys {
             }
             if let Some(key) = key_at(TEXT_AHEAD) {
                 match steps[key % BUCKET_AHEAD] {
-                    SearchStep::Candidate(id) if has_long_keys => matcher.prefetch(self.slots.get(id).0),
+                    SearchStep::Candidate(id) if has_long_keys => matcher.prefetch(self.slots.get(id)),
                     SearchStep::Pending => steps[key % BUCKET_AHEAD] = self.fetch(searches[key % BUCKET_AHEAD].step()),
                     _ => {}
                 }

@@ -3,11 +3,11 @@
 //! Each block of slots learns a base and a range of bits for each word. A row that does not fit them is kept *loose*, unpacked
 //! beside the block, and the block is packed again only when a few of its rows are loose. So a value that is new to every
 //! block, such as a later time, does not make one tick pack the whole table. All the rows of a new block are loose, so a
-//! member that has few of its group's keys takes six bytes for each of the others, however wide its rows are.
+//! member that has few of its group's keys takes two bytes for each of the others, however wide its rows are.
 //!
 //! ```text
-//! a packed slot:   | link, 32 bits | 0 | word 0 - its base | word 1 - its base | ... |
-//! a loose slot:    | link, 32 bits | 1 | the row's position among the loose, 15 bits |
+//! a packed slot:   | 0 | word 0 - its base | word 1 - its base | ... |
+//! a loose slot:    | 1 | the row's position among the loose, 15 bits |
 //! ```
 
 use deltaflow_model::prefetch_at;
@@ -16,7 +16,8 @@ use super::cells::RowShape;
 use super::ids::KeyId;
 use super::row::{RowField, StoredRow, WORD_BYTES, append_unpacked, load, store};
 
-const LINK_BYTES: usize = size_of::<u32>();
+/// The size of a loose slot, which no packed one is below.
+const LOOSE_SLOT_BYTES: usize = size_of::<u16>();
 /// A block is first packed when this fraction of it is loose. If its ids come in order, that waits until it is full.
 const FIRST_FRACTION: usize = 4;
 /// A block is packed again when this fraction of it is loose, so no update pays for packing more rows than this.
@@ -27,7 +28,7 @@ const MAX_WIDENING_BYTES: usize = 1 << 20;
 /// With more blocks than this, the fields of a block are seldom in cache.
 const MANY_BLOCKS: usize = 512;
 
-/// Rows by id. Each may have a *link* beside it, which is its owner's to interpret. Only a slot that has been written may be read.
+/// Rows by id. Only a slot that has been written may be read.
 pub(super) struct SlotArray {
     form: SlotForm,
     block_bits: u32,
@@ -40,7 +41,6 @@ pub(super) struct SlotArray {
 /// What all the slots of an array have in common.
 struct SlotForm {
     shape: RowShape,
-    link_bytes: usize,
     loose_fields: Box<[RowField]>,
 }
 
@@ -56,15 +56,8 @@ struct SlotBlock {
 
 impl SlotArray {
     pub(super) fn new(shape: RowShape, block_bits: u32) -> Self {
-        let form = SlotForm { shape, link_bytes: LINK_BYTES, loose_fields: RowField::unpacked(shape.width, 0) };
+        let form = SlotForm { shape, loose_fields: RowField::unpacked(shape.width, 0) };
         Self { form, block_bits, blocks: Vec::new(), bytes: 0, widened_bytes: 0 }
-    }
-
-    /// An array whose links take no room. They must all be zero.
-    pub(super) fn without_links(shape: RowShape, block_bits: u32) -> Self {
-        let mut slots = Self::new(shape, block_bits);
-        slots.form.link_bytes = 0;
-        slots
     }
 
     pub(super) fn begin_write(&mut self) {
@@ -84,9 +77,9 @@ impl SlotArray {
         }
     }
 
-    /// The row of `id`, and its link.
+    /// The row of `id`.
     #[inline(always)]
-    pub(super) fn get(&self, id: KeyId) -> (StoredRow<'_>, u32) {
+    pub(super) fn get(&self, id: KeyId) -> StoredRow<'_> {
         let (block, start) = self.place(id);
         block.get(start, &self.form)
     }
@@ -95,38 +88,37 @@ impl SlotArray {
     pub(super) fn get_all(&self, ids: &[KeyId]) -> Vec<StoredRow<'_>> {
         let row = |(at, &id): (usize, &KeyId)| {
             ids.get(at + super::AHEAD).inspect(|&&later| self.prefetch(later));
-            self.get(id).0
+            self.get(id)
         };
         ids.iter().enumerate().map(row).collect()
     }
 
-    /// Marks the row of `id` as vacant, and writes its link.
+    /// Marks the row of `id` as vacant.
     #[inline]
-    pub(super) fn vacate(&mut self, id: KeyId, link: u32) {
+    pub(super) fn vacate(&mut self, id: KeyId) {
         let (_, start) = self.place(id);
         let SlotBlock { data, fields, loose, .. } = &mut self.blocks[id as usize >> self.block_bits];
-        self.form.set_link(&mut data[start..], link);
         let RowShape { first_flags: flags, width } = self.form.shape;
-        match self.form.loose_position(load(data, start)) {
+        match loose_position(load(data, start)) {
             Some(at) => loose[(at * width + flags) * WORD_BYTES] |= 1,
             None => data[start + fields[flags].byte as usize] |= 1 << fields[flags].rotation,
         }
     }
 
-    /// Writes the row and the link of `id`.
+    /// Writes the row of `id`.
     #[inline]
-    pub(super) fn set(&mut self, id: KeyId, row: &[i64], link: u32) {
+    pub(super) fn set(&mut self, id: KeyId, row: &[i64]) {
         let slots = 1 << self.block_bits;
         if id as usize >> self.block_bits >= self.blocks.len() {
             self.blocks.resize_with((id as usize >> self.block_bits) + 1, SlotBlock::default);
         }
         let block = &mut self.blocks[id as usize >> self.block_bits];
         let slot = id as usize & (slots - 1);
-        if block.set_in_place(&self.form, slot, row, link) {
+        if block.set_in_place(&self.form, slot, row) {
             return;
         }
         self.bytes -= block.bytes();
-        let loose_rows = block.set_loose(&self.form, slot, row, link);
+        let loose_rows = block.set_loose(slot, row);
         let is_due = match block.is_packed() {
             true => loose_rows >= slots.div_ceil(LOOSE_FRACTION).max(2) && self.widened_bytes < MAX_WIDENING_BYTES,
             false => loose_rows >= slots / FIRST_FRACTION && (block.len() == slots || loose_rows < block.len()),
@@ -152,24 +144,10 @@ impl SlotArray {
     }
 }
 
-impl SlotForm {
-    fn loose_slot_bytes(&self) -> usize {
-        self.link_bytes + size_of::<u16>()
-    }
-
-    /// The position among the loose rows that the first word of a slot gives, if the slot is loose.
-    #[inline(always)]
-    fn loose_position(&self, head: u64) -> Option<usize> {
-        let mark = (head >> (8 * self.link_bytes)) as u16;
-        (mark & 1 == 1).then_some(usize::from(mark >> 1))
-    }
-
-    #[inline(always)]
-    fn set_link(&self, slot: &mut [u8], link: u32) {
-        if self.link_bytes > 0 {
-            slot[..LINK_BYTES].copy_from_slice(&link.to_le_bytes());
-        }
-    }
+/// The position among the loose rows that the first word of a slot gives, if the slot is loose.
+#[inline(always)]
+fn loose_position(head: u64) -> Option<usize> {
+    (head & 1 == 1).then_some(usize::from(head as u16 >> 1))
 }
 
 impl SlotBlock {
@@ -187,27 +165,24 @@ impl SlotBlock {
     }
 
     #[inline(always)]
-    fn get<'a>(&'a self, start: usize, form: &'a SlotForm) -> (StoredRow<'a>, u32) {
+    fn get<'a>(&'a self, start: usize, form: &'a SlotForm) -> StoredRow<'a> {
         let data = &self.data[start..];
-        let head = load(data, 0);
         let fields = &*form.loose_fields;
-        let row = match form.loose_position(head) {
+        match loose_position(load(data, 0)) {
             Some(at) => StoredRow { data: &self.loose[at * fields.len() * WORD_BYTES..], fields },
             None => StoredRow { data, fields: &self.fields },
-        };
-        (row, head as u32)
+        }
     }
 
     /// Overwrites a slot. Returns false if the row must become loose, and leaves the slot in pieces.
     #[inline]
-    fn set_in_place(&mut self, form: &SlotForm, slot: usize, row: &[i64], link: u32) -> bool {
+    fn set_in_place(&mut self, form: &SlotForm, slot: usize, row: &[i64]) -> bool {
         let slot_bytes = self.slot_bytes as usize;
         let is_packed = self.is_packed();
         let Some(slot) = self.data.get_mut(slot * slot_bytes..).filter(|slot| slot.len() > WORD_BYTES) else {
             return false;
         };
-        if let Some(at) = form.loose_position(load(slot, 0)) {
-            form.set_link(slot, link);
+        if let Some(at) = loose_position(load(slot, 0)) {
             store_unpacked(&mut self.loose[at * size_of_val(row)..], row);
             return true;
         } else if !is_packed {
@@ -215,7 +190,7 @@ impl SlotBlock {
         }
         // Whole words are stored, each with the bits so far, so the bytes of the next slot are put back afterwards.
         let following = load(slot, slot_bytes);
-        store(slot, 0, link.into());
+        store(slot, 0, 0);
         let mut fits = true;
         let mut pending = 0_u64;
         let mut byte = 0;
@@ -233,16 +208,15 @@ impl SlotBlock {
     }
 
     /// Makes a slot loose, and returns how many are.
-    fn set_loose(&mut self, form: &SlotForm, slot: usize, row: &[i64], link: u32) -> usize {
-        let loose_bytes = form.loose_slot_bytes();
+    fn set_loose(&mut self, slot: usize, row: &[i64]) -> usize {
         if !self.is_packed() {
-            self.slot_bytes = loose_bytes as u32;
-            self.data.resize(self.data.len().max((slot + 1) * loose_bytes + WORD_BYTES), 0);
+            self.slot_bytes = LOOSE_SLOT_BYTES as u32;
+            self.data.resize(self.data.len().max((slot + 1) * LOOSE_SLOT_BYTES + WORD_BYTES), 0);
         }
         let at = self.loose.len() / size_of_val(row);
         append_unpacked(&mut self.loose, row);
-        let head = u64::from(link) | ((at as u64) << 1 | 1) << (8 * form.link_bytes);
-        self.data[slot * self.slot_bytes as usize..][..loose_bytes].copy_from_slice(&head.to_le_bytes()[..loose_bytes]);
+        let head = (at as u16) << 1 | 1;
+        self.data[slot * self.slot_bytes as usize..][..LOOSE_SLOT_BYTES].copy_from_slice(&head.to_le_bytes());
         at + 1
     }
 
@@ -254,13 +228,12 @@ impl SlotBlock {
         let written_slots = self.len();
         let unpack = |slot: usize, words: &mut [i64]| {
             let stored = (slot < written_slots).then(|| self.get(slot * self.slot_bytes as usize, form));
-            let Some((stored, link)) = stored.filter(|(stored, _)| !stored.fields.is_empty()) else {
+            let Some(stored) = stored.filter(|stored| !stored.fields.is_empty()) else {
                 words.fill(0);
                 words[shape.first_flags] = 1;
-                return 0;
+                return;
             };
             stored.unpack(words);
-            if form.link_bytes > 0 { link } else { 0 }
         };
         let mut spans = vec![WordSpan::EMPTY; shape.width];
         for slot in 0..slots {
@@ -273,7 +246,7 @@ impl SlotBlock {
             }
         }
 
-        let mut bit = 8 * form.link_bytes as u32 + 1;
+        let mut bit = 1;
         let field = |word: usize| {
             let (base, mask) = match word == shape.first_flags {
                 // With no base, the flag of a vacant row is one bit of the slot.
@@ -290,13 +263,13 @@ impl SlotBlock {
             field
         };
         let fields = (0..shape.width).map(field).collect();
-        let slot_bytes = bit.div_ceil(8).max(form.loose_slot_bytes() as u32);
+        let slot_bytes = bit.div_ceil(8).max(LOOSE_SLOT_BYTES as u32);
 
         let data = vec![0; slots * slot_bytes as usize + WORD_BYTES];
         let mut packed = Self { data, fields, loose: Vec::new(), slot_bytes };
         for slot in 0..slots {
-            let link = unpack(slot, row);
-            let fits = packed.set_in_place(form, slot, row, link);
+            unpack(slot, row);
+            let fits = packed.set_in_place(form, slot, row);
             assert!(fits, "a block's fields fit its rows");
         }
         packed
@@ -360,13 +333,13 @@ impl WordSpan {
 fn one_write_that_fills_the_empty_columns_of_every_block_adds_little_more_than_its_rows() {
     let mut slots = SlotArray::new(RowShape { first_flags: 40, width: 41 }, 12);
     let ids = 0..32 << 12;
-    ids.clone().for_each(|id| slots.set(id, &[0; 41], 0));
+    ids.clone().for_each(|id| slots.set(id, &[0; 41]));
     let empty_bytes = slots.bytes();
     let mut random = fastrand::Rng::with_seed(1);
     let mut row = || std::array::from_fn::<i64, 41, _>(|word| if word < 40 { random.i64(..) } else { 0 });
     let rows = Vec::from_iter(ids.step_by(LOOSE_FRACTION / 2).map(|id| (id, row())));
     slots.begin_write();
-    rows.iter().for_each(|(id, row)| slots.set(*id, row, 0));
+    rows.iter().for_each(|(id, row)| slots.set(*id, row));
     assert!(slots.bytes() - empty_bytes < 2 * size_of_val(&*rows), "the slots take {} bytes", slots.bytes());
-    assert!(rows.iter().all(|(id, row)| (0..41).all(|word| slots.get(*id).0.word(word) == row[word])));
+    assert!(rows.iter().all(|(id, row)| (0..41).all(|word| slots.get(*id).word(word) == row[word])));
 }

@@ -77,7 +77,7 @@ impl TableStore {
             places: (0..format.layouts.len()).map(place).collect(),
             value_columns,
             slots: SlotArray::new(codec.shape, sizes.block_bits),
-            log: UndoLog::new(codec.shape.width, sizes.log_chunk_bits),
+            log: UndoLog::new(codec.shape.width, sizes),
             codec,
             ages: None,
             rescues: BTreeMap::new(),
@@ -140,7 +140,7 @@ impl TableStore {
             let puts = Vec::from_iter(writes.iter().filter(|write| write.is_put).map(|write| write.row));
             self.codec.encode(&values, &puts, &mut cells);
             if logged_from.is_some_and(|from| from > self.log.tail) {
-                let lasts = known.filter_map(|id| self.log.candidate(self.slots.get(id).1, self.log.tail));
+                let lasts = known.filter_map(|id| self.log.candidate(id, self.log.tail));
                 lasts.for_each(|position| self.log.prefetch(position));
             }
             let mut new_rows = cells.chunks_exact(shape.width);
@@ -148,7 +148,10 @@ impl TableStore {
                 gains.push(match if write.is_put { new_rows.next() } else { None } {
                     None if !self.held.has(id) => 0,
                     Some(new_row) if is_new => {
-                        self.slots.set(id, new_row, logged_from.map_or(0, |_| self.log.append(id, 0, None, 0)));
+                        self.slots.set(id, new_row);
+                        if logged_from.is_some() {
+                            self.log.append(id, 0, None, 0);
+                        }
                         if let Some(ages) = &mut self.ages {
                             ages.lower(id, new_row[ages.word]);
                         }
@@ -171,29 +174,29 @@ impl TableStore {
         old_row: &mut [i64],
         logged_from: Option<LogPosition>,
     ) -> Diff {
-        let (old, mut link) = self.slots.get(id);
+        let old = self.slots.get(id);
         let had_row = !self.codec.shape.is_vacant(old);
         if !had_row && new_row.is_none() {
             return 0;
         }
-        let last = logged_from.map_or(0, |_| self.log.last(id, link));
+        let last = logged_from.map_or(0, |_| self.log.last(id));
         if logged_from.is_some_and(|from| last < from) {
             old.unpack(old_row);
             let old_row = had_row.then_some(&*old_row);
-            link = self.log.append(id, last, old_row, old_row.map_or(0, |row| self.codec.owned_bytes(row)));
+            self.log.append(id, last, old_row, old_row.map_or(0, |row| self.codec.owned_bytes(row)));
         } else if had_row && self.codec.may_own_text() {
             old.unpack(old_row);
             self.codec.free_values(old_row);
         }
         let Some(new_row) = new_row else {
-            self.slots.vacate(id, link);
+            self.slots.vacate(id);
             self.deletions.push_back(KeyDeletion { position: self.log.head, id });
             return -1;
         };
         if let Some(ages) = self.ages.as_mut().filter(|ages| !had_row || new_row[ages.word] < old.word(ages.word)) {
             ages.lower(id, new_row[ages.word]);
         }
-        self.slots.set(id, new_row, link);
+        self.slots.set(id, new_row);
         Diff::from(!had_row)
     }
 }

@@ -137,6 +137,26 @@ fn nothing_is_logged_without_a_reader() {
 }
 
 #[test]
+fn a_row_takes_room_for_its_earlier_times_only_while_it_has_any() {
+    const KEYS: i64 = 10 << 12;
+    let table = words(TableSizes::USUAL);
+    let mut reader = table.reader(CommitTime(1));
+    let bytes_per_key = || {
+        let store = table.0.store.read();
+        (store.slots.bytes() + store.log.bytes()) / KEYS as usize
+    };
+    put(&table, 1, 0..KEYS, 0);
+    assert!(bytes_per_key() > 30);
+    // The log is never empty from here on.
+    for time in 2..6 {
+        reader.advance_to(CommitTime(time as u64));
+        put(&table, time, 0..10, time);
+    }
+    assert!(bytes_per_key() < 4, "a key takes {} bytes", bytes_per_key());
+    assert_eq!(values(&reader.before(CommitTime(5))).iter().sum::<i64>(), 10 * 4);
+}
+
+#[test]
 fn a_key_is_logged_once_for_each_time_and_found_in_few_steps() {
     let table = words(TableSizes::USUAL);
     let reader = table.reader(CommitTime(1));

@@ -4,15 +4,18 @@
 //! an id's first change at each time is logged.
 //!
 //! The entries of one id form a chain, newest first. Each also has a *jump link* to an older one, placed as in Myers'
-//! random-access stack, so a search of a busy key's chain takes a logarithm of its length. A slot's link is the low half of
-//! the position of its id's last entry. It is never cleared, and counts only if the entry there has that id.
+//! random-access stack, so a search of a busy key's chain takes a logarithm of its length. An id's [link](super::links) gives the
+//! head of its chain, and counts only if the entry there has that id.
 //! See `journal/key-table-earlier-times.md`.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use deltaflow_model::{CommitTime, prefetch};
 
+use super::TableSizes;
 use super::ids::KeyId;
+use super::links::LogLinks;
 use super::row::{RowField, StoredRow, append_unpacked};
 
 /// The number of entries that were logged before some entry, plus one. Zero stands for no entry.
@@ -37,6 +40,9 @@ pub(super) struct UndoLog {
     times: VecDeque<TimeStart>,
     /// The size of all the entries that have ever been logged, with their strings.
     logged_bytes: usize,
+    links: LogLinks,
+    /// The head when links were last dropped. That is done again once the tail has come so far, so they are of two logs' length.
+    links_reviewed_at: LogPosition,
 }
 
 #[derive(Default)]
@@ -72,22 +78,24 @@ pub(super) struct EntryHeader {
 }
 
 impl UndoLog {
-    pub(super) fn new(row_words: usize, chunk_bits: u32) -> Self {
+    pub(super) fn new(row_words: usize, sizes: TableSizes) -> Self {
         let fields = RowField::unpacked(row_words, 0);
         Self {
             fields,
-            chunk_bits,
+            chunk_bits: sizes.log_chunk_bits,
             chunks: [].into(),
             chunk_bytes: 0,
             tail: 1,
             head: 1,
             times: [].into(),
             logged_bytes: 0,
+            links: LogLinks::new(sizes.block_bits),
+            links_reviewed_at: 1,
         }
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.chunk_bytes + self.times.len() * size_of::<TimeStart>()
+        self.chunk_bytes + self.links.bytes() + self.times.len() * size_of::<TimeStart>()
     }
 
     /// Prepares to log changes at `time`, and returns where that time begins.
@@ -108,17 +116,16 @@ impl UndoLog {
         self.first_from(time).map_or(0, |start| self.logged_bytes - start.logged_bytes)
     }
 
-    /// The position at or after `from` that a slot's `link` may stand for.
+    /// The position of the last entry of `id`, if that is at or after `from`. Otherwise it is none, or that of another id's entry.
     #[inline]
-    pub(super) fn candidate(&self, link: u32, from: LogPosition) -> Option<LogPosition> {
-        let position = from + u64::from(link.wrapping_sub(from as u32));
-        (position < self.head).then_some(position)
+    pub(super) fn candidate(&self, id: KeyId, from: LogPosition) -> Option<LogPosition> {
+        if from < self.head { linked_position(self.links.get(id)?, from..self.head) } else { None }
     }
 
-    /// The position of the last entry of `id`, whose slot has this `link`, or zero if it has none.
+    /// The position of the last entry of `id`, or zero if it has none.
     #[inline]
-    pub(super) fn last(&self, id: KeyId, link: u32) -> LogPosition {
-        self.candidate(link, self.tail).filter(|&position| self.header(position).id == id).unwrap_or(0)
+    pub(super) fn last(&self, id: KeyId) -> LogPosition {
+        self.candidate(id, self.tail).filter(|&position| self.header(position).id == id).unwrap_or(0)
     }
 
     #[inline]
@@ -141,12 +148,11 @@ impl UndoLog {
     }
 
     /// Logs the old `row` of `id`, if it had one, whose last entry is at `previous`, and which owns `text_bytes` of strings.
-    /// Returns the link for its slot.
     ///
     /// A chain is covered by jumps of 1, 3, 7... entries. When its two newest jumps are equally long, the next entry jumps
     /// over both, and otherwise only to the previous entry. So the first seven entries jump back 1, 1, 3, 1, 1, 3 and 7.
     #[inline]
-    pub(super) fn append(&mut self, id: KeyId, previous: LogPosition, row: Option<&[i64]>, text_bytes: usize) -> u32 {
+    pub(super) fn append(&mut self, id: KeyId, previous: LogPosition, row: Option<&[i64]>, text_bytes: usize) {
         let header = |position: LogPosition| if position >= self.tail { self.header(position) } else { <_>::default() };
         let last = header(previous);
         let (digits, digit, jump) = if last.depth & 1 == 0 {
@@ -177,13 +183,17 @@ impl UndoLog {
         self.chunk_bytes += chunk.bytes();
         self.head += 1;
         self.logged_bytes += size_of::<LogEntry>() + row.map_or(0, size_of_val) + text_bytes;
-        position as u32
+        self.links.set(id, position as u32);
     }
 
     /// Forgets the entries before `position`.
     pub(super) fn trim(&mut self, position: LogPosition) {
         self.chunk_bytes -= self.chunks.drain(..self.chunk(position)).map(|chunk| chunk.bytes()).sum::<usize>();
         self.tail = position;
+        if position >= self.links_reviewed_at {
+            self.links.retain(|link| linked_position(link, position..self.head).is_some());
+            self.links_reviewed_at = self.head.max(position + 1);
+        }
         // The newest time that began at or before the tail stands for all earlier ones.
         self.times.drain(..self.times.partition_point(|start| start.position <= position).saturating_sub(1));
     }
@@ -207,6 +217,12 @@ impl UndoLog {
         let chunk = &self.chunks[self.chunk(position)];
         (&chunk.entries[self.offset(position)], &chunk.rows)
     }
+}
+
+/// The one of some `positions` whose low half is `link`.
+#[inline]
+fn linked_position(link: u32, positions: Range<LogPosition>) -> Option<LogPosition> {
+    Some(positions.start + u64::from(link.wrapping_sub(positions.start as u32))).filter(|&it| it < positions.end)
 }
 
 impl LogChunk {

@@ -106,8 +106,7 @@ impl TableStore {
 
     /// Whether `id` has no row at any time that can be read. If only a rescue has one, that is told to release the id.
     fn may_release(&mut self, id: KeyId) -> bool {
-        let (row, link) = self.slots.get(id);
-        if !self.codec.shape.is_vacant(row) || self.log.last(id, link) != 0 {
+        if !self.codec.shape.is_vacant(self.slots.get(id)) || self.log.last(id) != 0 {
             return false;
         }
         let holder = self.rescues.values_mut().find(|rescued| rescued.has_row(id));

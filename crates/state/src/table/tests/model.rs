@@ -68,7 +68,7 @@ impl Scenario {
     fn in_group(seed: u64, mut rng: Rng, format: Arc<StateFormat>, group: &KeyGroup) -> Self {
         let (memory, sizes) = group.context();
         let table = KeyTable::new(&format, group);
-        // The log soon passes the position at which slots' links wrap around.
+        // The log soon passes the position at which links wrap around.
         let start = (1 << u32::BITS) - (8 << sizes.log_chunk_bits) + 1;
         table.0.store.write().log.head = start;
         table.0.store.write().log.tail = start;
