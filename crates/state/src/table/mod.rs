@@ -15,6 +15,7 @@
 //! so a table that has [outgrown](KeyTable::is_outgrown) its share must give way to runs.
 
 mod ages;
+mod alphabet;
 mod cells;
 mod fences;
 mod group;

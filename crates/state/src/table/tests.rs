@@ -65,6 +65,20 @@ fn a_member_with_few_of_its_groups_keys_takes_a_few_bytes_for_each_other() {
 }
 
 #[test]
+fn a_key_of_twelve_letters_and_digits_after_a_prefix_takes_eight_bytes() {
+    let format = StateFormat::unique(&[Layout::Bytes], &[0], &[]);
+    let group = KeyGroup::new(&format, &MemoryBudget::unbounded(), TableSizes::USUAL);
+    let mut rng = Rng::with_seed(1);
+    let mut letter = || b"23456789ABCDEFGHJKLMNPQRSTUVWXYZ"[rng.usize(..32)];
+    let row = |_| ([Value::Bytes([&b"AB"[..], &[(); 12].map(|()| letter())].concat())], 1);
+    let keys = Chunk::from_rows(&format.layouts, (0..10 << 12).map(row));
+    let group = &mut *group.write();
+    let ids = group.add(&keys);
+    assert!(group.decode(&ids) == keys && group.search(&keys) == ids);
+    assert!(group.slots.bytes() < 9 * keys.len(), "the keys take {} bytes", group.slots.bytes());
+}
+
+#[test]
 fn remembered_ids_follow_joined_pieces_and_are_forgotten_once_they_are_free() {
     let table = words(TableSizes::TINY);
     let group = table.group();

@@ -1,13 +1,15 @@
 //! Gives each string of a table two words.
 //!
 //! The first strings that a column has go in its dictionary and stay there, so a column of a few kinds takes a few bits. Any
-//! other short string is its own two words, so a barcode is compared in its slot. A long one has one owner, who frees it. It
-//! lies in a pool of cells of its size, so nothing is ever moved.
+//! other short string is its own two words, or in a key its [spelling](super::alphabet), so a barcode is compared in its slot. A long
+//! one has one owner, who frees it. It lies in a pool of cells of its size, so nothing is ever moved.
 
 use deltaflow_model::{Strings, prefetch};
 use foldhash::HashMap;
 
-/// The high and the low half of a short string's [number](Strings::inline), or else a position and [`LISTED`] or [`OWNED`].
+use super::alphabet::KeyAlphabet;
+
+/// The high and the low half of a short string's [number](Strings::inline), a spelling, or a position and [`LISTED`] or [`OWNED`].
 pub(super) type TextWords = [i64; 2];
 
 /// Marks a position in a dictionary. A short string's number ends in its length, which is less than this.
@@ -28,6 +30,7 @@ const PAGE_CELLS: usize = 1024;
 pub(super) struct TextStore {
     dictionaries: Vec<TextDictionary>,
     dictionary_strings: usize,
+    alphabet: KeyAlphabet,
     short: Vec<CellPool<u8>>,
     long: CellPool<Box<[u8]>>,
     owned_strings: usize,
@@ -60,6 +63,7 @@ impl TextStore {
         Self {
             dictionaries: vec![TextDictionary::default(); columns],
             dictionary_strings,
+            alphabet: KeyAlphabet::new(),
             short: Vec::new(),
             long: CellPool::new(1),
             owned_strings: 0,
@@ -107,14 +111,17 @@ impl TextStore {
     /// Stores the string `at` in `strings`, for a key. Keys seldom repeat, so they have no dictionary.
     #[inline]
     pub(super) fn insert_key(&mut self, strings: &Strings, at: usize) -> TextWords {
-        strings.inline(at).map(halves).unwrap_or_else(|| self.insert_owned(strings.get(at)))
+        match strings.inline(at) {
+            Some(number) => self.alphabet.spell(number),
+            None => self.insert_owned(strings.get(at)),
+        }
     }
 
     /// Whether a key's `text` is the string `at` in `strings`.
     #[inline(always)]
     pub(super) fn is_key(&self, text: TextWords, strings: &Strings, at: usize) -> bool {
-        match strings.inline(at).map(halves) {
-            Some([high, low]) => (text[0] ^ high) | (text[1] ^ low) == 0,
+        match strings.inline(at) {
+            Some(number) => self.alphabet.read(text) == Some(number),
             None => self.owned(text) == Some(strings.get(at)),
         }
     }
@@ -159,7 +166,9 @@ impl TextStore {
         let number = |[high, low]: TextWords| match low {
             LISTED => dictionary.strings.inline(high as usize),
             OWNED => None,
-            _ => Some(u128::from(high as u64) << u64::BITS | u128::from(low as u64)),
+            _ => {
+                self.alphabet.read([high, low]).or(Some(u128::from(high as u64) << u64::BITS | u128::from(low as u64)))
+            }
         };
         if !self.has_owned_strings() && dictionary.long.is_empty() {
             return strings.extend_inline(texts.map(|text| number(text).unwrap_or_default()));
