@@ -18,6 +18,9 @@
 //! Rank 120 falls in slot 10, which is empty, so the bitmap alone rules it out. Rank 103 falls in slot 1. One occupied
 //! slot precedes that, so the search starts at ordinal 1, whose offset matches, and its rows are `1 + 1..2 + 1`. Rank
 //! 102 also falls in slot 1, but no offset matches it.
+//!
+//! Where ranks are dense and most have a row or two, the repeats would be most of the index. Such a page has
+//! [marks](super::starts) in their place.
 
 use std::ops::Range;
 
@@ -25,6 +28,7 @@ use deltaflow_model::{PackedWords, prefetch};
 use serde::{Deserialize, Serialize};
 
 use crate::format::rank::KeyRank;
+use crate::run::starts::RankStarts;
 
 /// How many lookups are prefetched together. What they need must fit in the CPU's second-level cache.
 pub(crate) const LOOKUPS_AT_ONCE: usize = 512;
@@ -33,7 +37,9 @@ const SLOTS_PER_RANK: u64 = 6;
 /// If ranks are on average no further apart than this, each value gets its own slot, and the bitmap alone is exact.
 const WIDEST_DENSE_GAP: u64 = 16;
 /// The low bits of a block that form its bitmap. The other 16 bits hold a count of ranks.
-const SLOTS_PER_BLOCK: u64 = 48;
+pub(super) const SLOTS_PER_BLOCK: u64 = 48;
+/// Marks are slower to search than repeats, so a page has them only if they are this many times smaller.
+const MIN_GAIN_OF_MARKS: usize = 3;
 
 /// Maps a rank to its rows in one page, and a row to its rank.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,8 +53,10 @@ pub(crate) struct Index {
     blocks: Box<[u64]>,
     /// By ordinal, the distance of the rank from the start of its block. It is empty if a slot is one rank wide.
     offsets: PackedWords,
-    /// By ordinal, and once more for the end, how many earlier rows repeat a rank. It is empty if no rank repeats.
+    /// By ordinal, and once more for the end, how many earlier rows repeat a rank. It is empty if no rank repeats, or
+    /// if there are marks.
     repeats: PackedWords,
+    marks: Option<RankStarts>,
 }
 
 impl Index {
@@ -68,7 +76,7 @@ impl Index {
         starts[distinct] = ranks.len() as i64;
         starts.truncate(distinct + 1);
         let ranks = Vec::from_iter(starts[..distinct].iter().map(|&row| ranks[row as usize]));
-        let has_repeats = starts[distinct] as usize > distinct;
+        let rows = starts[distinct] as usize;
 
         // Choose the width of a slot from the average gap between ranks.
         let first = ranks[0];
@@ -89,6 +97,9 @@ impl Index {
             (*block, before) = (occupied(*block) | before << SLOTS_PER_BLOCK, before + (*block >> SLOTS_PER_BLOCK));
         }
         debug_assert_eq!(before as usize, distinct, "every distinct rank is in a block");
+        let repeat_bytes = distinct * (usize::BITS - (rows - distinct).leading_zeros()) as usize / 8;
+        let has_marks = shift == 0 && repeat_bytes > MIN_GAIN_OF_MARKS * RankStarts::bytes_for(rows);
+        let marks = has_marks.then(|| RankStarts::new(&starts));
         // Subtracting the ordinal from each start leaves the number of repeats, which packs into fewer bits.
         starts.iter_mut().zip(0..).for_each(|(start, ordinal)| *start -= ordinal);
         Self {
@@ -96,7 +107,8 @@ impl Index {
             shift,
             blocks: blocks.into(),
             offsets: PackedWords::new(if shift == 0 { &[] } else { &offsets }),
-            repeats: PackedWords::new(if has_repeats { &starts } else { &[] }),
+            repeats: PackedWords::new(if rows > distinct && !has_marks { &starts } else { &[] }),
+            marks,
         }
     }
 
@@ -131,7 +143,10 @@ impl Index {
     pub(crate) fn prefetch_entry(&self, rank: KeyRank) {
         let ordinal = self.first_candidate(&self.address(rank));
         self.offsets.prefetch(ordinal..ordinal + 2);
-        self.repeats.prefetch(ordinal..ordinal + 2);
+        match &self.marks {
+            Some(marks) => marks.prefetch(ordinal, self.distinct()),
+            None => self.repeats.prefetch(ordinal..ordinal + 2),
+        }
     }
 
     /// Returns the rows of `rank`, which must not exceed the page's last rank. If there are none, the empty range says
@@ -153,7 +168,10 @@ impl Index {
             ordinal = gallop(ordinal..end, |ordinal| offset(ordinal) < address.offset);
             ordinal < end && offset(ordinal) == address.offset
         };
-        self.start_of(ordinal)..self.start_of(ordinal + usize::from(is_here))
+        match &self.marks {
+            Some(marks) => marks.rows_of(ordinal, is_here, self.distinct()),
+            None => self.start_of(ordinal)..self.start_of(ordinal + usize::from(is_here)),
+        }
     }
 
     /// The rank of one row.
@@ -166,7 +184,17 @@ impl Index {
     /// Appends the rank of each of `rows`, which must not be empty.
     pub(crate) fn unpack(&self, rows: Range<usize>, into: &mut Vec<KeyRank>) {
         debug_assert!(!rows.is_empty(), "there is a row to unpack");
-        if self.repeats.is_zero() {
+        if let Some(marks) = &self.marks {
+            let ordinals = marks.ordinal_of(rows.start)..marks.ordinal_of(rows.end - 1) + 1;
+            let mut ranks = Vec::with_capacity(ordinals.len());
+            self.unpack_distinct(ordinals, &mut ranks);
+            let mut at = 0;
+            into.push(ranks[at]);
+            return into.extend((rows.start + 1..rows.end).map(|row| {
+                at += usize::from(marks.is_marked(row));
+                ranks[at]
+            }));
+        } else if self.repeats.is_zero() {
             return self.unpack_distinct(rows, into);
         }
         // Find the ordinals that the rows span, which are `first - 1..end`, and unpack each of those ranks once.
@@ -186,7 +214,8 @@ impl Index {
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.blocks) + self.offsets.heap_bytes() + self.repeats.heap_bytes()
+        let mark_bytes = self.marks.as_ref().map_or(0, RankStarts::heap_bytes);
+        size_of_val(&*self.blocks) + self.offsets.heap_bytes() + self.repeats.heap_bytes() + mark_bytes
     }
 
     /// Appends the rank of each of `ordinals`.
@@ -220,7 +249,7 @@ impl Index {
         }
     }
 
-    /// The first row of the rank with this `ordinal`.
+    /// The first row of the rank with this `ordinal`, in a page without marks.
     #[inline]
     fn start_of(&self, ordinal: usize) -> usize {
         ordinal + self.repeats.get(ordinal) as usize
@@ -281,12 +310,53 @@ pub(crate) fn bisect(Range { mut start, mut end }: Range<usize>, before: impl Fn
 }
 
 /// A block's bitmap, without its count.
-fn occupied(block: u64) -> u64 {
+pub(super) fn occupied(block: u64) -> u64 {
     block & ((1 << SLOTS_PER_BLOCK) - 1)
 }
 
 /// The number of distinct ranks in the blocks before this one.
 #[inline]
-fn ranks_before(block: u64) -> usize {
+pub(super) fn ranks_before(block: u64) -> usize {
     (block >> SLOTS_PER_BLOCK) as usize
+}
+
+#[test]
+fn an_index_agrees_with_a_search_of_its_ranks_with_marks_and_without() {
+    let mut marked = 0;
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let max_gap = random.choice([1, 4, 20, 1000]).unwrap();
+        let max_rows = random.choice([1, 2, 3, 30]).unwrap();
+        let mut ranks = vec![random.i64(-5000..5000)];
+        let len = if random.bool() { 2048 - random.usize(..50) } else { random.usize(1..2048) };
+        while ranks.len() < len {
+            // Now and then one rank has whole blocks of rows.
+            let rows = if random.u32(..1000) == 0 { random.usize(..300) } else { random.usize(1..=max_rows) };
+            ranks.extend(std::iter::repeat_n(ranks[ranks.len() - 1] + random.i64(1..=max_gap), rows));
+        }
+        ranks.truncate(len);
+        let index: Index = postcard::from_bytes(&postcard::to_stdvec(&Index::new(&ranks)).unwrap()).unwrap();
+        marked += usize::from(index.marks.is_some());
+        for rank in ranks.iter().flat_map(|&rank| [rank - 1, rank]) {
+            let rows = ranks.partition_point(|&it| it < rank)..ranks.partition_point(|&it| it <= rank);
+            assert_eq!(index.find(rank), rows, "seed {seed}");
+        }
+        ranks.iter().for_each(|&rank| index.prefetch_entry(rank));
+        for start in [0, len - 1, random.usize(..len), random.usize(..len)] {
+            for end in [start + 1, random.usize(start + 1..=len), len] {
+                let mut unpacked = vec![7];
+                index.unpack(start..end, &mut unpacked);
+                assert_eq!(unpacked[1..], ranks[start..end], "seed {seed}");
+            }
+        }
+    }
+    assert!((30..200).contains(&marked), "{marked} indexes have marks");
+}
+
+#[test]
+fn dense_ranks_that_have_a_row_or_two_take_five_bits_for_a_row() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut ranks = Vec::from_iter((0..2048).map(|_| random.i64(0..4096)));
+    ranks.sort_unstable();
+    assert!(8 * Index::new(&ranks).heap_bytes() < 5 * ranks.len());
 }

@@ -11,6 +11,7 @@ pub(crate) mod mark;
 pub(crate) mod page;
 pub(crate) mod pending;
 pub(crate) mod search;
+mod starts;
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
