@@ -65,6 +65,20 @@ fn a_member_with_few_of_its_groups_keys_takes_a_few_bytes_for_each_other() {
 }
 
 #[test]
+fn a_key_of_twelve_letters_and_digits_after_a_prefix_takes_eight_bytes() {
+    let format = StateFormat::unique(&[Layout::Bytes], &[0], &[]);
+    let group = KeyGroup::new(&format, &MemoryBudget::unbounded(), TableSizes::USUAL);
+    let mut rng = Rng::with_seed(1);
+    let mut letter = || b"23456789ABCDEFGHJKLMNPQRSTUVWXYZ"[rng.usize(..32)];
+    let row = |_| ([Value::Bytes([&b"AB"[..], &[(); 12].map(|()| letter())].concat())], 1);
+    let keys = Chunk::from_rows(&format.layouts, (0..10 << 12).map(row));
+    let group = &mut *group.write();
+    let ids = group.add(&keys);
+    assert!(group.decode(&ids) == keys && group.search(&keys) == ids);
+    assert!(group.slots.bytes() < 9 * keys.len(), "the keys take {} bytes", group.slots.bytes());
+}
+
+#[test]
 fn remembered_ids_follow_joined_pieces_and_are_forgotten_once_they_are_free() {
     let table = words(TableSizes::TINY);
     let group = table.group();
@@ -134,6 +148,26 @@ fn nothing_is_logged_without_a_reader() {
     let _reader = table.reader(CommitTime(51));
     put(&table, 50, 0..100, 50);
     assert_eq!(table.0.store.read().log.head, 1);
+}
+
+#[test]
+fn a_row_takes_room_for_its_earlier_times_only_while_it_has_any() {
+    const KEYS: i64 = 10 << 12;
+    let table = words(TableSizes::USUAL);
+    let mut reader = table.reader(CommitTime(1));
+    let bytes_per_key = || {
+        let store = table.0.store.read();
+        (store.slots.bytes() + store.log.bytes()) / KEYS as usize
+    };
+    put(&table, 1, 0..KEYS, 0);
+    assert!(bytes_per_key() > 30);
+    // The log is never empty from here on.
+    for time in 2..6 {
+        reader.advance_to(CommitTime(time as u64));
+        put(&table, time, 0..10, time);
+    }
+    assert!(bytes_per_key() < 4, "a key takes {} bytes", bytes_per_key());
+    assert_eq!(values(&reader.before(CommitTime(5))).iter().sum::<i64>(), 10 * 4);
 }
 
 #[test]
