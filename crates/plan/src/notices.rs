@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use deltaflow_ir::{Edge, Fold, Framed, Node, NodeId, Operator, Relation, Statistics};
+use deltaflow_ir::{Edge, Fold, Framed, Graph, Node, NodeId, Operator, Relation, Statistics};
 
 use crate::Planner;
 use crate::cost::with_views_as_tables;
@@ -12,7 +12,7 @@ use crate::prepare::prepare;
 
 /// The most rows that a top-k may keep without a notice. A change reads them all, which at this size takes about as
 /// long as a statement does anyway.
-const MAX_CHEAP_LIMIT: u64 = 10_000;
+pub(crate) const MAX_CHEAP_LIMIT: u64 = 10_000;
 
 /// A warning about the cost of a view, which does not keep the view from being created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,7 +77,10 @@ pub fn cost_notices(relation: &Relation) -> BTreeSet<CostNotice> {
         };
         notices.extend(match &node.as_stored() {
             Node::Window { framing, .. }
-                if is_large && reduced.contains(&id) && framing.calls.iter().any(is_running) =>
+                if is_large
+                    && reduced.contains(&id)
+                    && framing.calls.iter().any(is_running)
+                    && !has_only_first_rows(&graph, node.inputs()[0], framing.group.len()) =>
             {
                 Some(SHIFTING_RANKS)
             }
@@ -105,4 +108,12 @@ pub fn cost_notices(relation: &Relation) -> BTreeSet<CostNotice> {
         }
     }
     notices
+}
+
+/// Whether the rows of the node `id` come from a top-k that is grouped by at most so many `keys`.
+fn has_only_first_rows(graph: &Graph, id: NodeId, keys: usize) -> bool {
+    match graph.node(id).as_stored() {
+        Node::Map { input, .. } => has_only_first_rows(graph, input, keys),
+        node => matches!(node, Node::Top { top, .. } if top.group.len() <= keys),
+    }
 }

@@ -1,7 +1,7 @@
 //! Rewrites a bound query into the form that the rest of the planner expects.
 //!
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
-//! it, a costly select list is computed after its `LIMIT`, and a [`Operator::Number`] whose ranks are only wanted up
+//! it, a costly select list is computed after its `LIMIT`, and a window whose ranks are only wanted up
 //! to some bound reads a [`Operator::Top`].
 
 use deltaflow_ir::{JoinType, Operator, Relation};
@@ -10,13 +10,14 @@ use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
 use crate::exprs::{as_column, conjuncts};
-use crate::rewrite::cap_behind_expression;
+use crate::rewrite::{cap_behind_expression, cap_frames};
 use crate::shortcuts::{aggregate_before_clock, limit_early};
 use crate::ties::postpone_columns;
 
 /// Puts `relation` in normal form. If `now` is given, it replaces every `now()`.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
-    let has_ranks = relation.parts().iter().any(|part| matches!(part.operator(), Operator::Number { .. }));
+    let may_rank = |part: &&Relation| matches!(part.operator(), Operator::Number { .. } | Operator::Frames { .. });
+    let has_ranks = relation.parts().iter().any(may_rank);
     let capped = |rows: Relation, first, terms: &[Expr]| if has_ranks { cap_all(rows, first, terms) } else { rows };
     let filter = |input: Relation, predicate: Expr| {
         let terms = conjuncts([predicate]);
@@ -74,7 +75,7 @@ fn cap_all(relation: Relation, first: usize, terms: &[Expr]) -> Relation {
     terms.iter().fold(capped, |rows, term| cap_behind_expression(&rows, first, term).unwrap_or(rows))
 }
 
-/// If `column` is a rank that a `Number` computes, limits that operator's input to the first `max` ranks.
+/// If `column` is a rank that a `Number` or a `Frames` computes, limits that operator's input to the first `max` ranks.
 ///
 /// This turns `WHERE rank <= 3` into a top-3 below the `Number`, which then ranks three rows of each group and not all.
 pub(crate) fn cap(relation: &Relation, column: usize, max: u64) -> Option<Relation> {
@@ -83,6 +84,7 @@ pub(crate) fn cap(relation: &Relation, column: usize, max: u64) -> Option<Relati
             let top = Operator::Top { input: input.clone(), window: window.clone(), offset: 0, limit: Some(max) };
             Operator::Number { input: top.into(), window: window.clone() }.into()
         }
+        Operator::Frames { input, framing } => cap_frames(input, framing, column, max)?,
         Operator::Filter { input, predicate } => cap(input, column, max)?.filter(predicate.clone()),
         Operator::Project { input, exprs } => cap(input, as_column(&exprs[column])?, max)?.project(exprs.clone()),
         Operator::Join { left, right, kind, on } if column < left.width() && *kind != JoinType::Full => {

@@ -1,16 +1,19 @@
 //! Rewrites queries in which one change would touch every row, although few rows of the answer depend on it.
 
-use deltaflow_ir::{Aggregate, AggregateFunction, JoinType, Operator, Ranking, Relation, Window};
+use deltaflow_ir::{Aggregate, AggregateFunction, Framed, Framing, JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Expr, Function};
 
 use crate::exprs::{as_column, inline, intern};
+use crate::lower::may_really_fail;
 use crate::prepare::cap;
+use crate::rewrite::under_limit;
 
 /// Returns `input` with fewer rows, among which are still those in the first `places` of each group of `window`.
 ///
 /// In `SELECT v / sum(v) OVER () FROM s ORDER BY v LIMIT 10`, every row is joined with the total. With a top 10 below
-/// that join, a new total meets ten rows. And `ORDER BY rank LIMIT 10` needs only the ranks up to 10.
+/// that join, a new total meets ten rows. And `ORDER BY rank LIMIT 10` needs only the ranks up to 10, as does a
+/// limit by the order of the ranks.
 pub(crate) fn limit_early(input: Relation, window: &Window, places: u64) -> Relation {
     // The columns that break ties are part of the order.
     let mut window = window.clone();
@@ -44,12 +47,36 @@ fn limited(relation: &Relation, window: &Window, terms: &[Expr], declared: usize
                 .unwrap_or_else(|| first_places(left, window, terms, places));
             Some(fewer.join(right.clone(), JoinType::Inner, on.clone()))
         }
-        Operator::Number { input, .. } if window.group.is_empty() && window.ranking != Ranking::DenseRank => {
-            let is_by_rank = as_column(terms.first()?) == Some(input.width()) && !window.order[0].descending;
-            is_by_rank.then(|| cap(relation, input.width(), places))?
+        Operator::Number { input, window: Window { group, order, ranking } } => {
+            let framing =
+                Framing { group: group.clone(), order: order.clone(), calls: vec![Framed::ranking(*ranking)] };
+            limited_window(relation, input, &framing, window, terms, places)
         }
+        Operator::Frames { input, framing } => limited_window(relation, input, framing, window, terms, places),
         _ => None,
     }
+}
+
+/// Does the work of [`limited`] for a `relation` that applies `framing` to `input`. The limit may be by a rank of the window, or
+/// by the window's own order.
+fn limited_window(
+    relation: &Relation,
+    input: &Relation,
+    framing: &Framing,
+    window: &Window,
+    terms: &[Expr],
+    places: u64,
+) -> Option<Relation> {
+    let is_ascending = window.order.first().is_some_and(|key| !key.descending);
+    if let Some(result) = as_column(terms.first()?).filter(|&column| column >= input.width())
+        && is_ascending
+        && window.group.is_empty()
+        && window.ranking != Ranking::DenseRank
+    {
+        return cap(relation, result, places);
+    }
+    let fewer = under_limit(input, framing, window, terms, places).filter(|_| !terms.iter().any(may_really_fail))?;
+    Some(relation.operator().map_inputs(|_| fewer.clone()).into())
 }
 
 /// The rows of `relation` in the first `places` of `window`, whose group and order are computed by `terms`. If the

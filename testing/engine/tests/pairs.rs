@@ -156,6 +156,51 @@ fn a_row_is_not_copied_for_each_of_its_hopping_windows() {
     }
 }
 
+#[test]
+fn nor_is_it_through_a_join_or_beside_a_distinct_count() {
+    let hop = "HOP(a, at, '2 hours', '100 hours') h";
+    let views = [
+        format!("SELECT window_start, b.k, count(*) FROM {hop} JOIN b USING (id) GROUP BY 1, 2"),
+        format!("SELECT window_start, sum(h.v) FROM b JOIN {hop} ON b.id = h.k WHERE b.v >= 0 GROUP BY 1"),
+        format!("SELECT window_end, b.k, max(b.v) FROM {hop} LEFT JOIN b ON b.id = h.k GROUP BY 1, 2"),
+        format!("SELECT window_end, count(*) FROM {hop} WHERE EXISTS (SELECT FROM b WHERE b.id = h.id) GROUP BY 1"),
+        format!("SELECT window_start, k, count(*) AS n, count(DISTINCT v) FROM {hop} GROUP BY 1, 2"),
+        format!(
+            "SELECT window_start, count(DISTINCT h.v) AS n, count(DISTINCT b.k) FROM {hop} JOIN b USING (id) GROUP BY 1"
+        ),
+    ];
+    for view in views {
+        let [each_row, _] = costs(&view, SIZES[1]);
+        assert!(each_row < 25, "{view} takes {each_row} updates for a row");
+    }
+}
+
+#[test]
+fn each_way_to_ask_for_the_latest_rows_costs_only_those() {
+    let newest = "WINDOW w AS (PARTITION BY k ORDER BY at DESC)";
+    let whole = "(PARTITION BY k ORDER BY at ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)";
+    let ranked = |rank: &str, other: &str, test: &str| {
+        format!(
+            "SELECT id, x FROM (SELECT id, {rank}() OVER w AS n, {other} OVER w AS x FROM a {newest}) r WHERE {test}"
+        )
+    };
+    check([
+        format!("SELECT DISTINCT k, first_value(id) OVER w FROM a {newest}"),
+        format!("SELECT DISTINCT k, first_value(v::numeric) OVER w FROM a {newest}"),
+        format!("SELECT DISTINCT k, first_value(v) OVER {whole}, last_value(v) OVER {whole} FROM a"),
+        "SELECT DISTINCT date_trunc('day', at), first_value(v) OVER (PARTITION BY date_trunc('day', at) ORDER BY at DESC) FROM a"
+            .into(),
+        format!("SELECT k, max(x) FROM (SELECT k, first_value(v) OVER w AS x FROM a {newest}) r GROUP BY k"),
+        ranked("row_number", "lead(id)", "n = 1"),
+        ranked("row_number", "sum(v)", "n - 1 < 3"),
+        ranked("rank", "lead(v, 2)", "n <= 2"),
+        "SELECT id, row_number() OVER (ORDER BY at DESC) FROM a ORDER BY at DESC LIMIT 10".into(),
+        format!("SELECT id, sum(v) OVER w FROM a {newest} ORDER BY at DESC, id LIMIT 10"),
+        format!("SELECT DISTINCT ON (k) id, rank() OVER w, lead(v) OVER w FROM a {newest} ORDER BY k, at DESC"),
+        "SELECT row_number() OVER w AS n, lead(v) OVER w FROM a WINDOW w AS (ORDER BY at DESC) ORDER BY n LIMIT 3".into(),
+    ]);
+}
+
 fn check(views: impl IntoIterator<Item = String>) {
     // A rig mostly waits for its next report, so each view has one of its own.
     let runs = views.into_iter().map(|view| thread::spawn(move || (SIZES.map(|rows| costs(&view, rows)), view)));

@@ -83,7 +83,7 @@ pub(crate) fn carries_errors(relation: &Relation) -> bool {
 
 /// Plans a relation that has been [prepared](crate::prepare).
 pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
-    let relation = join::regroup_joins(&rewrite::forgive_compared_values(relation));
+    let relation = join::regroup_joins(&rewrite::before_errors_travel(relation));
     let relation = &rewrite::avoid_pairs(&partners::drop_failing_strays(&carried::carry_errors(&relation)));
     let [barriers, barriers_for_now] = barriers::find(relation);
     let mut lowering = Lowering {

@@ -9,6 +9,8 @@ mod arrays;
 mod differences;
 mod elapsed;
 mod extremes;
+mod hops;
+mod leading;
 mod means;
 mod nearest;
 mod panes;
@@ -19,11 +21,12 @@ mod sides;
 mod sweep;
 mod witnesses;
 
-use deltaflow_ir::{JoinType, Operator, Relation};
-use deltaflow_scalar::{Function, TextFunction};
+use deltaflow_ir::{Aggregate, AggregateFunction, JoinType, Operator, Ranking, Relation};
+use deltaflow_scalar::{Expr, Function, TextFunction};
 
 pub(crate) use self::ages::order_without_clock;
 pub(crate) use self::elapsed::ElapsedUnits;
+pub(crate) use self::leading::{cap_frames, under_limit};
 pub(crate) use self::panes::HopPanes;
 pub(crate) use self::periods::{PeriodCase, implied_bounds, period_cases, without_overflow};
 pub(crate) use self::ranks::cap_behind_expression;
@@ -62,11 +65,32 @@ pub(crate) fn may_narrow_join(function: Function) -> bool {
     )
 }
 
-/// Applies the rule of `means.rs`, which has to see the query before its failing rows are set apart.
-pub(crate) fn forgive_compared_values(relation: &Relation) -> Relation {
-    rewrite_parts(relation, |part| match part.operator() {
-        Operator::Filter { input, predicate } => means::forgive_compared_value(input, predicate),
-        _ => None,
+/// Applies the rules that have to see the query before its failing rows are set apart.
+pub(crate) fn before_errors_travel(relation: &Relation) -> Relation {
+    let has = |test: fn(&Operator) -> bool| relation.parts().into_iter().any(|part| test(part.operator()));
+    let has_frames = has(|operator| matches!(operator, Operator::Frames { .. }));
+    let has_union = has(|operator| matches!(operator, Operator::Union { .. }));
+    rewrite_parts(relation, |part| {
+        let only_ends = |input: &Relation, read: Vec<Expr>| {
+            leading::only_ends(input, &read).map(|fewer| part.operator().map_inputs(|_| fewer.clone()).into())
+        };
+        let is_extreme = |call: &Aggregate| matches!(call.function, AggregateFunction::Min | AggregateFunction::Max);
+        match part.operator() {
+            Operator::Filter { input, predicate } => means::forgive_compared_value(input, predicate),
+            Operator::Distinct { input } if has_frames => only_ends(input, input.columns()),
+            Operator::Top { input, window, offset: 0, limit: Some(1) }
+                if has_frames && window.ranking == Ranking::RowNumber =>
+            {
+                only_ends(input, input.columns())
+            }
+            Operator::Aggregate { input, keys, aggregates } => {
+                let read = keys.iter().map(|&key| input.column(key));
+                let read = read.chain(aggregates.iter().flat_map(Aggregate::exprs).cloned());
+                let fewer = (has_frames && aggregates.iter().all(is_extreme)).then(|| only_ends(input, read.collect()));
+                fewer.flatten().or_else(|| has_union.then(|| hops::for_panes(input, keys, aggregates))?)
+            }
+            _ => None,
+        }
     })
 }
 

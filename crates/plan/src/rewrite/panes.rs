@@ -87,7 +87,9 @@ pub(super) fn count_first_panes(input: &Relation, keys: &[usize], calls: &[Aggre
     let is_by_window = after.project.iter().any(|key| matches!(key, Expr::Column(0 | 1, _)));
     // A group must have one value of each key, or else a value would count once for each.
     let is_grouped = |key: usize| after.project.iter().any(|column| as_column(column) == Some(2 + key));
-    (is_by_window && (1..before.project.len() - 1).all(is_grouped)).then_some(())?;
+    // A value's first pane stands for its later ones, so nothing may tell the panes apart.
+    let reads_pane = after.filter.iter().chain(&after.project).any(|expr| expr.columns().contains(&2));
+    (is_by_window && !reads_pane && (1..before.project.len() - 1).all(is_grouped)).then_some(())?;
 
     // Append to each distinct value of each pane the previous pane that has it.
     let width = before.project.len();
@@ -121,7 +123,7 @@ pub(super) fn count_first_panes(input: &Relation, keys: &[usize], calls: &[Aggre
 
 /// Reads `union` as the copies of some rows for windows that are a whole number of panes long. Returns those rows, a
 /// row's pane, and the bounds of its windows over that pane. Each window starts and ends before the previous one does.
-fn hopping_windows(union: &Relation) -> Option<(&Relation, Expr, Vec<[Expr; 2]>)> {
+pub(super) fn hopping_windows(union: &Relation) -> Option<(&Relation, Expr, Vec<[Expr; 2]>)> {
     let Operator::Union { inputs } = union.operator() else { return None };
     let Operator::Project { input: rows, exprs } = inputs[0].operator() else { return None };
     let pane @ Expr::Call(Function::Time(TimeFunction::DateBin), _, ty) = exprs.get(rows.width())? else { return None };

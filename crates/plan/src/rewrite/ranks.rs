@@ -34,6 +34,10 @@ pub(crate) fn cap_behind_expression(relation: &Relation, first: usize, term: &Ex
                 Operator::Top { window: kept, offset: 0, limit: Some(limit), .. } if kept == window && *limit <= last);
             cap(relation, input.width(), last).filter(|_| !is_capped)?
         }
+        Operator::Frames { input, .. } => {
+            let mut calls = term.columns().into_iter().filter(|at| (input.width()..relation.width()).contains(at));
+            calls.find_map(|column| cap(relation, column, last_rank(term, column)?))?
+        }
         Operator::Filter { input, predicate } => cap_behind_expression(input, 0, term)?.filter(predicate.clone()),
         Operator::Project { input, exprs } => {
             let inlined =
