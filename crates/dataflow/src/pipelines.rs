@@ -69,6 +69,7 @@ fn pipeline(graph: &Graph, id: NodeId) -> Pipeline<'_> {
             clock_port: match node {
                 Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Clock { .. } => Some(1),
                 Node::Top { .. } if graph.sweeps(id) => Some(1),
+                Node::Matched { .. } => Some(2),
                 // A constant never changes, but its views complete tick by tick like any others.
                 Node::Constant { .. } => Some(0),
                 _ => None,

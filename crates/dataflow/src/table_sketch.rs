@@ -1,4 +1,5 @@
-//! Measures each table for the planner: its rows, its rate of change, and the distinct values of its columns.
+//! Measures each table for the planner: its rows, its rate of change, and the distinct values of its columns, with
+//! the share of each where they are few.
 //!
 //! Each worker keeps a [`TableSketch`] of its partition of each table. Distinct values are counted by HyperLogLog, whose
 //! sketches can be merged, so [`statistics_of`] can combine those of any number of workers, shards and replicas.
@@ -25,8 +26,12 @@ const MAX_COLUMNS: usize = 64;
 const RATE_WINDOW_MS: f64 = 60_000.0;
 /// A generation takes in at least this many rows, so that a tiny table's sketches are not replaced at every tick.
 const MIN_GENERATION_ROWS: u64 = 10_000;
-/// Rows are routed by their plain hash, so a worker's rows agree on some of its bits. This seed gives unrelated bits.
-const SEED: u64 = 0x5851_f42d_4c95_7f2d;
+/// The values of a column are counted in one row of this many. It is a prime, so that it keeps step with few patterns.
+const ROWS_PER_SAMPLE: usize = 61;
+/// They are counted only while the column has shown no more values than this, as a kind or a status does.
+const MAX_COUNTED_VALUES: usize = 32;
+/// With fewer samples than this, one value in a hundred could go unseen, so no shares are given.
+const MIN_SAMPLES: u64 = 1000;
 
 /// One worker's measurements of its partition of one table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +70,8 @@ struct Generation {
     inserted: u64,
     keys: HyperLogLog,
     columns: Vec<HyperLogLog>,
+    /// For each column, how many sampled rows had each fingerprint. It is `None` once there are too many.
+    samples: Vec<Option<BTreeMap<u16, u64>>>,
 }
 
 /// A sketch that a table's operator updates and other threads read.
@@ -159,18 +166,30 @@ impl TableSketch {
         }
 
         // The values of retracted rows are added too. They were in the table until now, and skipping them costs more.
+        let first_sample = (self.current.inserted % ROWS_PER_SAMPLE as u64) as usize;
         self.current.inserted += inserted as u64;
-        let mut hashes = vec![SEED; changes.len()];
-        let mut add = |counter: &mut HyperLogLog, columns: &[usize]| {
-            hashes.fill(SEED);
-            columns.iter().for_each(|&column| changes.column(column).mix_into(&mut hashes));
+        let mut hashes = vec![0; changes.len()];
+        let add = |counter: &mut HyperLogLog, columns: &[usize], hashes: &mut [u64]| {
+            hashes.fill(TableStatistics::SEED);
+            columns.iter().for_each(|&column| changes.column(column).mix_into(hashes));
             hashes.iter().for_each(|&hash| counter.insert_hash(hash));
         };
-        self.current.columns.iter_mut().enumerate().for_each(|(column, counter)| add(counter, &[column]));
+        for (column, (counter, samples)) in self.current.columns.iter_mut().zip(&mut self.current.samples).enumerate() {
+            add(counter, &[column], &mut hashes);
+            let sampled = hashes.iter().skip(first_sample).step_by(ROWS_PER_SAMPLE);
+            count_samples(samples, sampled.map(|&hash| (TableStatistics::fingerprint(hash), 1)));
+        }
         if !self.key.is_empty() {
-            add(&mut self.current.keys, &self.key);
+            add(&mut self.current.keys, &self.key, &mut hashes);
         }
     }
+}
+
+/// Adds `more` counts of fingerprints to a column's `samples`, or gives those up if they become too many.
+fn count_samples(samples: &mut Option<BTreeMap<u16, u64>>, more: impl IntoIterator<Item = (u16, u64)>) {
+    let Some(counts) = samples else { return };
+    more.into_iter().for_each(|(fingerprint, count)| *counts.entry(fingerprint).or_default() += count);
+    samples.take_if(|counts| counts.len() > MAX_COUNTED_VALUES);
 }
 
 /// Takes the rows that have `expired` by `now` into `sketch` as they pass.
@@ -224,7 +243,12 @@ pub fn have_kept_rows(
 impl Generation {
     fn new(columns: usize) -> Self {
         let counter = HyperLogLog::seeded(PRECISION, 0);
-        Self { inserted: 0, columns: vec![counter.clone(); columns], keys: counter }
+        Self {
+            inserted: 0,
+            columns: vec![counter.clone(); columns],
+            keys: counter,
+            samples: vec![Some(BTreeMap::new()); columns],
+        }
     }
 
     /// Adds the rows of `other`. A column that only one of the two has is dropped.
@@ -233,6 +257,13 @@ impl Generation {
         self.columns.truncate(other.columns.len());
         let counters = self.columns.iter_mut().zip(&other.columns).chain([(&mut self.keys, &other.keys)]);
         counters.for_each(|(own, other)| own.union(other).expect("all sketches have the same precision"));
+        self.samples.truncate(other.samples.len());
+        for (own, other) in self.samples.iter_mut().zip(other.samples) {
+            match other {
+                Some(counts) => count_samples(own, counts),
+                None => *own = None,
+            }
+        }
         self
     }
 }
@@ -274,10 +305,16 @@ fn combine(mut sketches: Vec<TableSketch>) -> TableStatistics {
         let scaled = if values > GROWING_FRACTION * rows_seen { values * rows / rows_seen } else { values };
         scaled.min(rows).round() as u64
     };
+    let shares = |samples: Option<BTreeMap<u16, u64>>| {
+        let total: u64 = samples.iter().flat_map(BTreeMap::values).sum();
+        let share = |(fingerprint, count)| (fingerprint, (count * u64::from(TableStatistics::WHOLE) / total) as u32);
+        samples.filter(|_| total >= MIN_SAMPLES).into_iter().flatten().map(share).collect()
+    };
     TableStatistics {
         rows: rows as u64,
         changes_per_minute: (changes * 60_000.0 / RATE_WINDOW_MS) as u64,
         distinct: seen.columns.iter().map(distinct).collect(),
+        shares: seen.samples.into_iter().map(shares).collect(),
     }
 }
 
@@ -321,6 +358,21 @@ mod tests {
             assert_within(1.15, measured.distinct[0], 100_000);
             assert_within(1.15, measured.distinct[2], 100);
         }
+    }
+
+    #[test]
+    fn the_values_of_a_column_that_has_few_get_their_shares() {
+        let mut sketch = sketch(0);
+        for first in (0..200_000).step_by(500) {
+            let row = |id: i64| ([id, (id % 8).min(2), id % 100].map(Value::Word), 1);
+            sketch.record(&Chunk::from_rows(&[Layout::Word; 3], (first..first + 500).map(row)));
+        }
+        let measured = combine(vec![sketch]);
+        let permille =
+            |column, value| Some((1e3 * measured.share_of(column, Layout::Word, &Value::Word(value))?) as u64);
+        assert_within(1.2, permille(1, 0).unwrap(), 125);
+        assert_within(1.2, permille(1, 2).unwrap(), 750);
+        assert_eq!([permille(1, 3), permille(2, 0)], [Some(0), None]);
     }
 
     #[test]

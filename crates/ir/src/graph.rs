@@ -158,6 +158,7 @@ impl Graph {
                 blame.iter().map(|&column| self.layouts(*input)[column]).chain([Layout::Word, Layout::Bytes]).collect()
             }
             Node::Broadcast { input } | Node::OnWorker { input, .. } => all_but(*input, 0),
+            Node::Matched { input, .. } => all_but(*input, 0),
             Node::Repeat { input } => all_but(*input, 1),
             Node::Temporal { input } | Node::SharedTemporal { input, .. } => all_but(*input, 2),
             Node::Clock { input, .. } | Node::Series { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),

@@ -209,6 +209,16 @@ pub enum Node {
         /// What is computed from each key's rows.
         derivation: Derivation,
     },
+    /// The input's rows whose key is among those of a small table. It stores the rows that have no match, and finds the
+    /// others by a sweep if their key goes.
+    Matched {
+        /// A node that [can be swept](crate::Graph::can_be_swept).
+        input: NodeId,
+        /// The columns of the input's key.
+        key: Vec<usize>,
+        /// A [`Node::Arrange`] by all its columns, which has each key once, on every worker.
+        among: NodeId,
+    },
 }
 
 /// Follows edges from some seed rows until no new row can be reached.
@@ -309,6 +319,7 @@ impl Node {
             Self::Map { input, .. } | Self::Failures { input, .. } => vec![*input],
             Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![*input],
             Self::SharedTemporal { input, longer, .. } => vec![*input, *longer],
+            Self::Matched { input, among, .. } => vec![*input, *among],
             Self::Union(inputs) => inputs.clone(),
             Self::Derive { source, .. } => vec![*source],
             Self::Join { left, right, .. } | Self::BandJoin { points: left, intervals: right, .. } => {
@@ -358,6 +369,7 @@ impl Node {
             Self::Map { input, .. } | Self::Failures { input, .. } => vec![input],
             Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![input],
             Self::SharedTemporal { input, longer, .. } => vec![input, longer],
+            Self::Matched { input, among, .. } => vec![input, among],
             Self::Union(inputs) => inputs.iter_mut().collect(),
             Self::Derive { source, .. } => vec![source],
             Self::Join { left, right, .. } | Self::BandJoin { points: left, intervals: right, .. } => vec![left, right],

@@ -33,7 +33,7 @@ impl Graph {
         loop {
             id = match self.node(id) {
                 Node::Map { input, map } if !map.filter.iter().chain(&map.project).any(Expr::is_costly) => *input,
-                Node::Temporal { input } | Node::SharedTemporal { input, .. } => *input,
+                Node::Temporal { input } | Node::SharedTemporal { input, .. } | Node::Matched { input, .. } => *input,
                 &Node::Join { left, right, .. } if self.is_cheap_to_probe(right) && self.keeps_in_step(right) => left,
                 Node::Arrange { input, .. } if is_stored || self.keeps_in_step(id) => {
                     is_stored = true;
@@ -92,6 +92,7 @@ impl Graph {
                 node @ (Node::Temporal { .. }
                 | Node::SharedTemporal { .. }
                 | Node::Arrange { .. }
+                | Node::Matched { .. }
                 | Node::Top { .. }) => {
                     unvisited.insert((node.inputs()[0], column));
                 }

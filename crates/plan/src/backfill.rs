@@ -49,6 +49,7 @@ fn drops_rows(graph: &Graph, id: NodeId) -> bool {
         Node::Map { input, map } => !map.filter.is_empty() || drops_rows(graph, *input),
         Node::Failures { .. } | Node::Join { .. } | Node::BandJoin { .. } | Node::Repeat { .. } => true,
         Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Series { .. } | Node::Derive { .. } => true,
+        Node::Matched { .. } => true,
         node @ (Node::Union(_) | Node::Broadcast { .. } | Node::OnWorker { .. }) => {
             node.inputs().into_iter().any(|input| drops_rows(graph, input))
         }

@@ -263,7 +263,7 @@ pub(crate) fn work_by_node(
         let taken: f64 = node.inputs().iter().map(|input| facts[input].estimate.rate).sum();
         let given = own.estimate.rate;
         let units = match (node, node.route()) {
-            (Node::Join { .. } | Node::BandJoin { .. }, _) => taken + given,
+            (Node::Join { .. } | Node::BandJoin { .. } | Node::Matched { .. }, _) => taken + given,
             (Node::Sum { .. } | Node::Distinct { .. }, _) => taken * EVALUATE + given * STORE,
             (Node::Temporal { .. } | Node::Clock { .. } | Node::Derive { .. }, _) | (_, Some(Route::Stay)) => {
                 taken * STORE

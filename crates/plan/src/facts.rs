@@ -94,7 +94,7 @@ impl Facts {
                 let key = |side| graph.arranged_by(side).expect("a join's inputs are arranged");
                 facts(*left).joined(&key(*left), facts(*right), &key(*right))
             }
-            Node::Join { left, .. } => facts(*left).clone().extended(width, true),
+            Node::Join { left, .. } | Node::Matched { input: left, .. } => facts(*left).clone().extended(width, true),
             Node::BandJoin { points, intervals, .. } => {
                 let key = graph.arranged_by(*points).expect("a band join's inputs are arranged");
                 let kept = Vec::from_iter(Band::output_columns(key.len(), graph.layouts(*intervals).len()));

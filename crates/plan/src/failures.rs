@@ -100,6 +100,7 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
                 of_input.into_iter().map(|(parameter, key)| (parameter, inline(&key, &derivation.map.project)));
             vec![(*source, inlined.collect())]
         }
+        Node::Matched { input, among, .. } => vec![(*input, blame.clone()), (*among, Blame::new())],
         Node::Recursion { input, .. } => vec![(input.node, Blame::new())],
         Node::Clock { input, .. } | Node::Series { input, .. } => {
             vec![(*input, moved(&|column| (column < graph.layouts(*input).len()).then_some(column)))]

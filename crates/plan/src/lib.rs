@@ -32,6 +32,7 @@ mod replan;
 mod rescale;
 mod rewrite;
 mod sharding;
+mod shares;
 mod shortcuts;
 mod statistics;
 mod stream_keys;

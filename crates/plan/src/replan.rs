@@ -10,7 +10,7 @@ use deltaflow_model::ViewId;
 use crate::backfill::choose_backfills;
 use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
-use crate::statistics::{FAR_CHEAPER, Margin, restricted, tables_to_measure};
+use crate::statistics::{FAR_CHEAPER, Margin, restricted, tables_to_measure, with_shares};
 use crate::{Planner, choose_plans};
 
 /// The margin for replacing a plan that is running. Both plans run for a while and the new one may share less, so the
@@ -34,7 +34,10 @@ pub fn propose_replan(catalog: &Catalog, measured: &Statistics) -> Vec<Edit> {
         }
         planner.add_views(catalog, whole.views());
         let work = planner.work(&whole, &choice.statistics, measured);
-        if work > TO_REPLAN.saving && TO_REPLAN.prefers(planner.work(&instance, measured, measured), work) {
+        let works_less =
+            work > TO_REPLAN.saving && TO_REPLAN.prefers(planner.work(&instance, measured, measured), work);
+        if works_less || copies_far_less(&planner, &whole, &with_shares(&choice.statistics, measured), choice, measured)
+        {
             candidates.push((work, choice));
         }
     }
@@ -69,7 +72,16 @@ fn try_replan(catalog: &Catalog, planner: &mut Planner, old: &Choice, measured: 
         let (new_work, old_work) = works_if(&old.statistics);
         TO_REPLAN.prefers(old_work, new_work)
     };
-    (TO_REPLAN.prefers(new_work, old_work) && !would_go_back).then(|| [vec![begin], plans].concat())
+    let copies_less = matches!(&new[..], [(query, figures)] if copies_far_less(planner, query, figures, old, measured));
+    let is_better = TO_REPLAN.prefers(new_work, old_work) || copies_less && !TO_REPLAN.prefers(old_work, new_work);
+    (is_better && !would_go_back).then(|| [vec![begin], plans].concat())
+}
+
+/// Whether the `query` of the choice `old` would copy far fewer rows if it were planned from the figures `new`. A choice that
+/// was made for the shares of values keeps to them, even if they swing.
+fn copies_far_less(planner: &Planner, query: &Relation, new: &Statistics, old: &Choice, measured: &Statistics) -> bool {
+    old.statistics.values().flat_map(|figures| &figures.shares).all(|shares| shares.is_empty())
+        && planner.copies_far_less(query, new, &old.statistics, measured)
 }
 
 /// The prepared query of one of the choice's running views, and the query that computes all of them.

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use deltaflow_ir::{Graph, Node, NodeId, Route, RoutedInput, Sharding, Statistics, Tier, ViewPlan};
+use deltaflow_ir::{Graph, JoinKind, Node, NodeId, Route, RoutedInput, Sharding, Statistics, Tier, ViewPlan};
 
 use crate::facts::{Facts, Placement};
 
@@ -48,6 +48,19 @@ impl Rewriting<'_> {
                 let tier = self.meeting_place(node);
                 let node = node.with_inputs(|input| self.brought_to(tier, input));
                 self.new.add(node)
+            }
+            Node::Matched { input: old_input, key, among } => {
+                let tier = self.meeting_place(node);
+                let [input, among] = [old_input, among].map(|&side| self.brought_to(tier, side));
+                if self.new.can_be_swept(input) {
+                    self.new.add(Node::Matched { input, key: key.clone(), among })
+                } else {
+                    // Rows that expire in another shard cannot be swept, so they are stored for an ordinary join.
+                    let input = RoutedInput { node: input, route: Route::Stay };
+                    let expiry = self.facts[old_input].expiry;
+                    let left = self.new.add(Node::Arrange { input, key: key.clone(), expiry, is_ordered: false });
+                    self.new.add(Node::Join { left, right: among, kind: JoinKind::Semi })
+                }
             }
             _ => self.routed_to(self.suited_tier(node), id),
         };

@@ -12,6 +12,7 @@ use deltaflow_model::TableId;
 use crate::Planner;
 use crate::estimate::work_by_node;
 use crate::lower::{LoweringContext, Sharing, lower};
+use crate::shares::copied_rows;
 
 /// How much cheaper one plan must be than another to be preferred.
 #[derive(Clone, Copy)]
@@ -24,6 +25,10 @@ pub(crate) struct Margin {
 /// The margin for planning a new query from new figures. The factor is beyond the error of the measurements, and the
 /// saving is that of 100,000 rows in the first build, which take some tens of milliseconds.
 const TO_ADOPT: Margin = Margin { factor: 1.5, saving: 100.0 };
+
+/// The margin for a plan that copies fewer rows. The saving is in rows, which take a few megabytes. A replanning reads the
+/// whole stream, so it is best done while that is small.
+const TO_COPY_LESS: Margin = Margin { factor: 4.0, saving: 250_000.0 };
 
 /// A plan that is this many times cheaper is chosen even if the other could share running nodes, since the other would
 /// keep those nodes running after their own views have been dropped or planned again.
@@ -60,7 +65,35 @@ impl Planner {
             });
             new < old
         };
-        if TO_ADOPT.prefers(new, old) && (old > new * FAR_CHEAPER || adds_less()) { measured } else { usual }
+        if TO_ADOPT.prefers(new, old) && (old > new * FAR_CHEAPER || adds_less()) {
+            return measured;
+        }
+
+        // The shares of values change nothing else in a plan, so they can be adopted by themselves.
+        let with_shares = with_shares(&usual, &measured);
+        if self.copies_far_less(relation, &with_shares, &usual, &measured) { with_shares } else { usual }
+    }
+
+    /// Whether `relation` copies far fewer rows of its streams when it is planned from the figures `new` than from `old`, if
+    /// the tables are as `actual` says. See `shares.rs`.
+    pub(crate) fn copies_far_less(
+        &self,
+        relation: &Relation,
+        new: &Statistics,
+        old: &Statistics,
+        actual: &Statistics,
+    ) -> bool {
+        let is_large_stream = |part: &&Relation| {
+            let Operator::Table(table) = part.operator() else { return false };
+            table.stream_key().is_some() && actual.get(&table.id).is_some_and(|it| it.rows as f64 > TO_COPY_LESS.saving)
+        };
+        let copied = |planned_from| {
+            let nothing_shared = BTreeSet::new();
+            let lowered = lower(relation, self.context(Sharing::These(&nothing_shared), false, planned_from));
+            copied_rows(&lowered.graph, lowered.root, actual)
+        };
+        let old = relation.parts().iter().any(is_large_stream).then(|| copied(old));
+        old.is_some_and(|old| old > TO_COPY_LESS.saving && TO_COPY_LESS.prefers(copied(new), old))
     }
 
     /// The work per second, if the tables are as `actual` says, of the plan that `relation` gets when it is
@@ -98,7 +131,16 @@ pub fn tables_to_measure(catalog: &Catalog, relation: &Relation) -> BTreeSet<Tab
 
 /// The latest figures that any view was planned from, for each table that has some.
 pub fn recorded_statistics(catalog: &Catalog) -> Statistics {
-    catalog.choices().flat_map(|choice| choice.statistics.clone()).collect()
+    catalog.choices().flat_map(|choice| choice.statistics.clone()).filter(|(_, figures)| figures.rows > 0).collect()
+}
+
+/// The `usual` figures, with the `measured` shares of values. A table that had no figures gets no others.
+pub(crate) fn with_shares(usual: &Statistics, measured: &Statistics) -> Statistics {
+    let mut figures = usual.clone();
+    for (table, measured) in measured.iter().filter(|(_, it)| it.shares.iter().any(|shares| !shares.is_empty())) {
+        figures.entry(*table).or_default().shares = measured.shares.clone();
+    }
+    figures
 }
 
 /// The figures of those `tables` that have any rows.

@@ -18,6 +18,7 @@ mod keyed_expiry;
 mod keyed_revision;
 mod keyed_table;
 mod list;
+mod matched;
 mod net_output;
 mod number;
 mod once;
@@ -172,6 +173,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> ByRole<StateFormat> {
         Node::Window { framing, expiry, .. } => output(window::format(layouts, framing, *expiry)),
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
         Node::Derive { source, derivation } => derive::formats(graph, *source, derivation),
+        Node::Matched { key, .. } => matched::formats(layouts, key),
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => ByRole::new(),
         Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } => ByRole::new(),
         Node::BandJoin { .. } => ByRole::new(),
@@ -209,7 +211,7 @@ pub(crate) fn build<'a>(
     }
 }
 
-/// Does what [`build`] does, for an operator that never sweeps.
+/// Does what [`build`] does, with a temporal filter or a top-k that never sweeps.
 fn build_storing<'a>(
     graph: &Graph,
     id: NodeId,
@@ -250,6 +252,11 @@ fn build_storing<'a>(
             let source = arrangements(*source)[&StateRole::Output].reader(now);
             Box::new(derive::DeriveOperator::new(derivation, source, own, now, workspace))
         }
+        &Node::Matched { input, among, .. } => {
+            let output = |id| &arrangements(id)[&StateRole::Output];
+            let input = sweep::SweptInput::new(graph, input, now, output);
+            Box::new(matched::MatchedOperator::new(input, output(among).reader(now), own, now, &workspace))
+        }
         Node::Series { count, .. } => Box::new(series::SeriesOperator(*count)),
         Node::Recursion { recursion, .. } => Box::new(recursion::RecursionOperator::new(recursion, own, workspace)),
         Node::Join { left, right, kind } => {
@@ -277,7 +284,7 @@ fn build_storing<'a>(
 /// The nodes whose arrangements [`content`] reads for the node `id`.
 pub(crate) fn content_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
     let node = graph.node(id);
-    if matches!(node, Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Derive { .. })
+    if matches!(node, Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Derive { .. } | Node::Matched { .. })
         || formats(graph, id).is_empty()
     {
         node.inputs().into_iter().flat_map(|input| content_sources(graph, input)).collect()
@@ -289,7 +296,9 @@ pub(crate) fn content_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
 /// Those of the [`content_sources`] of the node `id` that [`content`] scans, each once. It looks keys up in the others.
 pub(crate) fn scanned_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
     match graph.node(id) {
-        Node::Temporal { input } | Node::SharedTemporal { input, .. } => scanned_sources(graph, *input),
+        Node::Temporal { input } | Node::SharedTemporal { input, .. } | Node::Matched { input, .. } => {
+            scanned_sources(graph, *input)
+        }
         Node::Join { left, .. } | Node::BandJoin { points: left, .. } => vec![*left],
         Node::Derive { source, .. } => vec![*source],
         node if formats(graph, id).is_empty() => {
@@ -345,6 +354,9 @@ pub(crate) fn content(graph: &Graph, id: NodeId, read: &ContentScan<'_>) -> Piec
         Node::Distinct { .. } => Box::new(scan(id).map(|counts| distinct::content(&counts))),
         Node::Join { left, right, kind } => {
             counted(join::content(Arc::clone(state(*left).format()), scan(*left), state(*right), *kind))
+        }
+        Node::Matched { input, key, among } => {
+            counted(matched::content(graph.layouts(id), key, of(*input), state(*among)))
         }
         Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => scan(id),
         Node::BandJoin { points, intervals, band } => {

@@ -8,7 +8,9 @@ use deltaflow_model::{Chunk, CommitTime, Result, Value};
 use deltaflow_scalar::{Expr, Map};
 use deltaflow_state::Arrangement;
 
-use super::{ByRole, ContentScan, Pieces, StateRole, WorkingMemory, Workspace, build_storing, content, formats};
+use super::{
+    ByRole, ContentScan, Pieces, StateRole, WorkingMemory, Workspace, build_storing, content, formats, matched, one,
+};
 
 /// The operators start empty at time zero, and get all their input at this time.
 const STEP: CommitTime = CommitTime(1);
@@ -80,6 +82,10 @@ fn run_operator(
         let ranks = &|_| Some(i64::MIN..=i64::MAX);
         let scan = ContentScan { now: STEP, state, ranks, has_constants: true, workspace, progress: &Rc::default() };
         return content(graph, id, &scan);
+    }
+    if let Node::Matched { input, key, among } = node {
+        let keys = states[among][&StateRole::Output].latest();
+        return matched::content(graph.layouts(id), key, one(outputs[input].clone()), keys);
     }
     let start = CommitTime::default();
     let empty = |(role, format)| (role, Arrangement::new(format, workspace.budget(), start));

@@ -27,6 +27,8 @@ pub(crate) enum StateRole {
     Pinned(usize),
     /// The keys of the groups of which a top-k that sweeps stores only the best rows.
     CutKeys,
+    /// Which of its input's rows a [`Node::Matched`](deltaflow_ir::Node::Matched) stores.
+    Storing,
 }
 
 /// A format, an arrangement or a snapshot for each of a node's roles.

@@ -93,6 +93,13 @@ impl SweptInput {
                     stages.push(InputStage::Join { left: format, right: source(right), kind, read });
                     left
                 }
+                Node::Matched { input, key, among } => {
+                    let format = Arc::new(StateFormat::multiset(graph.layouts(id), key));
+                    let read = ColumnsRead::of([&format, output(*among).format()], &columns);
+                    columns.extend(key);
+                    stages.push(InputStage::Join { left: format, right: source(*among), kind: JoinKind::Semi, read });
+                    *input
+                }
                 _ => break,
             };
         }

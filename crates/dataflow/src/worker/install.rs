@@ -74,7 +74,7 @@ impl Installer<'_> {
         // A node with a rescaling route receives its state, from a replica of another size, by that route.
         let rescaling_route = self.restored.routes.remove(&id);
         let is_empty = rescaling_route.is_none()
-            && !matches!(node, Node::Derive { .. })
+            && !matches!(node, Node::Derive { .. } | Node::Matched { .. })
             && !(matches!(node, Node::Temporal { .. } | Node::SharedTemporal { .. }) && self.running.graph.sweeps(id))
             && state.keys().any(|&role| !self.restored.images.contains_key(&TraceId { node: id, role }));
         state.extend(self.backfills.deferred_format(self.running, id).map(|format| (StateRole::Gate, format)));

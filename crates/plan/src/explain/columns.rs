@@ -130,6 +130,7 @@ impl ColumnNames {
             | Node::OnWorker { .. }
             | Node::Arrange { .. }
             | Node::Join { .. }
+            | Node::Matched { .. }
             | Node::Distinct { .. }
             | Node::Top { .. } => input.to_vec(),
         }

@@ -79,6 +79,9 @@ impl<'a> NodeLabels<'a> {
             Node::Arrange { key, .. } => format!("Arrange by {}", input.list(key)),
             Node::Join { kind: JoinKind::Inner, .. } => "Join".to_owned(),
             Node::Join { kind, .. } => format!("{kind:?} join"),
+            Node::Matched { key, .. } => {
+                format!("Semi join on {}, storing only the rows without a match", input.list(key))
+            }
             Node::BandJoin { points, intervals, band } => {
                 let keys = self.graph.arranged_by(*points).unwrap_or_default().len();
                 let bounds = &self.columns.shown(*intervals)[keys + 1..];

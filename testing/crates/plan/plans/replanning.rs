@@ -18,7 +18,7 @@ fn measure(database: &mut Database, [x, y]: [u64; 2]) {
     let tables = [("a", vec![x], y), ("b", vec![x, y], 100_000), ("c", vec![y], x)];
     let figures = tables.map(|(name, distinct, rows)| {
         let table = database.catalog.get(name).and_then(Item::as_table).unwrap().id;
-        (table, TableStatistics { rows, changes_per_minute: 0, distinct })
+        (table, TableStatistics { rows, changes_per_minute: 0, distinct, shares: Vec::new() })
     });
     database.measured = figures.into();
 }
@@ -107,7 +107,9 @@ fn a_somewhat_cheaper_plan_is_chosen_only_if_the_usual_one_is_not_running() {
         let tables = [("a", 300_000, vec![100_000]), ("b", 100_000, vec![100_000; 2]), ("c", 10_000, vec![10_000])];
         for (name, rows, distinct) in tables {
             let table = database.catalog.get(name).and_then(Item::as_table).unwrap().id;
-            database.measured.insert(table, TableStatistics { rows, changes_per_minute: 0, distinct });
+            database
+                .measured
+                .insert(table, TableStatistics { rows, changes_per_minute: 0, distinct, shares: Vec::new() });
         }
         database.define(&view("new")).unwrap();
         !database.catalog.choices().last().unwrap().statistics.is_empty()
@@ -125,7 +127,9 @@ fn a_join_that_three_views_share_is_replaced_for_all_of_them() {
     database.define(&views.join(";")).unwrap();
     for (name, distinct) in [("s", vec![200_000, 100, 200_000]), ("p", vec![200_000; 2])] {
         let table = database.catalog.get(name).and_then(Item::as_table).unwrap().id;
-        database.measured.insert(table, TableStatistics { rows: 200_000, changes_per_minute: 0, distinct });
+        database
+            .measured
+            .insert(table, TableStatistics { rows: 200_000, changes_per_minute: 0, distinct, shares: Vec::new() });
     }
     let mut replanned = 0;
     while begin(&mut database) {
@@ -133,4 +137,43 @@ fn a_join_that_three_views_share_is_replaced_for_all_of_them() {
         commit(&mut database, vec![Edit::FinishReplan]);
     }
     assert_eq!(replanned, 3);
+}
+
+#[test]
+fn a_self_join_stops_copying_its_common_side_once_that_is_known() {
+    const STREAM: &str = "CREATE TABLE s (id text NOT NULL, kind int NOT NULL, at timestamptz NOT NULL)
+        WITH (append_only = true, partition_by = 'id', event_time = 'at', retention = '8 hours')";
+    const JOIN: &str =
+        "SELECT d.id FROM s d JOIN s e ON e.id = d.id AND e.at > d.at WHERE d.kind = 0 AND e.kind IN (1, 7)";
+    // The rows of the stream, the shares of the kinds 0 and 1 in a million, and the only kind that is then copied.
+    let cases = [
+        (9_000_000, [2000, 100_000], Some("kind = 0")),
+        (9_000_000, [100_000, 2000], Some("kind IN")),
+        (9_000_000, [20_000, 100_000], None),
+        (90_000_000, [10, 10_000], None),
+        (900_000, [2000, 100_000], None),
+    ];
+    let measure = |database: &mut Database, rows, shares: [u32; 2]| {
+        let mut hashes = [TableStatistics::SEED; 2];
+        deltaflow_model::Column::from(vec![0, 1]).mix_into(&mut hashes);
+        let shares = vec![[].into(), hashes.map(TableStatistics::fingerprint).into_iter().zip(shares).collect()];
+        let table = database.catalog.get("s").and_then(Item::as_table).unwrap().id;
+        let distinct = vec![rows / 12, 8, rows];
+        database.measured = [(table, TableStatistics { rows, changes_per_minute: rows, distinct, shares })].into();
+    };
+    for (rows, shares, copied) in cases {
+        let mut database = Database::with(&format!("{STREAM}; CREATE MATERIALIZED VIEW v AS {JOIN}"));
+        measure(&mut database, rows, shares);
+        assert_eq!(begin(&mut database), copied.is_some(), "{rows} rows and {shares:?}");
+        let Some(copied) = copied else { continue };
+        commit(&mut database, vec![Edit::FinishReplan]);
+        let plan = database.explain("EXPLAIN v").unwrap();
+        let copies = Vec::from_iter(plan.split("Arrange").skip(1).map(|rest| rest.lines().nth(1).unwrap()));
+        assert!(matches!(copies[..], [only] if only.contains(copied)), "{plan}");
+        assert!(deltaflow_plan::recorded_statistics(&database.catalog).is_empty(), "no other view's plan changes");
+        for shares in [shares, [shares[1], shares[0]]] {
+            measure(&mut database, rows, shares);
+            assert!(!begin(&mut database));
+        }
+    }
 }

@@ -42,7 +42,7 @@ fn a_plan_that_is_made_from_other_figures_keeps_its_sweep() {
             ("scans", scans, scans.min(10_000_000), vec![manifests, 7]),
         ] {
             let id = database.catalog.get(name).and_then(|item| item.as_table()).unwrap().id;
-            database.measured.insert(id, TableStatistics { rows, changes_per_minute, distinct });
+            database.measured.insert(id, TableStatistics { rows, changes_per_minute, distinct, shares: Vec::new() });
         }
         for query in QUERIES {
             let plan = database.explain(&format!("EXPLAIN {query}")).unwrap();

@@ -287,10 +287,21 @@ impl Rig {
     fn statistics(&self) -> Statistics {
         let Some(seed) = self.statistics_seed else { return Statistics::new() };
         let dice = Dice::new(seed ^ self.catalog().version());
+        // Every value but one is rare. The other figures of a seed do not depend on which.
+        let shares = |table: &Table| {
+            let mut hash = [TableStatistics::SEED];
+            deltaflow_model::Column::from(vec![seed as i64 % 3]).mix_into(&mut hash);
+            vec![[(TableStatistics::fingerprint(hash[0]), TableStatistics::WHOLE / 8)].into(); table.fields.len()]
+        };
         let figures = |table: &Table| {
             let rows = dice.pick(&[0, 3, 1000, 40_000, 5_000_000]);
             let distinct = table.fields.iter().map(|_| rows.min(dice.pick(&[1, 10, 10_000, u64::MAX]))).collect();
-            TableStatistics { rows, changes_per_minute: dice.pick(&[0, 1000, 20_000_000]), distinct }
+            TableStatistics {
+                rows,
+                changes_per_minute: dice.pick(&[0, 1000, 20_000_000]),
+                distinct,
+                shares: shares(table),
+            }
         };
         self.catalog().tables().map(|table| (table.id, figures(table))).collect()
     }

@@ -114,7 +114,7 @@ fn bounds_that_are_carried_to_other_rows_stay_right() {
     hold_engines_to(&expected(&Postgres::start(), &steps), 1).unwrap();
 }
 
-fn expected(postgres: &Postgres, script: &[Step]) -> Expected {
+pub(crate) fn expected(postgres: &Postgres, script: &[Step]) -> Expected {
     let mut expected = expected::from_postgres(&mut postgres.new_database(), script).expect("there is no time limit");
     assert_eq!(expected.script.len(), script.len(), "PostgreSQL takes every statement");
     for step in &mut expected.script {
@@ -125,12 +125,12 @@ fn expected(postgres: &Postgres, script: &[Step]) -> Expected {
     expected
 }
 
-fn view((number, sql): (usize, String)) -> Step {
+pub(crate) fn view((number, sql): (usize, String)) -> Step {
     Step::CreateView { statement: query(format!("q{number}"), &sql), materialized: true, is_with_next: true }
 }
 
 /// Its `v` is mostly near its `id`, so that the least of both leave together.
-fn random_row(dice: &Dice, id: usize, now: CommitTime) -> Row {
+pub(crate) fn random_row(dice: &Dice, id: usize, now: CommitTime) -> Row {
     let mut at = Vec::new();
     text::print_rfc3339((now.0 as i64 + dice.within(-2000..=2000)) * 1000, &mut at);
     let v = if dice.percent(90) { id + dice.roll(20) } else { dice.roll(IDS) };

@@ -276,21 +276,27 @@ impl Lowering<'_> {
     /// latest scan. The dimension must be small, or the core's rows would have to move to it. Reference data that
     /// has not been measured is taken to be. See `journal/no-copy-under-the-same-key.md`.
     fn saves_copy(&self, star: &SplitStar, dimension: &Dimension) -> bool {
+        self.copies_host_twice(star, dimension).is_some_and(|passing| passing >= SELECTIVE)
+    }
+
+    /// If all the conditions of [`Self::saves_copy`] hold but that on the number of rows, the fraction of the host that is copied.
+    fn copies_host_twice(&self, star: &SplitStar, dimension: &Dimension) -> Option<f64> {
         let probe = &star.probes[dimension.at];
-        let is_unmeasured = |table: &Table| is_reference(table) && !self.context.statistics.contains_key(&table.id);
+        let is_unmeasured =
+            |table: &Table| is_reference(table) && self.context.statistics.get(&table.id).is_none_or(|it| it.rows == 0);
         let is_small =
             self.facts(probe).small || matches!(self.graph.node(probe.node), Node::Table(it) if is_unmeasured(it));
-        let Some(host) = star.host_of(dimension).filter(|_| is_small) else { return false };
+        let host = star.host_of(dimension).filter(|_| is_small)?;
         let filter = &star.core.pending.filter;
         let of_host = filter.iter().filter(|term| star.owners(term) == BTreeSet::from([host]));
-        let is_selective = selectivity(&Vec::from_iter(of_host.cloned())) < SELECTIVE;
+        let passing = selectivity(&Vec::from_iter(of_host.cloned()));
         let terms = filter.iter().chain(star.core.remaining().flat_map(|(_, input)| &input.on));
         let equated = Vec::from_iter(terms.filter_map(as_equality).flat_map(|(a, b, _)| [a, b]));
         let is_found_once = |(at, input): (usize, &StarInput)| {
             self.is_unique_on(&star.probes[at], &local_columns(input, &star.probes[at], equated.iter().copied()))
         };
         let is_one_to_one = star.core.remaining().count() > 1 && star.core.remaining().all(is_found_once);
-        is_one_to_one && !is_selective && self.graph.arranged_by(star.probes[host].node).is_some()
+        (is_one_to_one && self.graph.arranged_by(star.probes[host].node).is_some()).then_some(passing)
     }
 
     /// Whether a top-k should rank the rows only after the deferred dimensions have been joined. Ranking them for each
@@ -306,7 +312,8 @@ impl Lowering<'_> {
     fn is_cheap_to_defer(&self, star: &SplitStar, dimension: &Dimension) -> bool {
         let rate = self.filtered_rate(star);
         let mut hosts = dimension.foreign_key.iter().flat_map(|part| star.owners(part));
-        let is_small = self.facts(&star.probes[dimension.at]).small || self.saves_copy(star, dimension);
+        let is_small =
+            self.facts(&star.probes[dimension.at]).small || self.copies_host_twice(star, dimension).is_some();
         is_small && hosts.all(|host| rate <= self.cost_in_place(star, host))
     }
 

@@ -160,7 +160,7 @@ impl Lowering<'_> {
     fn computing_node(&self, mut id: NodeId) -> &Node {
         loop {
             id = match self.graph.node(id) {
-                Node::Map { input, .. } | Node::Join { left: input, .. } => *input,
+                Node::Map { input, .. } | Node::Join { left: input, .. } | Node::Matched { input, .. } => *input,
                 Node::Arrange { input, .. } => input.node,
                 node => return node,
             }

@@ -6,6 +6,7 @@ mod cases;
 mod grouped;
 mod in_place;
 mod key;
+mod matched;
 mod order;
 mod pair;
 mod partial;

@@ -11,6 +11,7 @@ use crate::exprs::{SELECTIVE, as_column, case, conjuncts, inline, inline_map, op
 use crate::facts::Placement;
 use crate::lower::context::Lowering;
 use crate::lower::stream::Stream;
+use crate::shares::far_outnumbers;
 
 /// The changes per second from which a join side is guarded against hot keys. It is half the rate that `estimate.rs`
 /// assumes for a keyed table, so such a table counts as busy if at least half of its rows pass the filter.
@@ -74,6 +75,11 @@ impl Lowering<'_> {
         let sides = [side(left, |key| &key.left, true), side(right, |key| &key.right, can_defer)];
         let sides = self.without_projection(sides, kind);
         if !has_nulls_removed && let Some(rows) = self.filter_after_lookup(&sides, kind) {
+            return rows;
+        }
+        if surplus.is_empty()
+            && let Some(rows) = self.keep_matched(&sides, kind)
+        {
             return rows;
         }
         let [left, right] = self.arrange_both(sides, kind);
@@ -172,8 +178,9 @@ impl Lowering<'_> {
 
         // A whole arrangement defers the side's filter, which must not wait until the join has multiplied the rows.
         let multiplies = kind == JoinKind::Inner && self.multiplies(&sides);
+        let is_common = [0, 1].map(|at| self.is_common_side(&sides[at], &sides[1 - at]));
         let wholes = [0, 1].map(|at| {
-            let must_filter_first = multiplies && !sides[at].rows.map.filter.is_empty();
+            let must_filter_first = multiplies && !sides[at].rows.map.filter.is_empty() && !is_common[at];
             if must_filter_first { None } else { self.whole(&sides[at], &routes[at], at == 1) }
         });
         let join_is_shared = match &wholes {
@@ -184,9 +191,22 @@ impl Lowering<'_> {
             _ => false,
         };
         [0, 1].map(|at| match &wholes[at] {
-            Some(whole) if join_is_shared || whole.is_preferred => sides[at].rows.on(whole.arranged),
+            Some(whole) if join_is_shared || whole.is_preferred || is_common[at] => sides[at].rows.on(whole.arranged),
             _ => self.narrow(&sides[at], &routes[at]),
         })
+    }
+
+    /// Whether both sides filter one stream by its key, and `side` keeps so many more rows that it is best read in place.
+    fn is_common_side(&self, side: &Side, other: &Side) -> bool {
+        let Node::Table(table) = self.graph.node(side.rows.node) else { return false };
+        let is_by_key = |side: &Side| {
+            let key: Option<Vec<usize>> = side.key.iter().map(as_column).collect();
+            key.is_some() && key.as_deref() == table.stream_key()
+        };
+        let is_common = |figures| far_outnumbers(figures, &side.rows.map.filter, &other.rows.map.filter);
+        other.rows.node == side.rows.node
+            && [side, other].into_iter().all(is_by_key)
+            && self.context.statistics.get(&table.id).is_some_and(is_common)
     }
 
     /// Whether an inner join of the sides' nodes, without their filters, would have many more rows than they do.
@@ -282,7 +302,7 @@ impl Lowering<'_> {
 
     /// Arranges a narrow copy of `side`. Expressions that can fail are evaluated after the join, as they are with a
     /// whole arrangement, so that sharing never changes a view's errors.
-    fn narrow(&mut self, side: &Side, route: &Route) -> Stream {
+    pub(super) fn narrow(&mut self, side: &Side, route: &Route) -> Stream {
         let (stored, later) = if side.can_defer && side.rows.map.can_fail() && !side.key.iter().any(Expr::can_fail) {
             side.rows.split_before_failures()
         } else {
@@ -294,7 +314,7 @@ impl Lowering<'_> {
     }
 
     /// Returns a node with the rows of `node` arranged by `key`. The `route` names positions in the key.
-    fn arrange(&mut self, node: NodeId, key: Vec<usize>, route: &Route) -> NodeId {
+    pub(super) fn arrange(&mut self, node: NodeId, key: Vec<usize>, route: &Route) -> NodeId {
         let columns = |positions: &[usize]| positions.iter().map(|&at| key[at]).collect();
         let route = match route {
             Route::Stay if self.graph.arranged_by(node).as_ref() == Some(&key) => return node,
